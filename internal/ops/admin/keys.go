@@ -92,7 +92,7 @@ func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error
 		informed := slices.DeleteFunc(slices.Clone(servers), func(s api.Server) bool { return slices.Contains(unreachable, s.Name) })
 		return 2*len(informed) < len(servers)
 	}
-	// Servers count those that held slots when they were cut off, and may have been replaced since.
+	// The servers that are cut off may leave out some that hold no slot.
 	holders := slices.DeleteFunc(slices.Clone(staying), func(s api.Server) bool { return s.Slots == 0 })
 	if mostAreAway(staying) || mostAreAway(holders) {
 		return nil, fmt.Errorf("most servers cannot be reached, and may go on taking it: reconnect %s, or stop them, and drain those that are gone", strings.Join(unreachable, ", "))

@@ -2,18 +2,17 @@ package config
 
 import "slices"
 
-// Voters returns the servers that count towards "most servers", in order of id: those that a group needs, and that are not being drained.
-// A dead server that has been replaced stays in the config for ever. While there is no group, all that are not being drained count.
+// Voters returns the servers that count towards "most servers", in order of id. It leaves out those that are being drained, and those
+// that groups have given up and that hold no slot: a dead server that has been replaced stays in the config for ever.
 func (c *Config) Voters() []*Server {
-	staying := slices.DeleteFunc(slices.Collect(c.Servers()), func(s *Server) bool { return s.Leaves != 0 })
-	holds := map[ServerID]bool{}
+	holds, givenUp := map[ServerID]bool{}, map[ServerID]bool{}
 	for g := range c.Groups() {
 		for _, id := range g.Holders {
 			holds[id] = true
 		}
+		for _, id := range slices.Concat(g.GivenUp, g.Unheard) {
+			givenUp[id] = true
+		}
 	}
-	if holders := slices.DeleteFunc(slices.Clone(staying), func(s *Server) bool { return !holds[s.ID] }); len(holders) > 0 {
-		return holders
-	}
-	return staying
+	return slices.DeleteFunc(slices.Collect(c.Servers()), func(s *Server) bool { return s.Leaves != 0 || givenUp[s.ID] && !holds[s.ID] })
 }
