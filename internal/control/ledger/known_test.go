@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +39,19 @@ func TestRebootedMembersKeepAVersionThatWasMadeBesideALoneServer(t *testing.T) {
 		}
 	}); err == nil && v < p.config.Version {
 		broken = fmt.Errorf("the members begin at version %d of %d", v, p.config.Version)
+	}
+	known.Bug(t, broken)
+}
+
+// Two servers report to the leader. Two others do not reach it, and so come to a member that all four reach.
+func TestALeaderThatHalfOfTheServersReachGivesWay(t *testing.T) {
+	p := runningPlane(t, 3)
+	leader := p.leader().(*session)
+	heir := p.members[slices.IndexFunc(p.members, func(m *testMember) bool { return m.address != leader.self })]
+	audiences := []answer[status]{{address: leader.self, value: status{Audience: 2}}, {address: heir.address, value: status{Audience: 2}}}
+	var broken error
+	if _, found := leader.betterLeader(audiences); !found {
+		broken = errors.New("the leader stays, though half of the servers get no answer from it")
 	}
 	known.Bug(t, broken)
 }

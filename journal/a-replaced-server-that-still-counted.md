@@ -1,0 +1,11 @@
+# A server that had been replaced counted against "most servers"
+
+**Found by** a tester (a model). One of four servers had died and been replaced. With the control plane and one more server down, teams' keys got 503 though every route had two owners.
+
+**Cause.** [The rule for keys](a-revoked-key-in-a-partition.md) counted every server that was not drained. So did the quorum that notes a version.
+
+**Fix.** Both use `Config.Voters`, which leaves out a server that groups have given up and that holds no slot. Members who found an epoch still wait for it as for any other.
+
+**Cost.** None.
+
+**Test.** `TestAServerThatWasReplacedDoesNotCountAmongMostServers`.
