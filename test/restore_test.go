@@ -3,8 +3,12 @@ package test
 import (
 	"errors"
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
@@ -89,4 +93,56 @@ func TestARestoreUndoesNoDeleteInABucketThatItHasCreated(t *testing.T) {
 
 	mirrored(t, vault.File, c.File, state, "0 copied, 2 unchanged, 0 deleted, not designs/late, not stuck/late", "--restore")
 	must(t, errors.Join(u.expect("designs", "late", nil), u.expect("stuck", "late", nil)))
+}
+
+// The proxy makes the file look as if it had just been saved, and then plays the salvage.
+func TestABackupKeepsAVersionThatWasNewWhenItWasCopied(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", []byte("saved"))))
+	saving := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && r.URL.Path == "/designs/k" {
+			w.Header().Set("Last-Modified", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+		}
+		return false
+	})
+	mirrored(t, saving, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, u.put("designs", "k", []byte("old")))
+	salvaged := c.behind(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.Header().Set(extension.SalvagedHeader, "7")
+		return false
+	})
+	mirrored(t, salvaged, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
+}
+
+// goneBack returns a cluster whose every process has gone back to before a file, which is in the vault, was saved.
+func goneBack(t *testing.T) (c, vault *cluster, state string) {
+	c, vault, state = startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	must(t, c.user("s1").createBucket("designs"))
+	everyone, snapshots := append(c.controls(), c.serversBut()...), t.TempDir()
+	withAllDown := func(deal func(dir, snapshot string)) {
+		c.kill(everyone...)
+		for _, name := range everyone {
+			deal(c.Process(name).Dir, filepath.Join(snapshots, name))
+		}
+		c.restart(everyone...)
+		c.awaitComplete()
+	}
+	withAllDown(func(dir, snapshot string) {
+		must(t, exec.CommandContext(t.Context(), "cp", "-a", "--sparse=always", dir, snapshot).Run())
+	})
+	must(t, c.user("s1").put("designs", "lost", []byte("saved")))
+	mirrored(t, c.File, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+
+	withAllDown(func(dir, snapshot string) { must(t, errors.Join(os.RemoveAll(dir), os.Rename(snapshot, dir))) })
+	return c, vault, state
+}
+
+func TestABackupKeepsWhatWasLostWhenEveryDiskWentBack(t *testing.T) {
+	share(t)
+	c, vault, state := goneBack(t)
+	for range 2 {
+		mirrored(t, c.File, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/lost", "--delete")
+	}
 }

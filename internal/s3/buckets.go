@@ -132,6 +132,7 @@ func (q *request) listBuckets() error {
 		return err
 	}
 	q.tellSalvages()
+	q.tellHistory(cfg)
 	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
 	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
 	for b := range q.visibleBuckets(cfg, from) {

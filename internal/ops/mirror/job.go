@@ -55,9 +55,9 @@ func (b *job) run(ctx context.Context) error {
 			b.count(ctx, file, unchanged, nil)
 		case b.Restore:
 			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p, known) })
-		case known != nil && known.Source == b.source && known.From == p.from && known.To == p.to:
+		case known != nil && known.Source == b.source && known.From == p.from && known.To == p.to && !known.Unripe:
 			b.count(ctx, file, unchanged, b.noteSurvived(p.key, *known))
-		case known != nil && known.Source == b.source && p.to.exists() && p.from.Modified < known.From.Modified && !b.AcceptLoss:
+		case known != nil && known.Source == b.source && p.to.exists() && p.from.mayPrecede(known.From) && !b.AcceptLoss:
 			b.start(ctx, file, func() (outcome, error) { return b.updateToOlder(ctx, p, known) })
 		case known == nil && p.to.exists() && (b.salvaged != "" || !p.from.hasBytesOf(p.to)) && !b.AcceptLoss:
 			b.start(ctx, file, func() (outcome, error) { return b.updateUnknown(ctx, p) })
@@ -93,15 +93,15 @@ func (b *job) noteSurvived(key string, known note) error {
 	return b.memory.remember(b.place, key, known)
 }
 
-// updateToOlder is for a file whose date has gone back. Some stores date an upload by its start, so only a salvage makes that a loss.
-// That may have come since the run began.
+// updateToOlder is for a file whose date has gone back. Some stores date an upload by its start, so there only a salvage makes that a loss.
+// A salvage may have come since the run began.
 func (b *job) updateToOlder(ctx context.Context, p pair, known *note) (outcome, error) {
 	salvaged, err := b.From.salvages(ctx)
 	if err != nil {
 		return gone, fmt.Errorf("reading: %w", err)
 	}
-	if salvaged != known.Salvaged {
-		return gone, kept("the source has been salvaged, and has an older version, which a restore replaces only once it is deleted there")
+	if salvaged != known.Salvaged || b.From.datesRise && p.from.Modified+int64(ripeAge/time.Second) < known.From.Modified {
+		return gone, kept("the source has been salvaged or has gone back, and has an older version, which a restore replaces only once it is deleted there")
 	}
 	return b.update(ctx, p)
 }
@@ -145,10 +145,7 @@ func (b *job) ripe(ctx context.Context, key string) (version, error) {
 }
 
 func (b *job) noteEqual(key string, source, written version) error {
-	if source.ripensIn > 0 {
-		source.look = look{}
-	}
-	return b.memory.remember(b.place, key, note{Source: b.source, Salvaged: b.salvaged, From: source.look, To: written.look})
+	return b.memory.remember(b.place, key, note{Source: b.source, Salvaged: b.salvaged, From: source.look, To: written.look, Unripe: source.ripensIn > 0})
 }
 
 // copy transfers the source's file, which was last seen with this ETag, and reads back what the destination has kept.
@@ -200,7 +197,7 @@ func (b *job) remove(ctx context.Context, key string, known *note) (outcome, err
 		return gone, err
 	}
 	if guarded && known.Salvaged != present.salvaged {
-		return gone, kept("the source has been salvaged since it had this file, and may have lost it")
+		return gone, kept("the source has been salvaged or has gone back since it had this file, and may have lost it")
 	}
 	if known == nil && !b.AcceptLoss {
 		if err := b.checkDeleted(ctx, key, present); err != nil {

@@ -26,6 +26,11 @@ func (l look) hasBytesOf(other look) bool {
 	return l.ETag != "" && l.ETag == other.ETag && l.Size == other.Size
 }
 
+// mayPrecede reports whether l may be of an earlier version of a file than other. Two versions can share a second.
+func (l look) mayPrecede(other look) bool {
+	return l.Modified < other.Modified || l.Modified == other.Modified && !l.hasBytesOf(other)
+}
+
 // listing goes through a bucket in the order of its keys.
 type listing struct {
 	store *Store

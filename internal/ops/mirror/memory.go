@@ -19,8 +19,13 @@ type note struct {
 	Source birth
 	// Salvaged is what the source said of its salvages then. In a restore it is what the destination said.
 	Salvaged salvages `json:",omitempty"`
-	// From and To are the two looks when they were last known to be of equal files. From is zero if that is not sure to last.
+	// From and To are the two looks when they were last known to be of equal files.
 	From, To look
+	// Unripe is set if the source's file was so new that a change might leave From as it is.
+	Unripe bool `json:",omitempty"`
+	// Point and Rollbacks are of a whole source. See followHistory.
+	Point     string `json:",omitempty"`
+	Rollbacks int    `json:",omitempty"`
 	// Lineage is shared by the buckets that one source has had together. It is the birth of the first of them to be mirrored.
 	Lineage birth `json:",omitempty"`
 	// Restored is set once a restore has dealt with the file, or has begun on the bucket.

@@ -84,13 +84,19 @@ const (
 // Run returns a result once it has begun, even if it is then cut short.
 func (m *Mirror) Run(ctx context.Context) (*Result, error) {
 	return m.run(ctx, func(ctx context.Context) error {
+		if err := m.followHistory(ctx); err != nil {
+			return err
+		}
 		jobs, err := m.plan(ctx)
 		var buckets errgroup.Group
 		buckets.SetLimit(bucketsAtOnce)
 		for _, b := range jobs {
 			buckets.Go(func() error { m.count(ctx, api.File{Bucket: b.bucket}, gone, b.run(ctx)); return nil })
 		}
-		return errors.Join(err, buckets.Wait())
+		if err := errors.Join(err, buckets.Wait(), m.files.Wait()); err != nil {
+			return err
+		}
+		return m.followHistory(ctx) // a snapshot from within this run lacks some of what it has copied
 	})
 }
 

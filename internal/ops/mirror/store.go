@@ -41,6 +41,9 @@ const (
 type Store struct {
 	*s3.Client
 	region string
+	// These are set by followHistory, for a source that is Baton.
+	rollbacks int
+	datesRise bool // a key's date never goes back there
 }
 
 // NewStore returns a client that takes the endpoints in turn, for retries too.
@@ -131,10 +134,15 @@ func (c watched) Write(p []byte) (int, error) {
 // birth tells a bucket from an earlier one of its name, in this cluster or in one that it has replaced.
 type birth int64
 
-// salvages is a value of extension.SalvagedHeader.
+// salvages is a value of extension.SalvagedHeader, and the count of rollbacks if there were any.
 type salvages string
 
-func salvagesIn(h http.Header) salvages { return salvages(h.Get(extension.SalvagedHeader)) }
+func (s *Store) salvagesIn(h http.Header) salvages {
+	if s.rollbacks > 0 {
+		return salvages(fmt.Sprintf("%s+%d", h.Get(extension.SalvagedHeader), s.rollbacks))
+	}
+	return salvages(h.Get(extension.SalvagedHeader))
+}
 
 // salvages covers every salvage that an earlier call has met.
 func (s *Store) salvages(ctx context.Context) (salvages, error) {
@@ -142,7 +150,7 @@ func (s *Store) salvages(ctx context.Context) (salvages, error) {
 	if err != nil {
 		return "", err
 	}
-	return salvagesIn(rawHeaders(page.ResultMetadata)), nil
+	return s.salvagesIn(rawHeaders(page.ResultMetadata)), nil
 }
 
 // buckets returns those that the key may see.
@@ -153,7 +161,7 @@ func (s *Store) buckets(ctx context.Context) (_ map[string]birth, salvaged salva
 		if err != nil {
 			return nil, "", err
 		}
-		salvaged = salvagesIn(rawHeaders(page.ResultMetadata))
+		salvaged = s.salvagesIn(rawHeaders(page.ResultMetadata))
 		for _, b := range page.Buckets {
 			births[aws.ToString(b.Name)] = birth(aws.ToTime(b.CreationDate).UnixMilli())
 		}
@@ -174,11 +182,13 @@ func (s *Store) createBucket(ctx context.Context, name string, options ...func(*
 }
 
 // restoreStep gives a call a value of extension.RestoreParam.
-func restoreStep(step string) func(*s3.Options) {
-	add := middleware.BuildMiddlewareFunc("RestoreStep",
+func restoreStep(step string) func(*s3.Options) { return withParam(extension.RestoreParam, step) }
+
+func withParam(name, value string) func(*s3.Options) {
+	add := middleware.BuildMiddlewareFunc(name,
 		func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (middleware.BuildOutput, middleware.Metadata, error) {
 			u := in.Request.(*smithyhttp.Request).URL
-			u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+extension.RestoreParam+"="+step, "&")
+			u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+name+"="+url.QueryEscape(value), "&")
 			return next.HandleBuild(ctx, in)
 		})
 	return s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Build.Add(add, middleware.After) })

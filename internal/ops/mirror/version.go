@@ -103,7 +103,7 @@ func (s *Store) head(ctx context.Context, bucket, key string) (version, error) {
 	answer, err := s.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key})
 	if refusal, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && refusal.HTTPStatusCode() == http.StatusNotFound {
 		now, _ := http.ParseTime(refusal.Response.Header.Get("Date"))
-		return version{salvaged: salvagesIn(refusal.Response.Header), now: now}, nil
+		return version{salvaged: s.salvagesIn(refusal.Response.Header), now: now}, nil
 	} else if err != nil {
 		return version{}, err
 	}

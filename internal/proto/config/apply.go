@@ -134,6 +134,7 @@ func (e *editor) boot(b Boot) error {
 	s.Formats, s.Domains = b.Formats, b.Domains
 	if old := e.ServerNamed(b.Name); old != nil {
 		s.ID, s.Lost, s.Leaves, s.WrittenOff, s.HoldsOld = old.ID, old.Lost, old.Leaves, old.WrittenOff, old.HoldsOld
+		s.SalvagedAt = old.SalvagedAt
 		s.Doubted, s.HasStrays = old.Doubted, e.Format >= StraysFormat && e.LeavesAfterSalvage(old)
 	} else {
 		s.ID = ServerID(len(e.servers) + 1)

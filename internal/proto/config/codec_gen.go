@@ -7248,8 +7248,8 @@ func (z RouteRef) Msgsize() (s int) {
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -7259,17 +7259,21 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.HoldsOld == false {
+	if z.SalvagedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Doubted == 0 {
+	if z.HoldsOld == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
+	if z.Doubted == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	if z.HasStrays == false {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -7334,11 +7338,16 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.WrittenOff)
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "SalvagedAt"
+			o = append(o, 0xaa, 0x53, 0x61, 0x6c, 0x76, 0x61, 0x67, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.SalvagedAt))
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "HoldsOld"
 			o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x73, 0x4f, 0x6c, 0x64)
 			o = msgp.AppendBool(o, z.HoldsOld)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Doubted"
 			o = append(o, 0xa7, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
 			o = msgp.AppendUint64(o, uint64(z.Doubted))
@@ -7350,7 +7359,7 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Reached")
 			return
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "HasStrays"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendBool(o, z.HasStrays)
@@ -7498,6 +7507,16 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "WrittenOff")
 				return
 			}
+		case "SalvagedAt":
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SalvagedAt")
+					return
+				}
+				z.SalvagedAt = Version(zb0007)
+			}
 		case "HoldsOld":
 			z.HoldsOld, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -7506,13 +7525,13 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "Doubted":
 			{
-				var zb0007 uint64
-				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Doubted")
 					return
 				}
-				z.Doubted = Version(zb0007)
+				z.Doubted = Version(zb0008)
 			}
 		case "Reached":
 			bts, err = z.Reached.UnmarshalMsg(bts)
@@ -7544,7 +7563,7 @@ func (z *Server) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize
 	return
 }
 

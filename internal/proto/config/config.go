@@ -60,6 +60,8 @@ type Server struct {
 	Leaves Time
 	// WrittenOff is set for good once a salvage has done without it. A disk that it has lost may then hold the only copy of a write.
 	WrittenOff bool `msg:",omitempty"`
+	// SalvagedAt is the version of the last salvage that did without it, if that was in SalvagedAtFormat or later.
+	SalvagedAt Version `msg:",omitempty"`
 	// HoldsOld is set while files may depend on bytes that it keeps in format 1.
 	HoldsOld bool `msg:",omitempty"`
 	// Doubted is the version that registered its last boot that passed the disk check, but had no proof that the disk was whole.

@@ -40,6 +40,9 @@ func (e *editor) writeOff(w WriteOff) error {
 			if window.WrittenOff[place] {
 				s := *e.Server(id)
 				s.WrittenOff = true
+				if e.Format >= SalvagedAtFormat {
+					s.SalvagedAt = e.Version
+				}
 				e.setServer(&s)
 			}
 		}
