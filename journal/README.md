@@ -342,6 +342,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
+- [A lost file could not be restored under its quota](a-lost-file-and-its-quota.md)
 - [A restore brought back a file that was deleted ahead of it (partly open)](a-delete-ahead-of-a-restore.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)

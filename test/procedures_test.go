@@ -152,6 +152,10 @@ func TestLosingTwoZones(t *testing.T) {
 	for _, key := range []string{"saved again", "deleted"} {
 		must(t, c.user("s1").put("designs", key, content(1, 300_000)))
 	}
+	parts, err := c.user("s1").sendParts("designs", "in parts", content(2, minPart), content(3, 300_000))
+	must(t, err)
+	must(t, c.user("s1").complete(parts))
+	files["in parts"] = append(content(2, minPart), content(3, 300_000)...)
 	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
 	d.follow("Back up")
 	files["after the backup"] = []byte("a small file is in its record")
@@ -179,6 +183,8 @@ func TestLosingTwoZones(t *testing.T) {
 	}
 	must(t, c.user("s1").put("designs", "saved again", files["saved again"]))
 	must(t, c.user("s1").delete("designs", "deleted"))
+	// The quota has no room for the parts of a file beside the lost one.
+	ask[api.Quota](c, "quota", "designs", "--bytes", "1MiB")
 	d.run(steps[3:])
 	c.awaitComplete()
 	if restored, err := os.ReadFile(filepath.Join(d.dir, "lost.json")); !bytes.Contains(restored, []byte(`"films/final cut.mov"`)) {

@@ -11,6 +11,8 @@ const (
 	RestoreEnd = "end"
 	// RestoreAsk has HeadBucket say in RestoringHeader whether the bucket refuses them.
 	RestoreAsk = "ask"
+	// RestoreLost exempts a write from its bucket's quota, if the root sends it.
+	RestoreLost = "lost"
 )
 
 // RestoringHeader is "true" or "false".

@@ -9,6 +9,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/api"
 )
 
@@ -40,7 +41,7 @@ func (m *Mirror) restoreLost(ctx context.Context, file api.File) (outcome, error
 	}
 	// The bytes come from the backup. The headers were not lost, and may be newer.
 	t := transfer{Mirror: m, bucket: file.Bucket, key: file.Key, ifMatch: new(`"` + lost.ETag + `"`), source: backup}
-	t.source.headers = lost.headers
+	t.source.headers, t.forParts = lost.headers, []func(*s3.Options){restoreStep(extension.RestoreLost)}
 	for try := 1; try == 1 || errors.Is(err, errAgain) && try <= tries; try++ {
 		_, err = t.run(ctx, lost.ETag)
 	}

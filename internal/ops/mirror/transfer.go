@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,6 +40,7 @@ type transfer struct {
 	bucket, key string
 	// ifMatch and ifNoneMatch are conditions on the destination's file.
 	ifMatch, ifNoneMatch *string
+	forParts             []func(*s3.Options)
 
 	source version
 }
@@ -154,7 +156,8 @@ func (p *part) fill(body io.Reader, dir string) (err error) {
 }
 
 func (t *transfer) putParts(ctx context.Context, first *part, count int32) (etag string, err error) {
-	created, err := t.To.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &t.bucket, Key: &t.key}, sending(t.source.headers))
+	options := append(slices.Clip(t.forParts), sending(t.source.headers))
+	created, err := t.To.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &t.bucket, Key: &t.key}, options...)
 	if err != nil {
 		return "", fmt.Errorf("writing: %w", err)
 	}
@@ -211,7 +214,7 @@ func (u *upload) send(ctx context.Context, p *part) error {
 	number := int32(len(u.parts) + 1)
 	sent, err := u.To.UploadPart(ctx, &s3.UploadPartInput{
 		Bucket: &u.bucket, Key: &u.key, UploadId: u.id, PartNumber: &number, Body: p, ContentLength: &p.size, ContentMD5: p.contentMD5(),
-	})
+	}, u.forParts...)
 	if err != nil {
 		return fmt.Errorf("writing: %w", err)
 	}

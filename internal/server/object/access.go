@@ -17,6 +17,8 @@ type Caller struct {
 	Found  record.BucketID
 	// Age says how long ago the request's first bytes reached this machine, and Waited how long ago its last did.
 	Age, Waited func() time.Duration
+	// Unmetered exempts the request from quotas. It is for the root's restore of a lost file, whose bytes are counted and stored nowhere.
+	Unmetered bool
 	// Abandoned is as in a coord.Write.
 	Abandoned func() bool
 	// Call, when set, is the same in all requests that reserve one write.

@@ -204,7 +204,7 @@ func (s *Service) quotaOf(k record.Key, size int64) quota { return quota{s, k, s
 // metered returns the meter of the write's bucket, or nil if that has no quota, and the most that the write adds.
 func (w quota) metered() (*meter, growth) {
 	b := w.Config().Bucket(w.key.Bucket)
-	if b == nil || b.Quota == (config.Quota{}) {
+	if b == nil || b.Quota == (config.Quota{}) || w.caller.Unmetered {
 		return nil, growth{}
 	}
 	g := growth{files: 1, bytes: max(w.size, 1), records: 1} // a full bucket takes no empty file either
