@@ -27,7 +27,7 @@ A limit that excuses one fault, or the manual's own steps, is a bug. Where two p
 | L18 | A full server falls behind | A full disk and a second fault. `status` now says so: [K43](records-turned-away.md). |
 | L19 | A crash loop beside a dead owner refuses writes | Two faults. Such a server [is now replaced](a-crash-loop.md). |
 | L20 | A listing reads tombstones while an owner is down | One fault: [K50](a-download-and-a-listing-beside-a-dead-server.md). **Open** |
-| L21 | Some calls of the Go client go unreserved | Narrowed: [K34](writes-with-no-reservation.md), [calls on buckets](late-calls-on-buckets.md), [other late calls](late-calls-of-the-go-client.md). The last has what is left. |
+| L21 | Some calls of the Go client go unreserved | Removed from format 4 on: [K34](writes-with-no-reservation.md), [calls on buckets](late-calls-on-buckets.md), [other late calls](late-calls-of-the-go-client.md). |
 | L22 | Forked workers are taken for each other | Removed: [K35](forked-workers.md) |
 | L23 | A salvage loses writes | Two faults and the operator's consent. Backups [keep](a-backup-after-a-salvage.md) and [name](a-restore-after-a-salvage.md) what it may have lost. |
 | L24 | A salvage from backups brings deleted files back | Two faults and the operator's consent |
@@ -38,7 +38,7 @@ A limit that excuses one fault, or the manual's own steps, is a bug. Where two p
 | L29 | Two full or dead owners give 507 | Two faults, or no room. Refusals with room are removed: [K89](small-files-on-the-first-disk.md), [K90](parts-deleted-in-bulk.md), [K126](a-loan-needs-room.md). |
 | L30 | The upgrade from 0.1.0 stops the cluster | The operator chooses when. The program of 0.1.0 can no longer be changed. Later upgrades roll. |
 | L31 | Erasing can be late with no warning | Removed: [K39](erasing-late-in-silence.md). No system erases a stopped server. |
-| L32 | Revoked keys, quotas and boto3's URLs | Removed for a minority that is cut off ([K37](a-revoked-key-in-a-partition.md)), and for URLs ([K12](a-version-2-url-that-overwrote.md)). The known issues have what is left of keys and [quotas](racing-overwrites-and-a-quota.md). |
+| L32 | Revoked keys, quotas and boto3's URLs | Removed for a minority that is cut off ([K37](a-revoked-key-in-a-partition.md)), and for URLs ([K12](a-version-2-url-that-overwrote.md)). Narrowed for [quotas](racing-overwrites-and-a-quota.md). A stalled write beside two restarts or lost messages, and keys where most servers are cut off, are **open**. |
 | L33 | Credentials need a controller, `teams` reaches every file, and a leaked secret yields old keys | Most members down; a role's stated rights; and keys that outlive a rotation on purpose, which `secret retire` lists |
 | L34 | Most clocks are wrong | Many faults, and outside the brief's 2 s |
 | L35 | No run has reached the customer's load | Still true, and no bug |
@@ -68,7 +68,7 @@ C1 to C4 compare the design with the brief, and stay.
 | C16 | No wait reaches 1 s through HAProxy | It holds for reads and small writes, and is **open** for large transfers: L17. |
 | C17 | Every file has three copies, and is coded after an hour | A slip. The README now excepts small files and small clusters, and says that the third copy follows. |
 | C18 | `none` outlives two zones, but the last writes are lost | Two faults, as L4. The table speaks of old files. |
-| C19 | A replacement that is no larger always works, but not in parts | Both versions are stored until the Complete, so no quota that is kept could take it. |
+| C19 | A replacement that is no larger always works, but not in parts | Both versions are stored until the Complete, so [no quota that is kept could take it](replacing-in-parts-under-a-quota.md). |
 | C20 | A replaced process answers 503, or nothing | A slip in rule D1. It refuses every request. |
 | C21 | A long copy gets an early 200, and a stuck one its own status | A slip, now mended: a copy is long if it is still moving after 2 s. |
 | C22 | XFS is recommended, and refused | A slip, now mended: any file system that can punch holes will do. |
