@@ -138,7 +138,7 @@ func teamMutants() []mutant {
 		{"teams-key-checked-only-at-the-door", teams, usual, one("server/object/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
 		{"teams-configs-never-compared", teams, usual, one("server/object/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1, Records:", "sizeRow{Files: 1, Bytes: r.Size, Records:")},
-		{"teams-writes-under-way-ignored", teams, usual, one("server/object/quota.go", ".minus(rivals)", "")},
+		{"teams-writes-under-way-ignored", teams, usual, one("server/object/quota.go", ".minus(rivals)", ".minus(rivals.minus(rivals))")},
 		{"teams-replacement-counts-in-full", teams, usual, one("server/object/quota.go", "if present.Live {", "if present.Live && false {")},
 	}
 }
