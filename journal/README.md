@@ -347,6 +347,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
 - [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)
+- [K46: two more ways to lose an outcome with no stall](two-more-lost-outcomes.md)
 
 ## Past runs
 

@@ -21,6 +21,8 @@ const (
 	// for its promise and its commit, and other owners may be slower than this one.
 	turnWait  = 250 * time.Millisecond
 	turnSyncs = 4
+	// keptEnds is how many of its last ends, and of its last write-backs, a route remembers.
+	keptEnds = 32
 )
 
 // proposal is a version that a coordinator has announced, and has not committed here yet.
@@ -45,7 +47,30 @@ type proposals struct {
 	overflow record.Version
 	// overflowOfFiles is the highest counter of those that are not of parts. Those of parts stay, and so overflow under any load.
 	overflowOfFiles uint64
+	// ended stands for the versions last committed or withdrawn. That news can overtake the query that proposes one.
+	ended recent[uint64]
+	// writtenBack has the last records that this owner has accepted from others than their writers.
+	writtenBack recent[acceptance]
 }
+
+// acceptance is a commit that an owner has synced, with no higher promise.
+type acceptance struct {
+	version record.Version
+	window  record.WindowNum
+}
+
+// recent is the last keptEnds values that were added.
+type recent[T comparable] []T
+
+func (r *recent[T]) add(v T) {
+	if len(*r) == keptEnds {
+		*r = slices.Delete(*r, 0, 1)
+	}
+	*r = append(*r, v)
+}
+
+// endOf is the same for all attempts under one version.
+func endOf(v record.Version) uint64 { return v.Counter ^ uint64(v.Write) }
 
 // highest returns the highest counter that may have been proposed for a subject, in a version that is not the asker's own.
 func (p *proposals) highest(subject uint64, own func(record.Version) bool) uint64 {
@@ -74,7 +99,11 @@ func (p *proposals) add(subject uint64, ofPart bool, v record.Version, now time.
 	if len(p.open) == maxProposals {
 		p.spill()
 	}
-	p.open = append(p.open, proposal{subject, ofPart, v, new(env.Latch), now})
+	over := new(env.Latch)
+	if slices.Contains(p.ended, endOf(v)) {
+		over.Open()
+	}
+	p.open = append(p.open, proposal{subject, ofPart, v, over, now})
 }
 
 // spill folds half of the proposals into overflow: the lowest, and those of parts before any file's.
@@ -132,7 +161,7 @@ func (p *proposals) dropBefore(floor record.WindowNum) {
 }
 
 func (p *proposals) clone() proposals {
-	return proposals{slices.Clone(p.open), p.overflow, p.overflowOfFiles}
+	return proposals{slices.Clone(p.open), p.overflow, p.overflowOfFiles, slices.Clone(p.ended), slices.Clone(p.writtenBack)}
 }
 
 // hearProposal notes what an admitted query proposes, and returns the highest counter that others have proposed.
@@ -203,6 +232,7 @@ func (o *Owner) rival(q *wire.Query) (counter uint64) {
 // Withdraw stops rounds from waiting for a ballot under which nothing will be committed.
 func (o *Owner) Withdraw(w *wire.Withdraw) *wire.Reply {
 	o.withProposals(w.Route, func(p *proposals) {
+		p.ended.add(endOf(w.Ballot))
 		for _, q := range p.open {
 			if q.version == w.Ballot {
 				q.over.Open()
@@ -216,10 +246,28 @@ func (o *Owner) Withdraw(w *wire.Withdraw) *wire.Reply {
 func (o *Owner) committed(route config.RouteID, k record.Key, v record.Version) {
 	subject := xxhash.Sum64String(k.Name) // never that of a part's proposal, which the part's own record does not stand for
 	o.withProposals(route, func(p *proposals) {
+		p.ended.add(endOf(v))
 		p.drop(func(q proposal) bool {
 			return q.subject == subject && !q.version.Above(v) && (q.version.Write == v.Write || q.over.IsOpen())
 		})
 	})
+}
+
+// accepted reports whether this owner has accepted a commit's record under its window, now or before a promise came to refuse it.
+// A reader's write-back can overtake the writer's own commit, and the writer would otherwise be left in doubt.
+func (o *Owner) accepted(c *wire.Commit, refused bool) (accepted bool) {
+	if !refused && !c.WriteBack {
+		return true
+	}
+	this := acceptance{c.Record.Version, c.Under.Window}
+	o.withProposals(c.Under.Route, func(p *proposals) {
+		if refused {
+			accepted = slices.Contains(p.writtenBack, this)
+		} else {
+			p.writtenBack.add(this)
+		}
+	})
+	return accepted || !refused
 }
 
 func (o *Owner) withProposals(route config.RouteID, change func(*proposals)) {

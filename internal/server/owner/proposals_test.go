@@ -171,3 +171,35 @@ func TestPartsThatOverflowAreNoRivalsOfAFile(t *testing.T) {
 		t.Errorf("behind files, the rival is %d", got)
 	}
 }
+
+func TestABallotWhoseWithdrawalCameFirstHoldsUpNoRound(t *testing.T) {
+	r := newRig(t)
+	u := r.under("a")
+	r.propose(u, "b", 1) // so that the route is held
+	late := queryOf(u, "a", wire.Turn, 50)
+	r.Withdraw(&wire.Withdraw{Route: u.Route, Ballot: late.Version})
+	r.do(func() { r.Query(late) })
+	began := r.world.Elapsed()
+	r.do(func() { r.Query(queryOf(u, "a", wire.Turn, 60)) })
+	if took := r.world.Elapsed() - began; took > turnWait/10 {
+		t.Errorf("the next round waited for %v", took)
+	}
+}
+
+func TestACommitThatItsWriteBackHasOvertakenIsAcknowledged(t *testing.T) {
+	r := newRig(t)
+	u := r.under("a")
+	writeBack := func(counter uint64) (reply *wire.Reply) {
+		c := commitOf(u, "a", counter)
+		c.WriteBack = true
+		r.do(func() { reply = r.Commit(c) })
+		return reply
+	}
+	r.want(writeBack(50), wire.OK)
+	r.do(func() { r.Query(queryOf(u, "a", wire.Promise, 60)) })
+	r.want(r.commit(u, "a", 50), wire.OK)
+
+	// The promise's round has not seen this one.
+	r.want(writeBack(55), wire.BelowPromise)
+	r.want(r.commit(u, "a", 55), wire.BelowPromise)
+}
