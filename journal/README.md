@@ -327,12 +327,12 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Long writes were taken for late ones](long-writes-taken-for-late.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
-- [One member's reboot stops the control plane while a zone is down (open)](a-reboot-while-a-zone-is-down.md)
 - [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
 - [One member's reboot stopped the control plane while a zone was down](a-reboot-while-a-zone-is-down.md)
 - [The control plane never began if its first member was cut off from the servers](a-first-member-that-reached-no-server.md)
 - [A controller that half of the servers do not reach never gives way (open)](a-controller-that-some-servers-do-not-reach.md)
 - [A server that had been replaced counted against "most servers"](a-replaced-server-that-still-counted.md)
+- [Blank servers filled their links with copies of the config, and did not boot](a-link-full-of-snapshots.md)
 - [A secret was retired while a process did not answer](a-secret-retired-past-a-silent-process.md)
 - [Over TLS, a write that was held up undoes a later one (open)](a-held-up-write-over-tls.md)
 - [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)

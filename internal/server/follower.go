@@ -120,7 +120,7 @@ func (f *follower) hear(v config.Version, timeout time.Duration) (*config.Config
 
 // chase asks those who are known to be ahead, when the usual watch is slow to deliver.
 func (f *follower) chase() {
-	for turn := 0; f.lagging.Wait(env.Forever) && !f.tasks.Stopped(); turn++ {
+	for turn, timeout := 0, watchTimeout; f.lagging.Wait(env.Forever) && !f.tasks.Stopped(); turn++ {
 		f.mu.Lock()
 		wanted, ahead := f.wanted, f.ahead
 		f.mu.Unlock()
@@ -132,7 +132,14 @@ func (f *follower) chase() {
 		if s := cfg.Server(ahead); s != nil {
 			address = s.Address
 		}
-		_ = f.watch(address, 0, watchTimeout) // whoever is still ahead will be heard from again
+		// Whoever is still ahead will be heard from again. A blank server needs the whole config, which is sent
+		// even after it has given up, so asking again as soon would fill its link with copies.
+		err := f.watch(address, 0, timeout)
+		if errors.Is(err, wire.ErrTimeout) && f.newest.Current().Version == 0 {
+			timeout = min(4*timeout, slowestWatch)
+		} else {
+			timeout = watchTimeout
+		}
 	}
 }
 
