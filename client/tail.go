@@ -29,13 +29,13 @@ type tail struct {
 	rest       io.Reader
 }
 
-// follow appends the tail to an attempt's request.
+// follow appends the tail to an attempt's request. Whatever the body has beyond its length comes last, for the transport to complain of.
 func (t tail) follow(r *http.Request, u *upload) {
 	t.ctx = r.Context()
 	u.source = struct {
 		io.Reader
 		io.Closer
-	}{io.MultiReader(u.source, &t), u.source}
+	}{io.MultiReader(io.LimitReader(u.source, u.size), &t, u.source), u.source}
 	u.size += extension.TailBytes
 	r.ContentLength = u.size
 }

@@ -348,6 +348,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [`locate` showed a spare of five](a-spare-of-five.md)
 - [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)
 - [K46: two more ways to lose an outcome with no stall](two-more-lost-outcomes.md)
+- [A held-up Complete or copy brought a deleted file back](a-watch-that-began-late.md)
+- [A stream from an open pipe hung](a-tail-that-waited-for-an-end.md)
 
 ## Past runs
 

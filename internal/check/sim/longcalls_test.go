@@ -237,10 +237,7 @@ func TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile(t *testing.T) {
 			}
 			s.Run(time.Second)
 			if test.handover {
-				s.commandAndRun(t, 2*s.config.Settings.GracePeriod()+time.Minute, func(c *admin.Client) error {
-					_, err := c.Move(api.Move{Bucket: "b", Replace: 1})
-					return err
-				})
+				s.handOverAndForget()
 			}
 			if err := end(); !errors.Is(err, test.refusal) {
 				t.Errorf("the copy ends with %v, want %v", err, test.refusal)
@@ -250,6 +247,25 @@ func TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALongCopyThatWasHeldUpPastAForgottenDeleteBringsNoFileBack(t *testing.T) {
+	s := newSlowWriter(t)
+	caller := s.arrive(s.n, nil)
+	s.Run(time.Second)
+	s.do(t, s.nodes[0], putOf("b", "k", -1))
+	s.handOverAndForget()
+	err := s.tryFor(s.n, caller, writeK(object.Write{Long: true}))
+	if !errors.Is(err, coord.ErrLate) {
+		t.Errorf("the copy ends with %v", err)
+	}
+}
+
+func (s slowWriter) handOverAndForget() {
+	s.commandAndRun(s.t, 2*s.config.Settings.GracePeriod()+time.Minute, func(c *admin.Client) error {
+		_, err := c.Move(api.Move{Bucket: "b", Replace: 1})
+		return err
+	})
 }
 
 // The client of the first has given up unseen, and has begun the second.

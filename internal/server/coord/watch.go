@@ -27,7 +27,7 @@ type Watch struct {
 	stopped env.Latch
 
 	mu sync.Mutex
-	// last is the latest value that a look has found, and looked is when the latest look began.
+	// last is the latest value that a look has found, and looked is when the latest look began, or else the call.
 	// It is confirmed if it is above before.
 	last   record.Record
 	looked time.Duration
@@ -36,11 +36,14 @@ type Watch struct {
 // Watch begins to follow a key. waited is as in a Write. The Watch must be stopped.
 func (c *Coordinator) Watch(ref Ref, waited func() time.Duration) (*Watch, error) {
 	o := c.newOp(ref)
-	w := &Watch{c: c, waited: waited}
+	w := &Watch{c: c, waited: waited, looked: c.Runtime.Elapsed() - waited()}
 	err := o.run(func() error {
-		w.looked = c.Runtime.Elapsed()
+		began := c.Runtime.Elapsed()
 		t, err := o.query(question{intent: wire.Propose})
-		w.key, w.before, w.last = o.key, o.ceiling(t), t.winner
+		if err == nil {
+			w.key, w.before = o.key, o.ceiling(t)
+			w.note(began, &t.winner)
+		}
 		return err
 	})
 	if err != nil {
@@ -65,17 +68,22 @@ func (w *Watch) follow() {
 			continue
 		}
 		began := w.c.Runtime.Elapsed()
-		winner, err := (&reader{op: w.c.newOp(ByID(w.key))}).resolve()
-		_, unseen := w.seen()
-		if err != nil || winner.Origin.IsZero() && min(unseen, w.waited()) > w.c.Config().Settings.GracePeriod() {
-			continue // after so long, to find nothing says nothing
+		if winner, err := (&reader{op: w.c.newOp(ByID(w.key))}).resolve(); err == nil {
+			w.note(began, &winner)
 		}
-		w.mu.Lock()
-		w.looked = began
-		if winner.Origin.Above(w.last.Origin) {
-			w.last = winner
-		}
-		w.mu.Unlock()
+	}
+}
+
+// note takes what a look has found. After grace without one, to find nothing says nothing.
+func (w *Watch) note(began time.Duration, winner *record.Record) {
+	if _, unseen := w.seen(); winner.Origin.IsZero() && min(unseen, w.waited()) > w.c.Config().Settings.GracePeriod() {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.looked = began
+	if winner.Origin.Above(w.last.Origin) {
+		w.last = *winner
 	}
 }
 
