@@ -4,11 +4,14 @@
 
 **Cause.** [The fix of K8](haproxy-cut-healthy-transfers.md) took away the only thing that broke requests off. HAProxy 2.6 ends all of a backend's requests on a server or none, and has one timeout for an answer's first byte and its later ones.
 
-**Fix.** Small writes have a backend of their own, with 0.3.0's quick check, which breaks them off. For reads, `tcp-response inspect-delay` serves as a timeout for the first byte, after which HAProxy resends them.
+**Fix.** For reads, `tcp-response inspect-delay` serves as a timeout for the first byte, after which HAProxy resends them.
 While that delay runs, HAProxy passes a server's orderly close on to the client, and resends only after a reset. So a server's sockets are set to be reset if its process dies.
 
-**Still open.** A large upload, a copy, or a download that has begun waits for up to 62 s. For its first second a frozen server looks like a busy one, so whatever cuts those transfers in a second brings K8 back.
+**Tried and undone.** At 4f72bda small writes had a backend of their own, with 0.3.0's quick check, which broke them off. A second tester (a model) showed that this brought K8 back.
+After a stall of one second, `aws s3 sync` skipped files and exited 0, in 1 of 15 stalls. With TLS servers under load and no fault, up to 29% of small writes were cut. Both are worse than the wait.
 
-**Cost.** The file lists the servers twice. A healthy read that takes over 800 ms to begin is sent twice. A server that is too busy to answer two checks of 350 ms loses its small writes, which SDKs send again.
+**Still open.** A write, or a download that has begun, waits for up to 62 s.
 
-**Test.** `TestHAProxyLeavesAFrozenServer` has its limit of 5 s again. `TestHAProxySendsAReadElsewhereIfItsServerFreezes`, `TestHAProxyBreaksOffASmallWriteIfItsServerFreezes`, `TestHAProxyCutsNoDownloadFromABusyServer`, `TestAServerThatDiesResetsItsConnections`. `TestHAProxyBreaksOffALargeUploadIfItsServerFreezes` is expected to fail.
+**Cost.** A healthy read that takes over 800 ms to begin is sent twice.
+
+**Test.** `TestHAProxySendsAReadElsewhereIfItsServerFreezes`, `TestHAProxyCutsNoDownloadFromABusyServer`, `TestAServerThatDiesResetsItsConnections`. `TestHAProxyLeavesAFrozenServerAndKeepsItsRequests` holds that no write is broken off. `TestHAProxyBreaksOffAWriteIfItsServerFreezes` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a server only gets no new requests. The file takes TLS servers and hundreds of headers, and answers in S3's errors.
 
-**Cost.** A call that had reached a paused server waited for up to 50 s. Now [only large transfers do](a-call-that-waited-behind-haproxy.md).
+**Cost.** A call that had reached a paused server waited for up to 50 s. Now [reads no longer do](a-call-that-waited-behind-haproxy.md).
 
 **Test.** `TestHAProxyEndsADownloadFromAServerThatHasStopped`, `TestTheAWSCLIWorksThroughHAProxyWithTLS`.

@@ -71,7 +71,7 @@ func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
 	})
 }
 
-func TestHAProxyLeavesAFrozenServer(t *testing.T) {
+func TestHAProxyFailsNoCallWhenAServerFreezes(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []storm.Fault{storm.Pause, storm.Cut} {
 		t.Run(string(fault), func(t *testing.T) { stormWithSickServer(t, fault, haproxyConfig) })

@@ -20,14 +20,13 @@ import (
 	"baton.example/baton/internal/ops/local"
 )
 
-// sendToAServerThatFreezes returns the status of a call whose server freezes as it gets it, and how many servers got it.
+// sendToAServerThatFreezes returns the status of a call whose server freezes as it gets it.
 // The other server could answer it. The status is 0 if none comes in time.
-func sendToAServerThatFreezes(t *testing.T, method, body string) (status int, got int32) {
-	var frozen, arrivals atomic.Int32
+func sendToAServerThatFreezes(t *testing.T, method, body string) int {
+	var frozen atomic.Int32
 	stub := func(id int32) string {
 		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/files/k" {
-				arrivals.Add(1)
 				frozen.CompareAndSwap(0, id)
 			}
 			if frozen.Load() == id {
@@ -43,22 +42,16 @@ func sendToAServerThatFreezes(t *testing.T, method, body string) (status int, go
 	r, err := http.NewRequestWithContext(ctx, method, url+"/files/k", strings.NewReader(body))
 	must(t, err)
 	began := time.Now()
-	status, _ = send(r)
+	status, _ := send(r)
 	t.Logf("%s got %d after %v", method, status, time.Since(began))
-	return status, arrivals.Load()
+	return status
 }
 
 func TestHAProxySendsAReadElsewhereIfItsServerFreezes(t *testing.T) {
 	for _, method := range []string{http.MethodGet, http.MethodHead} {
-		status, _ := sendToAServerThatFreezes(t, method, "")
+		status := sendToAServerThatFreezes(t, method, "")
 		same(t, "the status", status, http.StatusOK)
 	}
-}
-
-func TestHAProxyBreaksOffASmallWriteIfItsServerFreezes(t *testing.T) {
-	status, got := sendToAServerThatFreezes(t, http.MethodPut, "saved")
-	same(t, "the status", status, http.StatusInternalServerError)
-	same(t, "how many servers got the write", got, 1)
 }
 
 // The server is silent for seconds, even to checks: before its answer begins, and again in the middle.

@@ -84,12 +84,11 @@ func TestHAProxyEndsAConnectionWhoseBodyWasRefused(t *testing.T) {
 	same(t, "whether the connection ends", response.Close, true)
 }
 
-func TestHAProxyLeavesAFrozenServerAndKeepsItsTransfers(t *testing.T) {
+func TestHAProxyLeavesAFrozenServerAndKeepsItsRequests(t *testing.T) {
 	var frozen atomic.Bool
 	arrived, thaw := make(chan struct{}), make(chan struct{})
 	first := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/held" {
-			_, _ = io.Copy(io.Discard, r.Body)
 			frozen.Store(true)
 			close(arrived)
 		}
@@ -99,8 +98,8 @@ func TestHAProxyLeavesAFrozenServerAndKeepsItsTransfers(t *testing.T) {
 	}))
 	t.Cleanup(first.Close)
 	url := behindHAProxy(t, first.URL)
-	status := func(path string, size int) int {
-		r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url+path, bytes.NewReader(make([]byte, size)))
+	status := func(path string) int {
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url+path, nil)
 		if err != nil {
 			return 0
 		}
@@ -108,11 +107,11 @@ func TestHAProxyLeavesAFrozenServerAndKeepsItsTransfers(t *testing.T) {
 		return status
 	}
 	held, left := make(chan int, 1), make(chan struct{}, 1)
-	go func() { held <- status("/held", 2<<20) }()
+	go func() { held <- status("/held") }()
 	<-arrived
 	for giveUp := time.Now().Add(30 * time.Second); len(left) == 0 && time.Now().Before(giveUp); time.Sleep(250 * time.Millisecond) {
 		go func() {
-			if status("/new", 0) == http.StatusServiceUnavailable { // there is no other server
+			if status("/new") == http.StatusServiceUnavailable { // there is no other server
 				select {
 				case left <- struct{}{}:
 				default:

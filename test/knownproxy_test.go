@@ -7,17 +7,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"testing"
 
 	"baton.example/baton/internal/check/known"
 )
 
-func TestHAProxyBreaksOffALargeUploadIfItsServerFreezes(t *testing.T) {
+func TestHAProxyBreaksOffAWriteIfItsServerFreezes(t *testing.T) {
 	t.Parallel()
 	var broken error
-	if status, _ := sendToAServerThatFreezes(t, http.MethodPut, strings.Repeat("x", 2<<20)); status == 0 {
-		broken = errors.New("the upload is still waiting")
+	if sendToAServerThatFreezes(t, http.MethodPut, "saved") == 0 {
+		broken = errors.New("the write is still waiting")
 	}
 	known.Bug(t, broken)
 }

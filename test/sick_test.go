@@ -12,7 +12,7 @@ import (
 )
 
 // stormWithSickServer runs a small storm whose plain clients use every server, and never time out.
-// The fault outlasts singleFaultLimit, so a call that waits for the victim fails the test.
+// The fault outlasts singleFaultLimit, so with no balancer a call that waits for the victim fails the test.
 func stormWithSickServer(t *testing.T, fault storm.Fault, balancer string) {
 	share(t)
 	program := filepath.Join(t.TempDir(), "baton")
@@ -26,7 +26,11 @@ func stormWithSickServer(t *testing.T, fault storm.Fault, balancer string) {
 		t.Log(figures)
 	}
 	must(t, err)
-	if longest := time.Duration(figures.Span.Max * float64(time.Millisecond)); longest > singleFaultLimit {
+	limit := singleFaultLimit
+	if balancer != "" {
+		limit += o.Outage // it breaks off no request, so those that the server had wait for it
+	}
+	if longest := time.Duration(figures.Span.Max * float64(time.Millisecond)); longest > limit {
 		t.Errorf("a call waited %v", longest)
 	}
 }
