@@ -18,13 +18,14 @@ const (
 	ReservationHeader = "X-Baton-Reservation"
 	// OnceHeader comes with a reservation that only one server will ever get. It then outlasts handovers.
 	OnceHeader = "X-Baton-Once"
-	// CallHeader, in requests with ReserveParam, is the same random text in all those of one write. They are then not each other's rivals.
+	// CallHeader has the same random text in all of one write's requests with ReserveParam. They are then not each other's rivals.
 	// Its name is not of the others' family, since older servers refuse those that they do not know.
 	CallHeader = "Baton-Call"
 	// TailHeader comes with OnceHeader, if it came with the reservation. The body is then followed by TailBytes more, which Content-Length
 	// counts and the signature does not. They are spaces, after a newer token if the client has one. That shows that it had not given up.
 	TailHeader = "X-Baton-Tail"
-	TailBytes  = 512
+	// TailBytes is the length of what TailHeader announces.
+	TailBytes = 512
 	// TimeHeader has the cluster's time in Unix nanoseconds, in the responses to ReserveParam and ReadyPath. A write that has
 	// no reservation sends it back, and so undoes nothing that began later. A cluster that gives none knows no OnceHeader either.
 	TimeHeader = "X-Baton-Time"

@@ -54,7 +54,8 @@ func (m *Mirror) followHistory(ctx context.Context) error {
 		if next.Point == "" { // an older server has answered
 			next.Point = known.Point
 		}
-		if next.Rollbacks = known.Rollbacks; wentBack {
+		next.Rollbacks = known.Rollbacks
+		if wentBack {
 			next.Rollbacks++
 		}
 	}

@@ -217,7 +217,8 @@ func (t *claimTable) pop() (_ keptClaim, last bool) {
 func (t *claimTable) drop(c keptClaim) {
 	t.add(c.key.Bucket, demand{}.minus(c.demand))
 	delete(t.claims, c.id)
-	if delete(t.replacing[c.key.Bucket], c.id); len(t.replacing[c.key.Bucket]) == 0 {
+	delete(t.replacing[c.key.Bucket], c.id)
+	if len(t.replacing[c.key.Bucket]) == 0 {
 		delete(t.replacing, c.key.Bucket)
 	}
 }
