@@ -344,6 +344,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
 - [A lost file could not be restored under its quota](a-lost-file-and-its-quota.md)
 - [A restore brought back a file that was deleted ahead of it (partly open)](a-delete-ahead-of-a-restore.md)
+- [A restore filled a bucket that had been deleted and made again](a-bucket-deleted-ahead-of-a-restore.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
 - [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)

@@ -95,6 +95,26 @@ func TestARestoreUndoesNoDeleteInABucketThatItHasCreated(t *testing.T) {
 	must(t, errors.Join(u.expect("designs", "late", nil), u.expect("stuck", "late", nil)))
 }
 
+// A new bucket of the same name would take deletes, and the restore's writes too.
+func TestABucketThatARestoreHasYetToFillCannotBeDeleted(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s2"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	troubled := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		refuse := r.Method == http.MethodPut && r.URL.Path == "/designs/k"
+		if refuse {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refuse
+	})
+	mirrored(t, vault.File, troubled, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--restore")
+	wantCode(t, "deleting the bucket ahead of the restore", "BucketIsBeingRestored", u.deleteBucket("designs"))
+
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore")
+	must(t, errors.Join(u.delete("designs", "k"), u.deleteBucket("designs")))
+}
+
 // The proxy makes the file look as if it had just been saved, and then plays the salvage.
 func TestABackupKeepsAVersionThatWasNewWhenItWasCopied(t *testing.T) {
 	share(t)

@@ -84,6 +84,9 @@ func (q *request) headBucket() error {
 }
 
 func (q *request) deleteBucket() error {
+	if err := q.refuseWhileRestoring(); err != nil {
+		return err
+	}
 	if err := q.deleting("", func() error { return q.Backend.DeleteBucket(q.bucket) }); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func (q *request) deleteObject() error {
 	return q.respond(http.StatusNoContent)
 }
 
-// refuseWhileRestoring keeps a file from being deleted ahead of a restore, which would bring it back.
+// refuseWhileRestoring keeps a file or its bucket from being deleted ahead of a restore, which would bring the file back.
 func (q *request) refuseWhileRestoring() error {
 	restoring, err := q.Backend.Restoring(q.bucket)
 	if restoring {
