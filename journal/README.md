@@ -263,6 +263,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Failed TLS handshakes flooded the log](handshakes-that-flooded-the-log.md)
 - [A hung peer looked quick in the metrics](a-hung-peer-that-looked-quick.md)
 - [A redeploy made nginx refuse everybody](a-redeploy-shut-nginx.md)
+- [nginx did not start in front of 40 servers](nginx-and-forty-servers.md)
 - [Behind a proxy, a form got an http URL](a-forms-location-behind-a-proxy.md)
 - [Behind HAProxy, `aws s3 sync` skipped files and exited 0 (open)](a-sync-that-skipped-files.md)
 - [Slow readers of listings took memory without bound (K121)](slow-readers-of-listings.md)

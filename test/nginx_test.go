@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -20,7 +21,7 @@ import (
 	"baton.example/baton/internal/sys/certs"
 )
 
-// behindNginx runs deploy/nginx.conf in front of three servers, under a main file that turns compression on.
+// behindNginx runs deploy/nginx.conf in front of the servers, under a main file that turns compression on.
 func behindNginx(t *testing.T, endpoints ...string) (url, dir string) {
 	port, release, err := local.FreePorts(1)
 	must(t, err)
@@ -30,9 +31,6 @@ func behindNginx(t *testing.T, endpoints ...string) (url, dir string) {
 	site, err := os.ReadFile("../deploy/nginx.conf")
 	must(t, err)
 	changes := []string{"listen 443", "listen " + address, "/etc/nginx/baton", dir, "/var/log/nginx", dir}
-	for i := range 3 {
-		changes = append(changes, fmt.Sprintf("10.0.0.%d:9000", i+1), strings.TrimPrefix(endpoints[i], "http://"))
-	}
 	// A single process never changes its user. But when root starts it, nginx still looks up the workers' user, whose default may
 	// not exist.
 	config := "user root; daemon off; master_process off; pid nginx.pid; events {} http {\naccess_log off; gzip on; gzip_types *;\n"
@@ -40,7 +38,7 @@ func behindNginx(t *testing.T, endpoints ...string) (url, dir string) {
 		config += kind + "_temp_path " + kind + ";\n"
 	}
 	path := filepath.Join(dir, "nginx.conf")
-	must(t, os.WriteFile(path, []byte(config+strings.NewReplacer(changes...).Replace(string(site))+"}\n"), 0o600))
+	must(t, os.WriteFile(path, []byte(config+strings.NewReplacer(changes...).Replace(withServers(string(site), endpoints))+"}\n"), 0o600))
 	flags := []string{"-p", dir, "-c", path, "-e", "stderr"}
 	if out, err := exec.Command("nginx", append(flags, "-t")...).CombinedOutput(); err != nil {
 		t.Fatalf("nginx: %v: %s", err, out)
@@ -57,6 +55,28 @@ func behindNginx(t *testing.T, endpoints ...string) (url, dir string) {
 		return err
 	})
 	return "https://" + address, dir
+}
+
+// withServers repeats each line of the first example server for every endpoint, and drops those of the other examples.
+func withServers(site string, endpoints []string) string {
+	var changed strings.Builder
+	for line := range strings.Lines(site) {
+		switch {
+		case strings.Contains(line, "10.0.0.1:9000"):
+			for _, endpoint := range endpoints {
+				changed.WriteString(strings.Replace(line, "10.0.0.1:9000", strings.TrimPrefix(endpoint, "http://"), 1))
+			}
+		case !strings.Contains(line, "10.0.0."):
+			changed.WriteString(line)
+		}
+	}
+	return changed.String()
+}
+
+func TestNginxStartsInFrontOfAThousandServers(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	behindNginx(t, slices.Repeat([]string{server.URL}, 1000)...)
 }
 
 // throughNginx sends one request to a handler, by way of a new nginx and a connection that has been used before.
