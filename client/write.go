@@ -36,6 +36,8 @@ const (
 	longUpload = time.Minute
 	// maxExpiries is how many reservations of one write may expire before it fails.
 	maxExpiries = 8
+	// datedDoubt is how old a write's date must be for every server to take the write for late, with a margin for their clocks.
+	datedDoubt = 150 * time.Millisecond
 )
 
 // writeState is what all attempts of one write share, also across the SDK's retries, which run one after another.
@@ -127,6 +129,7 @@ func (k *call) writeOnce(state *writeState) (*http.Response, error) {
 			closeBody(k.request)
 			return nil, err
 		}
+		defer k.outwaitDate(state, time.Now())
 	case !state.unreserved && !state.shared():
 		refusal, err := k.reserve(state)
 		if state.token == "" && !state.unreserved {
@@ -239,4 +242,12 @@ func (k *call) date() error {
 	}
 	k.first = asking.winner.server
 	return response.Body.Close()
+}
+
+// outwaitDate keeps the caller of a failed write from beginning another, for as long as the first could land on top of it.
+// No context ends that wait.
+func (k *call) outwaitDate(state *writeState, dated time.Time) {
+	if state.uncertain && k.request.Header[extension.TimeHeader] != nil && (k.winner == nil || !k.winner.succeeded()) {
+		time.Sleep(datedDoubt - time.Since(dated))
+	}
 }

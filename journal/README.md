@@ -324,6 +324,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Behind HAProxy, calls waited a minute for a paused server (partly open)](a-call-that-waited-behind-haproxy.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
 - [Late calls of the Go client undid later ones](late-calls-of-the-go-client.md)
+- [A held-up write brought a file back after two moves](a-delete-that-two-moves-hid.md)
+- [A held-back stream of the Go client brought a deleted file back](a-stream-that-outlasted-a-tombstone.md)
+- [A DeleteObjects that was given up at once deleted a later save](a-dated-call-that-was-given-up-at-once.md)
 - [Late calls on buckets undid later ones](late-calls-on-buckets.md)
 - [Long writes were taken for late ones](long-writes-taken-for-late.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)

@@ -16,6 +16,7 @@ import (
 
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/server/coord"
 )
 
 func TestAStreamOutlastsAHandover(t *testing.T) {
@@ -45,6 +46,22 @@ func TestAWriteThatTakesNoReservationIsDated(t *testing.T) {
 	c.must(err)
 	if !dated.Load() {
 		t.Error("it came with no date")
+	}
+}
+
+// A server lets a call go above whatever it finds until its date is 100 ms old. So its caller must begin nothing before then.
+func TestADatedWriteIsNotGivenUpWhileItCanPassForPrompt(t *testing.T) {
+	c := start(t)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	c.injectFirst(1, http.MethodPut, func(_ int, _ http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		giveUp()
+		c.pause()
+	})
+	began := time.Now()
+	_, err := c.sdk.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("other")})
+	if took := time.Since(began); !errors.Is(err, client.ErrIndeterminate) || took <= coord.Prompt {
+		t.Errorf("after %v: %v", took, err)
 	}
 }
 

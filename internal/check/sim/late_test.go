@@ -88,6 +88,31 @@ func TestAWriteThatWasHeldUpSucceedsIfNothingFollowedIt(t *testing.T) {
 	s.mustRead(slow)
 }
 
+// Grace keeps a tombstone where it is, but new owners pull none from before the floor.
+func TestAWriteThatWasHeldUpPastTwoMovesBringsNoFileBack(t *testing.T) {
+	s := newScriptWithGrace(t, 5*time.Minute)
+	s.keepInline()
+	n := s.outsider()
+	heal := s.block(queries().from(n))
+	old := s.beginPut(n, false)
+	s.wait(300 * ms)
+	s.remove()
+	for range 2 {
+		next := s.chain().Last().Num + 1
+		s.outside.Do(time.Minute, func() {
+			if _, err := s.operator().Move(api.Move{Bucket: filesBucket, Replace: config.Copies, In: time.Second}); err != nil {
+				s.Fail(err)
+			}
+		})
+		s.until("the move's end", func() bool { return s.chain().Floor() == next })
+	}
+	heal()
+	s.until("the old put's end", func() bool { return old.Outcome != history.Unknown })
+	if got := s.read(); got != history.Absent {
+		t.Errorf("a read finds %v", got)
+	}
+}
+
 func TestAWriteThatWasHeldUpPastAForgottenDeleteBringsNoFileBack(t *testing.T) {
 	s := newScript(t)
 	s.keepInline()

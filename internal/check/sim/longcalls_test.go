@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -214,19 +216,42 @@ func saveKInParts(etag string) func(*object.Service) error {
 	}
 }
 
+// moveTwice replaces all the owners twice, in ten seconds.
+func (s slowWriter) moveTwice() {
+	for range 2 {
+		s.commandAndRun(s.t, aWhile, func(c *admin.Client) error {
+			_, err := c.Move(api.Move{Bucket: "b", Replace: config.Copies, In: time.Second})
+			return err
+		})
+	}
+}
+
+func TestALongCopyOutlastsTwoMovesWithinGraceAndUndoesNoDelete(t *testing.T) {
+	for deleted, want := range map[bool]string{false: "copy", true: ""} {
+		s := newSlowWriterWithGrace(t, 5*time.Minute)
+		end := s.copyK()
+		s.Run(time.Second)
+		if deleted {
+			s.do(t, s.nodes[0], putOf("b", "k", -1))
+		}
+		s.moveTwice()
+		succeeds(t, end())
+		if got := s.metaOfK().ETag; got != want {
+			t.Errorf("a read finds %q, want %q", got, want)
+		}
+	}
+}
+
 func TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile(t *testing.T) {
-	accept := func(*record.Record) error { return nil }
 	for name, test := range map[string]struct {
 		meanwhile func(*object.Service) error
 		handover  bool
-		refusal   error
 		want      string
 	}{
-		"a save":              {meanwhile: saveK("saved", nil), want: "saved"},
-		"a save in parts":     {meanwhile: saveKInParts("saved"), want: "saved"},
-		"a handover":          {handover: true, want: "copy"},
-		"a forgotten delete":  {meanwhile: putOf("b", "k", -1), handover: true},
-		"a conditional write": {meanwhile: saveK("saved", accept), refusal: coord.ErrLate, want: "saved"}, // it cannot go before or after that
+		"a save":             {meanwhile: saveK("saved", nil), want: "saved"},
+		"a save in parts":    {meanwhile: saveKInParts("saved"), want: "saved"},
+		"a handover":         {handover: true, want: "copy"},
+		"a forgotten delete": {meanwhile: putOf("b", "k", -1), handover: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSlowWriter(t)
@@ -239,13 +264,48 @@ func TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile(t *testing.T) {
 			if test.handover {
 				s.handOverAndForget()
 			}
-			if err := end(); !errors.Is(err, test.refusal) {
-				t.Errorf("the copy ends with %v, want %v", err, test.refusal)
-			}
+			succeeds(t, end())
 			if got := s.metaOfK().ETag; got != test.want {
 				t.Errorf("a read finds %q, want %q", got, test.want)
 			}
 		})
+	}
+}
+
+// The copy can go neither before nor after the conditional write.
+func TestALongCopyOutlastsAConditionalWrite(t *testing.T) {
+	s := newSlowWriter(t)
+	end := s.copyK()
+	s.Run(time.Second)
+	s.do(t, s.nodes[0], saveK("saved", func(*record.Record) error { return nil }))
+	s.Run(time.Second)
+	refusal := only(t, coord.ErrLate, end())
+	if got := s.metaOfK().ETag; got != "saved" {
+		t.Fatalf("a read finds %q", got)
+	}
+	known.Bug(t, refusal)
+}
+
+// The network holds the write back, so its server sees no wait.
+func TestAWriteThatIsSentOnceBringsNoFileBackOnceItsDeleteIsForgotten(t *testing.T) {
+	for name, forget := range map[string]func(slowWriter){
+		"after grace":     slowWriter.handOverAndForget,
+		"after two moves": slowWriter.moveTwice,
+	} {
+		for _, long := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", long ", long), func(t *testing.T) {
+				s := newSlowWriterWithGrace(t, time.Minute)
+				var since coord.Reservation
+				s.do(t, s.n, func(c *object.Service) (err error) { since, err = c.Reserve("b", "k"); return err })
+				s.Run(time.Second)
+				s.do(t, s.nodes[0], putOf("b", "k", -1))
+				forget(s)
+				err := s.tryFor(s.n, s.arrive(s.n, nil), writeK(object.Write{Since: &since, Long: long}))
+				if !errors.Is(err, coord.ErrReservationExpired) {
+					t.Errorf("the write ends with %v", err)
+				}
+			})
+		}
 	}
 }
 
@@ -310,8 +370,10 @@ type slowWriter struct {
 	n *node
 }
 
-func newSlowWriter(t *testing.T) slowWriter {
-	s := scripted(t, 6, time.Hour, "b")
+func newSlowWriter(t *testing.T) slowWriter { return newSlowWriterWithGrace(t, 2*time.Second) }
+
+func newSlowWriterWithGrace(t *testing.T, grace time.Duration) slowWriter {
+	s := scriptedWith(t, 6, config.Settings{LookBack: time.Second, RenewEvery: time.Hour, Grace: grace, ReplaceAfter: time.Hour}, "b")
 	s.Run(aWhile)
 	return slowWriter{s, t, s.nonOwners()[0]}
 }

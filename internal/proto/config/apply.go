@@ -219,6 +219,9 @@ func (e *editor) complete(p Progress) error {
 		if p.Window != r.Last().Num || p.Window != r.AllPulled || r.Last().Loan {
 			return errors.New("only a last window that all have pulled, and that is no loan, can complete")
 		}
+		if e.Format >= formerFloorFormat && p.Window > r.Floor() {
+			r.FormerFloor = r.Windows[0].Start
+		}
 		r.Windows = []Window{*r.Last()}
 		return nil
 	})

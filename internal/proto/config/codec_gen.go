@@ -6879,12 +6879,16 @@ func (z Role) Msgsize() (s int) {
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Upgrade == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.FormerFloor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6967,6 +6971,11 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "FormerFloor"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
+			o = msgp.AppendInt64(o, int64(z.FormerFloor))
 		}
 	}
 	return
@@ -7124,6 +7133,16 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "FormerFloor":
+			{
+				var zb0007 int64
+				zb0007, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerFloor")
+					return
+				}
+				z.FormerFloor = Time(zb0007)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7156,6 +7175,7 @@ func (z *Route) Msgsize() (s int) {
 	} else {
 		s += z.Upgrade.Msgsize()
 	}
+	s += 12 + msgp.Int64Size
 	return
 }
 

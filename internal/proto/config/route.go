@@ -3,6 +3,7 @@ package config
 import (
 	"slices"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -94,6 +95,18 @@ type Route struct {
 	Planned   []Planned        // in order of start
 	Vouched   []Vouch
 	Upgrade   *Upgrade `msg:",omitempty"` // nil unless its bucket was made in format 1
+	// FormerFloor is the start of the floor before this one. It is zero if this one completed below formerFloorFormat.
+	FormerFloor Time `msg:",omitempty"`
+}
+
+const formerFloorFormat format.Level = 4
+
+// TombstonesSince returns the start of the floor under which a window's owners pull. They are sent no tombstone from before it.
+func (r *Route) TombstonesSince(n record.WindowNum) Time {
+	if n > r.Floor() {
+		return r.Windows[0].Start
+	}
+	return r.FormerFloor
 }
 
 // Floor returns the last window that completed.

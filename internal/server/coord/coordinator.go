@@ -38,6 +38,7 @@ type Coordinator struct {
 	guard Guard
 	// commits is how long a commit takes. The wait for a rival grows with it.
 	commits *env.Usual
+	dated   bool
 }
 
 // Guard says why a request may not use a bucket, or returns nil. It gets nil for a bucket that does not exist.
@@ -45,11 +46,15 @@ type Guard func(*config.Config, *config.Bucket) error
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
-	return &Coordinator{o, func(*config.Config, *config.Bucket) error { return nil }, new(env.Usual)}
+	return &Coordinator{Options: o, guard: func(*config.Config, *config.Bucket) error { return nil }, commits: new(env.Usual)}
 }
 
 // Guarded returns a Coordinator whose requests must get past a guard on every pass.
-func (c *Coordinator) Guarded(g Guard) *Coordinator { return &Coordinator{c.Options, g, c.commits} }
+func (c *Coordinator) Guarded(g Guard) *Coordinator {
+	guarded := *c
+	guarded.guard = g
+	return &guarded
+}
 
 // Config returns this server's copy of the config.
 func (c *Coordinator) Config() *config.Config { return c.Feed.Current() }

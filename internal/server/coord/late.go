@@ -29,7 +29,22 @@ const (
 var ErrLate = fmt.Errorf("%w: the call was held up, and a later one has passed it", ErrUnavailable)
 
 // Late reports whether a call that has waited for so long may have lost its client, and been followed by another.
-func (c *Coordinator) Late(waited time.Duration) bool { return waited > Prompt+2*c.commits.Time() }
+func (c *Coordinator) Late(waited time.Duration) bool { return waited > Prompt+2*c.allowedCommit() }
+
+// Dated returns a Coordinator for a call whose client has dated it. That client begins nothing else until Prompt is over.
+func (c *Coordinator) Dated() *Coordinator {
+	dated := *c
+	dated.dated = true
+	return &dated
+}
+
+// allowedCommit is the unit in which a call may wait beyond Prompt, and not be late.
+func (c *Coordinator) allowedCommit() time.Duration {
+	if c.dated {
+		return 0
+	}
+	return c.commits.Time()
+}
 
 // Within reports whether an instant of the cluster's time lies in the span that ends now. One that lies ahead comes
 // from clocks that were wrong, and says nothing. Only refusals may rest on this.
@@ -45,7 +60,7 @@ func (w *writer) waited() (time.Duration, bool) {
 	}
 	waited := w.Waited()
 	if w.If != nil {
-		return waited, w.Late(waited - turnCommits*w.commits.Time())
+		return waited, w.Late(waited - turnCommits*w.allowedCommit())
 	}
 	return waited, w.Late(waited)
 }
@@ -96,13 +111,36 @@ func (w *writer) yieldTo(winner *record.Record) error {
 	if w.cameLater(cmp.Or(latest.Began, latest.Origin.Counter)) || w.Since != nil && (latest.Origin.Above(*w.before) || w.key.Bucket != w.Since.Bucket) {
 		return ErrLate
 	}
-	// A delete that came later has left no trace, if the floor has passed it and grace is over.
-	// The owners may know of a higher floor than this server, but of none above the window that they have answered for.
-	unseen = min(unseen, waited)
-	if late && w.Value.Live && winner.Origin.IsZero() && unseen > w.config.Settings.GracePeriod() && w.Within(unseen, w.window.Start) {
+	if w.Value.Live && winner.Origin.IsZero() && (late && w.mayMissDelete(min(unseen, waited)) || w.mayMissDeleteSinceReserved()) {
 		return ErrLate
 	}
 	return nil
+}
+
+// mayMissDeleteSinceReserved is mayMissDelete for a write that is sent only once. The network may have held it back unseen.
+func (w *writer) mayMissDeleteSinceReserved() bool {
+	unseen := w.ageOf(w.Since)
+	if watch := w.watch(); watch != nil && !watch.beganTooLate {
+		_, unwatched := watch.seen()
+		unseen = min(unseen, unwatched)
+	}
+	return w.Late(unseen) && w.mayMissDelete(unseen)
+}
+
+// ageOf returns zero for no reservation.
+func (c *Coordinator) ageOf(r *Reservation) time.Duration {
+	if r == nil {
+		return 0
+	}
+	return c.Now().Sub(r.At.Std())
+}
+
+// mayMissDelete reports whether a delete within the span that ends now may have left no trace on the window's owners.
+// They forget it once the floor has passed it and grace is over, and new owners are not sent it even within grace.
+// The owners may know of a higher floor than this server, but of none above the window that they have answered for.
+func (o *op) mayMissDelete(span time.Duration) bool {
+	forgotten := span > o.config.Settings.GracePeriod() && o.Within(span, o.window.Start)
+	return forgotten || o.Within(span, o.chain.TombstonesSince(o.window.Num))
 }
 
 // adoptSince gives a write that is sent only once its place. A plain one has the reserved version for as long as it can keep it.

@@ -23,8 +23,10 @@ type Watch struct {
 	key    record.Key
 	waited func() time.Duration
 	// before is the key's ceiling as the call began.
-	before  record.Version
-	stopped env.Latch
+	before record.Version
+	// beganTooLate is set if the first look may have missed a delete that followed the call's reservation.
+	beganTooLate bool
+	stopped      env.Latch
 
 	mu sync.Mutex
 	// last is the latest value that a look has found, and looked is when the latest look began, or else the call.
@@ -33,8 +35,8 @@ type Watch struct {
 	looked time.Duration
 }
 
-// Watch begins to follow a key. waited is as in a Write. The Watch must be stopped.
-func (c *Coordinator) Watch(ref Ref, waited func() time.Duration) (*Watch, error) {
+// Watch begins to follow a key. waited and since are as in a Write. The Watch must be stopped.
+func (c *Coordinator) Watch(ref Ref, waited func() time.Duration, since *Reservation) (*Watch, error) {
 	o := c.newOp(ref)
 	w := &Watch{c: c, waited: waited, looked: c.Runtime.Elapsed() - waited()}
 	err := o.run(func() error {
@@ -42,7 +44,8 @@ func (c *Coordinator) Watch(ref Ref, waited func() time.Duration) (*Watch, error
 		t, err := o.query(question{intent: wire.Propose})
 		if err == nil {
 			w.key, w.before = o.key, o.ceiling(t)
-			w.note(began, &t.winner)
+			w.beganTooLate = since != nil && t.winner.Origin.IsZero() && o.mayMissDelete(c.ageOf(since))
+			w.note(o, began, &t.winner)
 		}
 		return err
 	})
@@ -64,19 +67,31 @@ func (w *Watch) Stop() {
 func (w *Watch) follow() {
 	interval := func() time.Duration { return max(w.c.Config().Settings.GracePeriod()/looksPerGrace, Prompt) }
 	for !w.stopped.Wait(w.c.Runtime, min(interval(), watchTick)) {
-		if _, unseen := w.seen(); min(unseen, w.waited()) < interval() {
+		if unseen := w.unseen(); unseen < interval() && !w.windowBegan(unseen) {
 			continue
 		}
-		began := w.c.Runtime.Elapsed()
-		if winner, err := (&reader{op: w.c.newOp(ByID(w.key))}).resolve(); err == nil {
-			w.note(began, &winner)
+		began, o := w.c.Runtime.Elapsed(), w.c.newOp(ByID(w.key))
+		if winner, err := (&reader{op: o}).resolve(); err == nil {
+			w.note(o, began, &winner)
 		}
 	}
 }
 
-// note takes what a look has found. After grace without one, to find nothing says nothing.
-func (w *Watch) note(began time.Duration, winner *record.Record) {
-	if _, unseen := w.seen(); winner.Origin.IsZero() && min(unseen, w.waited()) > w.c.Config().Settings.GracePeriod() {
+// windowBegan reports whether the key has had a new window within a span. The next one's owners may not be sent its tombstone.
+func (w *Watch) windowBegan(span time.Duration) bool {
+	route := w.c.Config().RouteOf(w.key)
+	return route != nil && w.c.Within(span, route.Last().Start)
+}
+
+// unseen returns for how long the call has waited with no look at its key.
+func (w *Watch) unseen() time.Duration {
+	_, unseen := w.seen()
+	return min(unseen, w.waited())
+}
+
+// note takes what a look has found. To find nothing says nothing if a delete since the last look may have left no trace.
+func (w *Watch) note(look *op, began time.Duration, winner *record.Record) {
+	if winner.Origin.IsZero() && look.mayMissDelete(w.unseen()) {
 		return
 	}
 	w.mu.Lock()

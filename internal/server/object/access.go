@@ -17,6 +17,8 @@ type Caller struct {
 	Found  record.BucketID
 	// Age says how long ago the request's first bytes reached this machine, and Waited how long ago its last did.
 	Age, Waited func() time.Duration
+	// Dated is set if both go by a date that the client has sent.
+	Dated bool
 	// Unmetered exempts the request from quotas. It is for the root's restore of a lost file, whose bytes are counted and stored nowhere.
 	Unmetered bool
 	// Abandoned is as in a coord.Write.
@@ -34,6 +36,9 @@ func (s *Service) For(c Caller) *Service {
 	confined := *s
 	confined.caller = c
 	confined.Records = s.Records.Guarded(func(cfg *config.Config, b *config.Bucket) error { return confined.check(cfg, b, config.Read) })
+	if c.Dated {
+		confined.Records = confined.Records.Dated()
+	}
 	return &confined
 }
 

@@ -41,7 +41,7 @@ func (s *Service) Complete(req Completion) (file record.Record, err error) {
 	m, _, err := s.findUpload(req.Bucket, req.Upload)
 	var watch *coord.Watch
 	if err == nil {
-		watch, err = s.Records.Watch(m.ref(m.File), waited)
+		watch, err = s.Records.Watch(m.ref(m.File), waited, req.Since)
 		defer watch.Stop()
 	}
 	if err == nil {

@@ -27,7 +27,7 @@ func (s *Service) Stage(req Write) (Staged, error) {
 	}
 	c := &content{Service: s, req: req, ref: coord.Named(req.Bucket, req.Key), key: record.Key{Bucket: bucket.ID, Name: req.Key}}
 	if req.Long && req.Reserved == nil {
-		if c.watch, err = s.Records.Watch(c.ref, s.waited()); err != nil {
+		if c.watch, err = s.Records.Watch(c.ref, s.waited(), req.Since); err != nil {
 			return nil, err
 		}
 	}
