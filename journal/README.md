@@ -260,6 +260,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Connections with no key locked a port (K118)](strangers-who-locked-a-port.md)
 - [Slow readers of DeleteObjects stopped uploads (K119)](slow-readers-of-deletions.md)
 - [Short headers took a server past its memory (K120)](headers-that-took-memory.md)
+- [Slow uploads over TLS were taken for endless headers](slow-tls-uploads-taken-for-headers.md)
 - [Failed TLS handshakes flooded the log](handshakes-that-flooded-the-log.md)
 - [A hung peer looked quick in the metrics](a-hung-peer-that-looked-quick.md)
 - [A redeploy made nginx refuse everybody](a-redeploy-shut-nginx.md)
@@ -328,6 +329,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A held-back stream of the Go client brought a deleted file back](a-stream-that-outlasted-a-tombstone.md)
 - [A DeleteObjects that was given up at once deleted a later save](a-dated-call-that-was-given-up-at-once.md)
 - [Late calls on buckets undid later ones](late-calls-on-buckets.md)
+- [A DeleteBucket that stalled halfway undid later CORS rules](a-deletion-that-stalled-halfway.md)
 - [Long writes were taken for late ones](long-writes-taken-for-late.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)

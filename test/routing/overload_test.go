@@ -14,6 +14,10 @@ import (
 func TestSlowDownIsNotAnsweredWithMoreLoad(t *testing.T) {
 	c := startWithoutHedges(t)
 	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if r.URL.Path == extension.ReadyPath { // an overloaded server is still ready
+			front.ServeHTTP(w, r)
+			return
+		}
 		w.Header().Set(extension.OverloadHeader, "1")
 		answer(http.StatusServiceUnavailable)(id, w, r, front)
 	})

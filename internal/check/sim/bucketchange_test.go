@@ -128,6 +128,28 @@ func TestALateCallOnABucketIsRefusedIfALaterOneHasPassedIt(t *testing.T) {
 	}
 }
 
+func TestADeletionThatStallsHalfwayUndoesNoLaterCORSRules(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	s.Run(aWhile)
+	held, reached := true, false
+	s.net.Meddle = func(p *world.Packet) {
+		if b := p.Request.Bucket; held && b != nil && b.Action == wire.DeleteBucket {
+			p.Reset, reached = true, true
+		}
+	}
+	s.on(s.nodes[0], func(c *object.Service) { _ = deleteB(c) })
+	if !s.RunUntil(time.Minute, func() bool { return reached }) {
+		t.Fatal("the bucket was not condemned")
+	}
+	s.Run(200 * ms)
+	err := s.try(s.nodes[1], setCORSOfB("https://new.test"))
+	held = false
+	s.Run(time.Minute)
+	if err == nil && s.config.BucketNamed("b") == nil {
+		t.Error("the rules were acknowledged, and their bucket is gone")
+	}
+}
+
 // The call is prompt at its server, which then cannot reach the controller for a while.
 func TestCORSRulesThatAreLateAtTheControllerUndoNoLaterOnes(t *testing.T) {
 	s := scripted(t, 4, time.Hour, "b")

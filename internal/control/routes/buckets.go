@@ -39,7 +39,7 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		return &wire.Reply{}
 	}
 	routes := OfBucket(d.Config, b)
-	if !d.Timed || slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.Claimed[r.ID]; return claimed }) {
+	if !d.Timed || d.claimsAny(routes) {
 		return nil
 	}
 	at := d.Config.ClosedAt(b)
@@ -75,6 +75,10 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		}
 	}
 	return &wire.Reply{}
+}
+
+func (d *Draft) claimsAny(routes []*config.Route) bool {
+	return slices.ContainsFunc(routes, func(r *config.Route) bool { _, claimed := d.Claimed[r.ID]; return claimed })
 }
 
 // refusePassed refuses a call that was held up, here or anywhere on its way, if it would undo one that began after it.
@@ -114,6 +118,13 @@ func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.
 	}
 	if refusal := d.refusePassed(b.Name, began); refusal != nil {
 		return refusal
+	}
+	// A deletion is dated only as it closes the bucket, so it would undo rules that came after that.
+	if d.Config.ClosedAt(b) != 0 {
+		return core.NotReady("the bucket is being deleted")
+	}
+	if d.claimsAny(OfBucket(d.Config, b)) {
+		return nil // this very draft may close it
 	}
 	switch err := d.Config.CheckBulk(&d.Delta, config.BulkOf(rules)-config.BulkOf(b.CORS)); {
 	case err != nil && d.Config.Format < 4: // an older server would take Full for success

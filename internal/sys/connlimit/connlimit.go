@@ -68,7 +68,8 @@ func (c *connections) full() bool { return c.open.Load() >= c.limit }
 
 func (c *connections) track(conn net.Conn, state http.ConnState) {
 	if raw, err := socketOf(conn).(syscall.Conn).SyscallConn(); err == nil {
-		raw.(*meter).set(state == http.StateNew || state == http.StateIdle)
+		_, secure := conn.(*tls.Conn)
+		raw.(*meter).set(state == http.StateNew || state == http.StateIdle, secure)
 	}
 	switch state {
 	case http.StateNew:
@@ -155,7 +156,7 @@ func (c *limitedConn) SyscallConn() (syscall.RawConn, error) { return &c.meter, 
 
 func (c *limitedConn) Read(b []byte) (int, error) {
 	n, err := c.TCPConn.Read(b[:c.meter.Allow(len(b))])
-	c.meter.Count(n)
+	c.meter.Count(b[:n])
 	return n, err
 }
 

@@ -27,16 +27,18 @@ type meter struct {
 
 	mu      sync.Mutex
 	reading bool // a header
-	left    int  // what may be read before the next step
+	left    int  // what has been paid for and not read. It is negative within a TLS record that is yet to be paid for.
+	secure  bool
+	record  tlsRecord
 	steps   int
 	timer   *time.Timer // set while there are steps
 }
 
 // set begins or ends a header, and gives back what the last one took.
-func (m *meter) set(reading bool) {
+func (m *meter) set(reading, secure bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.reading, m.left = reading, freeHeader
+	m.reading, m.secure, m.left = reading, secure, freeHeader
 	for ; m.steps > 0; m.steps-- {
 		<-m.store
 	}
@@ -50,41 +52,51 @@ func (m *meter) set(reading bool) {
 func (m *meter) Allow(size int) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.reading && m.left == 0 {
-		m.takeStep()
-	}
-	if m.reading && m.left > 0 {
-		return min(size, m.left)
+	for m.reading {
+		allowed := m.left
+		if m.secure {
+			allowed = max(allowed, m.record.inert())
+		}
+		if allowed > 0 {
+			return min(size, allowed)
+		}
+		if !m.takeStep() {
+			break
+		}
 	}
 	return size
 }
 
-// takeStep waits without the lock. It takes nothing if the connection is closed, so that the read fails.
-func (m *meter) takeStep() {
+// takeStep waits without the lock. It returns false if the header has ended, or if the connection is closed, so that the read fails.
+func (m *meter) takeStep() bool {
 	m.mu.Unlock()
 	select {
 	case m.store <- struct{}{}:
 	case <-m.closed:
 		m.mu.Lock()
-		return
+		return false
 	}
 	m.mu.Lock()
 	if !m.reading {
 		<-m.store
-		return
+		return false
 	}
-	m.steps, m.left = m.steps+1, headerStep
+	m.steps, m.left = m.steps+1, m.left+headerStep
 	if m.timer == nil {
 		m.timer = time.AfterFunc(slowHeader, m.yieldIfNeeded)
 	}
+	return true
 }
 
 // Count implements nonblock.Meter.
-func (m *meter) Count(n int) {
+func (m *meter) Count(read []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.reading {
-		m.left = max(m.left-n, 0)
+		m.left -= len(read)
+	}
+	if m.secure {
+		m.record.advance(read)
 	}
 }
 

@@ -1,7 +1,11 @@
 package connlimit
 
 import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -10,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/internal/sys/nonblock"
 )
@@ -54,4 +60,77 @@ func TestEndlessHeadersShareABoundedStore(t *testing.T) {
 		t.Fatalf("a large header that ends: %v", err)
 	}
 	_ = response.Body.Close()
+}
+
+// TLS yields nothing of a record until all of it has come, and a client may put its header and body into one.
+func TestSlowTLSRecordsTakeNothingFromTheStore(t *testing.T) {
+	t.Parallel()
+	const clients, size = 300, 15 << 10
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	server.Listener = nonblock.Listener(Listener(server.Config, server.Listener, 2*clients))
+	server.StartTLS()
+	defer server.Close()
+	trust := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	trust.ServerName, trust.DynamicRecordSizingDisabled = "example.com", true
+	links, conns := make([]*slowLink, clients), make([]*tls.Conn, clients)
+	for i := range clients {
+		socket, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		links[i] = &slowLink{Conn: socket}
+		conns[i] = tls.Client(links[i], trust)
+		if err := conns[i].Handshake(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var sending errgroup.Group
+	for i, conn := range conns {
+		links[i].pause = 3 * slowHeader
+		sending.Go(func() error {
+			if _, err := fmt.Fprintf(conn, "PUT / HTTP/1.1\r\nHost: any\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size)); err != nil {
+				return err
+			}
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		})
+	}
+	if err := sending.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEndlessHeadersInTLSRecordsArePaidFor(t *testing.T) {
+	m := &meter{store: make(chan struct{}, headerSteps)}
+	m.set(true, true)
+	const payload = 16 << 10
+	for sent := bytes.Repeat(append([]byte{23, 3, 3, payload >> 8, 0}, make([]byte, payload)...), 2); len(sent) > 0; {
+		n := m.Allow(len(sent))
+		m.Count(sent[:n])
+		sent = sent[n:]
+	}
+	if paid := freeHeader + len(m.store)*headerStep; paid < 2*payload {
+		t.Errorf("two whole records were read for the price of %d bytes", paid)
+	}
+	m.set(false, true)
+}
+
+// slowLink pauses before the last bytes of each write.
+type slowLink struct {
+	net.Conn
+	pause time.Duration
+}
+
+func (l *slowLink) Write(p []byte) (int, error) {
+	most, err := l.Conn.Write(p[:len(p)*9/10])
+	if err != nil {
+		return most, err
+	}
+	time.Sleep(l.pause)
+	rest, err := l.Conn.Write(p[most:])
+	return most + rest, err
 }

@@ -26,8 +26,8 @@ type tcp interface {
 type Meter interface {
 	// Allow returns how many of size bytes may be read, which is at least one. It may wait.
 	Allow(size int) int
-	// Count hears how many were.
-	Count(n int)
+	// Count sees those that were.
+	Count(read []byte)
 }
 
 type conn struct {
@@ -77,7 +77,7 @@ func (c *conn) Read(b []byte) (n int, _ error) {
 	}
 	if c.meter != nil {
 		b = b[:c.meter.Allow(len(b))]
-		defer func() { c.meter.Count(n) }()
+		defer func() { c.meter.Count(b[:n]) }()
 	}
 	t := &transfer{trap: syscall.SYS_READ, left: b}
 	if err := c.raw.Read(t.step); err != nil || t.errno != 0 {
