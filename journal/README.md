@@ -77,6 +77,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Leaving format 1](leaving-format-1.md)
 - [A crash in Go's collector](a-crash-in-the-collector.md)
 - [A crash in the race detector](a-crash-in-the-race-detector.md)
+- [Tests that were changed after they had failed](tests-that-were-changed.md)
 
 ## S3, teams and the Go client
 

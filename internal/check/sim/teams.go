@@ -83,9 +83,6 @@ func (s *sim) calmDown() {
 	s.mendAll()
 	s.await("the operator's commands", settleLimit, func() bool { return s.orders == 0 })
 	s.Run(2 * s.long)
-	s.await("the storm's requests", settleLimit, func() bool {
-		return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.up() && n.requests > 0 })
-	})
 	s.recover()
 }
 

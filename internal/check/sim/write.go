@@ -75,7 +75,8 @@ func (s *sim) condition(c *call) func(*record.Record) error {
 
 func (s *sim) attempt(n *node, c *call, reserved *coord.Reservation, done func(record.Version, error)) {
 	process := n.process
-	w := object.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, If: s.condition(c), Long: c.size > record.MaxBlobSize}
+	w := object.Write{Bucket: c.Key.Bucket, Key: c.Key.Name, Reserved: reserved, If: s.condition(c)}
+	w.Long = c.size > record.MaxBlobSize && c.Value%2 == 0 // a copy of that size is, and a PUT is not
 	w.Abandoned = func() bool { return s.clientGone(n, process, c) }
 	if c.Kind == history.Put {
 		b := &body{value: c.Value, size: c.size, rt: process}

@@ -1,0 +1,13 @@
+# Tests that were changed after they had failed
+
+A reviewer (a model) read every change to an existing test since 8f5c5fc, and that commit's change to CI.
+
+| Change | Why | Verdict |
+|---|---|---|
+| CI runs its real-time steps alone, and 10 clusters at once in place of 16 | Both soaks, the secret's rotation, five old-disk cases of the matrix, the memory limit and a disk test missed their time limits in one run. The disk was nearly full, and the simulator ran beside them. | No check, limit or workload of a test changed. That they were starved is an inference. |
+| The simulator takes a server that a redeploy has cleared for gone, when it counts shards | Coding is now drawn in every suite, and the check of copies already did so | It fits the model. |
+| The simulator waited for a storm's last requests before it checked quotas | Not recorded | Removed |
+| Every simulated write of over 1 MiB watched its key | Copies do, but PUTs only above 8 MiB | Half of them do now. |
+| Three tests of salvage and of the sweep were lost when new files took their files' names | A slip | Restored |
+| A long copy's refusal beside a conditional write had become the expected result | It [cannot be avoided](long-writes-taken-for-late.md) | It is an expected failure again. |
+| `TestSlowDownIsNotAnsweredWithMoreLoad` answered probes with 503 too, so a slow attempt rightly changed servers | An overloaded server is still ready | Its stub now answers probes. |
