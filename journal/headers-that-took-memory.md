@@ -8,4 +8,7 @@
 
 **Cost.** During such a flood, a request with a larger header, or a TLS upload, waits for its turn.
 
-**Test.** `TestAStrangersBodyIsNotWaitedFor`, `TestEndlessHeadersShareABoundedStore`.
+**Still open.** A header with too many names is refused only once it ends, so one that never ends is held for 20 s, within the bound above. Its test was deleted with the fix, and a reviewer (a model) saw that it still shows this.
+Counting lines at the socket is no fix: the socket is under TLS, and the limit is on distinct names. It would take a second parser of headers in front of net/http.
+
+**Test.** `TestAStrangersBodyIsNotWaitedFor`, `TestEndlessHeadersShareABoundedStore`. `TestAnEndlessHeaderIsRefusedOnceItHasTooManyNames` is expected to fail.

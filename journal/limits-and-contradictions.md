@@ -23,7 +23,7 @@ A limit that excuses one fault, or the manual's own steps, is a bug. Where two p
 | L14 | A write can land after its client gave up | Removed where a server held it up: [K33](a-write-that-was-held-up.md), [K54](a-close-that-haproxy-hid.md). **Open** where a proxy or the network did. |
 | L15 | A write can end in a 500 | Narrowed: [K41](racing-completes.md), [K46](a-hedge-that-was-dropped-too-late.md). **Open** for a conditional write that stalls. A 500 is an honest doubt, and no wrong answer. |
 | L16 | A listing is no snapshot | As in S3. Nothing promised one. |
-| L17 | A plain client waits on a paused server | A paused process can answer nothing. HAProxy [bounds the wait](a-call-that-waited-behind-haproxy.md), but its 62 s for a large transfer are **open**. |
+| L17 | A plain client waits on a paused server | A paused process can answer nothing. HAProxy [bounds the wait](a-call-that-waited-behind-haproxy.md), but its 62 s for a write of any size, or a download that has begun, are **open**. |
 | L18 | A full server falls behind | A full disk and a second fault. `status` now says so: [K43](records-turned-away.md). |
 | L19 | A crash loop beside a dead owner refuses writes | Two faults. Such a server [is now replaced](a-crash-loop.md). |
 | L20 | A listing reads tombstones while an owner is down | One fault: [K50](a-download-and-a-listing-beside-a-dead-server.md). **Open** |
@@ -65,7 +65,7 @@ C1 to C4 compare the design with the brief, and stay.
 | C13 | Forked workers were fixed, and were not | The promise stands: L22. |
 | C14 | A moving download outlasts its file, but not if it breaks | One fault: [K50](a-download-and-a-listing-beside-a-dead-server.md). **Open** |
 | C15 | One stalled server stalls no other, but plain clients wait on it | Only their calls to that server wait: L17. |
-| C16 | No wait reaches 1 s through HAProxy | It holds for reads and small writes, and is **open** for large transfers: L17. |
+| C16 | No wait reaches 1 s through HAProxy | It holds for a read whose answer has not begun, if the next server answers at once. It is **open** for writes, small ones too, and for downloads that have begun: L17. |
 | C17 | Every file has three copies, and is coded after an hour | A slip. The README now excepts small files and small clusters, and says that the third copy follows. |
 | C18 | `none` outlives two zones, but the last writes are lost | Two faults, as L4. The table speaks of old files. |
 | C19 | A replacement that is no larger always works, but not in parts | Both versions are stored until the Complete, so [no quota that is kept could take it](replacing-in-parts-under-a-quota.md). |

@@ -4,7 +4,6 @@ package test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -22,7 +21,10 @@ import (
 	"baton.example/baton/internal/sys/certs"
 )
 
-const haproxyConfig = "../deploy/haproxy.cfg"
+const (
+	haproxyConfig = "../deploy/haproxy.cfg"
+	haproxyScript = "../deploy/haproxy.lua"
+)
 
 func behindHAProxy(t *testing.T, endpoints ...string) string {
 	url, stop, err := storm.StartHAProxy(t.Context(), haproxyConfig, t.TempDir(), endpoints)
@@ -41,6 +43,7 @@ func TestHAProxyTakesTheShippedFile(t *testing.T) {
 		return string(text)
 	}
 	must(t, os.WriteFile(filepath.Join(dir, "baton.pem"), []byte(read(files.Cert)+read(files.Key)), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "haproxy.lua"), []byte(read(haproxyScript)), 0o600))
 	check := exec.Command("haproxy", "-c", "-dW", "-f", filepath.Join(dir, "haproxy.cfg")) // it only reads the file
 	must(t, os.WriteFile(check.Args[4], []byte(strings.ReplaceAll(read(haproxyConfig), "/etc/haproxy", dir)), 0o600))
 	if out, err := check.CombinedOutput(); err != nil {
@@ -48,33 +51,47 @@ func TestHAProxyTakesTheShippedFile(t *testing.T) {
 	}
 }
 
+// A server that dies resets its connections. One that is full or stopping closes them in order.
 func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
-	type socketKey struct{}
-	resendsReadsAndNoWrite(t, http.StatusInternalServerError, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
-		server := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != "/-/balancer" {
-				// A server that dies resets its connections.
-				_ = r.Context().Value(socketKey{}).(*net.TCPConn).SetLinger(0)
-				serve(w, r)
-			}
+	for name, linger := range map[string]int{"reset": 0, "orderly close": -1} {
+		t.Run(name, func(t *testing.T) {
+			resendsReadsAndNoWrite(t, http.StatusInternalServerError, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
+				url := behindHAProxy(t, stubThatLingers(t, linger, serve), stubThatLingers(t, linger, serve))
+				r, err := http.NewRequestWithContext(t.Context(), method, url+oddPath, strings.NewReader(body))
+				must(t, err)
+				status, _ := send(r)
+				return status
+			})
 		})
-		first, second := httptest.NewUnstartedServer(server), httptest.NewUnstartedServer(server)
-		for _, stub := range []*httptest.Server{first, second} {
-			stub.Config.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, socketKey{}, c) }
-			stub.Start()
-			t.Cleanup(stub.Close)
+	}
+}
+
+// stubThatLingers returns the URL of a server that is always ready, and whose sockets have SetLinger(linger).
+func stubThatLingers(t *testing.T, linger int, serve http.HandlerFunc) string {
+	stub := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/-/balancer" {
+			serve(w, r)
 		}
-		r, err := http.NewRequestWithContext(t.Context(), method, behindHAProxy(t, first.URL, second.URL)+oddPath, strings.NewReader(body))
-		must(t, err)
-		status, _ := send(r)
-		return status
-	})
+	}))
+	stub.Config.ConnState = func(c net.Conn, _ http.ConnState) { _ = c.(*net.TCPConn).SetLinger(linger) }
+	stub.Start()
+	t.Cleanup(stub.Close)
+	return stub.URL
 }
 
 func TestHAProxyFailsNoCallWhenAServerFreezes(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []storm.Fault{storm.Pause, storm.Cut} {
-		t.Run(string(fault), func(t *testing.T) { stormWithSickServer(t, fault, haproxyConfig) })
+		t.Run(string(fault), func(t *testing.T) {
+			o := smallStorm(fault, haproxyConfig)
+			figures := stormWithSickServer(t, o)
+			for _, kind := range []string{"get", "head", "list"} {
+				same(t, "whether there was a "+kind, figures.Load.ByKind[kind].Count > 0, true)
+				must(t, waitedOver(singleFaultLimit, kind, figures.Load.ByKind[kind]))
+			}
+			// The writes that the victim has wait for it. TestNoCallBehindHAProxyWaitsForAFrozenServer holds them to the limit of reads.
+			must(t, waitedOver(singleFaultLimit+o.Outage, "call", figures.Span))
+		})
 	}
 }
 

@@ -54,6 +54,41 @@ func TestHAProxySendsAReadElsewhereIfItsServerFreezes(t *testing.T) {
 	}
 }
 
+// The first server is only slow, and the one that gets the read next has frozen.
+func TestHAProxyLeavesNoResentReadOnAFrozenServer(t *testing.T) {
+	var sent atomic.Int32
+	serve := func(_ http.ResponseWriter, r *http.Request) {
+		if sent.Add(1) <= 2 {
+			<-r.Context().Done()
+		}
+	}
+	url := behindHAProxy(t, stubThatLingers(t, -1, serve), stubThatLingers(t, -1, serve))
+	ctx, cancel := context.WithTimeout(t.Context(), singleFaultLimit)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/files/k", nil)
+	must(t, err)
+	status, _ := send(r)
+	same(t, "the status", status, http.StatusOK)
+}
+
+func TestHAProxyWaitsForAReadThatIsSlowEverywhere(t *testing.T) {
+	t.Parallel()
+	var sent atomic.Int32
+	serve := func(_ http.ResponseWriter, r *http.Request) {
+		sent.Add(1)
+		select {
+		case <-r.Context().Done():
+		case <-time.After(8 * time.Second):
+		}
+	}
+	url := behindHAProxy(t, stubThatLingers(t, -1, serve), stubThatLingers(t, -1, serve))
+	r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/files/k", nil)
+	must(t, err)
+	status, _ := send(r)
+	same(t, "the status", status, http.StatusOK)
+	same(t, "how often it was sent", sent.Load(), 3)
+}
+
 // The server is silent for seconds, even to checks: before its answer begins, and again in the middle.
 func TestHAProxyCutsNoDownloadFromABusyServer(t *testing.T) {
 	t.Parallel()
@@ -79,7 +114,6 @@ func TestHAProxyCutsNoDownloadFromABusyServer(t *testing.T) {
 	same(t, "the body", body, "first second")
 }
 
-// HAProxy resends a read only then.
 func TestAServerThatDiesResetsItsConnections(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})

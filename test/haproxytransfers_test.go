@@ -164,6 +164,7 @@ func (c *cluster) withTLSBehindHAProxy() (url string) {
 	}
 	config := filepath.Join(dir, "haproxy.cfg")
 	must(t, os.WriteFile(filepath.Join(dir, "baton.pem"), append(read(files.Cert), read(files.Key)...), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "haproxy.lua"), read(haproxyScript), 0o600))
 	must(t, os.WriteFile(config, []byte(strings.NewReplacer(changes...).Replace(string(read(haproxyConfig)))), 0o600))
 	haproxy := exec.Command("haproxy", "-db", "-f", config)
 	haproxy.Env, haproxy.Stderr = append(os.Environ(), "BATON_CA="+c.CAFile), t.Output()

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"testing"
 
+	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/check/known"
 )
 
@@ -19,6 +20,14 @@ func TestHAProxyBreaksOffAWriteIfItsServerFreezes(t *testing.T) {
 		broken = errors.New("the write is still waiting")
 	}
 	known.Bug(t, broken)
+}
+
+// Every call is a write. In a mix, a frozen server gets so few calls that all of them may be reads.
+func TestNoCallBehindHAProxyWaitsForAFrozenServer(t *testing.T) {
+	o := smallStorm(storm.Pause, haproxyConfig)
+	o.Rate = 50
+	o.Workload.Puts, o.Workload.Deletes, o.Workload.Heads, o.Workload.Lists = 1, 0, 0, 0
+	known.Bug(t, waitedOver(singleFaultLimit, "call", stormWithSickServer(t, o).Span))
 }
 
 // A write that fails leaves the AWS CLI's thread unable to use TLS, and the CLI then skips files in silence.

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -18,7 +20,7 @@ import (
 )
 
 // StartHAProxy runs haproxy on loopback, without TLS, in front of some endpoints. Its configuration is that of a file
-// such as deploy/haproxy.cfg, with other addresses. It keeps that and its log in dir.
+// such as deploy/haproxy.cfg, with other addresses. It keeps that and its log in dir. Scripts are taken from beside the file.
 func StartHAProxy(ctx context.Context, file, dir string, endpoints []string) (url string, stop func(), _ error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
@@ -31,6 +33,7 @@ func StartHAProxy(ctx context.Context, file, dir string, endpoints []string) (ur
 	defer release() // the port is then in use
 	address := fmt.Sprint("127.0.0.1:", port)
 	text = regexp.MustCompile(`(?m)^\s*bind .*`).ReplaceAll(text, []byte("bind "+address))
+	text = bytes.ReplaceAll(text, []byte("/etc/haproxy"), []byte(strconv.Quote(filepath.Dir(file))))
 	var servers []byte
 	for i, endpoint := range endpoints {
 		servers = fmt.Appendf(servers, "server s%d %s\n", i+1, endpoint[strings.LastIndex(endpoint, "/")+1:])
