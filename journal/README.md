@@ -324,6 +324,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
 - [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
 - [Behind HAProxy, calls waited a minute for a paused server (partly open)](a-call-that-waited-behind-haproxy.md)
+- [Behind HAProxy, a read got no answer if its server closed in order](haproxy-passed-on-a-close.md)
+- [HAProxy could resend a slow read to a frozen server](a-read-resent-to-a-frozen-server.md)
+- [HAProxy waited 2 s for a frozen server's handshake](haproxy-awaited-a-handshake.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
 - [Late calls of the Go client undid later ones](late-calls-of-the-go-client.md)
 - [A held-up write brought a file back after two moves](a-delete-that-two-moves-hid.md)

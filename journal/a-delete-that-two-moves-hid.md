@@ -1,6 +1,6 @@
 # A held-up write brought a file back after two moves
 
-**Found by** a developer (a model), by reading, and shown in the simulator.
+**Found by** a developer (a model), by reading, and by a tester (a model) on real processes: 18 of 18 files came back.
 
 **How it showed.** A PUT was held up with its close hidden, and the file was deleted. The route moved twice within seconds, and the PUT then landed.
 

@@ -1,6 +1,6 @@
 # A held-back stream of the Go client brought a deleted file back
 
-**Found by** a tester (a model), with a relay that held a streamed PUT through a delete, a move and `grace`.
+**Found by** two testers (models), with a relay that held a streamed PUT through a delete, a move and `grace`.
 
 **Cause.** Whether a delete may have been forgotten was judged by how long the request had lain at the server. One that the network has held back has only just arrived.
 

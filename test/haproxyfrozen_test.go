@@ -5,12 +5,15 @@ package test
 import (
 	"bufio"
 	"context"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -52,6 +55,23 @@ func TestHAProxySendsAReadElsewhereIfItsServerFreezes(t *testing.T) {
 		status := sendToAServerThatFreezes(t, method, "")
 		same(t, "the status", status, http.StatusOK)
 	}
+}
+
+// The kernel of a frozen server still accepts connections, and the handshake then hangs.
+func TestHAProxyLeavesAFrozenServerThatSpeaksTLS(t *testing.T) {
+	frozen, healthy := httptest.NewUnstartedServer(nil), httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer frozen.Close()
+	defer healthy.Close()
+	authority := filepath.Join(t.TempDir(), "ca.pem")
+	must(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: healthy.Certificate().Raw}), 0o600))
+	t.Setenv("BATON_CA", authority)
+	url := behindHAProxy(t, frozen.Listener.Addr().String(), healthy.URL)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/files/k", nil)
+	must(t, err)
+	status, _ := send(r)
+	same(t, "the status", status, http.StatusOK)
 }
 
 // The first server is only slow, and the one that gets the read next has frozen.

@@ -125,7 +125,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// If the process dies, its connections are reset. HAProxy resends a read after a reset, but passes an orderly close on.
+	// If the process dies, its connections are reset, so that no peer takes their end for an orderly one.
 	_ = l.sockets.last.SetLinger(0)
 	c := &limitedConn{TCPConn: l.sockets.last, counted: counted}
 	raw, _ := c.TCPConn.SyscallConn() // it fails only for a nil connection
