@@ -334,6 +334,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A DeleteObjects that was given up at once deleted a later save](a-dated-call-that-was-given-up-at-once.md)
 - [Late calls on buckets undid later ones](late-calls-on-buckets.md)
 - [A DeleteBucket that stalled halfway undid later CORS rules](a-deletion-that-stalled-halfway.md)
+- [A late DeleteBucket destroyed a later upload](a-late-deletion-and-a-later-upload.md)
+- [Under load, a pause switched off the guard against late writes](a-pause-that-excused-itself.md)
 - [Long writes were taken for late ones](long-writes-taken-for-late.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)

@@ -102,9 +102,10 @@ func TestABucketChangeSaysWhatIsKnownOfIt(t *testing.T) {
 
 func TestALateCallOnABucketIsRefusedIfALaterOneHasPassedIt(t *testing.T) {
 	for name, test := range map[string]struct{ late, later func(*object.Service) error }{
-		"CORS rules": {setCORSOfB("https://old.test"), setCORSOfB("https://new.test")},
-		"creation":   {createB, deleteB},
-		"deletion":   {deleteB, setCORSOfB("https://new.test")},
+		"CORS rules":              {setCORSOfB("https://old.test"), setCORSOfB("https://new.test")},
+		"creation":                {createB, deleteB},
+		"deletion":                {deleteB, setCORSOfB("https://new.test")},
+		"deletion, and an upload": {deleteB, func(c *object.Service) error { _, err := sendK(c); return err }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := scripted(t, 4, time.Hour, "b")

@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +56,35 @@ func TestAWriteThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 				t.Errorf("a read finds %v, want %v", got, want)
 			}
 		})
+	}
+}
+
+// The commits that a pause has caught all seem to have taken as long as it did.
+func TestAPauseUnderLoadMakesNoHeldUpWritePassForPrompt(t *testing.T) {
+	s := newSlowWriter(t)
+	sent := 0
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Reply == nil && commits().from(s.n)(p) {
+			sent++
+		}
+	}
+	const others = 12
+	for i := range others {
+		s.on(s.n, func(c *object.Service) { _ = putOf("b", fmt.Sprint("other", i), 1)(c) })
+	}
+	if !s.RunUntil(time.Minute, func() bool { return sent >= others*config.Copies }) {
+		t.Fatal("the other writes sent no commits")
+	}
+	resume := s.pause(s.n.process)
+	old := s.arrive(s.n, nil)
+	s.Run(400 * ms)
+	s.do(t, s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != s.n })], saveK("new", nil))
+	s.Run(500 * ms)
+	resume()
+	s.Run(10 * ms)
+	err := s.tryFor(s.n, old, saveK("old", nil))
+	if got := s.metaOfK().ETag; got != "new" {
+		t.Errorf("the old write ends with %v, and a read finds %q", err, got)
 	}
 }
 

@@ -74,13 +74,20 @@ func (c *Coordinator) CheckEmpty(name string) (record.BucketID, error) {
 // Condemn returns nil if a bucket that a config version has closed is empty, and nothing can be written to it under that closing.
 // It lists the bucket under the closed window. That fences the earlier windows, so a write is either seen by the listing
 // or can never be acknowledged. The verdict on the closing then settles the race with requests that have waited too long.
-func (c *Coordinator) Condemn(bucket record.BucketID, closedAt config.Version, gate func() error) error {
+// waited is as in a Write.
+func (c *Coordinator) Condemn(bucket record.BucketID, closedAt config.Version, waited func() time.Duration, gate func() error) error {
+	late := c.Late(waited()) // no upload is acknowledged from now on
 	// The controller declares closed windows open at once, so the listing runs under them whatever the clock says.
 	o := c.newOp(ByID(record.Key{Bucket: bucket}))
 	o.onProgress = c.keepClosed(closing{bucket, closedAt})
 	o.closing = true
 	if err := o.checkEmpty(); err != nil {
 		return err
+	}
+	if late {
+		if err := o.yieldToUploads(waited); err != nil {
+			return err
+		}
 	}
 	if err := gate(); err != nil {
 		return err

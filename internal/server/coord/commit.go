@@ -18,7 +18,9 @@ func (o *op) sendCommit(c *wire.Commit) error {
 	err := o.broadcast(wire.Request{Commit: c}).
 		quorum(func(id config.ServerID, reply *wire.Reply) bool { return window.Counts(id, reply.Since) })
 	if err == nil {
-		o.commits.Observe(o.Runtime.Elapsed() - began)
+		ended := o.Runtime.Elapsed()
+		o.commits.Observe(ended - began)
+		o.steadyCommits.Observe(began, ended)
 	}
 	return err
 }

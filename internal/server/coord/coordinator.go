@@ -38,7 +38,9 @@ type Coordinator struct {
 	guard Guard
 	// commits is how long a commit takes. The wait for a rival grows with it.
 	commits *env.Usual
-	dated   bool
+	// steadyCommits is the same for the wait that makes a call late, which the very pause that held it up must not lengthen.
+	steadyCommits *env.Steady
+	dated         bool
 }
 
 // Guard says why a request may not use a bucket, or returns nil. It gets nil for a bucket that does not exist.
@@ -46,7 +48,7 @@ type Guard func(*config.Config, *config.Bucket) error
 
 // New returns a Coordinator.
 func New(o Options) *Coordinator {
-	return &Coordinator{Options: o, guard: func(*config.Config, *config.Bucket) error { return nil }, commits: new(env.Usual)}
+	return &Coordinator{Options: o, guard: func(*config.Config, *config.Bucket) error { return nil }, commits: new(env.Usual), steadyCommits: new(env.Steady)}
 }
 
 // Guarded returns a Coordinator whose requests must get past a guard on every pass.

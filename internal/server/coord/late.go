@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// Prompt is how long, beyond two usual commits, a call may have waited and still go above whatever it finds.
+	// Prompt is how long, beyond two steady commits, a call may have waited and still go above whatever it finds.
 	Prompt = 100 * time.Millisecond
-	// turnCommits is how many more usual commits a conditional write may have waited, since rounds take turns.
+	// turnCommits is how many more a conditional write may have waited, since rounds take turns.
 	turnCommits = 6
 	// replacementLooks is how often, replacementPause apart, a late write looks for one that has provably replaced it.
 	replacementLooks = 5
@@ -43,7 +43,7 @@ func (c *Coordinator) allowedCommit() time.Duration {
 	if c.dated {
 		return 0
 	}
-	return c.commits.Time()
+	return c.steadyCommits.Time()
 }
 
 // Within reports whether an instant of the cluster's time lies in the span that ends now. One that lies ahead comes
@@ -219,4 +219,16 @@ func (w *writer) endLate(outcome error) error {
 		return ErrReservationExpired // so its client starts it again
 	}
 	return outcome
+}
+
+// yieldToUploads refuses a late deletion of a bucket in which an upload has been begun, or sent a part, since the call arrived.
+func (o *op) yieldToUploads(waited func() time.Duration) error {
+	var passed error
+	err := o.each(record.FirstInternal, "", 100, func(l Listed) bool {
+		if o.Within(waited(), config.Time(l.Record.Origin.Counter)) {
+			passed = ErrLate
+		}
+		return passed == nil
+	})
+	return cmp.Or(err, passed)
 }

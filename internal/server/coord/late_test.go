@@ -7,7 +7,8 @@ import (
 
 func TestSlowCommitsGiveADatedCallNoMoreTime(t *testing.T) {
 	c := New(Options{})
-	c.commits.Observe(200 * time.Millisecond)
+	c.steadyCommits.Observe(0, time.Second)
+	c.steadyCommits.Observe(time.Second, 2*time.Second)
 	waited := Prompt + time.Millisecond
 	if plain, dated := c.Late(waited), c.Dated().Guarded(nil).Late(waited); plain || !dated {
 		t.Errorf("a plain call is late: %v; a dated one: %v", plain, dated)

@@ -3,6 +3,7 @@ package object
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -56,21 +57,21 @@ func (s *Service) SetCORS(bucket string, rules []config.CORSRule) error {
 
 // DeleteBucket deletes an empty bucket. The controller closes it, its owners condemn it, and the controller deletes it.
 func (s *Service) DeleteBucket(name string) error {
-	began := s.arrival()
+	began, waited := s.arrival(), s.waited()
 	for giveUp := s.rt.Elapsed() + coord.Patience; s.rt.Elapsed() < giveUp; {
 		// A bucket that is plainly in use is not closed at all.
 		id, err := s.Records.CheckEmpty(name)
 		if err != nil {
 			return err
 		}
-		if err := s.deleteIfEmpty(id, began); !errors.Is(err, coord.ErrReopened) {
+		if err := s.deleteIfEmpty(id, began, waited); !errors.Is(err, coord.ErrReopened) {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: the bucket keeps being reopened", coord.ErrUnavailable)
 }
 
-func (s *Service) deleteIfEmpty(id record.BucketID, began config.Time) error {
+func (s *Service) deleteIfEmpty(id record.BucketID, began config.Time, waited func() time.Duration) error {
 	closed, err := s.change(wire.BucketChange{Action: wire.CloseBucket, ID: id, Began: began})
 	if err != nil {
 		return err
@@ -79,7 +80,7 @@ func (s *Service) deleteIfEmpty(id record.BucketID, began config.Time) error {
 		return coord.ErrReopened
 	}
 	// The verdict is what commits a deletion, so the gate comes before that.
-	if err := s.Records.Condemn(id, closed.Version, func() error { return s.mayChange(id) }); err != nil {
+	if err := s.Records.Condemn(id, closed.Version, waited, func() error { return s.mayChange(id) }); err != nil {
 		// If this is lost, the controller reopens the bucket by itself.
 		_, _ = s.Records.ChangeBucket(wire.BucketChange{Action: wire.ReopenBucket, ID: id, ClosedAt: closed.Version}, nil)
 		return err
