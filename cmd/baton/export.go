@@ -49,6 +49,14 @@ func saveExport(c *connection, path string, export *api.Export) error {
 	if !export.Continues(&earlier) {
 		return fmt.Errorf("kept %s, since this cluster has none of its keys or rules: run baton import on it, or remove it", path)
 	}
+	if earlier.Cluster != export.Cluster {
+		switch lacks, err := c.operator.Lacks(&earlier); {
+		case err != nil:
+			return fmt.Errorf("kept %s, which could not be compared with this cluster: %w", path, err)
+		case lacks:
+			return fmt.Errorf("kept %s, since this cluster lacks some of its keys or rules: run baton import on it, or remove it", path)
+		}
+	}
 	var text bytes.Buffer
 	showJSON(&text, export)
 	return durable.WriteFile(path, text.Bytes())

@@ -120,6 +120,8 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 		return query(m, payload, orders.ListCredentials)
 	case api.CommandCheckCredential:
 		return query(m, payload, orders.CheckCredential)
+	case api.CommandLacks:
+		return query(m, payload, orders.Lacks)
 	case api.CommandBuckets:
 		return query(m, payload, orders.ListBuckets)
 	case api.CommandKeys:

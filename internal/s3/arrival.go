@@ -25,7 +25,11 @@ func (q *request) confine(key *config.Key) {
 			q.holdup = newHoldup(began)
 		}
 		c.Bucket, c.Abandoned, c.Call = q.bucket, q.abandoned, q.header(extension.CallHeader)
-		c.Unmetered = key == nil && q.query.Get(extension.RestoreParam) == extension.RestoreLost
+		if step := q.query.Get(extension.RestoreParam); step != "" {
+			c.Fills = step == extension.RestoreFill
+			c.Unmetered = key == nil && (c.Fills || step == extension.RestoreLost)
+			c.Born, _ = strconv.ParseInt(q.query.Get(extension.BornParam), 10, 64) // without it, the name alone says which bucket
+		}
 		c.Waited = func() time.Duration { return max(q.silence(), q.holdup.waited()) }
 		c.Age = func() time.Duration { return time.Since(began) }
 		if sent, err := strconv.ParseInt(q.header(extension.TimeHeader), 10, 64); err == nil {

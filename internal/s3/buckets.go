@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/proto/config"
 )
 
 const (
@@ -57,6 +58,8 @@ func (q *request) createBucket() error {
 	act := q.Backend.CreateBucket
 	switch q.query.Get(extension.RestoreParam) {
 	case extension.RestoreBegin:
+		act = q.beginRestore
+	case extension.RestoreRevive:
 		act = q.Backend.BeginRestore
 	case extension.RestoreEnd:
 		act = q.Backend.EndRestore
@@ -68,11 +71,25 @@ func (q *request) createBucket() error {
 	return q.respond(http.StatusOK)
 }
 
+// beginRestore brings back no bucket that was deleted here. One that is deleted after this check has passed the request, which is then refused.
+func (q *request) beginRestore(name string) error {
+	cfg, err := q.Backend.Latest()
+	if err != nil {
+		return err
+	}
+	mayBeDeleted := cfg.HasRemoved(config.WholeBucket, name) || cfg.Format >= config.RestoringFormat && !cfg.KnowsEveryRemoval()
+	if mayBeDeleted && cfg.BucketNamed(name) == nil {
+		return &apiError{http.StatusConflict, "BucketWasDeleted",
+			"This cluster has deleted a bucket of that name, or does not know all that it has deleted. To restore it all the same, add --accept-revival."}
+	}
+	return q.Backend.BeginRestore(name)
+}
+
 func (q *request) headBucket() error {
 	if err := q.Backend.HeadBucket(q.bucket); err != nil {
 		return err
 	}
-	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk {
+	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk && q.Backend.Config().Format >= config.RestoringFormat {
 		restoring, err := q.Backend.Restoring(q.bucket)
 		if err != nil {
 			return err

@@ -67,6 +67,8 @@ func (q *request) explain(err error) *apiError {
 		return &apiError{http.StatusNotFound, "NoSuchUpload", "The upload does not exist. It may have been completed or aborted, or have expired."}
 	case errors.Is(err, coord.ErrNoSuchBucket):
 		return &apiError{http.StatusNotFound, "NoSuchBucket", "The bucket does not exist."}
+	case errors.Is(err, object.ErrRestoreEnded):
+		return &apiError{http.StatusConflict, extension.RestoreEndedCode, "The bucket's restore has ended, so the file may have been deleted. Nothing was stored."}
 	case errors.Is(err, object.ErrBucketExists):
 		return &apiError{http.StatusConflict, "BucketAlreadyOwnedByYou", "The bucket already exists."}
 	case errors.Is(err, coord.ErrBucketNotEmpty):

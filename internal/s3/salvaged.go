@@ -20,6 +20,9 @@ func (q *request) tellSalvages() {
 func (q *request) tellHistory(latest *config.Config) {
 	const point = "%d-%d-%x"
 	q.set(extension.HistoryHeader, fmt.Sprintf(point, latest.Cluster.Random, latest.Version, latest.Hash[:]))
+	if latest.Format >= 4 {
+		q.set(extension.LastingHeader, "true")
+	}
 	var (
 		cluster uint64
 		version config.Version

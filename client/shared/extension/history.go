@@ -3,6 +3,8 @@ package extension
 const (
 	// HistoryHeader comes with ListBuckets. It is the cluster's id, a hyphen, and the present point of its config's history.
 	HistoryHeader = "X-Baton-History"
+	// LastingHeader comes with it once every server gives one and there is no way back, so a cluster that then gives none has gone back.
+	LastingHeader = "X-Baton-History-Lasts"
 	// SinceParam gives ListBuckets an earlier value of HistoryHeader.
 	SinceParam = "x-baton-since"
 	// WentBackHeader answers that if the cluster has provably never been at that point, so its disks have gone back.

@@ -5,8 +5,12 @@ const RestoreParam = "x-baton-restore"
 
 // The values of RestoreParam.
 const (
-	// RestoreBegin has CreateBucket make a bucket that refuses deletes.
+	// RestoreBegin has CreateBucket make a bucket that refuses deletes, unless the cluster may have deleted one of that name.
 	RestoreBegin = "begin"
+	// RestoreRevive is RestoreBegin without that exception.
+	RestoreRevive = "revive"
+	// RestoreFill has a write refused unless its bucket still refuses deletes, and exempts it from the quota if the root sends it.
+	RestoreFill = "fill"
 	// RestoreEnd has CreateBucket create none, and let the bucket take deletes.
 	RestoreEnd = "end"
 	// RestoreAsk has HeadBucket say in RestoringHeader whether the bucket refuses them.
@@ -15,5 +19,11 @@ const (
 	RestoreLost = "lost"
 )
 
-// RestoringHeader is "true" or "false".
+// BornParam confines RestoreFill and RestoreEnd to the bucket with this CreationDate, in milliseconds since 1970.
+const BornParam = "x-baton-born"
+
+// RestoreEndedCode is the error that refuses RestoreFill.
+const RestoreEndedCode = "RestoreHasEnded"
+
+// RestoringHeader is "true" or "false". A cluster whose format has no such buckets leaves it out.
 const RestoringHeader = "X-Baton-Restoring"

@@ -95,6 +95,27 @@ func (t Teams) Export() (*api.Export, error) {
 	return export, nil
 }
 
+// Lacks reports whether an import would still add a key, a quota or CORS rules, as after one that was interrupted.
+func (c *Client) Lacks(export *api.Export) (bool, error) {
+	const keysAtOnce = 16
+	var parts []api.Export
+	for keys := range slices.Chunk(export.Keys, keysAtOnce) {
+		parts = append(parts, api.Export{Keys: keys})
+	}
+	for _, b := range export.Buckets {
+		if b.IsRuled() {
+			parts = append(parts, api.Export{Buckets: []api.Bucket{b}})
+		}
+	}
+	for _, part := range parts {
+		lacks, err := call[bool](c, api.CommandLacks, part, patience)
+		if err != nil || *lacks {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
 // Import creates the buckets, keys, quotas and CORS rules that are missing, and were not removed here.
 // It changes nothing unless the whole export is valid. If it is interrupted, running it again finishes it.
 func (t Teams) Import(export *api.Export) (*api.Imported, error) {

@@ -1,9 +1,12 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -14,51 +17,116 @@ import (
 // A cluster whose machines have all been put back to snapshots does not know of it, and has no salvage to tell of.
 // The mirror's state is the witness: it has a point of a history that the cluster no longer has.
 
-// historyOf is where the state keeps that point, for the cluster that gave it.
-func historyOf(point string) place {
-	cluster, _, _ := strings.Cut(point, "-")
-	return place{cluster, -3}
+// ofSource is where the state keeps that point.
+func ofSource() place { return place{"", -3} }
+
+// standing is what a store says of itself in one answer.
+type standing struct {
+	// point is empty if the store is not Baton, or if an older server has answered.
+	point             string
+	lasting, wentBack bool
+	salvaged          salvages
+	// born is zero unless the store has the bucket that was asked about.
+	born birth
 }
 
-// history returns the store's present point, which is empty if it is not Baton, and whether it has gone back from an earlier one.
-func (s *Store) history(ctx context.Context, earlier string) (point string, wentBack bool, _ error) {
+func clusterOf(point string) string {
+	cluster, _, _ := strings.Cut(point, "-")
+	return cluster
+}
+
+// breaksWith reports whether the store has left the history that it was in at an earlier run.
+// A snapshot from before an upgrade may give no point, or get a new id. Before it has any, its id is 0.
+func (s standing) breaksWith(earlier note) bool {
+	if s.point == "" {
+		return earlier.Lasting
+	}
+	was := clusterOf(earlier.Point)
+	return s.wentBack || was != "" && was != "0" && was != clusterOf(s.point)
+}
+
+// standing takes an earlier point and a bucket's name, each of which may be empty.
+func (s *Store) standing(ctx context.Context, earlier, bucket string) (standing, error) {
 	var options []func(*s3.Options)
 	if earlier != "" {
 		options = append(options, withParam(extension.SinceParam, earlier))
 	}
-	page, err := s.ListBuckets(ctx, &s3.ListBucketsInput{MaxBuckets: aws.Int32(1)}, options...)
-	if err != nil {
-		return "", false, fmt.Errorf("listing the source's buckets: %w", err)
+	query := &s3.ListBucketsInput{MaxBuckets: aws.Int32(1)}
+	if bucket != "" {
+		query.Prefix = &bucket
 	}
-	headers := rawHeaders(page.ResultMetadata)
-	return headers.Get(extension.HistoryHeader), headers.Get(extension.WentBackHeader) != "", nil
+	page, err := s.ListBuckets(ctx, query, options...)
+	if err != nil {
+		return standing{}, fmt.Errorf("listing the source's buckets: %w", err)
+	}
+	h := rawHeaders(page.ResultMetadata)
+	now := standing{
+		point: h.Get(extension.HistoryHeader), salvaged: s.salvagesIn(h),
+		lasting: h.Get(extension.LastingHeader) != "", wentBack: h.Get(extension.WentBackHeader) != "",
+	}
+	if len(page.Buckets) > 0 && aws.ToString(page.Buckets[0].Name) == bucket {
+		now.born = birth(aws.ToTime(page.Buckets[0].CreationDate).UnixMilli())
+	}
+	return now, nil
 }
 
-// followHistory counts each time that the source has gone back as one of its salvages. No file may be under way.
+// followHistory counts each time that the source has left its history as one of its salvages. No file may be under way.
 func (m *Mirror) followHistory(ctx context.Context) error {
-	point, _, err := m.From.history(ctx, "")
-	if err != nil || point == "" {
-		return err
+	if m.Restore { // it destroys nothing
+		return nil
 	}
-	at := historyOf(point)
-	known, err := m.memory.recall(at, "")
+	known, err := m.memory.recall(ofSource(), "")
 	if err != nil {
 		return err
 	}
-	next := note{Point: point}
-	if known != nil {
-		var wentBack bool
-		if next.Point, wentBack, err = m.From.history(ctx, known.Point); err != nil {
-			return err
-		}
-		if next.Point == "" { // an older server has answered
-			next.Point = known.Point
-		}
-		next.Rollbacks = known.Rollbacks
-		if wentBack {
-			next.Rollbacks++
-		}
+	next := *cmp.Or(known, &note{})
+	now, err := m.From.standing(ctx, next.Point, "")
+	if err != nil || known == nil && now.point == "" {
+		return err
 	}
+	if now.breaksWith(next) {
+		next = note{Rollbacks: next.Rollbacks + 1}
+	}
+	if now.point != "" {
+		next.Point, next.Lasting = now.point, now.lasting
+	}
+	m.history = next
 	m.From.rollbacks, m.From.datesRise = next.Rollbacks, true
-	return m.memory.remember(at, "", next)
+	return m.memory.remember(ofSource(), "", next)
+}
+
+// witness shares one question to the source among the files that were waiting when it was asked.
+type witness struct {
+	asked atomic.Uint64
+	mu    sync.Mutex
+	err   error
+}
+
+// confirm must come between the source's answer for a file and the deletion or replacement of the destination's.
+// It fails unless the source is still the one that the run began with, for which alone the notes have been weighed.
+func (b *job) confirm(ctx context.Context) error {
+	w := &b.witness
+	before := w.asked.Load()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.asked.Load() == before {
+		w.asked.Add(1)
+		w.err = b.checkSameSource(ctx)
+	}
+	return w.err
+}
+
+func (b *job) checkSameSource(ctx context.Context) error {
+	now, err := b.From.standing(ctx, b.history.Point, b.bucket)
+	if err != nil {
+		return err
+	}
+	// Only Baton is sure to list by prefix, and never to change a bucket's date.
+	isBaton := now.point != "" || b.From.datesRise
+	// A bucket that the same cluster has deleted was empty.
+	deletedHere := now.born == 0 && (now.point == "" || b.history.Point != "")
+	if now.breaksWith(b.history) || now.salvaged != b.salvaged || isBaton && !deletedHere && now.born != b.source {
+		return fmt.Errorf("%w: during this run the source or its bucket has been made anew, been salvaged or gone back: run again", errKept)
+	}
+	return nil
 }

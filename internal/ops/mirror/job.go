@@ -35,6 +35,7 @@ type job struct {
 
 	pending sync.WaitGroup // its files
 	failed  atomic.Bool
+	witness witness
 }
 
 func (b *job) run(ctx context.Context) error {
@@ -57,9 +58,9 @@ func (b *job) run(ctx context.Context) error {
 			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p, known) })
 		case known != nil && known.Source == b.source && known.From == p.from && known.To == p.to && !known.Unripe:
 			b.count(ctx, file, unchanged, b.noteSurvived(p.key, *known))
-		case known != nil && known.Source == b.source && p.to.exists() && p.from.mayPrecede(known.From) && !b.AcceptLoss:
+		case known != nil && p.to.exists() && p.from.mayPrecede(known.From) && !b.AcceptLoss:
 			b.start(ctx, file, func() (outcome, error) { return b.updateToOlder(ctx, p, known) })
-		case known == nil && p.to.exists() && (b.salvaged != "" || !p.from.hasBytesOf(p.to)) && !b.AcceptLoss:
+		case !b.vouches(known, p) && p.to.exists() && (b.salvaged != "" || !p.from.hasBytesOf(p.to)) && !b.AcceptLoss:
 			b.start(ctx, file, func() (outcome, error) { return b.updateUnknown(ctx, p) })
 		default:
 			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
@@ -69,6 +70,12 @@ func (b *job) run(ctx context.Context) error {
 		return err
 	}
 	return b.endRestore(ctx)
+}
+
+// vouches reports whether a note rules out that the destination has a version which the source has lost.
+// A run that was cut short may have written a later version than its note tells of.
+func (b *job) vouches(known *note, p pair) bool {
+	return known != nil && (known.To == p.to || known.Salvaged == b.salvaged)
 }
 
 // start is Mirror.start for one of the bucket's files.
@@ -100,7 +107,7 @@ func (b *job) updateToOlder(ctx context.Context, p pair, known *note) (outcome, 
 	if err != nil {
 		return gone, fmt.Errorf("reading: %w", err)
 	}
-	if salvaged != known.Salvaged || b.From.datesRise && p.from.Modified+int64(ripeAge/time.Second) < known.From.Modified {
+	if salvaged != known.Salvaged || known.Source != b.source || b.From.datesRise && p.from.Modified+int64(ripeAge/time.Second) < known.From.Modified {
 		return gone, kept("the source has been salvaged or has gone back, and has an older version, which a restore replaces only once it is deleted there")
 	}
 	return b.update(ctx, p)
@@ -121,7 +128,11 @@ func (b *job) update(ctx context.Context, p pair) (outcome, error) {
 			return unchanged, b.noteEqual(p.key, source, present)
 		}
 	}
-	source, written, err := b.copy(ctx, transfer{bucket: b.bucket, key: p.key}, source.ETag)
+	t := transfer{bucket: b.bucket, key: p.key}
+	if p.to.exists() {
+		t.mayCommit = b.confirm
+	}
+	source, written, err := b.copy(ctx, t, source.ETag)
 	if err != nil || !source.exists() {
 		return gone, err
 	}
@@ -203,6 +214,9 @@ func (b *job) remove(ctx context.Context, key string, known *note) (outcome, err
 		if err := b.checkDeleted(ctx, key, present); err != nil {
 			return gone, err
 		}
+	}
+	if err := b.confirm(ctx); err != nil {
+		return gone, err
 	}
 	if _, err := b.To.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.bucket, Key: &key}); err != nil {
 		return gone, fmt.Errorf("deleting: %w", err)

@@ -23,8 +23,9 @@ type note struct {
 	From, To look
 	// Unripe is set if the source's file was so new that a change might leave From as it is.
 	Unripe bool `json:",omitempty"`
-	// Point and Rollbacks are of a whole source. See followHistory.
+	// Point, Lasting and Rollbacks are of a whole source. See followHistory.
 	Point     string `json:",omitempty"`
+	Lasting   bool   `json:",omitempty"`
 	Rollbacks int    `json:",omitempty"`
 	// Lineage is shared by the buckets that one source has had together. It is the birth of the first of them to be mirrored.
 	Lineage birth `json:",omitempty"`

@@ -39,6 +39,8 @@ type Mirror struct {
 	Progress func(*Result)
 
 	memory memory
+	// history is the source's, as the run began.
+	history note
 	// salvaged and toSalvaged are those of the source and the destination, as the run began.
 	salvaged, toSalvaged salvages
 	files                errgroup.Group

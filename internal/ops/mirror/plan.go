@@ -104,7 +104,7 @@ func (m *Mirror) create(ctx context.Context, names []string, existing map[string
 
 func (m *Mirror) createBucket(ctx context.Context, name string) error {
 	earlier, err := m.memory.recall(restored(name), "")
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	if earlier != nil && m.Restore && !m.AcceptRevival {
@@ -114,7 +114,10 @@ func (m *Mirror) createBucket(ctx context.Context, name string) error {
 	if err := m.memory.remember(unborn(name), "", note{Restored: m.Restore}); err != nil {
 		return err
 	}
-	if m.Restore {
+	switch {
+	case m.Restore && m.AcceptRevival:
+		return m.To.createBucket(ctx, name, restoreStep(extension.RestoreRevive))
+	case m.Restore:
 		return m.To.createBucket(ctx, name, restoreStep(extension.RestoreBegin))
 	}
 	return m.To.createBucket(ctx, name)
@@ -127,13 +130,15 @@ func (b *job) begin(ctx context.Context, lineage birth) error {
 	if err != nil {
 		return err
 	}
+	var marks bool
 	if b.Restore {
-		if b.guarded, err = b.To.restoring(ctx, b.bucket); err != nil {
+		if b.guarded, marks, err = b.To.restoring(ctx, b.bucket); err != nil {
 			return fmt.Errorf("reading the destination: %w", err)
 		}
 	}
 	b.ended = known != nil && known.Guarded && !b.guarded
-	ours := b.guarded || known != nil && known.Restored || created != nil && created.Restored
+	// The note of a creation comes before the call, which may have failed. So it counts only in a store that has no mark to go by.
+	ours := b.guarded || known != nil && known.Restored || !marks && created != nil && created.Restored
 	if b.Restore && !ours && !b.AcceptRevival {
 		return errors.New("this restore has not created the bucket, so it could bring back files that were deleted from it: " +
 			"begin the restore before baton import, or add --accept-revival")

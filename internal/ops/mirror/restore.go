@@ -4,21 +4,27 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client/shared/extension"
 )
+
+var errMayBeDeleted = fmt.Errorf("%w: it may have been deleted since an earlier run: to bring it back add --accept-revival", errKept)
 
 // restore writes a file that the destination lacks. It replaces none.
 func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error) {
 	result, present := unchanged, p.to.exists()
 	if !present {
 		if mayBeDeleted := b.ended || !b.guarded && known != nil && known.Restored; mayBeDeleted && !b.AcceptRevival {
-			return gone, fmt.Errorf("%w: it may have been deleted since an earlier run: to bring it back add --accept-revival", errKept)
+			return gone, errMayBeDeleted
 		}
-		source, _, err := b.copy(ctx, transfer{bucket: b.bucket, key: p.key, ifNoneMatch: aws.String("*")}, p.from.ETag)
+		source, err := b.fill(ctx, p)
 		switch {
+		case hasCode(err, extension.RestoreEndedCode):
+			return gone, errMayBeDeleted
 		case statusOf(err) == http.StatusPreconditionFailed:
 			present = true
 		case err != nil || !source.exists():
@@ -35,13 +41,33 @@ func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error)
 	return result, b.memory.remember(b.place, p.key, note{Source: b.source, Salvaged: b.toSalvaged, Restored: true})
 }
 
+// fill has the destination check that the bucket still refuses deletes, since another run may have ended its restore.
+func (b *job) fill(ctx context.Context, p pair) (source version, err error) {
+	plain := transfer{bucket: b.bucket, key: p.key, ifNoneMatch: aws.String("*")}
+	if b.guarded {
+		t, options := plain, b.inThisBucket(extension.RestoreFill)
+		t.forParts, t.forCommit = options, options
+		source, _, err = b.copy(ctx, t, p.from.ETag)
+		if !b.AcceptRevival || !hasCode(err, extension.RestoreEndedCode) {
+			return source, err
+		}
+	}
+	source, _, err = b.copy(ctx, plain, p.from.ETag)
+	return source, err
+}
+
+// inThisBucket gives a call a step of the restore, which holds for no later bucket of the name.
+func (b *job) inThisBucket(step string) []func(*s3.Options) {
+	return []func(*s3.Options){restoreStep(step), withParam(extension.BornParam, strconv.FormatInt(int64(b.born), 10))}
+}
+
 // endRestore lets the bucket take deletes, once no file is left that a later run would write.
 func (b *job) endRestore(ctx context.Context) error {
 	b.pending.Wait()
 	if b.failed.Load() && !b.AcceptLoss {
 		return nil
 	}
-	if err := b.To.createBucket(ctx, b.bucket, restoreStep(extension.RestoreEnd)); err != nil {
+	if err := b.To.createBucket(ctx, b.bucket, b.inThisBucket(extension.RestoreEnd)...); err != nil {
 		return fmt.Errorf("ending its restore: %w", err)
 	}
 	return nil

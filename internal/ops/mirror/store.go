@@ -86,9 +86,11 @@ func lostForGood(err error) aws.Ternary {
 }
 
 // isLost reports whether Baton has said that the file's bytes are on no disk.
-func isLost(err error) bool {
+func isLost(err error) bool { return hasCode(err, "DataLost") }
+
+func hasCode(err error, code string) bool {
 	refusal, ok := errors.AsType[smithy.APIError](err)
-	return ok && refusal.ErrorCode() == "DataLost"
+	return ok && refusal.ErrorCode() == code
 }
 
 // statusOf returns zero unless a store has answered.
@@ -194,8 +196,12 @@ func withParam(name, value string) func(*s3.Options) {
 	return s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Build.Add(add, middleware.After) })
 }
 
-// restoring reports whether a bucket has refused every delete since a restore created it.
-func (s *Store) restoring(ctx context.Context, bucket string) (bool, error) {
+// restoring reports whether a bucket has refused every delete since a restore created it, and whether the store has such buckets at all.
+func (s *Store) restoring(ctx context.Context, bucket string) (restoring, marks bool, _ error) {
 	answer, err := s.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &bucket}, restoreStep(extension.RestoreAsk))
-	return err == nil && rawHeaders(answer.ResultMetadata).Get(extension.RestoringHeader) == "true", err
+	if err != nil {
+		return false, false, err
+	}
+	mark := rawHeaders(answer.ResultMetadata).Get(extension.RestoringHeader)
+	return mark == "true", mark != "", nil
 }

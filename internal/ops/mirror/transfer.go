@@ -40,7 +40,10 @@ type transfer struct {
 	bucket, key string
 	// ifMatch and ifNoneMatch are conditions on the destination's file.
 	ifMatch, ifNoneMatch *string
-	forParts             []func(*s3.Options)
+	// forParts is for the calls that begin an upload and send its parts, and forCommit for the one that makes the file appear.
+	forParts, forCommit []func(*s3.Options)
+	// mayCommit, when set, is asked once all of the source's file has been read.
+	mayCommit func(context.Context) error
 
 	source version
 }
@@ -85,13 +88,23 @@ func (t *transfer) run(ctx context.Context, etag string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if err := t.checkCommit(ctx); err != nil {
+		return "", err
+	}
 	put, err := t.To.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &t.bucket, Key: &t.key, Body: first, ContentLength: &first.size, ContentMD5: first.contentMD5(), IfMatch: t.ifMatch, IfNoneMatch: t.ifNoneMatch,
-	}, sending(t.source.headers), sending(first.checksum))
+	}, append(slices.Clip(t.forCommit), sending(t.source.headers), sending(first.checksum))...)
 	if err != nil {
 		return "", fmt.Errorf("writing: %w", err)
 	}
 	return strings.Trim(aws.ToString(put.ETag), `"`), nil
+}
+
+func (t *transfer) checkCommit(ctx context.Context) error {
+	if t.mayCommit == nil {
+		return nil
+	}
+	return t.mayCommit(ctx)
 }
 
 func (t *transfer) verify(etag string, size int64) error {
@@ -184,9 +197,12 @@ func (t *transfer) putParts(ctx context.Context, first *part, count int32) (etag
 	if err := t.verify(fmt.Sprintf("%x-%d", u.digests.Sum(nil), count), u.size); err != nil {
 		return "", err
 	}
+	if err := t.checkCommit(ctx); err != nil {
+		return "", err
+	}
 	completed, err := t.To.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: &t.bucket, Key: &t.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts}, IfMatch: t.ifMatch, IfNoneMatch: t.ifNoneMatch,
-	})
+	}, t.forCommit...)
 	if err != nil {
 		return "", fmt.Errorf("writing: %w", err)
 	}

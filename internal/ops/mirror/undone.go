@@ -46,6 +46,14 @@ func (b *job) checkDeleted(ctx context.Context, key string, absent version) erro
 	if absent.salvaged != "" {
 		return kept("the source has been salvaged, and may have lost this file")
 	}
+	if b.From.datesRise && !b.emptied {
+		switch restoring, _, err := b.From.restoring(ctx, b.bucket); {
+		case err != nil:
+			return fmt.Errorf("reading: %w", err)
+		case restoring:
+			return kept("the source's bucket is being restored")
+		}
+	}
 	copied, err := b.To.head(ctx, b.bucket, key)
 	if err != nil {
 		return fmt.Errorf("reading the destination: %w", err)

@@ -9,6 +9,7 @@ import (
 const (
 	CommandBuckets      = "bucket list"   // BucketsQuery to a list of Bucket, which is empty after the last
 	CommandImportBucket = "import bucket" // takes a Bucket
+	CommandLacks        = "import lacks"  // a part of an Export to a bool: whether an import would still add something of it
 	CommandImportKey    = "import key"    // takes an ImportKey
 )
 
@@ -29,7 +30,7 @@ func (e *Export) Continues(earlier *Export) bool {
 		return true
 	}
 	if len(earlier.Keys) == 0 {
-		ruled := func(b Bucket) bool { return b.MaxBytes != 0 || b.MaxFiles != 0 || len(b.CORS) > 0 }
+		ruled := func(b Bucket) bool { return b.IsRuled() }
 		return !slices.ContainsFunc(earlier.Buckets, ruled) || slices.ContainsFunc(e.Buckets, ruled)
 	}
 	present := map[string]bool{}
@@ -59,6 +60,9 @@ type Bucket struct {
 	Quota
 	CORS []CORSRule `json:"cors,omitempty"`
 }
+
+// IsRuled reports whether the bucket has a quota or CORS rules.
+func (b *Bucket) IsRuled() bool { return b.MaxBytes != 0 || b.MaxFiles != 0 || len(b.CORS) > 0 }
 
 // Arguments implements Logged.
 func (b *Bucket) Arguments() (string, bool) { return b.Bucket, true }

@@ -19,8 +19,12 @@ type Caller struct {
 	Age, Waited func() time.Duration
 	// Dated is set if both go by a date that the client has sent.
 	Dated bool
-	// Unmetered exempts the request from quotas. It is for the root's restore of a lost file, whose bytes are counted and stored nowhere.
+	// Unmetered exempts the request from quotas. It is for the root's restore, of files that have had their room before.
 	Unmetered bool
+	// Fills is set for a restore's write, which only a bucket that is being restored takes.
+	Fills bool
+	// Born, when set, is when the bucket that a restore means was created, in milliseconds since 1970.
+	Born int64
 	// Abandoned is as in a coord.Write.
 	Abandoned func() bool
 	// Call, when set, is the same in all requests that reserve one write.
@@ -94,6 +98,9 @@ func (s *Service) gated(w coord.Write, checks ...func() error) coord.Write {
 			if err := check(); err != nil {
 				return err
 			}
+		}
+		if err := s.checkFill(bucket); err != nil {
+			return err
 		}
 		return s.gate(bucket, config.Write)
 	}

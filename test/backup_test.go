@@ -1,0 +1,208 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+)
+
+// relay returns a handler that passes requests to the cluster, and lets edit change the headers of its answers.
+func (c *cluster) relay(edit func(http.Header)) http.Handler {
+	target, err := url.Parse(c.Endpoints()[0])
+	must(c.t, err)
+	forward := httputil.NewSingleHostReverseProxy(target)
+	forward.ModifyResponse = func(r *http.Response) error { edit(r.Header); return nil }
+	return forward
+}
+
+// The proxy is a balancer, which is pointed at a new cluster once the run has made its plan.
+func TestARunningBackupKeepsWhatTheNextClusterLacks(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	next := c.successor()
+	u, n, saved := c.user("s1"), next.user("s1"), []byte("saved")
+	must(t, errors.Join(u.createBucket("designs"), n.createBucket("designs"), u.put("designs", "k", saved)))
+	mirrored(t, c.File, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+	var switched atomic.Bool
+	other := next.relay(func(http.Header) {})
+	balancer := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Query().Has("list-type") {
+			switched.Store(true)
+		}
+		if !switched.Load() {
+			return false
+		}
+		other.ServeHTTP(w, r)
+		return true
+	})
+	mirrored(t, balancer, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
+	must(t, vault.user("s1").expect("designs", "k", saved))
+}
+
+// Proxies play what the cluster says once it has gone back, and a delete plays what it has lost.
+func TestABackupKeepsWhatTheSourceLacksOnceItHasLeftItsHistory(t *testing.T) {
+	share(t)
+	for name, edit := range map[string]func(h http.Header, midRun bool){
+		"in mid run": func(h http.Header, midRun bool) {
+			if midRun {
+				h.Set(extension.WentBackHeader, "true")
+			}
+		},
+		"to an older release": func(h http.Header, _ bool) { h.Del(extension.HistoryHeader); h.Del(extension.LastingHeader) },
+		"to before its id":    func(h http.Header, _ bool) { h.Set(extension.HistoryHeader, "7-1-00") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+			u, saved := c.user("s1"), []byte("saved")
+			must(t, errors.Join(u.createBucket("designs"), u.put("designs", "lost", saved)))
+			mirrored(t, c.File, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+			must(t, u.delete("designs", "lost"))
+			var midRun atomic.Bool
+			edited := c.relay(func(h http.Header) { edit(h, midRun.Load()) })
+			from := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Query().Has("list-type") {
+					midRun.Store(true)
+				}
+				edited.ServeHTTP(w, r)
+				return true
+			})
+			mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/lost", "--delete")
+			must(t, vault.user("s1").expect("designs", "lost", saved))
+		})
+	}
+}
+
+// A save in the vault plays the copy that an interrupted run has not noted, and the proxies play the loss.
+func TestABackupKeepsALaterVersionThanItsNoteOrTheSourceHas(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v, first, second := c.user("s1"), vault.user("s1"), []byte("first"), []byte("second")
+	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", first), u.createBucket("remade"), u.put("remade", "k", second)))
+	mirrored(t, c.File, vault.File, state, "2 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, v.put("designs", "k", second))
+	must(t, errors.Join(u.delete("remade", "k"), u.deleteBucket("remade"), u.createBucket("remade"), u.put("remade", "k", first)))
+	salvaged := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set(extension.SalvagedHeader, "7")
+		if !r.URL.Query().Has("list-type") || !strings.HasPrefix(r.URL.Path, "/remade") {
+			return false
+		}
+		_, _ = w.Write([]byte(`<ListBucketResult><Contents><Key>k</Key><LastModified>2020-01-01T00:00:00Z</LastModified><ETag>"0"</ETag><Size>5</Size></Contents></ListBucketResult>`))
+		return true
+	})
+	mirrored(t, salvaged, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k, not remade/k", "--delete")
+	must(t, errors.Join(v.expect("designs", "k", second), v.expect("remade", "k", second)))
+}
+
+func TestARunningRestoreUndoesNoDeleteOnceAnotherHasEndedIt(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u, v := c.user("s2"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	parts, err := v.sendParts("designs", "film", content(1, 10))
+	must(t, errors.Join(err, v.complete(parts)))
+	// The first run has sent its upload's part by the time that the other begins.
+	overtaken := make(chan struct{})
+	overtake := sync.OnceFunc(func() {
+		defer close(overtaken)
+		if err := errors.Join(restoreError(t, vault.File, c.File), u.delete("designs", "k"), u.delete("designs", "film")); err != nil {
+			t.Error(err)
+		}
+	})
+	slow := c.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+			overtake()
+		} else if r.Method == http.MethodPut && r.URL.Path == "/designs/k" {
+			<-overtaken
+		}
+		return false
+	})
+	mirrored(t, vault.File, slow, t.TempDir(), "0 copied, 0 unchanged, 0 deleted, not designs/film, not designs/k", "--restore")
+	must(t, errors.Join(u.expect("designs", "k", nil), u.expect("designs", "film", nil)))
+}
+
+func restoreError(t *testing.T, from, to string) error {
+	return exec.CommandContext(t.Context(), binary, "mirror", "--restore", "--from", from, "--to", to, "--state", t.TempDir()).Run()
+}
+
+func TestARestoreTakesNoBucketForItsOwnThatItFailedToCreate(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	troubled := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return r.Method == http.MethodPut
+	})
+	mirrored(t, vault.File, troubled, state, "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
+	must(t, errors.Join(u.createBucket("designs"), u.delete("designs", "k")))
+	mirrored(t, vault.File, c.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
+	must(t, u.expect("designs", "k", nil))
+}
+
+func TestARestoreWithNoStateBringsNoDeletedBucketBack(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	mirrored(t, vault.File, c.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--restore")
+	must(t, errors.Join(u.delete("designs", "k"), u.deleteBucket("designs")))
+	mirrored(t, vault.File, c.File, t.TempDir(), "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
+	same(t, "buckets", c.status().Buckets, 0)
+	mirrored(t, vault.File, c.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--restore", "--accept-revival")
+}
+
+func TestARestoreEndsThoughNewFilesHaveUsedUpTheQuota(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	troubled := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/designs/k" {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return r.URL.Path == "/designs/k"
+	})
+	mirrored(t, vault.File, troubled, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--restore")
+	ask[api.Quota](c, "quota", "designs", "--files", "1")
+	must(t, u.put("designs", "new", []byte("new")))
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore")
+	wantCode(t, "a further file", "QuotaExceeded", u.put("designs", "further", nil))
+}
+
+// The import of a part of the file plays one that was interrupted.
+func TestAnExportAfterHalfAnImportKeepsTheBackupsTeams(t *testing.T) {
+	share(t)
+	c, file, half := startCluster(t, local.Options{Servers: 3}), filepath.Join(t.TempDir(), "teams.json"), filepath.Join(t.TempDir(), "half.json")
+	must(t, c.user("s1").createBucket("designs"))
+	ask[api.Quota](c, "quota", "designs", "--files", "5")
+	ask[keyPair](c, "key", "create", "ink", "--write", "designs")
+	leaked := ask[keyPair](c, "key", "create", "leaked", "--write", "designs")
+	same(t, "the first export", c.tries("export --to "+file), "")
+	export := ask[api.Export](c, "export")
+	export.Keys = export.Keys[:1]
+	text, err := json.Marshal(export)
+	must(t, errors.Join(err, os.WriteFile(half, text, 0o600)))
+
+	next := c.successor()
+	next.prints("import "+half, "1 buckets and 1 keys")
+	next.expectRefusal("export --to "+file, "lacks some of its keys")
+	next.prints("import "+file, "1 buckets and 2 keys")
+	same(t, "the revocation", next.tries("key revoke "+leaked.AccessKey), "")
+	ask[api.Quota](next, "quota", "designs", "--files", "none")
+	same(t, "the export after the import and some removals", next.tries("export --to "+file), "")
+}
