@@ -349,6 +349,13 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A lost file could not be restored under its quota](a-lost-file-and-its-quota.md)
 - [A restore brought back a file that was deleted ahead of it (partly open)](a-delete-ahead-of-a-restore.md)
 - [A restore filled a bucket that had been deleted and made again](a-bucket-deleted-ahead-of-a-restore.md)
+- [A running backup deleted the only copies once its cluster was replaced or put back](a-backup-that-outlived-its-cluster.md)
+- [After a rollback, a backup replaced a version that its note did not tell of](a-note-older-than-the-vault.md)
+- [After a return to snapshots from before the upgrade, the backup destroyed all that was newer](snapshots-from-before-the-upgrade.md)
+- [A running restore brought back files after another had ended it](a-restore-that-another-had-ended.md)
+- [A restore filled buckets that it had not created, or that had been deleted](buckets-that-a-restore-took-for-its-own.md)
+- [A restore could not end in a bucket near its quota](a-restore-and-its-quota.md)
+- [The daily export dropped the keys that an interrupted import had not reached](an-export-after-half-an-import.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
 - [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)
