@@ -356,6 +356,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A restore filled buckets that it had not created, or that had been deleted](buckets-that-a-restore-took-for-its-own.md)
 - [A restore could not end in a bucket near its quota](a-restore-and-its-quota.md)
 - [The daily export dropped the keys that an interrupted import had not reached](an-export-after-half-an-import.md)
+- [A salvage after a backup's listing put older versions in the vault](a-salvage-after-a-backups-listing.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
 - [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)

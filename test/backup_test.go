@@ -206,3 +206,30 @@ func TestAnExportAfterHalfAnImportKeepsTheBackupsTeams(t *testing.T) {
 	ask[api.Quota](next, "quota", "designs", "--files", "none")
 	same(t, "the export after the import and some removals", next.tries("export --to "+file), "")
 }
+
+// The proxy plays a salvage that comes after the listing, so the version that is then read may be older than the listed one.
+func TestABackupReplacesNothingWithWhatItReadAfterASalvage(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s1")
+	save := func(text string) {
+		parts, err := u.sendParts("designs", "film", []byte(text))
+		must(t, errors.Join(err, u.complete(parts), u.put("designs", "k", []byte(text))))
+	}
+	must(t, u.createBucket("designs"))
+	save("saved")
+	mirrored(t, c.File, vault.File, state, "2 copied, 0 unchanged, 0 deleted", "--delete")
+	save("other")
+	var salvaged atomic.Bool
+	from := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/designs/") && !r.URL.Query().Has("list-type") {
+			salvaged.Store(true)
+		}
+		if salvaged.Load() {
+			w.Header().Set(extension.SalvagedHeader, "7")
+		}
+		return false
+	})
+	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/film, not designs/k", "--delete")
+	must(t, errors.Join(v.expect("designs", "film", []byte("saved")), v.expect("designs", "k", []byte("saved"))))
+}
