@@ -79,6 +79,9 @@ type Upload struct {
 	ID   UploadID
 }
 
+// AllParts starts the names of all parts.
+const AllParts = partMark
+
 // UploadsPrefix starts the names of the uploads whose files have a prefix.
 func UploadsPrefix(prefix string) string { return uploadMark + escape(prefix) }
 

@@ -223,12 +223,18 @@ func (w *writer) endLate(outcome error) error {
 
 // yieldToUploads refuses a late deletion of a bucket in which an upload has been begun, or sent a part, since the call arrived.
 func (o *op) yieldToUploads(waited func() time.Duration) error {
-	var passed error
-	err := o.each(record.FirstInternal, "", 100, func(l Listed) bool {
-		if o.Within(waited(), config.Time(l.Record.Origin.Counter)) {
-			passed = ErrLate
+	for _, prefix := range []string{record.UploadsPrefix(""), record.AllParts} {
+		passed := false
+		err := o.each(prefix, "", 100, func(l Listed) bool {
+			passed = o.Within(waited(), config.Time(l.Record.Origin.Counter))
+			return !passed
+		})
+		if passed {
+			return ErrLate
 		}
-		return passed == nil
-	})
-	return cmp.Or(err, passed)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
