@@ -256,6 +256,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The holder of a version 2 URL dropped its headers (K113)](a-version-2-url-without-its-headers.md)
 - [K114 and K38: a split bucket was counted by guesses](counting-a-split-bucket.md)
 - [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
+- [Deletions went unlogged while the log's disk was full](a-log-on-a-full-disk.md)
 - [A config within the limits outgrew a frame (K116)](a-config-that-outgrew-a-frame.md)
 - [A member refused its own config after a rotation (K117)](an-archive-stamped-with-the-old-secret.md)
 - [Connections with no key locked a port (K118)](strangers-who-locked-a-port.md)

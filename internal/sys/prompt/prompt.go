@@ -6,11 +6,13 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
 const (
-	patience = 20 * time.Millisecond
+	patience  = 20 * time.Millisecond
+	fullPause = 100 * time.Millisecond
 	// So many lines and bytes are kept while the destination is stuck. Later lines are only counted.
 	mostWaiting      = 1 << 16
 	mostWaitingBytes = 16 << 20
@@ -39,11 +41,14 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 	w := &Writer{lines: make(chan line, mostWaiting)}
 	go func() {
 		for l := range w.lines {
-			_, _ = to.Write(l.text) // there is nowhere to report it
+			err := writeOnceThereIsRoom(to, l.text)
+			if err != nil {
+				w.dropped.Add(1)
+			}
 			w.bytes.Add(-int64(len(l.text)))
 			if len(w.lines) == 0 {
-				if n := w.dropped.Swap(0); n > 0 {
-					gap(n)
+				if err == nil && w.dropped.Load() > 0 {
+					gap(w.dropped.Swap(0))
 				}
 				w.behind.Store(false)
 			}
@@ -51,6 +56,18 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 		}
 	}()
 	return w
+}
+
+// writeOnceThereIsRoom takes a full disk for a stuck one.
+func writeOnceThereIsRoom(to io.Writer, text []byte) error {
+	for {
+		n, err := to.Write(text)
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+		text = text[n:]
+		time.Sleep(fullPause)
+	}
 }
 
 func (w *Writer) Write(p []byte) (int, error) {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,5 +59,44 @@ func TestAStuckLogKeepsABoundedNumberOfBytes(t *testing.T) {
 		if w.Crowded() != (i >= 2) {
 			t.Errorf("after line %d, crowded is %v", i, w.Crowded())
 		}
+	}
+}
+
+// failing takes one byte, and then nothing, while it has an error.
+type failing struct {
+	mu  sync.Mutex
+	err error
+	got bytes.Buffer
+}
+
+func (f *failing) Write(p []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.err != nil {
+		n, _ := f.got.Write(p[:1-min(f.got.Len(), 1)])
+		return n, f.err
+	}
+	return f.got.Write(p)
+}
+
+func TestAFailingLogLosesNoLineInSilence(t *testing.T) {
+	for failure, want := range map[error]string{syscall.ENOSPC: "one\ntwo\nthree\n", syscall.EPIPE: "othree\ndropped 2\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			to := &failing{err: failure}
+			w := NewWriter(to, func(lines int64) { fmt.Fprintln(to, "dropped", lines) })
+			defer close(w.lines)
+			fmt.Fprintln(w, "one")
+			fmt.Fprintln(w, "two")
+			time.Sleep(time.Minute)
+			to.mu.Lock()
+			to.err = nil
+			to.mu.Unlock()
+			fmt.Fprintln(w, "three")
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			if got := to.got.String(); got != want {
+				t.Errorf("after %v: got %q, want %q", failure, got, want)
+			}
+		})
 	}
 }
