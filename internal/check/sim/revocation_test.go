@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/records"
 )
 
 func TestARevocationIsNotConfirmedWhileMostServersTakeTheKey(t *testing.T) {
@@ -53,5 +56,40 @@ func TestAServerThatWasReplacedDoesNotCountAmongMostServers(t *testing.T) {
 	for range 10 {
 		s.Run(3 * time.Second)
 		s.do(t, s.nodes[0], recent)
+	}
+}
+
+// lopsided has four servers in three zones, and returns the two that share one, and the others.
+func lopsided(t *testing.T) (s *sim, large, small []*node) {
+	w := world.New(1)
+	t.Cleanup(w.Close)
+	s = newSim(w, profile{servers: 4, zones: 3, controls: 1, syncTime: ms, settings: config.DefaultSettings(),
+		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
+	s.startControlPlane()
+	s.startNodes()
+	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("b") })
+	return s, []*node{s.nodes[0], s.nodes[3]}, s.nodes[1:3]
+}
+
+func TestTwoZonesOfThreeTakeKeysWithNoControlPlane(t *testing.T) {
+	s, large, small := lopsided(t)
+	s.stopLedger()
+	for _, n := range large {
+		s.kill(n)
+	}
+	for range 20 {
+		s.Run(3 * time.Second)
+		s.do(t, small[0], recent)
+	}
+}
+
+func TestARevocationIsNotConfirmedWhileTwoZonesOfThreeTakeTheKey(t *testing.T) {
+	s, _, small := lopsided(t)
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	s.cutApart(small...)
+	var err error
+	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
+	if err == nil || !strings.Contains(err.Error(), "may go on taking it") {
+		t.Error(err)
 	}
 }

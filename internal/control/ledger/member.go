@@ -186,7 +186,7 @@ func (m *member) status(lost []string) (status, error) {
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
 		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: problem, Formats: format.Spoken(), Cluster: m.cluster,
-		Standing: standing(m.archive.standing.Load()), Audience: m.audience.size(), Moved: maps.Clone(m.moved),
+		Standing: standing(m.archive.standing.Load()), Audience: m.audience.size(), Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
 	}, nil
 }
 

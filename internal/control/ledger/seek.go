@@ -63,7 +63,10 @@ func (m *member) seek() *session {
 func (m *member) joinOrFound(waiting nonce, waited time.Duration) error {
 	present, absent := m.poll()
 	promised := m.archive.contents().promised
-	if i := slices.IndexFunc(present, func(p answer[status]) bool { return p.value.Leads && p.value.Rank.Epoch >= promised }); i >= 0 {
+	admits := func(p answer[status]) bool {
+		return (p.value.Admits || p.value.Leads) && p.value.Rank.Epoch >= promised // an older program says only the latter
+	}
+	if i := slices.IndexFunc(present, admits); i >= 0 {
 		t, err := admitCommand().call(m.net, present[i].address, m.Self)
 		if err != nil {
 			return fmt.Errorf("joining: %w", err)

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"time"
 
@@ -17,7 +15,7 @@ import (
 // A released version is safe on the members' disks unless those go back. So nobody sees it until servers have noted that it exists:
 //
 //	every member has synced it    two servers, so that one of them answers members who have all rebooted
-//	else                          a quorum of servers, so that one of them answers beside a member that lacks it
+//	else                          a quorum of servers, or all outside one host, so that one of them answers beside a member that lacks it
 //
 // If every member has synced it and two servers cannot be reached, it is shown all the same. A fleet that has
 // lost its servers, or their addresses, could otherwise never register another.
@@ -94,7 +92,7 @@ func (s *session) askForNotes(servers []*config.Server, v config.Version, noted 
 	ask(min(notedFirst, len(unasked)))
 	for lead := time.After(noteLead); s.ctx.Err() == nil; {
 		p, changed := s.watchProgress()
-		if len(noted) >= min(2, len(servers)) && (s.allHave(p, v) || isQuorum(servers, has)) {
+		if len(noted) >= min(2, len(servers)) && (s.allHave(p, v) || canShow(servers, has)) {
 			return true, nil
 		}
 		if s.allBut(servers, has) {
@@ -155,28 +153,34 @@ func (s *session) heed(n feed.Note) {
 	}
 }
 
-// isQuorum reports whether some servers outweigh the rest, so that any two quorums share a server. Each zone weighs the same,
-// so one of three may be down however large it is. A tie goes to the greater number, and then to the first server.
+// canShow reports whether enough servers have noted a version that a member lacks. The loss of one machine always leaves enough.
+func canShow(servers []*config.Server, noted func(*config.Server) bool) bool {
+	return isQuorum(servers, noted) || onOneOfSeveralHosts(servers, func(s *config.Server) bool { return !noted(s) })
+}
+
+// canVouch reports whether the servers that answer include one of any set that canShow accepts.
+func canVouch(servers []*config.Server, answers func(*config.Server) bool) bool {
+	return len(servers) > 0 && !canShow(servers, func(s *config.Server) bool { return !answers(s) })
+}
+
+// isQuorum reports whether some servers outweigh the rest. A tie goes to the side that has the first server.
 func isQuorum(servers []*config.Server, in func(*config.Server) bool) bool {
-	size, lead := map[string]int64{}, map[string]int64{}
-	for _, s := range servers {
-		size[s.Zone]++
-		if in(s) {
-			lead[s.Zone]++
-		} else {
-			lead[s.Zone]--
-		}
-	}
-	var total big.Rat
-	var heads int64
-	for zone, n := range size {
-		heads += lead[zone]
-		total.Add(&total, big.NewRat(lead[zone], n))
-	}
-	if ahead := cmp.Or(int64(total.Sign()), heads); ahead != 0 {
+	if ahead := config.Weigh(servers, in); ahead != 0 {
 		return ahead > 0
 	}
 	return len(servers) > 0 && in(servers[0])
+}
+
+// onOneOfSeveralHosts reports whether the servers are on several hosts, and those that are in are all on one.
+func onOneOfSeveralHosts(servers []*config.Server, in func(*config.Server) bool) bool {
+	all, some := map[string]bool{}, map[string]bool{}
+	for _, s := range servers {
+		all[s.Host()] = true
+		if in(s) {
+			some[s.Host()] = true
+		}
+	}
+	return len(all) > 1 && len(some) <= 1
 }
 
 // note has a server save a note, which may be empty. It returns all that the server has noted, and the version of its config.

@@ -24,13 +24,13 @@ const (
 
 // inquiry asks the servers whether a history may begin the next epoch. How many must answer depends on the members' archives.
 //
-//	a majority are whole     half of the servers, if none contradicts the best archive
-//	a majority are there     all but one, since two have noted each version. Or, if one archive is whole, a quorum of servers,
-//	                         since a quorum has noted each version that it lacks (show.go). No note may be beyond the best archive.
+//	a majority are whole     half of the servers, by number or by weight, if none contradicts the best archive
+//	a majority are there     all but one, since two have noted each version. Or, if one archive is whole, so many that
+//	                         one has noted each version that it lacks (canVouch). No note may be beyond the best archive.
 //	else                     all. Disks have been lost or rolled back, or the members are new. The best copy anywhere is taken,
 //	                         and only hearing from everyone proves that there is no better one.
 //
-// Servers that have left are never waited for.
+// Servers that have left are never waited for. Those that were replaced are asked for no notes, so only the last case waits for them.
 type inquiry struct {
 	net                wire.Network
 	log                *slog.Logger
@@ -165,14 +165,19 @@ func (q *inquiry) checkDeparted(c *config.Config, former []string) error {
 }
 
 func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent []answer[config.Version]) error {
-	// The config keeps the servers that have left for ever, and in time they outnumber the others.
-	left := leftServers(c)
-	silent = slices.DeleteFunc(slices.Clone(silent), func(a answer[config.Version]) bool { return left[a.address] })
+	// The config keeps the servers that are gone for ever, and in time they outnumber the others.
+	gone := leftServers(c)
+	if !rebuilding {
+		gone = unneededServers(c)
+	}
+	silent = slices.DeleteFunc(slices.Clone(silent), func(a answer[config.Version]) bool { return gone[a.address] })
+	awaited := slices.DeleteFunc(slices.Collect(c.Servers()), func(s *config.Server) bool { return gone[label(s.Name, s.Address)] })
+	informed := func(s *config.Server) bool { return q.informed[s.ID] }
 	wholes := count(q.present, stands(whole))
-	vouched := wholes >= majority(q.members) || wholes > 0 && isQuorum(c.Voters(), func(s *config.Server) bool { return q.informed[s.ID] })
+	vouched := wholes >= majority(q.members) || wholes > 0 && canVouch(c.Voters(), informed)
 	switch {
 	case rebuilding:
-	case len(silent) > answered:
+	case len(silent) > answered && !canShow(awaited, informed):
 		return fmt.Errorf("half of the servers must confirm the config; missing: %s", describe(silent))
 	case len(silent) > 1 && !vouched:
 		return fmt.Errorf("most members are down or have rebooted, so all servers but one must answer or be declared lost with `baton control recover`; missing: %s", describe(silent))
@@ -202,11 +207,22 @@ func (q *inquiry) enough(c *config.Config, rebuilding bool, answered int, silent
 	return nil
 }
 
-// leftServers returns the labels of the servers that have been drained, and that no route or group needs any more.
-func leftServers(c *config.Config) map[string]bool {
-	routes, left := slices.Collect(c.Routes()), map[string]bool{}
+// unneededServers returns the labels of the servers that have been drained or replaced, and that no route or group needs any more.
+func unneededServers(c *config.Config) map[string]bool {
+	routes, voters, unneeded := slices.Collect(c.Routes()), c.Voters(), map[string]bool{}
 	for s := range c.Servers() {
-		left[label(s.Name, s.Address)] = s.Leaves != 0 && !c.IsMember(s.ID) && !slices.ContainsFunc(routes, func(r *config.Route) bool { return r.Names(s.ID) })
+		unneeded[label(s.Name, s.Address)] = !slices.Contains(voters, s) && !c.IsMember(s.ID) && !slices.ContainsFunc(routes, func(r *config.Route) bool { return r.Names(s.ID) })
+	}
+	return unneeded
+}
+
+// leftServers returns those of the unneededServers that were drained. One that was only replaced may come back.
+func leftServers(c *config.Config) map[string]bool {
+	left := unneededServers(c)
+	for s := range c.Servers() {
+		if s.Leaves == 0 {
+			delete(left, label(s.Name, s.Address))
+		}
 	}
 	return left
 }

@@ -89,8 +89,11 @@ func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error
 	}
 	staying := slices.DeleteFunc(status.Servers, func(s api.Server) bool { return s.Draining || s.Drained })
 	mostAreAway := func(servers []api.Server) bool {
-		informed := slices.DeleteFunc(slices.Clone(servers), func(s api.Server) bool { return slices.Contains(unreachable, s.Name) })
-		return 2*len(informed) < len(servers)
+		var placed []*config.Server
+		for _, s := range servers {
+			placed = append(placed, &config.Server{Name: s.Name, Zone: s.Zone, Address: s.Address})
+		}
+		return config.Weigh(placed, func(s *config.Server) bool { return slices.Contains(unreachable, s.Name) }) > 0
 	}
 	// The servers that are cut off may leave out some that hold no slot.
 	holders := slices.DeleteFunc(slices.Clone(staying), func(s api.Server) bool { return s.Slots == 0 })

@@ -108,13 +108,13 @@ func (s *Service) anchorConfig() bool {
 }
 
 func (s *Service) catchUpWithMost() bool {
-	cfg, answers, asked := s.Config(), env.NewMailbox[peers.Answer](s.rt), 0
-	for _, server := range cfg.Voters() {
+	cfg, answers := s.Config(), env.NewMailbox[peers.Answer](s.rt)
+	voters := cfg.Voters()
+	for _, server := range voters {
 		s.peers.Post(answers, server.ID, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
-		asked++
 	}
-	newest, heard := cfg.Version, 0
-	for left := asked; 2*heard <= asked; left-- {
+	newest, heard := cfg.Version, map[config.ServerID]bool{}
+	for left := len(voters); config.Weigh(voters, func(server *config.Server) bool { return heard[server.ID] }) <= 0; left-- {
 		if left == 0 {
 			return false
 		}
@@ -123,7 +123,7 @@ func (s *Service) catchUpWithMost() bool {
 			return false
 		}
 		if a.Problem() == nil {
-			newest, heard = max(newest, a.Reply.From.Config), heard+1
+			newest, heard[a.From] = max(newest, a.Reply.From.Config), true
 		}
 	}
 	_, ok := s.Records.Feed.Await(newest, coord.ControlPatience)
