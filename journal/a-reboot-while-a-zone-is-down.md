@@ -8,6 +8,7 @@ It had to: the member that had not rebooted might have been behind, the other mi
 **Fix.** A version that some member has not synced is shown only once a quorum of servers has noted its number on disk.
 So one member that has not rebooted is enough, beside a quorum of servers with no note beyond the best archive. Two quorums share a server.
 Each zone weighs the same, so that the largest of three may be down. A tie goes to the greater number, and then to the first server.
+[Hosts are weighed too](one-dead-machine-refused-every-key.md).
 
 A tester (a model) found that the first form of this froze the config in two cases: a tie between a zone of one server and a zone of three, and servers that came back at new addresses.
 A member now also asks at the address from which a server has called (`TestServersMayMoveWhileAMemberIsDown`).

@@ -27,7 +27,8 @@ package control
 // If a majority have the config and no server contradicts it, they wait for half of the servers to answer, or for all but
 // one if their machines have rebooted, since their disks may then be old. If fewer have it, a server has a newer or
 // different one, or the list of members has changed, they wait for every server, and for every member that does not
-// refuse connections. If nobody has it, they wait for every member and witness. Nobody waits for a server that has left.
+// refuse connections. If nobody has it, they wait for every member and witness. Nobody waits for a server that has left,
+// and only members who need every server wait for one that was replaced.
 //
 // The config names the members, and those that were removed. Those begin nothing without the copy of a present member.
 //

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -91,5 +92,56 @@ func TestARevocationIsNotConfirmedWhileTwoZonesOfThreeTakeTheKey(t *testing.T) {
 	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
 	if err == nil || !strings.Contains(err.Error(), "may go on taking it") {
 		t.Error(err)
+	}
+}
+
+// revokeBehindACut cuts off four of seven servers, lets the fleet change, and revokes a key. It returns an error if the command
+// succeeds, since the four still take the key.
+func revokeBehindACut(t *testing.T, change func(*sim)) error {
+	s := scripted(t, 7, time.Hour, "b")
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	s.do(t, s.nodes[0], putOf("b", "f", 50_000))
+	s.Run(5 * time.Second)
+	s.cutApart(s.nodes[:4]...)
+	s.Run(5 * time.Second)
+	change(s)
+	var err error
+	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
+	s.Run(time.Minute)
+	s.do(t, s.nodes[1], recent)
+	if err == nil {
+		return errors.New("the revocation is confirmed, and most servers take the key")
+	}
+	if !strings.Contains(err.Error(), "may go on taking it") {
+		t.Fatal(err)
+	}
+	return nil
+}
+
+func orderDrain(t *testing.T, s *sim, server string, in time.Duration) {
+	s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error {
+		_, err := c.Drain(api.Drain{Order: api.Order{In: in}, Server: server})
+		return err
+	})
+}
+
+// addHolders adds servers, which take the slots of one that is within reach.
+func addHolders(t *testing.T, s *sim) {
+	for range 4 {
+		s.addNode()
+	}
+	orderDrain(t, s, "s7", 0)
+}
+
+func TestARevocationCountsTheServersAsThoseThatAreCutOffDo(t *testing.T) {
+	for name, change := range map[string]func(*testing.T, *sim){
+		"after an order to drain one": func(t *testing.T, s *sim) { orderDrain(t, s, "s1", time.Hour) },
+		"after others have joined":    addHolders,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := revokeBehindACut(t, func(s *sim) { change(t, s) }); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }

@@ -54,7 +54,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 		b, _ := v.Heartbeats.Last(server)
 		s.Servers = append(s.Servers, api.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
-			Weight: cmp.Or(server.Weight, 1),
+			Weight: cmp.Or(server.Weight, 1), Knows: v.Knows(server.ID),
 			Health: core.DescribeHealth(judged, server.ID), Used: b.Usage.Used, Free: b.Usage.Free, ClockOffset: time.Duration(b.Clock - b.Time.Now),
 			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(), Lagging: v.Lags(server),
 			Held: api.Held{Disks: groups.DescribeDisks(b.Disks)},

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -87,18 +88,43 @@ func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error
 	if unreachable, err = c.awaitEverywhere(cmp.Or(v, status.Version)); err != nil {
 		return nil, err
 	}
-	staying := slices.DeleteFunc(status.Servers, func(s api.Server) bool { return s.Draining || s.Drained })
-	mostAreAway := func(servers []api.Server) bool {
-		var placed []*config.Server
-		for _, s := range servers {
-			placed = append(placed, &config.Server{Name: s.Name, Zone: s.Zone, Address: s.Address})
-		}
-		return config.Weigh(placed, func(s *config.Server) bool { return slices.Contains(unreachable, s.Name) }) > 0
-	}
-	// The servers that are cut off may leave out some that hold no slot.
-	holders := slices.DeleteFunc(slices.Clone(staying), func(s api.Server) bool { return s.Slots == 0 })
-	if mostAreAway(staying) || mostAreAway(holders) {
+	if mayBeMost(status.Servers, unreachable) {
 		return nil, fmt.Errorf("most servers cannot be reached, and may go on taking it: reconnect %s, or stop them, and drain those that are gone", strings.Join(unreachable, ", "))
 	}
 	return unreachable, nil
+}
+
+// mayBeMost reports whether the servers that are away may take themselves for most servers. They count by their own config,
+// which may lack the servers that joined last, and in which those that hold no slot may or may not be Voters.
+func mayBeMost(servers []api.Server, away []string) bool {
+	var all, atWorst []*config.Server
+	knows, anyHolds := map[config.ServerID]int{}, false
+	for _, s := range servers {
+		if s.Drained {
+			continue
+		}
+		placed, isAway := &config.Server{ID: s.ID, Name: s.Name, Zone: s.Zone, Address: s.Address}, slices.Contains(away, s.Name)
+		if isAway {
+			knows[s.ID] = cmp.Or(s.Knows, int(servers[len(servers)-1].ID)) // an older controller does not say
+		}
+		if isAway || s.Slots > 0 {
+			atWorst = append(atWorst, placed)
+		}
+		all, anyHolds = append(all, placed), anyHolds || s.Slots > 0
+	}
+	wereEverMost := func(fleet []*config.Server) bool {
+		for n := range fleet {
+			next := math.MaxInt
+			if n+1 < len(fleet) {
+				next = int(fleet[n+1].ID)
+			}
+			// A server that knows of the next one has a later config than those that had only these.
+			leftBehind := func(s *config.Server) bool { return knows[s.ID] > 0 && knows[s.ID] < next }
+			if slices.ContainsFunc(fleet[:n+1], leftBehind) && config.Weigh(fleet[:n+1], leftBehind) > 0 {
+				return true
+			}
+		}
+		return false
+	}
+	return wereEverMost(all) || anyHolds && wereEverMost(atWorst)
 }

@@ -77,6 +77,8 @@ type Server struct {
 	Weight   float64         `json:"weight"`
 	Draining bool            `json:"draining"` // it takes no new routes, and is still needed
 	Drained  bool            `json:"drained"`  // it may be destroyed
+	// Knows is the id of the last server to join that it is taken to know of.
+	Knows int `json:"knows_servers"`
 
 	Held
 

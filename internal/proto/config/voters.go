@@ -9,8 +9,9 @@ import (
 // fewestPlaces is how many zones or hosts it takes for the others to outweigh any one.
 const fewestPlaces = 3
 
-// Voters returns the servers that count towards "most servers", in order of id. It leaves out those that are being drained, and those
-// that groups have given up and that hold no slot: a dead server that has been replaced stays in the config for ever.
+// Voters returns the servers that count towards "most servers", in order of id. It leaves out those that hold no slot and that are
+// being drained or that groups have given up: a dead server that has been replaced stays in the config for ever.
+// So an order alone never changes whether a server with data counts, which matters to those that have not heard of the order.
 func (c *Config) Voters() []*Server {
 	holds, givenUp := map[ServerID]bool{}, map[ServerID]bool{}
 	for g := range c.Groups() {
@@ -21,7 +22,7 @@ func (c *Config) Voters() []*Server {
 			givenUp[id] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Collect(c.Servers()), func(s *Server) bool { return s.Leaves != 0 || givenUp[s.ID] && !holds[s.ID] })
+	return slices.DeleteFunc(slices.Collect(c.Servers()), func(s *Server) bool { return !holds[s.ID] && (s.Leaves != 0 || givenUp[s.ID]) })
 }
 
 // Weigh returns 1 if the servers that are in outweigh the rest, and so are "most servers", -1 if the rest do, and 0 for a tie.
