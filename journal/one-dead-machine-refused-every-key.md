@@ -7,7 +7,7 @@ From 16 s on, every key but the root's got 503, `baton status` hung, and no serv
 [Keys](a-revoked-key-in-a-partition.md) then need most servers, which counted heads.
 
 **Fix.** `config.Weigh` is the one meaning of "most servers", for notes, keys and `key revoke`. Each of three or more zones weighs the same, else each of three or more hosts, else each server.
-No weights let either of two hosts fail. So a version is also shown once all servers outside one host have noted it.
+No weights let either of two hosts fail. So a version is also shown once all servers outside one host have noted it, if they are two or more.
 A lone member that has not rebooted vouches only if the silent servers could not have shown a version, which keeps the two sets overlapping by definition.
 
 The same count stopped a member's restart while the largest zone was down: "half of the servers" now goes by weight as well as by number.

@@ -40,8 +40,8 @@ type nonce uint64
 type status struct {
 	Members  []string
 	Waiting  nonce // 0 while it is in an epoch
-	Leads    bool // and serves
-	Admits   bool // it leads, though it may serve only once another member has joined
+	Leads    bool  // and serves
+	Admits   bool  // it leads, though it may serve only once another member has joined
 	Rank     rank
 	Promised epoch
 	Heard    config.Version // the highest version that a server has claimed while this member waited
