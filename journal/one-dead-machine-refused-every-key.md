@@ -11,6 +11,7 @@ No weights let either of two hosts fail. So a version is also shown once all ser
 A lone member that has not rebooted vouches only if the silent servers could not have shown a version, which keeps the two sets overlapping by definition.
 
 The same count stopped a member's restart while the largest zone was down: "half of the servers" now goes by weight as well as by number.
+`baton control recover` took a stuck leader for a sound one. It now waits until the leader has shown all that it has, and names the missing servers.
 
 **Rejected.** A stuck controller could vouch for keys with the last version that it has shown. But another member may have shown a later one, with a revocation in it.
 
@@ -18,4 +19,4 @@ The same count stopped a member's restart while the largest zone was down: "half
 Two small zones or hosts that are cut off together now count as most servers, so `key revoke` fails then. One large one does not.
 
 **Test.** `TestTheConfigChangesWithoutAMachineThatHasAMemberAndHalfOfTheServers`, `TestNoSingleFaultHoldsAVersionBack`, `TestTwoHostsOfThreeVouchHoweverLargeTheThirdIs`, `TestAMemberRestartsWhileTheLargestZoneIsDown`,
-`TestTwoZonesOfThreeTakeKeysWithNoControlPlane`, `TestARevocationIsNotConfirmedWhileTwoZonesOfThreeTakeTheKey`. `TestServersThatVouchIncludeOneThatHasNotedEachVersion` guards the overlap.
+`TestRecoverNamesTheServersThatAVersionWaitsFor`, `TestTwoZonesOfThreeTakeKeysWithNoControlPlane`, `TestARevocationIsNotConfirmedWhileTwoZonesOfThreeTakeTheKey`. `TestServersThatVouchIncludeOneThatHasNotedEachVersion` guards the overlap.

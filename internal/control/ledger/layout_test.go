@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -144,4 +146,18 @@ func TestAMemberJoinsAnEpochThatWaitsForIt(t *testing.T) {
 	p.expectRefusal("most servers must answer")
 	p.start(2)
 	p.expectConfig(0, 1, 2)
+}
+
+func TestRecoverNamesTheServersThatAVersionWaitsFor(t *testing.T) {
+	p := runningPlane(t, 3)
+	p.stop(2)
+	p.servers[0].stop()
+	p.servers[1].stop()
+	p.eventually("holding a version back", func() error {
+		if err := p.leader().Append(p.config.Version+1, new(config.Delta).Encode()); !errors.Is(err, control.ErrConflict) {
+			return fmt.Errorf("it is not yet known to be written: %w", err)
+		}
+		return nil
+	})
+	p.expectRefusal("missing: s")
 }

@@ -42,6 +42,7 @@ type status struct {
 	Waiting  nonce // 0 while it is in an epoch
 	Leads    bool  // and serves
 	Admits   bool  // it leads, though it may serve only once another member has joined
+	Unshown  bool  // its archive has a version that it cannot show yet
 	Rank     rank
 	Promised epoch
 	Heard    config.Version // the highest version that a server has claimed while this member waited

@@ -11,12 +11,13 @@ import (
 )
 
 // Recover tells the waiting members which servers and members are lost for good, by name or address, and waits
-// until one leads. It passes each new reason for the wait to progress. The members forget the list once they are in an epoch.
+// until one leads and has shown all its versions. It passes each new reason for the wait to progress.
+// The members forget the list once they are in an epoch.
 func Recover(ctx context.Context, net wire.Network, members, lost []string, progress func(reason string)) (config.Version, error) {
 	members = slices.Sorted(slices.Values(members))
 	for reason := ""; ; {
 		answers := askAll(members, func(address string) (status, error) { return statusCommand().call(net, address, lost) })
-		if i := slices.IndexFunc(answers, func(a answer[status]) bool { return a.value.Leads }); i >= 0 {
+		if i := slices.IndexFunc(answers, func(a answer[status]) bool { return a.value.Leads && !a.value.Unshown }); i >= 0 {
 			return answers[i].value.Rank.Version, nil
 		}
 		if now := whyNoLeader(members, answers); now != reason {
