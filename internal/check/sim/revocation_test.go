@@ -1,14 +1,18 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/records"
 )
 
 func TestARevocationIsNotConfirmedWhileMostServersTakeTheKey(t *testing.T) {
@@ -53,5 +57,91 @@ func TestAServerThatWasReplacedDoesNotCountAmongMostServers(t *testing.T) {
 	for range 10 {
 		s.Run(3 * time.Second)
 		s.do(t, s.nodes[0], recent)
+	}
+}
+
+// lopsided has four servers in three zones, and returns the two that share one, and the others.
+func lopsided(t *testing.T) (s *sim, large, small []*node) {
+	w := world.New(1)
+	t.Cleanup(w.Close)
+	s = newSim(w, profile{servers: 4, zones: 3, controls: 1, syncTime: ms, settings: config.DefaultSettings(),
+		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
+	s.startControlPlane()
+	s.startNodes()
+	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("b") })
+	return s, []*node{s.nodes[0], s.nodes[3]}, s.nodes[1:3]
+}
+
+func TestTwoZonesOfThreeTakeKeysWithNoControlPlane(t *testing.T) {
+	s, large, small := lopsided(t)
+	s.stopLedger()
+	for _, n := range large {
+		s.kill(n)
+	}
+	for range 20 {
+		s.Run(3 * time.Second)
+		s.do(t, small[0], recent)
+	}
+}
+
+func TestARevocationIsNotConfirmedWhileTwoZonesOfThreeTakeTheKey(t *testing.T) {
+	s, _, small := lopsided(t)
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	s.cutApart(small...)
+	var err error
+	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
+	if err == nil || !strings.Contains(err.Error(), "may go on taking it") {
+		t.Error(err)
+	}
+}
+
+// revokeBehindACut cuts off four of seven servers, lets the fleet change, and revokes a key. It returns an error if the command
+// succeeds, since the four still take the key.
+func revokeBehindACut(t *testing.T, change func(*sim)) error {
+	s := scripted(t, 7, time.Hour, "b")
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	s.do(t, s.nodes[0], putOf("b", "f", 50_000))
+	s.Run(5 * time.Second)
+	s.cutApart(s.nodes[:4]...)
+	s.Run(5 * time.Second)
+	change(s)
+	var err error
+	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
+	s.Run(time.Minute)
+	s.do(t, s.nodes[1], recent)
+	if err == nil {
+		return errors.New("the revocation is confirmed, and most servers take the key")
+	}
+	if !strings.Contains(err.Error(), "may go on taking it") {
+		t.Fatal(err)
+	}
+	return nil
+}
+
+func orderDrain(t *testing.T, s *sim, server string, in time.Duration) {
+	s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error {
+		_, err := c.Drain(api.Drain{Order: api.Order{In: in}, Server: server})
+		return err
+	})
+}
+
+// addHolders adds servers, which take the slots of one that is within reach.
+func addHolders(t *testing.T, s *sim) {
+	for range 4 {
+		s.addNode()
+	}
+	orderDrain(t, s, "s7", 0)
+}
+
+func TestARevocationCountsTheServersAsThoseThatAreCutOffDo(t *testing.T) {
+	for name, change := range map[string]func(*testing.T, *sim){
+		"after an order to drain one": func(t *testing.T, s *sim) { orderDrain(t, s, "s1", time.Hour) },
+		"after others have joined":    addHolders,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := revokeBehindACut(t, func(s *sim) { change(t, s) }); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
