@@ -362,6 +362,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A lost file could not be restored under its quota](a-lost-file-and-its-quota.md)
 - [A restore brought back a file that was deleted ahead of it (partly open)](a-delete-ahead-of-a-restore.md)
 - [A restore filled a bucket that had been deleted and made again](a-bucket-deleted-ahead-of-a-restore.md)
+- [A backup failed whenever a bucket was deleted during it](a-backup-that-failed-for-a-deleted-bucket.md)
 - [A running backup deleted the only copies once its cluster was replaced or put back](a-backup-that-outlived-its-cluster.md)
 - [After a rollback, a backup replaced a version that its note did not tell of](a-note-older-than-the-vault.md)
 - [After a return to snapshots from before the upgrade, the backup destroyed all that was newer](snapshots-from-before-the-upgrade.md)

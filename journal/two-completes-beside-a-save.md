@@ -6,6 +6,8 @@
 
 **Fix.** For a Complete with no condition it makes no difference: either way a concurrent write has replaced its file. The upload's tombstone keeps the claim's ETag, which shows that no Abort ended it.
 
-**Cost.** Two more reads for such a Complete. An attempt that began after the PUT had announced itself can still get 500.
+**Cost.** Two more reads for such a Complete.
 
-**Test.** `TestOfTwoEqualCompletesBesideASaveOneSucceeds`.
+**What is left.** An attempt that began after the PUT had announced itself, or that has a condition, can still get 500. Another tester (a model) saw that in 52 of 313 such races. The PUT has erased the only evidence of whether the other attempt wrote the file.
+
+**Test.** `TestOfTwoEqualCompletesBesideASaveOneSucceeds`. `TestTwoEqualCompletesBesideASaveBothLearnTheirOutcome` is expected to fail.

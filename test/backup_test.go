@@ -233,3 +233,19 @@ func TestABackupReplacesNothingWithWhatItReadAfterASalvage(t *testing.T) {
 	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/film, not designs/k", "--delete")
 	must(t, errors.Join(v.expect("designs", "film", []byte("saved")), v.expect("designs", "k", []byte("saved"))))
 }
+
+func TestABucketThatIsDeletedDuringABackupIsNoFailure(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("brief"), u.createBucket("designs"), u.put("designs", "k", []byte("saved"))))
+	deleteBrief := sync.OnceValue(func() error { return u.deleteBucket("brief") })
+	from := c.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, "/brief") && r.URL.Query().Has("list-type") {
+			_ = deleteBrief() // checked below
+		}
+		return false
+	})
+	mirrored(t, from, vault.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, deleteBrief())
+}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -387,8 +388,26 @@ func writeK(w object.Write) func(*object.Service) error {
 }
 
 func TestOfTwoEqualCompletesBesideASaveOneSucceeds(t *testing.T) {
+	for round, outcomes := range raceEqualCompletesAndASave(t) {
+		if outcomes[0] != nil && outcomes[1] != nil {
+			t.Fatalf("round %d: %v", round, outcomes)
+		}
+	}
+}
+
+func TestTwoEqualCompletesBesideASaveBothLearnTheirOutcome(t *testing.T) {
+	outcomes := slices.Concat(raceEqualCompletesAndASave(t)...)
+	var broken error
+	if i := slices.IndexFunc(outcomes, func(err error) bool { return errors.Is(err, coord.ErrIndeterminate) }); i >= 0 {
+		broken = outcomes[i]
+	}
+	known.Bug(t, broken)
+}
+
+// raceEqualCompletesAndASave returns the two Completes' outcomes in each of many rounds.
+func raceEqualCompletesAndASave(t *testing.T) (rounds [][]error) {
 	s := newSlowWriter(t)
-	for round := range 300 {
+	for range 300 {
 		var u record.Upload
 		s.do(t, s.n, func(c *object.Service) (err error) { u, err = sendK(c); return err })
 		var outcomes []error
@@ -411,8 +430,7 @@ func TestOfTwoEqualCompletesBesideASaveOneSucceeds(t *testing.T) {
 		})
 		s.awaitOrFail(t, "the Completes", func() bool { return len(outcomes) == 2 })
 		s.Run(100 * ms)
-		if outcomes[0] != nil && outcomes[1] != nil {
-			t.Fatalf("round %d: %v", round, outcomes)
-		}
+		rounds = append(rounds, outcomes)
 	}
+	return rounds
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,10 +67,22 @@ func (b *job) run(ctx context.Context) error {
 			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
 		}
 	})
+	if statusOf(err) == http.StatusNotFound && b.wasDeleted(ctx) {
+		return b.confirm(ctx) // the next run deals with its files
+	}
 	if err != nil || !b.guarded {
 		return err
 	}
 	return b.endRestore(ctx)
+}
+
+// wasDeleted reports whether the source has ceased to have a bucket that the operator has neither named nor wants restored.
+func (b *job) wasDeleted(ctx context.Context) bool {
+	if b.Restore || b.Bucket != "" || b.emptied {
+		return false
+	}
+	_, err := b.From.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &b.bucket})
+	return statusOf(err) == http.StatusNotFound
 }
 
 // vouches reports whether a note rules out that the destination has a version which the source has lost.
