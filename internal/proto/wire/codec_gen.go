@@ -3956,8 +3956,8 @@ func (z *HasPieces) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -3991,6 +3991,14 @@ func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Counting)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recent)))
+	for za0003 := range z.Recent {
+		o, err = z.Recent[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -4127,6 +4135,31 @@ func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Recent) >= int(zb0005) {
+			z.Recent = (z.Recent)[:zb0005]
+		} else {
+			z.Recent = make([]Recent, zb0005)
+		}
+		for za0003 := range z.Recent {
+			bts, err = z.Recent[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recent", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4149,7 +4182,10 @@ func (z *Held) Msgsize() (s int) {
 	for za0002 := range z.Counts {
 		s += z.Counts[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Recent {
+		s += z.Recent[za0003].Msgsize()
+	}
 	return
 }
 
@@ -4400,6 +4436,108 @@ func (z *InspectReply) Msgsize() (s int) {
 	for za0002 := range z.Findings {
 		s += z.Findings[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Intake) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Window.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Window")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Span)
+	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendInt64(o, z.Files)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendInt64(o, z.Parts)
+	o = msgp.AppendBool(o, z.Old)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Intake) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Window.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Span, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Parts, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Old, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Old")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Intake) Msgsize() (s int) {
+	s = 1 + z.Window.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -5922,6 +6060,103 @@ func (z *Reach) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reach) Msgsize() (s int) {
 	s = 1 + z.Route.Msgsize() + z.Window.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Recent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	o, err = z.Fence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Intakes)))
+	for za0001 := range z.Intakes {
+		o, err = z.Intakes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Intakes", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fence.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Intakes")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Intakes) >= int(zb0002) {
+			z.Intakes = (z.Intakes)[:zb0002]
+		} else {
+			z.Intakes = make([]Intake, zb0002)
+		}
+		for za0001 := range z.Intakes {
+			bts, err = z.Intakes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Intakes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recent) Msgsize() (s int) {
+	s = 1 + z.Route.Msgsize() + z.Fence.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Intakes {
+		s += z.Intakes[za0001].Msgsize()
+	}
 	return
 }
 

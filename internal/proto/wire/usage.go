@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Held Reach RouteCount BucketUsage Claim
+//msgp:vartuple Held Reach RouteCount Recent Intake BucketUsage Claim
 
 // Measure asks a server what it holds of some buckets. The reply has a Held for each that it can speak for.
 type Measure struct{ Buckets []record.BucketID }
@@ -22,6 +22,40 @@ type Held struct {
 	Counts []RouteCount
 	// Counting says that the server is reading the bucket's records, and will have Counts when it is done.
 	Counting bool
+	// Recent has every route that the server holds, even one that it has yet to catch up with.
+	Recent []Recent
+}
+
+// Recent is what a server has lately taken of one route. All of it is in the server's counts.
+type Recent struct {
+	Route   config.RouteID
+	Fence   record.WindowNum
+	Intakes []Intake
+}
+
+// Intake is the commits that a server has taken under one window, with versions from one span of time.
+type Intake struct {
+	Window record.WindowNum
+	Span   uint64
+	// Digest is the sum of the commits' hashes.
+	Digest uint64
+	// The commits add at most this much. What they replace is not taken off.
+	Files, Bytes, Parts int64
+	// Old says that repair has had its time to spread them.
+	Old bool
+}
+
+// Same reports whether two servers' intakes are of the same commits.
+func (in Intake) Same(o Intake) bool {
+	o.Old = in.Old
+	return in == o
+}
+
+// Plus returns an intake of the commits of both.
+func (in Intake) Plus(o Intake) Intake {
+	in.Window, in.Digest = max(in.Window, o.Window), in.Digest+o.Digest
+	in.Files, in.Bytes, in.Parts = in.Files+o.Files, in.Bytes+o.Bytes, in.Parts+o.Parts
+	return in
 }
 
 // RouteCount is what a server holds of one route. Its window is zero if the server has yet to catch up after a restart.

@@ -145,7 +145,7 @@ func (m *meter) admit(own, others demand, seen measurement) bool {
 	defer m.mu.Unlock()
 	uncounted := m.spent.minus(seen.ended)
 	g, rivals := own.adds, others.most
-	room := m.room(seen).minus(seen.doubt).minus(seen.guessed).minus(rivals)
+	room := m.room(seen).minus(seen.doubt.orMore(seen.unseen)).minus(seen.guessed).minus(rivals)
 	ok := g.fitsWhere(own.adds.plus(others.adds), room.minus(uncounted))
 	if ok {
 		room = room.minus(g)

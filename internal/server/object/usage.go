@@ -53,9 +53,12 @@ type usage struct {
 	wire.BucketUsage
 	parts int64
 	doubt growth
+	// unseen is the most that the count can lack of the acknowledged writes.
+	unseen growth
 	// guessed is how far off the count can be while owners are counting a split bucket's routes, and their shares stand in.
 	guessed growth
-	// lacksRoute says that no owner that has caught up has spoken for some route. No quota may go by what stands in for that.
+	// lacksRoute says that no owner that has caught up has spoken for some route, or too few of those that take its writes.
+	// No quota may go by what stands in for that.
 	lacksRoute bool
 }
 
@@ -77,19 +80,24 @@ type routeReadings struct {
 	shares, counts []reading
 	servers        []config.ServerID
 	// unproven are the counts of owners that have yet to catch up, as after a restart.
-	unproven []amount
+	unproven []reading
 	// counting is set if a server will soon have a count, and whole is the most that any has of all the bucket.
 	counting bool
 	whole    growth
+	// answered are all the servers that have, with or without a count. fence is the highest of theirs.
+	answered []config.ServerID
+	fence    record.WindowNum
+	intakes  map[config.ServerID][]wire.Intake
 }
 
-// measure asks each owner of the buckets once. Once two have answered for every route, it gives the others only grace.
+// measure asks each owner of the buckets once. Once two have a count of every route, and a quorum of those that take
+// its writes have answered, it gives the others only grace.
 func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace time.Duration) []usage {
 	questions, readings := map[config.ServerID]*wire.Measure{}, map[config.RouteID]*routeReadings{}
 	for _, b := range buckets {
 		for _, ref := range b.Routes {
 			r := cfg.Route(ref.ID)
-			readings[r.ID] = new(routeReadings)
+			readings[r.ID] = &routeReadings{intakes: map[config.ServerID][]wire.Intake{}}
 			for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
 				if questions[id] == nil {
 					questions[id] = &wire.Measure{}
@@ -113,8 +121,13 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 		if a.Problem() != nil {
 			continue
 		}
+		for _, id := range questions[a.From].Buckets {
+			for _, ref := range cfg.Bucket(id).Routes {
+				readings[ref.ID].answered = append(readings[ref.ID].answered, a.From)
+			}
+		}
 		unheard -= credit(cfg, readings, a)
-		if unheard == 0 {
+		if unheard == 0 && allCovered(cfg, readings) {
 			deadline = min(deadline, s.rt.Elapsed()+grace)
 		}
 		if len(buckets) == 1 && usageOf(cfg, buckets[0], readings).Certainty == wire.Counted {
@@ -126,6 +139,15 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 		all[i] = usageOf(cfg, b, readings)
 	}
 	return all
+}
+
+func allCovered(cfg *config.Config, readings map[config.RouteID]*routeReadings) bool {
+	for id, said := range readings {
+		if !said.covered(cfg, cfg.Route(id)) {
+			return false
+		}
+	}
+	return true
 }
 
 // credit notes one server's answer, and returns for how many routes it is the second.
@@ -152,11 +174,16 @@ func credit(cfg *config.Config, readings map[config.RouteID]*routeReadings, answ
 				r.whole = r.whole.orMore(growth{held.Files, held.Bytes, held.Files + held.Parts})
 			}
 		}
+		for _, recent := range held.Recent {
+			if r := readings[recent.Route]; r != nil {
+				r.fence, r.intakes[answer.From] = max(r.fence, recent.Fence), recent.Intakes
+			}
+		}
 		for _, c := range held.Counts {
 			a := amount{float64(c.Files), float64(c.Bytes), float64(c.Parts)}
 			if c.Reach.Window == 0 {
 				if r := readings[c.Reach.Route]; r != nil {
-					r.unproven = append(r.unproven, a)
+					r.unproven = append(r.unproven, reading{amount: a, server: answer.From})
 				}
 			} else if r := of(c.Reach.Route); r != nil {
 				r.counts = append(r.counts, reading{a, answer.From, c.Reach.Window, false})
@@ -175,19 +202,24 @@ func ownedShare(cfg *config.Config, held wire.Held, server config.ServerID) (sha
 	return share
 }
 
-// current returns the amounts that can be up to date: those from the owners of the latest window that any server has
-// caught up with. Earlier owners get no more writes.
-func (all *routeReadings) current(r *config.Route, among []reading) (amounts []amount) {
+// latest returns the last window that any server has caught up with.
+func (all *routeReadings) latest(r *config.Route) record.WindowNum {
 	latest := r.Floor()
 	for _, x := range slices.Concat(all.shares, all.counts) {
 		latest = max(latest, x.window)
 	}
+	return latest
+}
+
+// current returns the readings that can be up to date: those from the owners of the latest window. Earlier owners get no more writes.
+func (all *routeReadings) current(r *config.Route, among []reading) (counts []reading) {
+	latest := all.latest(r)
 	for _, x := range among {
 		if x.window == latest || r.Window(min(latest, r.Last().Num)).Owners.Has(x.server) {
-			amounts = append(amounts, x.amount)
+			counts = append(counts, x)
 		}
 	}
-	return amounts
+	return counts
 }
 
 // countsByRoute reports whether every route of a split bucket has a count of its own from two owners, or from all that have answered.
@@ -224,12 +256,19 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*
 		a, sure := mean(all), len(all) == len(config.Owners{}) && len(r.Planned) == 0 && len(config.OwnersOf(r.Windows)) == len(all)
 		sure = sure && !slices.ContainsFunc(said.shares, func(x reading) bool { return x.mixed })
 		if byRoute || len(b.Routes) == 1 {
-			if a, sure = agreed(all); !sure {
+			if a, sure = said.agreed(all); !sure {
 				u.doubt = u.doubt.plus(furthest(all, a))
+				u.unseen = u.unseen.plus(said.ceiling(all).orMore(greatest(all)).beyond(a))
 			}
 			sure = sure && r.Last().Owners == r.Window(r.Settled).Owners
 		}
-		sum, heard, counted = amount{sum.files + a.files, sum.bytes + a.bytes, sum.parts + a.parts}, heard+r.Span.Share(), counted && sure
+		if more, some := said.elsewhere(r, all); some {
+			u.unseen, sure = u.unseen.plus(more.beyond(amount{})), false
+		}
+		if !said.covered(cfg, r) {
+			u.lacksRoute, sure = true, false
+		}
+		sum, heard, counted = sum.plus(a), heard+r.Span.Share(), counted && sure
 	}
 	if heard == 0 {
 		return u
@@ -246,21 +285,30 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*
 	return u
 }
 
-// agreed is for a route that is counted by itself. An acknowledged write is on two owners, so any two that agree have it.
+// agreed is for a route that is counted by itself. An acknowledged write is on two owners, so two have all of them
+// if their totals are equal and they have taken the same commits.
 // They need not agree on the parts, since a store leaves out those that it took before it counted any. The most are believed.
-func agreed(all []amount) (amount, bool) {
-	for i, a := range all {
-		if slices.ContainsFunc(all[:i], func(b amount) bool { return a.files == b.files && a.bytes == b.bytes }) {
-			for _, b := range all {
-				a.parts = max(a.parts, b.parts)
-			}
-			return a, true
+func (all *routeReadings) agreed(counts []reading) (amount, bool) {
+	for i, x := range counts {
+		if slices.ContainsFunc(counts[:i], func(y reading) bool {
+			_, xLacks := all.missed(x, y)
+			_, yLacks := all.missed(y, x)
+			return x.files == y.files && x.bytes == y.bytes && !xLacks && !yLacks
+		}) {
+			return amount{x.files, x.bytes, greatest(counts).parts}, true
 		}
 	}
-	return mean(all), false
+	return mean(counts), false
 }
 
-func furthest(all []amount, from amount) (g growth) {
+func greatest(all []reading) (most amount) {
+	for _, x := range all {
+		most = most.orMore(x.amount)
+	}
+	return most
+}
+
+func furthest(all []reading, from amount) (g growth) {
 	for _, a := range all {
 		g.files = max(g.files, int64(math.Ceil(math.Abs(a.files-from.files))))
 		g.bytes = max(g.bytes, int64(math.Ceil(math.Abs(a.bytes-from.bytes))))
@@ -271,7 +319,7 @@ func furthest(all []amount, from amount) (g growth) {
 
 // mean is for a split bucket whose owners have yet to count its routes. A route's share is a guess, but the means add up to a third of all that the servers hold,
 // which is the bucket's size when each route is on three of them.
-func mean(all []amount) (m amount) {
+func mean(all []reading) (m amount) {
 	n := float64(len(all))
 	for _, a := range all {
 		m = amount{m.files + a.files/n, m.bytes + a.bytes/n, m.parts + a.parts/n}

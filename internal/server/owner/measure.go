@@ -30,9 +30,9 @@ func (o *Owner) Measure(m *wire.Measure) *wire.Reply {
 	for _, id := range m.Buckets {
 		held := o.measure(id)
 		if before, split := shares[id]; split && before != held.Share {
-			held = wire.Held{Bucket: id, Counts: held.Counts}
+			held = wire.Held{Bucket: id, Counts: held.Counts, Recent: held.Recent}
 		}
-		if len(held.Routes)+len(held.Counts) > 0 {
+		if len(held.Routes)+len(held.Counts)+len(held.Recent) > 0 {
 			reply.Held = append(reply.Held, held)
 		}
 	}
@@ -58,9 +58,12 @@ func (o *Owner) measure(id record.BucketID) wire.Held {
 		if window != 0 || v.holding != nil {
 			held.Share += r.Span.Share()
 		}
+		if v.holding != nil {
+			held.Recent = append(held.Recent, o.recent(r.ID, v))
+		}
 	}
 	if o.Store.Erasing(id) {
-		return wire.Held{Bucket: id, Counts: held.Counts}
+		return wire.Held{Bucket: id, Counts: held.Counts, Recent: held.Recent}
 	}
 	held.Files, held.Bytes = o.Store.Size(id)
 	held.Parts = o.Store.Parts(id)

@@ -23,6 +23,12 @@ const (
 // Count is the live records of a span. Bytes are those of files and of parts.
 type Count struct{ Files, Bytes, Parts int64 }
 
+// CountOfRecord returns what one record adds to a count.
+func CountOfRecord(k record.Key, r *record.Record) (c Count) {
+	c.add(sizeOf(k, r), +1)
+	return c
+}
+
 func (c *Count) add(r sizeRow, sign int64) {
 	*c = Count{c.Files + sign*r.Files, c.Bytes + sign*r.Bytes, c.Parts + sign*r.Parts}
 }

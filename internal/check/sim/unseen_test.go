@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/object"
+)
+
+// putNew puts new files, one at a time, and returns how many were stored. The others must be refused for the quota.
+func (s *sim) putNew(t *testing.T, n *node, prefix string, tries int) (stored int) {
+	t.Helper()
+	for i := range tries {
+		if err := s.try(n, putOf("b", fmt.Sprint(prefix, i), 10)); err == nil {
+			stored++
+		} else if !errors.Is(err, object.ErrOverQuota) {
+			t.Fatal(err)
+		}
+	}
+	return stored
+}
+
+// cutBetweenOwners cuts the link between two owners of "b", and writes four files through each. The third owner has all eight.
+func (s *sim) cutBetweenOwners(t *testing.T, also func(p *world.Packet, third *node)) (third *node) {
+	t.Helper()
+	owners := s.config.Route(1).Last().Owners
+	a, third, c := s.node(owners[0]), s.node(owners[1]), s.node(owners[2])
+	s.Run(5 * time.Second)
+	s.net.Meddle = func(p *world.Packet) {
+		p.Lost = p.From == a.name && p.To == c.name || p.From == c.name && p.To == a.name
+		also(p, third)
+	}
+	if stored := s.putNew(t, a, "a", 4) + s.putNew(t, c, "c", 4); stored != 8 {
+		t.Fatalf("%d files of 8 were stored", stored)
+	}
+	return third
+}
+
+func TestOwnersThatMissedDifferentWritesKeepToTheQuota(t *testing.T) {
+	for _, delay := range []time.Duration{5 * ms, 200 * ms} { // the second is more than a count waits for a third owner
+		s := splitWithQuota(t, 0, 12, 0)
+		other, repairs := s.nonOwners()[0], false
+		s.cutBetweenOwners(t, func(p *world.Packet, third *node) {
+			p.Lost = p.Lost || p.Request.Scan != nil && !repairs
+			if p.Request.Measure != nil && p.From == other.name && p.To == third.name {
+				p.Delay += delay
+			}
+		})
+		if u := s.usageThrough(t, other); u.Certainty == wire.Counted && u.Files != 8 {
+			t.Errorf("8 files count as %+v", u)
+		}
+		s.After(time.Second, func() { repairs = true })
+		if stored := 8 + s.putNew(t, other, "d", 10); stored != 12 {
+			t.Errorf("a quota of 12 files took %d", stored)
+		}
+	}
+}
+
+// moveAndHoldPulls hands "b" over, and keeps the new owners from catching up for a while.
+func (s *sim) moveAndHoldPulls(t *testing.T, replace int, hold time.Duration) {
+	t.Helper()
+	before, until := s.config.Route(1).Last().Num, s.Now().Add(hold)
+	s.commandAndRun(t, 0, func(c *admin.Client) error {
+		_, err := c.Move(api.Move{Bucket: "b", Replace: replace, In: time.Second})
+		return err
+	})
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Request.Scan != nil && s.Now().Before(until) }
+	s.awaitOrFail(t, "the boundary", func() bool {
+		w := s.config.Route(1).Last()
+		return w.Num > before && s.Now().After(w.Start.Std().Add(100*ms))
+	})
+}
+
+func TestWritesInAHandoverKeepToTheQuota(t *testing.T) {
+	for replace := 1; replace <= 3; replace++ {
+		s := splitWithQuota(t, 0, 6, 0)
+		s.Run(5 * time.Second)
+		stored := s.putNew(t, s.nodes[0], "before", 3)
+		s.moveAndHoldPulls(t, replace, 15*time.Second)
+		if stored += s.putNew(t, s.nodes[0], "after", 10); stored != 6 {
+			t.Errorf("with %d owners replaced, a quota of 6 files took %d", replace, stored)
+		}
+	}
+}
+
+// Its quota is too small for an allowance, so every write is counted.
+func TestABucketWithRoomWaitsForNoPullAndNoRepair(t *testing.T) {
+	faults := map[string]func(*sim){
+		"a handover": func(s *sim) { s.moveAndHoldPulls(t, 3, time.Minute) },
+		"a cut link": func(s *sim) { s.cutBetweenOwners(t, func(*world.Packet, *node) {}) },
+	}
+	for name, fault := range faults {
+		s := splitWithQuota(t, 0, 300, 0)
+		s.Run(5 * time.Second)
+		s.putNew(t, s.nodes[0], "before", 200)
+		s.Run(20 * time.Second)
+		fault(s)
+		began := s.Elapsed()
+		if stored := s.putNew(t, s.nonOwners()[0], "after", 20); stored != 20 || s.Elapsed()-began > time.Second {
+			t.Errorf("in %s, %d files of 20 were stored in %v", name, stored, s.Elapsed()-began)
+		}
+	}
+}
