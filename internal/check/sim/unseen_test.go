@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
@@ -106,4 +107,55 @@ func TestABucketWithRoomWaitsForNoPullAndNoRepair(t *testing.T) {
 			t.Errorf("in %s, %d files of 20 were stored in %v", name, stored, s.Elapsed()-began)
 		}
 	}
+}
+
+// Two of the owners that get the route back have equal counts from before the loan.
+func TestWritesDuringALoanCountOnceItEnds(t *testing.T) {
+	s := splitWithQuota(t, 0, 6, 0)
+	s.Run(5 * time.Second)
+	home := s.config.Route(1).Last().Owners
+	s.commandAndRun(t, 3*time.Second, func(c *admin.Client) error {
+		_, err := c.Move(api.Move{Bucket: "b", Replace: 3, In: time.Second, For: 10 * time.Second})
+		return err
+	})
+	through, held := s.node(s.config.Route(1).Window(s.config.Route(1).Settled).Owners[0]), true
+	s.net.Meddle = func(p *world.Packet) {
+		p.Reset = held && p.Request.Scan != nil && (p.From == s.node(home[0]).name || p.From == s.node(home[1]).name)
+	}
+	stored := s.putNew(t, through, "lent", 4)
+	s.Run(10 * time.Second)
+	s.After(5*time.Second, func() { held = false })
+	if stored += s.putNew(t, through, "back", 10); stored != 6 {
+		t.Errorf("a quota of 6 files took %d", stored)
+	}
+}
+
+func TestADeleteInAHandoverMakesRoom(t *testing.T) {
+	s := splitWithQuota(t, 0, 3, 0)
+	s.Run(5 * time.Second)
+	s.putNew(t, s.nodes[0], "before", 3)
+	s.moveAndHoldPulls(t, 3, 5*time.Second)
+	s.do(t, s.nodes[0], func(c *object.Service) error {
+		_, err := c.Write(object.Write{Bucket: "b", Key: "before0"})
+		return err
+	})
+	if stored := s.putNew(t, s.nodes[0], "after", 1); stored != 1 {
+		t.Error("a file that fits was refused")
+	}
+}
+
+// Each of the two owners that are left lacks four files, and neither can get them.
+func TestOwnersThatRepairCannotReachKeepToTheQuota(t *testing.T) {
+	s := splitWithQuota(t, 0, 12, 0)
+	s.kill(s.cutBetweenOwners(t, func(p *world.Packet, _ *node) { p.Lost = p.Lost || p.Request.Scan != nil }))
+	s.Run(6 * time.Second)
+	stored := 8
+	for stored <= 12 && s.try(s.nonOwners()[0], putOf("b", fmt.Sprint(stored), 10)) == nil {
+		stored++
+	}
+	var broken error
+	if stored > 12 {
+		broken = fmt.Errorf("a quota of 12 files took %d", stored)
+	}
+	known.Bug(t, broken)
 }

@@ -161,7 +161,7 @@ func (m *meter) admit(own, others demand, seen measurement) bool {
 func (m *meter) refusal(g growth, seen measurement) error {
 	room, limit := m.room(seen).plus(seen.doubt).plus(seen.guessed), limitOf(m.quota)
 	switch {
-	case g.within(room):
+	case g.within(room), seen.behind:
 		return nil
 	case g.files > max(room.files, 0):
 		return fmt.Errorf("%w: it holds %d files, and may hold %d", ErrOverQuota, seen.Files, limit.files)

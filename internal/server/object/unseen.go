@@ -35,15 +35,15 @@ func amountOf(in wire.Intake) amount {
 	return amount{float64(in.Files), float64(in.Bytes), float64(in.Parts)}
 }
 
-// took reports whether a server has taken just the commits of an intake.
-func (all *routeReadings) took(server config.ServerID, in wire.Intake) bool {
-	return slices.ContainsFunc(all.intakes[server], in.Same)
+// has reports whether a count is sure to have an intake: its server has pulled that window's records, or taken the same commits.
+func (all *routeReadings) has(x reading, in wire.Intake) bool {
+	return in.Window < x.window || slices.ContainsFunc(all.intakes[x.server], in.Same)
 }
 
 // missed returns the most that x's count can lack of y's commits, and whether it can lack any. One may be a delete.
 func (all *routeReadings) missed(x, y reading) (most amount, some bool) {
 	for _, in := range all.intakes[y.server] {
-		if !in.Old && !all.took(x.server, in) {
+		if !in.Old && !all.has(x, in) {
 			most, some = most.plus(amountOf(in)), true
 		}
 	}
@@ -74,13 +74,18 @@ func (all *routeReadings) elsewhere(r *config.Route, counts []reading) (most amo
 	latest := all.latest(r)
 	var seen []wire.Intake
 	for _, server := range all.answered {
+		var its amount
 		for _, in := range all.intakes[server] {
 			bounded := in.Window <= latest && (len(counts) >= config.Quorum || in.Old)
-			lacks := func(x reading) bool { return !all.took(x.server, in) }
+			lacks := func(x reading) bool { return !all.has(x, in) }
 			if !bounded && slices.ContainsFunc(counts, lacks) && !slices.ContainsFunc(seen, in.Same) {
-				most, seen = most.plus(amountOf(in)), append(seen, in)
+				its, seen = its.plus(amountOf(in)), append(seen, in)
 			}
 		}
+		if total, known := all.totals[server]; known {
+			its = its.orLess(total) // the commits may have replaced one another
+		}
+		most = most.plus(its)
 	}
 	return most, len(seen) > 0
 }

@@ -55,6 +55,8 @@ type usage struct {
 	doubt growth
 	// unseen is the most that the count can lack of the acknowledged writes.
 	unseen growth
+	// behind says that owners whose counts do not stand have taken commits. Any of those may have made room.
+	behind bool
 	// guessed is how far off the count can be while owners are counting a split bucket's routes, and their shares stand in.
 	guessed growth
 	// lacksRoute says that no owner that has caught up has spoken for some route, or too few of those that take its writes.
@@ -88,6 +90,8 @@ type routeReadings struct {
 	answered []config.ServerID
 	fence    record.WindowNum
 	intakes  map[config.ServerID][]wire.Intake
+	// totals are what the servers that know it have of all the bucket.
+	totals map[config.ServerID]amount
 }
 
 // measure asks each owner of the buckets once. Once two have a count of every route, and a quorum of those that take
@@ -97,7 +101,7 @@ func (s *Service) measure(cfg *config.Config, buckets []*config.Bucket, grace ti
 	for _, b := range buckets {
 		for _, ref := range b.Routes {
 			r := cfg.Route(ref.ID)
-			readings[r.ID] = &routeReadings{intakes: map[config.ServerID][]wire.Intake{}}
+			readings[r.ID] = &routeReadings{intakes: map[config.ServerID][]wire.Intake{}, totals: map[config.ServerID]amount{}}
 			for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
 				if questions[id] == nil {
 					questions[id] = &wire.Measure{}
@@ -177,6 +181,9 @@ func credit(cfg *config.Config, readings map[config.RouteID]*routeReadings, answ
 		for _, recent := range held.Recent {
 			if r := readings[recent.Route]; r != nil {
 				r.fence, r.intakes[answer.From] = max(r.fence, recent.Fence), recent.Intakes
+				if held.Share > 0 {
+					r.totals[answer.From] = amount{float64(held.Files), float64(held.Bytes), float64(held.Parts)}
+				}
 			}
 		}
 		for _, c := range held.Counts {
@@ -211,11 +218,14 @@ func (all *routeReadings) latest(r *config.Route) record.WindowNum {
 	return latest
 }
 
-// current returns the readings that can be up to date: those from the owners of the latest window. Earlier owners get no more writes.
+// current returns the readings that can be up to date: those from servers that have caught up with the latest window,
+// or have owned every window since they last did. Any other has missed a window's writes.
 func (all *routeReadings) current(r *config.Route, among []reading) (counts []reading) {
 	latest := all.latest(r)
 	for _, x := range among {
-		if x.window == latest || r.Window(min(latest, r.Last().Num)).Owners.Has(x.server) {
+		from, to := min(max(x.window, r.Floor()), r.Last().Num), min(latest, r.Last().Num)
+		missed := func(w config.Window) bool { return !w.Owners.Has(x.server) }
+		if x.window == latest || !slices.ContainsFunc(r.Windows[from-r.Floor():to-r.Floor()+1], missed) {
 			counts = append(counts, x)
 		}
 	}
@@ -263,7 +273,7 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*
 			sure = sure && r.Last().Owners == r.Window(r.Settled).Owners
 		}
 		if more, some := said.elsewhere(r, all); some {
-			u.unseen, sure = u.unseen.plus(more.beyond(amount{})), false
+			u.unseen, u.behind, sure = u.unseen.plus(more.beyond(amount{})), true, false
 		}
 		if !said.covered(cfg, r) {
 			u.lacksRoute, sure = true, false
