@@ -345,6 +345,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Racing overwrites passed a quota](racing-overwrites-and-a-quota.md)
 - [K38: a write outlived its claim on a quota (partly open)](a-claim-that-lapsed.md)
 - [C19: replacing a file in parts needs room for both](replacing-in-parts-under-a-quota.md)
+- [Two owners that had missed different writes agreed (partly open)](owners-that-missed-different-writes.md)
+- [A quota went by the old owners' count in a handover](a-quota-in-a-handover.md)
 - [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)

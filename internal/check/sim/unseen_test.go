@@ -120,7 +120,7 @@ func TestWritesDuringALoanCountOnceItEnds(t *testing.T) {
 	})
 	through, held := s.node(s.config.Route(1).Window(s.config.Route(1).Settled).Owners[0]), true
 	s.net.Meddle = func(p *world.Packet) {
-		p.Reset = held && p.Request.Scan != nil && (p.From == s.node(home[0]).name || p.From == s.node(home[1]).name)
+		p.Reset = held && p.Request.Scan != nil && p.Reply == nil && (p.From == s.node(home[0]).name || p.From == s.node(home[1]).name)
 	}
 	stored := s.putNew(t, through, "lent", 4)
 	s.Run(10 * time.Second)
