@@ -84,7 +84,8 @@ func TestWritesInAHandoverKeepToTheQuota(t *testing.T) {
 		s.Run(5 * time.Second)
 		stored := s.putNew(t, s.nodes[0], "before", 3)
 		s.moveAndHoldPulls(t, replace, 15*time.Second)
-		if stored += s.putNew(t, s.nodes[0], "after", 10); stored != 6 {
+		stored += s.putNew(t, s.nodes[0], "after", 10)
+		if stored != 6 {
 			t.Errorf("with %d owners replaced, a quota of 6 files took %d", replace, stored)
 		}
 	}
@@ -125,7 +126,8 @@ func TestWritesDuringALoanCountOnceItEnds(t *testing.T) {
 	stored := s.putNew(t, through, "lent", 4)
 	s.Run(10 * time.Second)
 	s.After(5*time.Second, func() { held = false })
-	if stored += s.putNew(t, through, "back", 10); stored != 6 {
+	stored += s.putNew(t, through, "back", 10)
+	if stored != 6 {
 		t.Errorf("a quota of 6 files took %d", stored)
 	}
 }
