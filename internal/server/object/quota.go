@@ -145,7 +145,7 @@ func (m *meter) admit(own, others demand, seen measurement) bool {
 	defer m.mu.Unlock()
 	uncounted := m.spent.minus(seen.ended)
 	g, rivals := own.adds, others.most
-	room := m.room(seen).minus(seen.doubt).minus(seen.guessed).minus(rivals)
+	room := m.room(seen).minus(seen.doubt.orMore(seen.unseen)).minus(seen.guessed).minus(rivals)
 	ok := g.fitsWhere(own.adds.plus(others.adds), room.minus(uncounted))
 	if ok {
 		room = room.minus(g)
@@ -161,7 +161,7 @@ func (m *meter) admit(own, others demand, seen measurement) bool {
 func (m *meter) refusal(g growth, seen measurement) error {
 	room, limit := m.room(seen).plus(seen.doubt).plus(seen.guessed), limitOf(m.quota)
 	switch {
-	case g.within(room):
+	case g.within(room), seen.behind:
 		return nil
 	case g.files > max(room.files, 0):
 		return fmt.Errorf("%w: it holds %d files, and may hold %d", ErrOverQuota, seen.Files, limit.files)
