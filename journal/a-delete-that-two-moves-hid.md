@@ -8,7 +8,8 @@
 
 **Fix.** A route remembers when its former floor began. A late write that finds no record is refused if the floor under which the owners pulled began after it arrived.
 The watch of a long copy had the same mistake. It uses the same test, and looks once in each window, so the copy still succeeds.
+A second tester (a model) showed that the bug stayed during an upgrade, while the field is not yet kept. The floor's own start now stands in for it.
 
-**Cost.** One more field in a route, from format 4 on. A write to a new key that is held up across two windows gets 503.
+**Cost.** One more field in a route, from format 4 on. A write to a new key that is held up across two windows gets 503, or across one until the route has completed a window under format 4.
 
-**Test.** `TestAWriteThatWasHeldUpPastTwoMovesBringsNoFileBack`, `TestALongCopyOutlastsTwoMovesWithinGraceAndUndoesNoDelete`
+**Test.** `TestAWriteThatWasHeldUpPastTwoMovesBringsNoFileBack`, `TestALongCopyOutlastsTwoMovesWithinGraceAndUndoesNoDelete`, `TestARouteThatHasForgottenItsFormerFloorGoesByItsFloor`

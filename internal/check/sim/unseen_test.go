@@ -11,7 +11,9 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/env"
 )
 
 // putNew puts new files, one at a time, and returns how many were stored. The others must be refused for the quota.
@@ -160,4 +162,21 @@ func TestOwnersThatRepairCannotReachKeepToTheQuota(t *testing.T) {
 		broken = fmt.Errorf("a quota of 12 files took %d", stored)
 	}
 	known.Bug(t, broken)
+}
+
+// The bucket never holds more than 9 of its 12 files.
+func TestOverwritesBesideACutLinkHoldUpNoFileThatFits(t *testing.T) {
+	s := splitWithQuota(t, 0, 12, 0)
+	third, owners := s.cutBetweenOwners(t, func(*world.Packet, *node) {}), s.config.Route(1).Last().Owners
+	for i, key := range []string{"a0", "c0"} {
+		n := s.node(owners[2*i])
+		s.on(n, func(c *object.Service) {
+			for {
+				_ = putOf("b", key, 10)(c) // only a load
+				env.Sleep(n.process, 200*ms)
+			}
+		})
+	}
+	s.Run(10 * time.Second)
+	known.Bug(t, only(t, coord.ErrUnavailable, s.try(third, putOf("b", "new", 10))))
 }

@@ -102,8 +102,9 @@ type Route struct {
 const formerFloorFormat format.Level = 4
 
 // TombstonesSince returns the start of the floor under which a window's owners pull. They are sent no tombstone from before it.
+// If that is not known, it returns a later time.
 func (r *Route) TombstonesSince(n record.WindowNum) Time {
-	if n > r.Floor() {
+	if unknown := r.FormerFloor == 0 && r.Floor() > 1; n > r.Floor() || unknown {
 		return r.Windows[0].Start
 	}
 	return r.FormerFloor

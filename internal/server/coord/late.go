@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Prompt is how long, beyond two steady commits, a call may have waited and still go above whatever it finds.
+	// Prompt is how long, beyond two steady commits of at most as long, a call may have waited and still go above whatever it finds.
 	Prompt = 100 * time.Millisecond
 	// turnCommits is how many more a conditional write may have waited, since rounds take turns.
 	turnCommits = 6
@@ -29,7 +29,7 @@ const (
 var ErrLate = fmt.Errorf("%w: the call was held up, and a later one has passed it", ErrUnavailable)
 
 // Late reports whether a call that has waited for so long may have lost its client, and been followed by another.
-func (c *Coordinator) Late(waited time.Duration) bool { return waited > Prompt+2*c.allowedCommit() }
+func (c *Coordinator) Late(waited time.Duration) bool { return waited > Prompt+2*min(c.allowedCommit(), Prompt) }
 
 // Dated returns a Coordinator for a call whose client has dated it. That client begins nothing else until Prompt is over.
 func (c *Coordinator) Dated() *Coordinator {
