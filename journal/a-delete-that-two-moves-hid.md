@@ -11,5 +11,6 @@ The watch of a long copy had the same mistake. It uses the same test, and looks 
 A second tester (a model) showed that the bug stayed during an upgrade, while the field is not yet kept. The floor's own start now stands in for it.
 
 **Cost.** One more field in a route, from format 4 on. A write to a new key that is held up across two windows gets 503, or across one until the route has completed a window under format 4.
+So does a long copy whose server is too slow to look between two moves: 3 of 13 with moves 3 s apart. `TestALongCopyOutlastsTwoMovesThatItsServerMisses` shows that, and is expected to fail.
 
 **Test.** `TestAWriteThatWasHeldUpPastTwoMovesBringsNoFileBack`, `TestALongCopyOutlastsTwoMovesWithinGraceAndUndoesNoDelete`, `TestARouteThatHasForgottenItsFormerFloorGoesByItsFloor`

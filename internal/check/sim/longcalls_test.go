@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/s3test"
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -271,6 +272,17 @@ func TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The server cannot look at the key meanwhile, so it cannot rule out a delete.
+func TestALongCopyOutlastsTwoMovesThatItsServerMisses(t *testing.T) {
+	s := newSlowWriterWithGrace(t, 5*time.Minute)
+	end := s.copyK()
+	s.Run(time.Second)
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Reply == nil && queries().from(s.n)(p) }
+	s.moveTwice()
+	s.net.Meddle = nil
+	known.Bug(t, only(t, coord.ErrLate, end()))
 }
 
 // The copy can go neither before nor after the conditional write.
