@@ -345,6 +345,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The control plane never began if its first member was cut off from the servers](a-first-member-that-reached-no-server.md)
 - [A controller that half of the servers do not reach never gives way (open)](a-controller-that-some-servers-do-not-reach.md)
 - [A server that had been replaced counted against "most servers"](a-replaced-server-that-still-counted.md)
+- [A replaced server counted among "most servers" again](a-replaced-server-that-counted-again.md)
 - [One dead machine froze the config, and every team's key got 503](one-dead-machine-refused-every-key.md)
 - [Servers that were replaced long ago kept a cluster from starting](replaced-servers-that-blocked-a-power-on.md)
 - [A member could not join an epoch that waited for it](a-member-that-could-not-join.md)

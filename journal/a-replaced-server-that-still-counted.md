@@ -4,7 +4,7 @@
 
 **Cause.** [The rule for keys](a-revoked-key-in-a-partition.md) counted every server that was not drained. So did the quorum that notes a version.
 
-**Fix.** Both use `Config.Voters`, which leaves out a server that groups have given up and that holds no slot. [So do members who found an epoch](replaced-servers-that-blocked-a-power-on.md).
+**Fix.** Both use `Config.Voters`, which leaves out a server that holds no slot. [So do members who found an epoch](replaced-servers-that-blocked-a-power-on.md).
 
 **Cost.** None.
 

@@ -147,3 +147,38 @@ func TestAShortOutageChangesNoGroupWhereWritersHaveOthers(t *testing.T) {
 		equal(c, "the groups are the same", slices.Equal(slices.Collect(c.config().Groups()), groups), true)
 	})
 }
+
+// withReplacedServer runs a cluster of four, whose s4 has died and been replaced.
+func withReplacedServer(t *testing.T, test func(*cluster)) {
+	settings := config.Settings{RenewEvery: time.Hour, ReplaceAfter: 10 * time.Second, ReplaceRoutes: 256}
+	withCluster(t, 4, Options{Settings: settings}, func(c *cluster) {
+		c.create(1)
+		c.store(mib)
+		c.work(true)
+		c.kill(4)
+		time.Sleep(2 * settings.ReplaceAfter)
+		c.complete()
+		equal(c, "s4 is a member", c.config().IsMember(4), false)
+		test(c)
+	})
+}
+
+// With a slot it would count among "most servers" again, and one more dead machine would then stop the config.
+func TestAReplacedServerGetsNoNewGroupWhenAnotherDies(t *testing.T) {
+	withReplacedServer(t, func(c *cluster) {
+		c.kill(1)
+		time.Sleep(2 * c.config().Settings.ReplaceAfter)
+		equal(c, "s4 is a member", c.config().IsMember(4), false)
+	})
+}
+
+// Its groups may since have been deleted, or have completed under a format that kept no trace of it.
+func TestAReplacedServerIsNoVoterThoughNoGroupRemembersIt(t *testing.T) {
+	withReplacedServer(t, func(c *cluster) {
+		forgetful := must(config.Decode(c.config().Encode()))(c)
+		for g := range forgetful.Groups() {
+			g.Unheard = nil
+		}
+		equal(c, "voters", len(forgetful.Voters()), 3)
+	})
+}

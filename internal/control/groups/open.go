@@ -110,7 +110,8 @@ func (d *survey) usableServers() []bool {
 		len(core.Outage(d.Config, d.sets.Servers, func(id config.ServerID) bool { return d.Health[id] == place.Down && !d.isReplaced(id) })) > 0 {
 		need = config.Quorum
 	}
-	tests := []func(config.ServerID) bool{working, lasting, func(config.ServerID) bool { return true }}
+	needed := func(id config.ServerID) bool { return !d.isReplaced(id) }
+	tests := []func(config.ServerID) bool{working, lasting, needed, func(config.ServerID) bool { return true }}
 	if slices.ContainsFunc(d.groups, func(g Group) bool {
 		return !g.Closed && core.CountFunc(g.Holders[:config.Copies], working) >= need && (d.sets.SpansZones(g.CopyHolders()) || d.isStandIn(g))
 	}) {
