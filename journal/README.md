@@ -358,6 +358,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K38: a write outlived its claim on a quota (partly open)](a-claim-that-lapsed.md)
 - [C19: replacing a file in parts needs room for both](replacing-in-parts-under-a-quota.md)
 - [Two owners that had missed different writes agreed (partly open)](owners-that-missed-different-writes.md)
+- [A write that fitted got 403, by the mean of two counts](a-refusal-by-the-mean-of-two-counts.md)
 - [A quota went by the old owners' count in a handover](a-quota-in-a-handover.md)
 - [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)

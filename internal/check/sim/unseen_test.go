@@ -180,3 +180,21 @@ func TestOverwritesBesideACutLinkHoldUpNoFileThatFits(t *testing.T) {
 	s.Run(10 * time.Second)
 	known.Bug(t, only(t, coord.ErrUnavailable, s.try(third, putOf("b", "new", 10))))
 }
+
+// The two owners that are left disagree, and only the one with the lower count is right.
+func TestAWriteThatMayFitIsNotRefusedForTheQuota(t *testing.T) {
+	s := splitWithQuota(t, 0, 8, 0)
+	s.Run(5 * time.Second)
+	s.putNew(t, s.nodes[0], "f", 8)
+	s.Run(15 * time.Second)
+	owners := s.config.Route(1).Last().Owners
+	a, b, c := s.node(owners[0]), s.node(owners[1]), s.node(owners[2])
+	s.net.Meddle = func(p *world.Packet) {
+		p.Lost = p.Request.Scan != nil || p.From == a.name && p.To == b.name || p.From == b.name && p.To == a.name
+	}
+	s.do(t, a, putOf("b", "f0", -1))
+	s.kill(c)
+	if err := s.try(s.nonOwners()[0], putOf("b", "new", 10)); errors.Is(err, object.ErrOverQuota) {
+		t.Error(err)
+	}
+}

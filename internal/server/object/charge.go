@@ -115,7 +115,7 @@ func (b *bid) patient() bool { return b.rt.Elapsed()-b.began < coord.Patience }
 func (b *bid) count() measurement {
 	seen := b.measureFor(b.meter, b.key.Bucket)
 	if b.rt.Elapsed()-b.began > doubtFor {
-		seen.doubt = growth{}
+		seen.outwaited, seen.doubt = seen.doubt, growth{}
 	}
 	return seen
 }

@@ -98,6 +98,8 @@ type measurement struct {
 	usage
 	ended   growth
 	servers int64
+	// outwaited is doubt that no longer holds a write up. It still rules out a refusal, which clients take for final.
+	outwaited growth
 }
 
 func (m measurement) usable() bool { return m.Certainty != wire.Unknown && !m.lacksRoute }
@@ -159,7 +161,7 @@ func (m *meter) admit(own, others demand, seen measurement) bool {
 
 // refusal says why a write does not fit beside what is stored, however the writes under way end. It is nil if it may fit.
 func (m *meter) refusal(g growth, seen measurement) error {
-	room, limit := m.room(seen).plus(seen.doubt).plus(seen.guessed), limitOf(m.quota)
+	room, limit := m.room(seen).plus(seen.doubt).plus(seen.outwaited).plus(seen.guessed), limitOf(m.quota)
 	switch {
 	case g.within(room), seen.behind:
 		return nil

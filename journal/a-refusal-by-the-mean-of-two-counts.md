@@ -1,0 +1,11 @@
+# A write that fitted got 403, by the mean of two counts
+
+**Found by** a tester (a model). Two owners had lost their link, one had missed two deletes, and the third was killed. After 2 s a write that fitted was refused for the quota, and so was every retry.
+
+**Cause.** When owners still disagreed after 2 s, the doubt was dropped for refusals as well as for admissions.
+
+**Fix.** A write is refused only if it does not fit by any of the counts. One that fits by some waits, and then gets 503.
+
+**Cost.** That wait, of up to 20 s.
+
+**Test.** `TestAWriteThatMayFitIsNotRefusedForTheQuota`
