@@ -249,3 +249,144 @@ func TestABucketThatIsDeletedDuringABackupIsNoFailure(t *testing.T) {
 	mirrored(t, from, vault.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--delete")
 	must(t, deleteBrief())
 }
+
+// The proxy plays a snapshot from the run's start, to which the cluster goes back once the file has been read. A delete plays the loss.
+func TestABackupKeepsWhatItCopiedAfterASnapshotInMidRun(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, saved := c.user("s1"), []byte("saved")
+	must(t, u.createBucket("designs"))
+	afterSnapshot := sync.OnceValue(func() error { return errors.Join(u.createBucket("later"), u.put("designs", "lost", saved)) })
+	var snapshot atomic.Value
+	var wentBack atomic.Bool
+	from := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Query().Has("list-type") {
+			_ = afterSnapshot() // checked below
+		} else if r.Method == http.MethodGet && r.URL.Path == "/designs/lost" {
+			wentBack.Store(true)
+		}
+		c.relay(func(h http.Header) {
+			if h.Get(extension.HistoryHeader) == "" {
+				return
+			}
+			snapshot.CompareAndSwap(nil, h.Get(extension.HistoryHeader))
+			if point := snapshot.Load().(string); wentBack.Load() {
+				h.Set(extension.HistoryHeader, point)
+				if r.URL.Query().Get(extension.SinceParam) != point {
+					h.Set(extension.WentBackHeader, "true")
+				}
+			}
+		}).ServeHTTP(w, r)
+		return true
+	})
+	mirrored(t, from, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, errors.Join(afterSnapshot(), u.delete("designs", "lost")))
+	mirrored(t, c.File, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/lost", "--delete")
+	must(t, vault.user("s1").expect("designs", "lost", saved))
+}
+
+// The proxy plays servers of 0.3.0, which are upgraded once the run has made its plan.
+func TestAnUpgradeDuringABackupKeepsNoDeletedBucketsFiles(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), u.createBucket("brief"), u.put("brief", "k", []byte("saved"))))
+	old := c.relay(func(h http.Header) { h.Del(extension.HistoryHeader); h.Del(extension.LastingHeader) })
+	var upgraded atomic.Bool
+	from := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodHead && r.URL.Path == "/brief" {
+			upgraded.Store(true)
+		}
+		if upgraded.Load() {
+			return false
+		}
+		old.ServeHTTP(w, r)
+		return true
+	})
+	mirrored(t, from, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, errors.Join(u.delete("brief", "k"), u.deleteBucket("brief")))
+	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 1 deleted", "--delete")
+}
+
+// The proxy plays a store that dates a bucket by its last change, and a file as its writer says.
+func TestAMoveTakesAnOlderDateFromAStoreWhoseBucketDatesMove(t *testing.T) {
+	share(t)
+	c, next, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, second := c.user("s1"), []byte("second")
+	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", []byte("first"))))
+	dated := func(bucket, file string) string {
+		return c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+			switch {
+			case r.URL.Path == "/":
+				_, _ = w.Write([]byte(`<ListAllMyBucketsResult><Buckets><Bucket><Name>designs</Name><CreationDate>` + bucket + `-01-01T00:00:00Z</CreationDate></Bucket></Buckets></ListAllMyBucketsResult>`))
+			case r.URL.Query().Has("list-type"):
+				_, _ = w.Write([]byte(`<ListBucketResult><Contents><Key>k</Key><LastModified>` + file + `-01-01T00:00:00Z</LastModified><ETag>"0"</ETag><Size>5</Size></Contents></ListBucketResult>`))
+			default:
+				return false
+			}
+			return true
+		})
+	}
+	mirrored(t, dated("2021", "2021"), next.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, u.put("designs", "k", second))
+	mirrored(t, dated("2020", "2020"), next.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
+	mirrored(t, dated("2022", "2020"), next.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, next.user("s1").expect("designs", "k", second))
+}
+
+// halfRestored returns a cluster whose restore has yet to bring designs/k.
+func halfRestored(t *testing.T) (c, vault *cluster, state string) {
+	c, vault, state = startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	v := vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	troubled := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/designs/k" {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return r.URL.Path == "/designs/k"
+	})
+	mirrored(t, vault.File, troubled, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--restore")
+	return c, vault, state
+}
+
+func TestABackupAcceptsNoLossInABucketThatIsBeingRestored(t *testing.T) {
+	share(t)
+	c, vault, _ := halfRestored(t)
+	out, err := exec.CommandContext(t.Context(), binary, "mirror", "--delete", "--from", c.File, "--to", vault.File, "--state", t.TempDir()).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "being restored") || strings.Contains(string(out), "--accept-loss") {
+		t.Errorf("the backup ended with %v, and printed %s", err, out)
+	}
+	mirrored(t, c.File, vault.File, t.TempDir(), "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete", "--accept-loss")
+	must(t, vault.user("s1").expect("designs", "k", []byte("saved")))
+}
+
+func TestARestoreEndsThoughTheBackupHasCopiedANewBucket(t *testing.T) {
+	share(t)
+	c, vault, state := halfRestored(t)
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("fresh"), u.put("fresh", "k", []byte("new"))))
+	mirrored(t, c.File, vault.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
+	must(t, u.delete("fresh", "k"))
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore")
+	must(t, u.expect("fresh", "k", nil))
+	// That restore is over, and the next one passes over nothing in silence.
+	mirrored(t, vault.File, c.File, state, "0 copied, 1 unchanged, 0 deleted, not fresh/", "--restore")
+}
+
+// A key and a quota of another cluster, put into this one's file, play those that it has lost by going back.
+func TestAnExportKeepsWhatItsOwnClusterHasLost(t *testing.T) {
+	share(t)
+	c, file := startCluster(t, local.Options{Servers: 3}), filepath.Join(t.TempDir(), "teams.json")
+	other := c.successor()
+	ask[keyPair](other, "key", "create", "lost", "--read-all")
+	must(t, c.user("s1").createBucket("designs"))
+	export := ask[api.Export](other, "export")
+	for _, lost := range []api.Export{{Keys: export.Keys}, {Buckets: []api.Bucket{{Quota: api.Quota{Bucket: "designs", MaxFiles: 5}}}}} {
+		lost.Format, lost.Cluster = api.ExportFormat, c.status().Cluster
+		text, err := json.Marshal(lost)
+		must(t, errors.Join(err, os.WriteFile(file, text, 0o600)))
+		c.expectRefusal("export --to "+file, "lacks some of its keys")
+		same(t, "the import", c.tries("import "+file), "")
+		same(t, "the export after the import", c.tries("export --to "+file), "")
+	}
+}

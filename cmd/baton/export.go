@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/typed"
 )
@@ -22,7 +23,7 @@ func exportCommand() *cobra.Command {
 		Example: "  baton export --to teams.json",
 		Args:    cobra.NoArgs,
 	}
-	to := cmd.Flags().String("to", "", "replace this `FILE`, unless it is the export of a cluster that this one has yet to import")
+	to := cmd.Flags().String("to", "", "replace this `FILE`, unless it has keys or rules that this cluster has yet to import")
 	return operateOn(cmd, func(c *connection, _ []string) (*api.Export, error) {
 		export, err := c.teams().Export()
 		if err == nil && *to != "" {
@@ -49,7 +50,8 @@ func saveExport(c *connection, path string, export *api.Export) error {
 	if !export.Continues(&earlier) {
 		return fmt.Errorf("kept %s, since this cluster has none of its keys or rules: run baton import on it, or remove it", path)
 	}
-	if earlier.Cluster != export.Cluster {
+	// The file's own cluster lacks something too if its machines have gone back. One of an older format cannot tell.
+	if status.Format >= config.RevokedFormat {
 		switch lacks, err := c.operator.Lacks(&earlier); {
 		case err != nil:
 			return fmt.Errorf("kept %s, which could not be compared with this cluster: %w", path, err)

@@ -122,20 +122,21 @@ func (d *Draft) ImportKey(order *api.ImportKey) (*api.Imported, error) {
 	return result, d.addKey(k)
 }
 
-// Lacks reports whether the cluster is without one of the export's keys, quotas or CORS rules that it is not known to have removed.
+// Lacks reports whether the cluster is without one of the export's keys, quotas or CORS rules that it is sure not to have removed.
+// An import would refuse any other.
 func Lacks(c *config.Config, part api.Export) (*bool, error) {
 	deleted := func(bucket string) bool { return c.HasRemoved(config.WholeBucket, bucket) }
 	lacksKey := func(k api.Key) bool {
 		id, _ := config.ParseKeyID(k.AccessKey) // no key has a bad id
 		left := (*api.ImportKey)(&k).Order()
 		left.Read, left.Write = slices.DeleteFunc(left.Read, deleted), slices.DeleteFunc(left.Write, deleted)
-		return c.Key(id) == nil && !c.HasRevoked(id) && left.Check() == nil
+		return c.Key(id) == nil && c.KnowsEveryRevocation() && !c.HasRevoked(id) && left.Check() == nil
 	}
 	lacksRule := func(b api.Bucket) bool {
 		present := cmp.Or(c.BucketNamed(b.Bucket), &config.Bucket{})
 		quota := (b.MaxBytes != 0 || b.MaxFiles != 0) && present.Quota == config.Quota{} && !c.HasRemoved(config.ItsQuota, b.Bucket)
 		cors := len(b.CORS) > 0 && len(present.CORS) == 0 && !c.HasRemoved(config.ItsCORS, b.Bucket)
-		return (quota || cors) && !deleted(b.Bucket)
+		return (quota || cors) && c.KnowsEveryRemoval() && !deleted(b.Bucket)
 	}
 	return new(slices.ContainsFunc(part.Keys, lacksKey) || slices.ContainsFunc(part.Buckets, lacksRule)), nil
 }

@@ -90,7 +90,7 @@ func (m *Mirror) followHistory(ctx context.Context) error {
 	if now.point != "" {
 		next.Point, next.Lasting = now.point, now.lasting
 	}
-	m.history = next
+	m.history, m.beganAtPoint = next, next.Point != ""
 	m.From.rollbacks, m.From.datesRise = next.Rollbacks, true
 	return m.memory.remember(ofSource(), "", next)
 }
@@ -102,30 +102,67 @@ type witness struct {
 	err   error
 }
 
-// confirm must come between the source's answer for a file and the deletion or replacement of the destination's.
-// It fails unless the source is still the one that the run began with, for which alone the notes have been weighed.
-func (b *job) confirm(ctx context.Context) error {
-	w := &b.witness
+// share returns the outcome of a question that was asked no earlier than this call began. One is asked at a time.
+func (w *witness) share(ctx context.Context, ask func(context.Context) error) error {
 	before := w.asked.Load()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.asked.Load() == before {
 		w.asked.Add(1)
-		w.err = b.checkSameSource(ctx)
+		w.err = ask(ctx)
 	}
 	return w.err
 }
 
+// keepUp stores the source's present point, since a snapshot from within this run lacks some of what the run copies.
+// It must come between learning a version's ETag and reading it: then the point is no older than the version, or the version has outlasted the rollback.
+func (m *Mirror) keepUp(ctx context.Context) error {
+	if !m.From.datesRise {
+		return nil
+	}
+	return m.advancing.share(ctx, m.advance)
+}
+
+// advance leaves the point as it is once the source has left it, so that followHistory finds that out too.
+func (m *Mirror) advance(ctx context.Context) error {
+	next := m.lastPoint()
+	now, err := m.From.standing(ctx, next.Point, "")
+	if err != nil || now.breaksWith(next) || now.point == "" || now.point == next.Point {
+		return err
+	}
+	next.Point, next.Lasting = now.point, now.lasting
+	if err := m.memory.remember(ofSource(), "", next); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.history = next
+	return nil
+}
+
+func (m *Mirror) lastPoint() note {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.history
+}
+
+// confirm must come between the source's answer for a file and the deletion or replacement of the destination's.
+// It fails unless the source is still the one that the run began with, for which alone the notes have been weighed.
+func (b *job) confirm(ctx context.Context) error {
+	return b.witness.share(ctx, b.checkSameSource)
+}
+
 func (b *job) checkSameSource(ctx context.Context) error {
-	now, err := b.From.standing(ctx, b.history.Point, b.bucket)
+	last := b.lastPoint()
+	now, err := b.From.standing(ctx, last.Point, b.bucket)
 	if err != nil {
 		return err
 	}
 	// Only Baton is sure to list by prefix, and never to change a bucket's date.
 	isBaton := now.point != "" || b.From.datesRise
-	// A bucket that the same cluster has deleted was empty.
-	deletedHere := now.born == 0 && (now.point == "" || b.history.Point != "")
-	if now.breaksWith(b.history) || now.salvaged != b.salvaged || isBaton && !deletedHere && now.born != b.source {
+	// A bucket that the same cluster has deleted was empty. Of an emptied one, the plan has weighed that.
+	deletedHere := now.born == 0 && (b.emptied || now.point == "" || b.beganAtPoint)
+	if now.breaksWith(last) || now.salvaged != b.salvaged || isBaton && !deletedHere && now.born != b.source {
 		return fmt.Errorf("%w: during this run the source or its bucket has been made anew, been salvaged or gone back: run again", errKept)
 	}
 	return nil

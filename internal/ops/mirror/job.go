@@ -37,9 +37,12 @@ type job struct {
 	pending sync.WaitGroup // its files
 	failed  atomic.Bool
 	witness witness
+	// checkFilled is checkNotRestoring, asked once.
+	checkFilled func() error
 }
 
 func (b *job) run(ctx context.Context) error {
+	b.checkFilled = sync.OnceValue(func() error { return b.checkNotRestoring(ctx) })
 	from := b.From
 	if b.emptied {
 		from = nil
@@ -120,7 +123,9 @@ func (b *job) updateToOlder(ctx context.Context, p pair, known *note) (outcome, 
 	if err != nil {
 		return gone, fmt.Errorf("reading: %w", err)
 	}
-	if salvaged != known.Salvaged || known.Source != b.source || b.From.datesRise && p.from.Modified+int64(ripeAge/time.Second) < known.From.Modified {
+	// Some stores move a bucket's date forward as its files change.
+	otherBucket := b.source < known.Source || b.From.datesRise && b.source != known.Source
+	if salvaged != known.Salvaged || otherBucket || b.From.datesRise && p.from.Modified+int64(ripeAge/time.Second) < known.From.Modified {
 		return gone, kept("the source has been salvaged or has gone back, and has an older version, which a restore replaces only once it is deleted there")
 	}
 	return b.update(ctx, p)
@@ -138,6 +143,9 @@ func (b *job) update(ctx context.Context, p pair) (outcome, error) {
 			return gone, fmt.Errorf("reading the destination: %w", err)
 		}
 		if source.equals(present) {
+			if err := b.keepUp(ctx); err != nil {
+				return gone, err
+			}
 			return unchanged, b.noteEqual(p.key, source, present)
 		}
 	}
@@ -212,6 +220,9 @@ func (m *Mirror) readBack(ctx context.Context, t *transfer, etag string) (versio
 // remove deletes a file that the source has deleted. It keeps one that only an earlier bucket of the name has had,
 // because a store that is being restored lacks files too. So does one that has been salvaged.
 func (b *job) remove(ctx context.Context, key string, known *note) (outcome, error) {
+	if err := b.checkFilled(); err != nil {
+		return gone, err
+	}
 	guarded := known != nil && !b.AcceptLoss
 	if guarded && known.Source != b.source {
 		return gone, kept("the source or its bucket has been made anew, and no run has seen this file there")

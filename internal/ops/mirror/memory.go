@@ -31,6 +31,8 @@ type note struct {
 	Lineage birth `json:",omitempty"`
 	// Restored is set once a restore has dealt with the file, or has begun on the bucket.
 	Restored bool `json:",omitempty"`
+	// Buckets is of a whole restore: the source's as it began, with slashes between.
+	Buckets string `json:",omitempty"`
 	// Guarded is set for a bucket that has been seen to refuse deletes for its restore.
 	Guarded bool `json:",omitempty"`
 }

@@ -39,16 +39,19 @@ type Mirror struct {
 	Progress func(*Result)
 
 	memory memory
-	// history is the source's, as the run began.
-	history note
+	// beganAtPoint is set if the source's cluster was known as the run began.
+	beganAtPoint bool
+	advancing    witness
 	// salvaged and toSalvaged are those of the source and the destination, as the run began.
 	salvaged, toSalvaged salvages
 	files                errgroup.Group
 	stop                 context.CancelCauseFunc
 
-	mu     sync.Mutex
-	result Result
-	kept   int
+	mu sync.Mutex
+	// history is the source's, as the state has it.
+	history note
+	result  Result
+	kept    int
 }
 
 // Result counts files.
@@ -98,7 +101,10 @@ func (m *Mirror) Run(ctx context.Context) (*Result, error) {
 		if err := errors.Join(err, buckets.Wait(), m.files.Wait()); err != nil {
 			return err
 		}
-		return m.followHistory(ctx) // a snapshot from within this run lacks some of what it has copied
+		if m.Restore && m.Bucket == "" && len(m.result.Failed) == 0 && ctx.Err() == nil {
+			return m.memory.forget(ofRestore(), "")
+		}
+		return m.followHistory(ctx)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
@@ -28,6 +29,9 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 		return nil, fmt.Errorf("listing the destination's buckets: %w", err)
 	}
 	names := slices.Sorted(maps.Keys(sources))
+	if names, err = m.withoutLater(names, sources, before); err != nil {
+		return nil, err
+	}
 	if m.Bucket != "" {
 		if !slices.Contains(names, m.Bucket) {
 			return nil, fmt.Errorf("the source has no bucket %q that its key may see", m.Bucket)
@@ -63,6 +67,36 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 		begun = append(begun, m.deletedBuckets(ctx, after, lineage)...)
 	}
 	return begun, nil
+}
+
+// ofRestore is where a restore keeps the names of the source's buckets, from its first run until one succeeds.
+func ofRestore() place { return place{"", -4} }
+
+// withoutLater leaves out of a restore what the destination's own backup has added to the source meanwhile:
+// a bucket that the source lacked at first, and that the destination had before it.
+func (m *Mirror) withoutLater(names []string, sources, destinations map[string]birth) ([]string, error) {
+	if !m.Restore || m.Bucket != "" {
+		return names, nil
+	}
+	first, err := m.memory.recall(ofRestore(), "")
+	if err != nil {
+		return nil, err
+	}
+	if first == nil {
+		return names, m.memory.remember(ofRestore(), "", note{Buckets: strings.Join(names, "/")})
+	}
+	atFirst := strings.Split(first.Buckets, "/")
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, had := slices.BinarySearch(atFirst, name)
+		born, exists := destinations[name]
+		if had || !exists || m.AcceptRevival || born > sources[name]+birth(ripeAge.Milliseconds()) {
+			return false
+		}
+		// A bucket that this restore has begun on stays its own, and so does one of which the state cannot tell.
+		known, err := m.memory.recall(place{name, born}, "")
+		created, createdErr := m.memory.recall(unborn(name), "")
+		return known == nil && created == nil && err == nil && createdErr == nil
+	}), nil
 }
 
 // lineageOf returns a new lineage unless the source has kept a bucket since an earlier run, which proves that it is the same store.

@@ -68,6 +68,9 @@ func (p *part) contentMD5() *string { return aws.String(base64.StdEncoding.Encod
 
 // run copies the version that has this ETag, and returns the ETag of the copy.
 func (t *transfer) run(ctx context.Context, etag string) (string, error) {
+	if err := t.keepUp(ctx); err != nil {
+		return "", err
+	}
 	_, suffix, _ := strings.Cut(etag, "-")
 	var number *int32
 	if md5ETag.MatchString(etag) && suffix != "" {

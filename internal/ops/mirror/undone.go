@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 )
 
@@ -41,18 +42,24 @@ func (b *job) updateUnknown(ctx context.Context, p pair) (outcome, error) {
 	return b.update(ctx, p)
 }
 
+// checkNotRestoring must come before a file is found absent. What a restore has yet to bring is no loss that anybody could accept.
+func (b *job) checkNotRestoring(ctx context.Context) error {
+	if !b.From.datesRise || b.emptied {
+		return nil
+	}
+	switch restoring, _, err := b.From.restoring(ctx, b.bucket); {
+	case err != nil && statusOf(err) != http.StatusNotFound:
+		return fmt.Errorf("reading: %w", err)
+	case restoring:
+		return fmt.Errorf("%w: the source's bucket is being restored: finish that restore", errKept)
+	}
+	return nil
+}
+
 // checkDeleted fails unless the source has deleted a file that no run remembers. absent is the source's answer for it.
 func (b *job) checkDeleted(ctx context.Context, key string, absent version) error {
 	if absent.salvaged != "" {
 		return kept("the source has been salvaged, and may have lost this file")
-	}
-	if b.From.datesRise && !b.emptied {
-		switch restoring, _, err := b.From.restoring(ctx, b.bucket); {
-		case err != nil:
-			return fmt.Errorf("reading: %w", err)
-		case restoring:
-			return kept("the source's bucket is being restored")
-		}
 	}
 	copied, err := b.To.head(ctx, b.bucket, key)
 	if err != nil {
