@@ -373,6 +373,13 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A restore could not end in a bucket near its quota](a-restore-and-its-quota.md)
 - [The daily export dropped the keys that an interrupted import had not reached](an-export-after-half-an-import.md)
 - [A salvage after a backup's listing put older versions in the vault](a-salvage-after-a-backups-listing.md)
+- [A snapshot from within a backup let the next one delete the only copies](a-snapshot-during-a-backup.md)
+- [An upgraded cluster refused the daily export for good](an-export-refused-after-an-upgrade.md)
+- [After a rollback, the daily export dropped the newer keys](an-export-after-a-rollback.md)
+- [An upgrade during a backup kept a deleted bucket's files](an-upgrade-during-a-backup.md)
+- [A restore never succeeded once the backup had copied a new bucket](a-restore-that-met-its-own-backup.md)
+- [A backup advised `--accept-loss` for files that a restore had yet to bring](a-loss-accepted-during-a-restore.md)
+- [A move from `rclone serve s3` left an overwritten file stale](bucket-dates-that-move.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
 - [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)
