@@ -270,7 +270,8 @@ func TestABackupKeepsWhatItCopiedAfterASnapshotInMidRun(t *testing.T) {
 				return
 			}
 			snapshot.CompareAndSwap(nil, h.Get(extension.HistoryHeader))
-			if point := snapshot.Load().(string); wentBack.Load() {
+			if wentBack.Load() {
+				point := snapshot.Load().(string)
 				h.Set(extension.HistoryHeader, point)
 				if r.URL.Query().Get(extension.SinceParam) != point {
 					h.Set(extension.WentBackHeader, "true")
