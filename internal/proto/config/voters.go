@@ -10,17 +10,21 @@ import (
 const fewestPlaces = 3
 
 // Voters returns the servers that count towards "most servers", in order of id. They are those that hold a slot, since a dead server
-// that has been replaced stays in the config for ever. Until the first bucket has spread the groups, all count that are not leaving.
+// that has been replaced stays in the config for ever. Until the first bucket has spread the groups, the others count too,
+// unless they are being drained or have been given up.
 // So an order alone never changes whether a server with data counts, which matters to those that have not heard of the order.
 func (c *Config) Voters() []*Server {
-	holds := map[ServerID]bool{}
+	holds, givenUp := map[ServerID]bool{}, map[ServerID]bool{}
 	for g := range c.Groups() {
 		for _, id := range g.Holders {
 			holds[id] = true
 		}
+		for _, id := range slices.Concat(g.GivenUp, g.Unheard) {
+			givenUp[id] = true
+		}
 	}
 	spread := c.LastBucket > 0 && len(holds) > 0
-	return slices.DeleteFunc(slices.Collect(c.Servers()), func(s *Server) bool { return !holds[s.ID] && (spread || s.Leaves != 0) })
+	return slices.DeleteFunc(slices.Collect(c.Servers()), func(s *Server) bool { return !holds[s.ID] && (spread || s.Leaves != 0 || givenUp[s.ID]) })
 }
 
 // Weigh returns 1 if the servers that are in outweigh the rest, and so are "most servers", -1 if the rest do, and 0 for a tie.

@@ -29,7 +29,9 @@ const (
 var ErrLate = fmt.Errorf("%w: the call was held up, and a later one has passed it", ErrUnavailable)
 
 // Late reports whether a call that has waited for so long may have lost its client, and been followed by another.
-func (c *Coordinator) Late(waited time.Duration) bool { return waited > Prompt+2*min(c.allowedCommit(), Prompt) }
+func (c *Coordinator) Late(waited time.Duration) bool {
+	return waited > Prompt+2*min(c.allowedCommit(), Prompt)
+}
 
 // Dated returns a Coordinator for a call whose client has dated it. That client begins nothing else until Prompt is over.
 func (c *Coordinator) Dated() *Coordinator {
