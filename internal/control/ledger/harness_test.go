@@ -310,3 +310,13 @@ func (p *plane) expectRefusal(reason string, lost ...string) {
 		p.t.Fatalf("%v; expected %q", err, reason)
 	}
 }
+
+// ask returns the first reply to a request. Like a server, it calls again if a connection has failed or fallen silent.
+func (p *plane) ask(address string, req *wire.Request) (reply *wire.Reply) {
+	p.t.Helper()
+	p.eventually("calling "+address, func() (err error) {
+		reply, err = call(p.client, address, req, time.Minute)
+		return err
+	})
+	return reply
+}

@@ -37,7 +37,7 @@ func TestFollowersPointAtTheLeader(t *testing.T) {
 	p.eventually("asking the followers", func() error {
 		leader := p.leader().(*session).self
 		for _, address := range p.addresses() {
-			reply := must(call(p.client, address, &wire.Request{Latest: &wire.Latest{}}, time.Minute))
+			reply := p.ask(address, &wire.Request{Latest: &wire.Latest{}})
 			if address != leader && reply.Controller != leader {
 				return fmt.Errorf("%s points at %q, not %s", address, reply.Controller, leader)
 			}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/config"
@@ -56,7 +55,7 @@ func TestRunningMembersStopOnceTheyHearOfANewList(t *testing.T) {
 				must(0, err)
 			}
 			if asked {
-				must(call(p.client, leader.self, &wire.Request{Watch: &wire.Watch{}, Payload: feed.Note{List: list}.Encode()}, time.Minute))
+				p.ask(leader.self, &wire.Request{Watch: &wire.Watch{}, Payload: feed.Note{List: list}.Encode()})
 			} else if leader.Append(p.config.Version+1, new(config.Delta).Encode()) == nil {
 				t.Fatal("removed members have changed the config")
 			}
@@ -143,7 +142,7 @@ func TestServersMayMoveWhileAMemberIsDown(t *testing.T) {
 		s.address = fmt.Sprintf("127.0.0.1:%d", port+i)
 		p.startServer(i)
 		for _, m := range p.members[:2] {
-			must(call(p.client, m.address, &wire.Request{Watch: &wire.Watch{Name: fmt.Sprint("s", i+1), MovedTo: s.address}}, time.Minute))
+			p.ask(m.address, &wire.Request{Watch: &wire.Watch{Name: fmt.Sprint("s", i+1), MovedTo: s.address}})
 		}
 	}
 	p.append(1)

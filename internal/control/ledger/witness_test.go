@@ -192,7 +192,7 @@ func TestNoNewHistoryUnderARunningServer(t *testing.T) {
 	p.start(0, 1)
 	p.expectRefusal("a new cluster needs every control member")
 	// The only witness is empty, but another server is not.
-	reply := must(call(p.client, p.members[1].address, &wire.Request{Watch: &wire.Watch{Have: 7}}, time.Minute))
+	reply := p.ask(p.members[1].address, &wire.Request{Watch: &wire.Watch{Have: 7}})
 	if reply.Status != wire.NotLeader {
 		t.Fatalf("a waiting member answered a Watch with status %d", reply.Status)
 	}
