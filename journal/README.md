@@ -171,6 +171,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Large requests killed a console (K24)](a-console-out-of-memory.md)
 - [K25: a server that reached few others stayed ready](a-stranded-server.md)
 - [A late disk's group waited for a dead disk (K26)](a-late-disk-awaited-a-dead-one.md)
+- [A failed disk's new group waited for a dead disk](a-failed-disk-awaited-a-dead-one.md)
 - [K27, K28 and K45: stalls under overload (open)](stalls-under-overload.md)
 - [A vouch for a disk that went back unseen (K30)](a-vouch-for-a-disk-that-went-back.md)
 - [A disk of pieces went back by under a second (K31)](a-disk-that-went-back-by-under-a-second.md)

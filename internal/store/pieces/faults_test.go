@@ -260,6 +260,20 @@ func TestWhatAFailedSyncLeftInThePageCacheIsStoredBeforeItIsShown(t *testing.T) 
 	r.holds(p)
 }
 
+func TestALostGroupNamesTheDiskThatFailed(t *testing.T) {
+	r := started(t, 2)
+	r.withFaults()
+	r.put(piece(1, 1, 9000), piece(2, 2, 9000))
+	r.mems[0].FailSync()
+	r.fails(ErrDiskFailed, func() error { return r.Put(piece(1, 4, 9)) })
+	marks := r.MissingParts(1)
+	r.world.Run(time.Second)
+	r.withFaults()
+	if shelves := r.Shelves(); len(marks) != 1 || !shelves[0].Continues(marks[0]) || shelves[1].Continues(marks[0]) {
+		t.Errorf("it awaits %v, and the disks are %+v", marks, shelves)
+	}
+}
+
 func TestAFailedDiskCostsOnlyItsGroups(t *testing.T) {
 	for name, breakDisk := range map[string]func(*rig, *faults){
 		"failed sync":   func(r *rig, _ *faults) { r.mems[0].FailSync() },

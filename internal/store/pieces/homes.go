@@ -19,16 +19,24 @@ func (s *Store) LostGroups() []record.GroupID {
 	return s.groupIDs(func(g *group) bool { return g.failure() != nil })
 }
 
-// MissingParts returns, for each part of a lost group that Open did not find, a mark that the Shelf of its disk continues.
-// It returns none if a disk of the group has failed since. It does not block.
+// MissingParts returns, for each part of a lost group that Open did not find or whose disk has failed since,
+// a mark that the Shelf of its disk continues. It does not block.
 func (s *Store) MissingParts(id record.GroupID) []record.Position {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	g := s.groups[id]
-	if g == nil || slices.ContainsFunc(g.parts, func(p part) bool { return p.failure() != nil }) {
+	if g == nil {
 		return nil
 	}
-	return g.awaited
+	marks := slices.Clone(g.awaited)
+	for _, p := range g.parts {
+		p.mu.Lock()
+		if p.err != nil {
+			marks = append(marks, p.markLocked())
+		}
+		p.mu.Unlock()
+	}
+	return marks
 }
 
 // Rehome lets a lost group start again with what is left of it, and no value. The caller must first have a new epoch for the

@@ -28,12 +28,16 @@ func (s *Store) Shelves() (shelves []Shelf) {
 		v.mu.Lock()
 		retired := errors.Is(v.err, ErrRetired)
 		if v.err == nil || retired {
-			mark := record.Position{Run: v.runs.Current(), Seq: v.state.Head}
-			shelves = append(shelves, Shelf{mark, slices.Sorted(maps.Keys(v.groups)), retired, v.runs})
+			shelves = append(shelves, Shelf{v.markLocked(), slices.Sorted(maps.Keys(v.groups)), retired, v.runs})
 		}
 		v.mu.Unlock()
 	}
 	return shelves
+}
+
+// markLocked returns how far the disk has come. The caller holds its lock.
+func (v *volume) markLocked() record.Position {
+	return record.Position{Run: v.runs.Current(), Seq: v.state.Head}
 }
 
 // Sample returns the first pieces of the first groups that have any on the ith disk.
