@@ -4,8 +4,8 @@
 
 **Cause.** The inventory did not list the group yet, and the store named no disk for it. So its loss awaited every disk that was away. [K26](a-late-disk-awaited-a-dead-one.md) was the same mistake at a start.
 
-**Fix.** The store also names the disks that have failed under a group.
+**Fix.** The store also names the disks that have failed under a group. A reviewer (a model) saw that this would panic on a disk that was never loaded, which now has the zero mark.
 
 **Cost.** None.
 
-**Test.** `TestALostGroupNamesTheDiskThatFailed`
+**Test.** `TestALostGroupNamesTheDiskThatFailed`, `TestADiskThatWasNeverLoadedHasTheZeroMark`

@@ -11,4 +11,4 @@ A reviewer (a model) read every change to an existing test since 8f5c5fc, and th
 | Three tests of salvage and of the sweep were lost when new files took their files' names | A slip | Restored |
 | A long copy's refusal beside a conditional write had become the expected result | It [cannot be avoided](long-writes-taken-for-late.md) | It is an expected failure again. |
 | `TestSlowDownIsNotAnsweredWithMoreLoad` answered probes with 503 too, so a slow attempt rightly changed servers | An overloaded server is still ready | Its stub now answers probes. |
-| Four tests of the control plane made a call once, and one panicked when the race build stalled for longer than a connection may be silent | A server calls again | They repeat a call that got no reply, and judge the first reply as before. |
+| Four tests of the control plane made a call once, and one panicked when the race build stalled for longer than a connection may be silent | A server calls again | They repeat a call that has timed out, and no other, and judge the first reply as before. |

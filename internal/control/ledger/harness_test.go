@@ -311,11 +311,15 @@ func (p *plane) expectRefusal(reason string, lost ...string) {
 	}
 }
 
-// ask returns the first reply to a request. Like a server, it calls again if a connection has failed or fallen silent.
+// ask returns the first reply to a request. Like a server, it calls again if a stall has made the call time out.
 func (p *plane) ask(address string, req *wire.Request) (reply *wire.Reply) {
 	p.t.Helper()
 	p.eventually("calling "+address, func() (err error) {
+		began := time.Now()
 		reply, err = call(p.client, address, req, time.Minute)
+		if err != nil && time.Since(began) < time.Second {
+			p.t.Fatal(err)
+		}
 		return err
 	})
 	return reply

@@ -274,6 +274,12 @@ func TestALostGroupNamesTheDiskThatFailed(t *testing.T) {
 	}
 }
 
+func TestADiskThatWasNeverLoadedHasTheZeroMark(t *testing.T) {
+	if mark := new(volume).markLocked(); mark != (record.Position{}) {
+		t.Error(mark)
+	}
+}
+
 func TestAFailedDiskCostsOnlyItsGroups(t *testing.T) {
 	for name, breakDisk := range map[string]func(*rig, *faults){
 		"failed sync":   func(r *rig, _ *faults) { r.mems[0].FailSync() },

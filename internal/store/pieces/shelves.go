@@ -35,8 +35,11 @@ func (s *Store) Shelves() (shelves []Shelf) {
 	return shelves
 }
 
-// markLocked returns how far the disk has come. The caller holds its lock.
+// markLocked returns how far the disk has come, or zero if it failed before it was loaded. The caller holds its lock.
 func (v *volume) markLocked() record.Position {
+	if len(v.runs) == 0 {
+		return record.Position{}
+	}
 	return record.Position{Run: v.runs.Current(), Seq: v.state.Head}
 }
 
