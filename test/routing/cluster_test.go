@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -70,10 +71,14 @@ func startWith(t *testing.T, options client.Options) *cluster {
 // startUpgrading starts a cluster that reserves only plain PUTs and DELETEs, as it does until all its servers are new.
 func startUpgrading(t *testing.T, options client.Options) *cluster {
 	t.Parallel()
+	return startOn(t, options, func() net.Listener { return httptest.NewUnstartedServer(nil).Listener })
+}
+
+func startOn(t *testing.T, options client.Options, listen func() net.Listener) *cluster {
 	c := &cluster{T: t}
 	var endpoints []string
 	for range 6 {
-		s := httptest.NewUnstartedServer(nil)
+		s := &httptest.Server{Listener: listen()}
 		c.servers, endpoints = append(c.servers, s), append(endpoints, "http://"+s.Listener.Addr().String())
 	}
 	c.backend = s3test.NewBackend(endpoints...)

@@ -46,18 +46,22 @@ func TestAPausedServerIsAvoidedUntilItWakes(t *testing.T) {
 }
 
 func TestSlowUploadsAreNotHedged(t *testing.T) {
-	c := start(t)
-	c.injectFirst(2, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
-		time.Sleep(3 * quietSpan)
-		front.ServeHTTP(w, r)
+	inFakeTime(t, func(c *cluster) {
+		c.injectFirst(2, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			time.Sleep(3 * quietSpan)
+			front.ServeHTTP(w, r)
+		})
+		r, err := http.NewRequestWithContext(c.Context(), http.MethodPut, "http://any.test/"+bucket+"/k", c.piped(newTrickle("0123456789")))
+		c.must(err)
+		r.ContentLength, r.GetBody = 10, func() (io.ReadCloser, error) { return c.piped(newTrickle("0123456789")), nil }
+		response, err := c.client.RoundTrip(r)
+		c.must(err)
+		c.must(response.Body.Close())
+		c.must(c.put("huge", strings.NewReader(strings.Repeat("x", hugeUpload+1))))
+		if puts := c.arrived(http.MethodPut); response.StatusCode != http.StatusOK || len(puts) != 2 {
+			c.Errorf("status %d after %+v", response.StatusCode, puts)
+		}
 	})
-	open := func() io.Reader { return newTrickle("0123456789") }
-	status, err := c.plainPut(10, open(), open)
-	c.must(err)
-	c.must(c.put("huge", strings.NewReader(strings.Repeat("x", hugeUpload+1))))
-	if puts := c.arrived(http.MethodPut); status != http.StatusOK || len(puts) != 2 {
-		t.Errorf("status %d after %+v", status, puts)
-	}
 }
 
 func TestAHugeUploadLeavesAPausedServer(t *testing.T) {
