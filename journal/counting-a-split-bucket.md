@@ -6,9 +6,9 @@
 
 **Cause.** A store counted by bucket, and each route was given its share of that. The errors cancel only if all owners answer and none is copying a route.
 
-**Fix.** A store also counts a split bucket in 1,024 slices of its hashes, in memory. Owners report each route by itself, and two that agree settle it, as for a bucket of one route. A write whose count gets no answer tries again.
+**Fix.** A store also counts a split bucket in 256 slices of its hashes, in memory. Owners report each route by itself, and two that agree settle it, as for a bucket of one route. A write whose count gets no answer tries again.
 
-**Cost.** Each owner scans a split bucket once after it starts, as background work, and keeps 24 KB for it. For routes smaller than a slice the old guess is still used.
+**Cost.** Each owner scans a split bucket once after it starts, as background work, and keeps 6 KB for it. No route is smaller than a slice.
 
 **After a restart** some routes had no owner that had caught up, and the others were scaled up to stand in for them. Now `usage` takes those owners' own counts, and a quota waits. During the scan a quota allows for the most that the guess can be off.
 

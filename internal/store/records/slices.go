@@ -13,9 +13,11 @@ import (
 // so that each route has a size of its own. Those counts are in memory, and each begins with a scan.
 
 const (
-	sliceBits  = 10
+	// sliceBits makes a slice as wide as the narrowest route that a bucket can have.
+	sliceBits  = 8
 	sliceShift = 64 - sliceBits
-	maxSliced  = 1024
+	// leastPruned is how many buckets are counted before the empty ones are forgotten. No other is, or its quota would go by a guess.
+	leastPruned = 1024
 	// firstPages are read at once, so that a small bucket is never without a count.
 	firstPages = 32
 )
@@ -43,6 +45,8 @@ type slicedBucket struct {
 type slicedBuckets struct {
 	mu  sync.Mutex
 	all map[record.BucketID]*slicedBucket
+	// pruned is how many buckets were left when the empty ones were last forgotten.
+	pruned int
 }
 
 // of returns nil unless a span is made of whole slices.
@@ -111,17 +115,18 @@ func (t *slicedBuckets) get(id record.BucketID) *slicedBucket {
 	return t.all[id]
 }
 
-// addSliced returns nil if the bucket is there already, or there is no room for it.
+// addSliced returns nil if the bucket is there already.
 func (s *Store) addSliced(id record.BucketID) *slicedBucket {
 	s.applyMu.Lock()
 	defer s.applyMu.Unlock()
 	s.sliced.mu.Lock()
 	defer s.sliced.mu.Unlock()
-	if len(s.sliced.all) == maxSliced {
-		maps.DeleteFunc(s.sliced.all, func(id record.BucketID, _ *slicedBucket) bool { return s.sizes.of(id) == sizeRow{} })
-	}
-	if s.sliced.all[id] != nil || len(s.sliced.all) == maxSliced {
+	if s.sliced.all[id] != nil {
 		return nil
+	}
+	if len(s.sliced.all) >= max(leastPruned, 2*s.sliced.pruned) {
+		maps.DeleteFunc(s.sliced.all, func(id record.BucketID, _ *slicedBucket) bool { return s.sizes.of(id) == sizeRow{} })
+		s.sliced.pruned = len(s.sliced.all)
 	}
 	if s.sliced.all == nil {
 		s.sliced.all = map[record.BucketID]*slicedBucket{}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -53,4 +54,24 @@ func TestSpansAreCountedExactlyThroughWritesAndRangeDeletes(t *testing.T) {
 			t.Error("half of a slice has a count")
 		}
 	})
+}
+
+func TestEveryRouteOfEveryBucketHasACount(t *testing.T) {
+	const buckets, width = 2500, 1 << 64 / config.MaxBucketRoutes
+	r := started(t, 1, func(r *rig) { r.tuning.SegmentSize = 1 << 20 })
+	var files []record.Entry
+	for id := range record.BucketID(buckets) {
+		files = append(files, inlineEntry(record.Key{Bucket: id + 1, Name: "f"}, version(1), 7))
+	}
+	r.must(r.wait(r.Submit(Batch{Merge: files})))
+	for _, f := range files {
+		r.CountBySlices(f.Key.Bucket)
+	}
+	from := record.Hash("f") / width * width
+	for _, f := range files {
+		got, known := r.CountOf(record.Span{Bucket: f.Key.Bucket, From: from, To: from + width - 1})
+		if want := (Count{Files: 1, Bytes: 7}); !known || got != want {
+			t.Fatalf("the narrowest route of bucket %d has %+v, and is counted as %+v (known: %v)", f.Key.Bucket, want, got, known)
+		}
+	}
 }
