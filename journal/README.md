@@ -389,6 +389,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K46: two more ways to lose an outcome with no stall](two-more-lost-outcomes.md)
 - [A held-up Complete or copy brought a deleted file back](a-watch-that-began-late.md)
 - [A stream from an open pipe hung](a-tail-that-waited-for-an-end.md)
+- [A conditional write was excused for turns that it never waited for](turns-that-were-never-waited-for.md)
+- [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
+- [A server counted the routes of only 1,024 buckets](too-many-split-buckets.md)
 
 ## Past runs
 

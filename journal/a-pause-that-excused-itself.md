@@ -7,6 +7,6 @@
 **Fix.** Lateness goes by the shorter of two commits in a row that did not overlap. One stall cannot raise that. The average is now used only for waits, where too much is safe.
 A second tester (a model) raised it all the same with two pauses a few milliseconds apart, and with a spell of slow disks that had ended, so the two commits now count for at most 200 ms.
 
-**Cost.** On disks whose speed varies, more writes count as late, and so can get 503 on a busy key. Slow commits still widen the 100 ms to 300, and further for a conditional write, whose rounds take turns. The Go client is not affected.
+**Cost.** On disks whose speed varies, more writes count as late, and so can get 503 on a busy key. Slow commits still widen the 100 ms to 300, and further for a conditional write [that waits for its turn](turns-that-were-never-waited-for.md). The Go client is not affected.
 
 **Test.** `TestAPauseUnderLoadMakesNoHeldUpWritePassForPrompt`, `TestNoSlowCommitsExcuseALongWait`

@@ -16,8 +16,9 @@ import (
 const (
 	// Prompt is how long, beyond two steady commits of at most as long, a call may have waited and still go above whatever it finds.
 	Prompt = 100 * time.Millisecond
-	// turnCommits is how many more a conditional write may have waited, since rounds take turns.
-	turnCommits = 6
+	// Rounds take turns. A conditional write's wait for its own is excused for up to turnCommits steady commits, and longestTurns.
+	turnCommits  = 6
+	longestTurns = time.Second
 	// replacementLooks is how often, replacementPause apart, a late write looks for one that has provably replaced it.
 	replacementLooks = 5
 	replacementPause = 20 * time.Millisecond
@@ -62,7 +63,7 @@ func (w *writer) waited() (time.Duration, bool) {
 	}
 	waited := w.Waited()
 	if w.If != nil {
-		return waited, w.Late(waited - turnCommits*w.allowedCommit())
+		return waited, w.Late(waited - min(w.inLine, turnCommits*w.allowedCommit(), longestTurns))
 	}
 	return waited, w.Late(waited)
 }

@@ -67,7 +67,9 @@ func (w *writer) round() error {
 	w.needRound()
 	w.untried = false
 	ballot := w.choose(w.id, w.attempt)
+	began := w.Runtime.Elapsed()
 	winner, err := w.prepareOrYield(ballot, w.seen)
+	w.inLine += w.Runtime.Elapsed() - began
 	if err != nil {
 		return err
 	}

@@ -62,6 +62,8 @@ type writer struct {
 	placedIn record.BucketID
 	// before, once known, is no lower than the origin of any value that was confirmed before the call began.
 	before *record.Version
+	// inLine is how long the write's rounds have waited for their turns and promises.
+	inLine time.Duration
 	rivalry
 	replaced *record.Manifest
 }

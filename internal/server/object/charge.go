@@ -22,8 +22,8 @@ type charge struct {
 }
 
 // take holds the write to its bucket's quota. It goes by the owners' counts, which move with the records,
-// so it depends on no control plane.
-func (c *charge) take() (err error) {
+// so it depends on no control plane. It calls beforeWait each time that the write has to wait for room.
+func (c *charge) take(beforeWait func() error) (err error) {
 	began := c.rt.Elapsed()
 	var backoff env.Backoff
 	for first := true; c.rt.Elapsed()-began < coord.Patience; first = false {
@@ -43,6 +43,9 @@ func (c *charge) take() (err error) {
 		if c.claim != nil || err != nil {
 			return err
 		}
+		if err := beforeWait(); err != nil {
+			return err
+		}
 		backoff.Wait(c.rt, min(c.rt.Elapsed()-tried, claimRenewal/4))
 	}
 	return errNoRoomYet
@@ -57,7 +60,7 @@ func (c *charge) confirm() error {
 			c.claim.release()
 		}
 		c.claim = nil
-		if err := c.take(); err != nil {
+		if err := c.take(func() error { return nil }); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package object
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
@@ -26,8 +27,8 @@ func (s *Service) Stage(req Write) (Staged, error) {
 		return nil, err
 	}
 	c := &content{Service: s, req: req, ref: coord.Named(req.Bucket, req.Key), key: record.Key{Bucket: bucket.ID, Name: req.Key}}
-	if req.Long && req.Reserved == nil {
-		if c.watch, err = s.Records.Watch(c.ref, s.waited(), req.Since); err != nil {
+	if req.Long {
+		if err := c.follow(s.waited()); err != nil {
 			return nil, err
 		}
 	}
@@ -48,7 +49,15 @@ type content struct {
 	upload *blob.Upload   // nil for a tombstone or an inline body
 	named  bool           // a record that names its blobs has been sent
 	checks []func() error // for the gate
-	watch  *coord.Watch   // nil unless the write is long
+	watch  *coord.Watch   // nil unless the write is long, or has waited for room
+}
+
+// follow begins to watch the key, for a write that may become late. It can then go just before a save that passes it.
+func (c *content) follow(waited func() time.Duration) (err error) {
+	if c.watch == nil && c.req.Reserved == nil && !record.Internal(c.key.Name) {
+		c.watch, err = c.Records.Watch(c.ref, waited, c.req.Since)
+	}
+	return err
 }
 
 // Close implements Staged.
@@ -89,7 +98,7 @@ func (c *content) Commit(meta record.Meta) (_ record.Version, err error) {
 	c.value.Meta = meta
 	room := &charge{quota: c.quotaOf(c.key, c.value.Size)}
 	if c.value.Live {
-		if err := room.take(); err != nil {
+		if err := room.take(func() error { return c.follow(waited) }); err != nil {
 			return record.Version{}, err
 		}
 		defer func() { room.end(err) }()

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+// afterSlowCommits returns a writer whose server's last commits have taken 900 ms each.
+func afterSlowCommits(t *testing.T) slowWriter {
+	s := newSlowWriterWithGrace(t, time.Minute)
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Reply == nil && commits().from(s.n)(p) {
+			p.Delay += 900 * ms
+		}
+	}
+	for range 2 {
+		s.do(t, s.n, putOf("b", "other", 1))
+	}
+	s.net.Meddle = s.meddle
+	return s
+}
+
+func ifAbsent(present *record.Record) error {
+	if present.Live {
+		return object.ErrPrecondition
+	}
+	return nil
+}
+
+// createBesideADelete lets a create of "k" arrive, and pauses its server: at once, or as that sends some request.
+// Late in the pause the key is deleted. It returns an error if the file is there in the end.
+func (s slowWriter) createBesideADelete(pause time.Duration, at requests) error {
+	caller, reached, ended := s.arrive(s.n, nil), at == nil, false
+	s.net.Meddle = func(p *world.Packet) {
+		if !reached && at.from(s.n)(p) {
+			reached = true
+		}
+	}
+	s.on(s.n, func(c *object.Service) {
+		_ = saveK("old", ifAbsent)(c.For(caller)) // its client has gone
+		ended = true
+	})
+	s.awaitOrFail(s.t, "the request", func() bool { return reached })
+	resume := s.pause(s.n.process)
+	s.Run(pause - 100*ms)
+	s.do(s.t, s.nonOwners()[1], putOf("b", "k", -1))
+	s.Run(100 * ms)
+	resume()
+	s.awaitOrFail(s.t, "the create's end", func() bool { return ended })
+	if got := s.metaOfK().ETag; got != "" {
+		return fmt.Errorf("after a pause of %v and a delete, a read finds %q", pause, got)
+	}
+	return nil
+}
+
+func turns(p *world.Packet) bool { return p.Request.Query != nil && p.Request.Query.Intent == wire.Turn }
+
+func TestSlowCommitsExcuseNoConditionalWriteThatWasHeldUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		pause time.Duration
+		at    requests
+	}{
+		"as it arrives":        {400 * ms, nil},
+		"as it looks":          {400 * ms, queries()},
+		"for long in its turn": {1400 * ms, turns},
+	} {
+		t.Run(name, func(t *testing.T) { succeeds(t, afterSlowCommits(t).createBesideADelete(test.pause, test.at)) })
+	}
+}
+
+// Its server cannot tell the pause from a wait behind other writers of the key.
+func TestAConditionalWriteThatIsHeldUpInItsTurnUndoesNoLaterOne(t *testing.T) {
+	known.Bug(t, afterSlowCommits(t).createBesideADelete(800*ms, turns))
+}
+
+// replaceBesideASave keeps a replacement of "k" waiting for a new file's claim, and saves the key meanwhile.
+// Its server's claims take claimTakes. It returns the replacement's outcome.
+func replaceBesideASave(t *testing.T, claimTakes time.Duration) error {
+	s := splitWithQuota(t, 0, 0, 15_000)
+	replacer, saver := s.nonOwners()[0], s.nonOwners()[1]
+	s.do(t, saver, putOf("b", "k", 10_000))
+	s.Run(aWhile)
+	claimed, third := false, s.node(s.config.Route(1).Last().Owners[2])
+	s.net.Meddle = func(p *world.Packet) {
+		switch {
+		case p.Reply != nil:
+		case commits().from(replacer)(p) && p.Request.Commit.Key.Name == "new":
+			p.Delay, claimed = p.Delay+time.Second, true
+		case p.Request.Claim != nil && p.To == third.name:
+			p.Reset = true // so the same two keepers answer, and the new file counts twice
+		case claimed && p.Request.Claim != nil && p.From == replacer.name:
+			p.Delay += claimTakes
+		}
+	}
+	s.on(replacer, func(c *object.Service) { _ = putOf("b", "new", 4000)(c) }) // only a load
+	s.awaitOrFail(t, "the new file's claim", func() bool { return claimed })
+	var outcome error
+	ended := false
+	s.on(replacer, func(c *object.Service) { outcome, ended = putOf("b", "k", 10_000)(c), true })
+	s.Run(200 * ms)
+	// This write stands for a replacement that has had more luck with its claim.
+	if err := s.tryFor(saver, object.Caller{Unmetered: true}, putOf("b", "k", 9999)); err != nil || ended {
+		t.Fatalf("the save got the error %v; the replacement had ended: %v", err, ended)
+	}
+	s.awaitOrFail(t, "the replacement's end", func() bool { return ended })
+	if u := s.usageThrough(t, saver); u.Bytes != 9999+4000 {
+		t.Fatalf("the later save and the new file count as %+v", u)
+	}
+	return outcome
+}
+
+func TestAReplacementThatWaitsForRoomOutlastsALaterSave(t *testing.T) {
+	succeeds(t, replaceBesideASave(t, 0))
+}
+
+// The replacement has yet to look at its key, so nothing but clocks shows that the two are concurrent.
+func TestAReplacementOutlastsASaveDuringItsFirstClaim(t *testing.T) {
+	known.Bug(t, only(t, coord.ErrLate, replaceBesideASave(t, 300*ms)))
+}
