@@ -38,7 +38,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS),
 		each(d.Spend, e.spend), each(d.EndRestores, e.endRestore), e.noteCalls(d.Calls),
-		each(d.Settle, e.settle), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
+		each(d.Settle, func(p Progress) error { return e.settle(p, d.SettledAt) }), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan), each(d.SealGroups, e.sealGroup), e.deleteGroups(d.DeleteGroups),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
 		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Changes, e.noteChange),
@@ -197,12 +197,12 @@ func (e *editor) deleteBucket(id record.BucketID) error {
 	return e.spend(b.Token)
 }
 
-func (e *editor) settle(p Progress) error {
+func (e *editor) settle(p Progress, at Time) error {
 	return e.editRoute(p.Route, func(r *Route) error {
 		if p.Window < r.Settled || p.Window > r.Last().Num {
 			return errors.New("only a later fixed window can settle")
 		}
-		r.Settled = p.Window
+		r.Settled, r.SettledAt = p.Window, at
 		return nil
 	})
 }
@@ -219,8 +219,8 @@ func (e *editor) complete(p Progress) error {
 		if p.Window != r.Last().Num || p.Window != r.AllPulled || r.Last().Loan {
 			return errors.New("only a last window that all have pulled, and that is no loan, can complete")
 		}
-		if e.Format >= formerFloorFormat && p.Window > r.Floor() {
-			r.FormerFloor = r.Windows[0].Start
+		if e.Format >= SettledAtFormat && p.Window > r.Floor() {
+			r.FormerFloor, r.FloorSince = r.floorSince(), r.SettledAt
 		}
 		r.Windows = []Window{*r.Last()}
 		return nil

@@ -1334,8 +1334,8 @@ func (z *Controls) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(47)
+	var zb0001Mask uint64 /* 47 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -1437,81 +1437,85 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.AllPulled == nil {
+	if z.SettledAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Complete == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.ForgetPlans == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.PutPlans == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.SealGroups == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.DeleteGroups == nil {
+	if z.SealGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Unplan == nil {
+	if z.DeleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Plan == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Fix == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Open == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Vouch == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Redeploy == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Changes == nil {
+	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Reached == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Controls == nil {
+	if z.Reached == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Strays == nil {
+	if z.Controls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Calls == nil {
+	if z.Strays == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.EndRestores == nil {
+	if z.Calls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
+	}
+	if z.EndRestores == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1868,6 +1872,11 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "SettledAt"
+			o = append(o, 0xa9, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendInt64(o, int64(z.SettledAt))
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "AllPulled"
 			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
@@ -1882,7 +1891,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -1897,7 +1906,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "ForgetPlans"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
@@ -1905,7 +1914,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0027]))
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "PutPlans"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
@@ -1917,7 +1926,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "SealGroups"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
@@ -1929,7 +1938,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "DeleteGroups"
 			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
@@ -1941,7 +1950,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Unplan"
 			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
@@ -1953,7 +1962,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Plan"
 			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
@@ -1968,7 +1977,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Fix"
 			o = append(o, 0xa3, 0x46, 0x69, 0x78)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
@@ -1980,7 +1989,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Open"
 			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
@@ -1995,7 +2004,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Vouch"
 			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
@@ -2007,7 +2016,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "DeleteBuckets"
 			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
@@ -2019,7 +2028,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -2032,7 +2041,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
@@ -2044,7 +2053,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Reached"
 			o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reached)))
@@ -2059,7 +2068,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Controls"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Controls)))
@@ -2067,7 +2076,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Controls[za0039])
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Strays"
 			o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Strays)))
@@ -2078,7 +2087,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Strays[za0040].Has)
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Calls"
 			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
@@ -2089,7 +2098,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, int64(z.Calls[za0041].Began))
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "EndRestores"
 			o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.EndRestores)))
@@ -3091,40 +3100,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "SettledAt":
+			{
+				var zb0049 int64
+				zb0049, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SettledAt")
+					return
+				}
+				z.SettledAt = Time(zb0049)
+			}
 		case "AllPulled":
-			var zb0049 uint32
-			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0050 uint32
+			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
-			if zb0049 > zf88ce922limitArrays {
+			if zb0050 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0049) {
-				z.AllPulled = (z.AllPulled)[:zb0049]
+			if cap(z.AllPulled) >= int(zb0050) {
+				z.AllPulled = (z.AllPulled)[:zb0050]
 			} else {
-				z.AllPulled = make([]Progress, zb0049)
+				z.AllPulled = make([]Progress, zb0050)
 			}
 			for za0025 := range z.AllPulled {
-				var zb0050 uint32
-				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0051 uint32
+				zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AllPulled", za0025)
 					return
 				}
-				for zb0050 > 0 {
+				for zb0051 > 0 {
 					{
-						var zb0051 uint64
-						zb0051, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0052 uint64
+						zb0052, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "AllPulled", za0025, "Route")
 							return
 						}
-						z.AllPulled[za0025].Route = RouteID(zb0051)
+						z.AllPulled[za0025].Route = RouteID(zb0052)
 					}
-					if zb0050--; zb0050 == 0 {
+					if zb0051--; zb0051 == 0 {
 						break
 					}
 					bts, err = z.AllPulled[za0025].Window.UnmarshalMsg(bts)
@@ -3132,10 +3151,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "AllPulled", za0025, "Window")
 						return
 					}
-					if zb0050--; zb0050 == 0 {
+					if zb0051--; zb0051 == 0 {
 						break
 					}
-					for ; zb0050 > 0; zb0050-- {
+					for ; zb0051 > 0; zb0051-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3145,39 +3164,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0052 uint32
-			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0053 uint32
+			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0052 > zf88ce922limitArrays {
+			if zb0053 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0052) {
-				z.Complete = (z.Complete)[:zb0052]
+			if cap(z.Complete) >= int(zb0053) {
+				z.Complete = (z.Complete)[:zb0053]
 			} else {
-				z.Complete = make([]Progress, zb0052)
+				z.Complete = make([]Progress, zb0053)
 			}
 			for za0026 := range z.Complete {
-				var zb0053 uint32
-				zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0054 uint32
+				zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Complete", za0026)
 					return
 				}
-				for zb0053 > 0 {
+				for zb0054 > 0 {
 					{
-						var zb0054 uint64
-						zb0054, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0055 uint64
+						zb0055, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Complete", za0026, "Route")
 							return
 						}
-						z.Complete[za0026].Route = RouteID(zb0054)
+						z.Complete[za0026].Route = RouteID(zb0055)
 					}
-					if zb0053--; zb0053 == 0 {
+					if zb0054--; zb0054 == 0 {
 						break
 					}
 					bts, err = z.Complete[za0026].Window.UnmarshalMsg(bts)
@@ -3185,10 +3204,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Complete", za0026, "Window")
 						return
 					}
-					if zb0053--; zb0053 == 0 {
+					if zb0054--; zb0054 == 0 {
 						break
 					}
-					for ; zb0053 > 0; zb0053-- {
+					for ; zb0054 > 0; zb0054-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3198,47 +3217,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetPlans":
-			var zb0055 uint32
-			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0056 uint32
+			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
-			if zb0055 > zf88ce922limitArrays {
+			if zb0056 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ForgetPlans) >= int(zb0055) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0055]
+			if cap(z.ForgetPlans) >= int(zb0056) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0056]
 			} else {
-				z.ForgetPlans = make([]PlanID, zb0055)
+				z.ForgetPlans = make([]PlanID, zb0056)
 			}
 			for za0027 := range z.ForgetPlans {
 				{
-					var zb0056 uint64
-					zb0056, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0057 uint64
+					zb0057, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ForgetPlans", za0027)
 						return
 					}
-					z.ForgetPlans[za0027] = PlanID(zb0056)
+					z.ForgetPlans[za0027] = PlanID(zb0057)
 				}
 			}
 		case "PutPlans":
-			var zb0057 uint32
-			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PutPlans")
 				return
 			}
-			if zb0057 > zf88ce922limitArrays {
+			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0057) {
-				z.PutPlans = (z.PutPlans)[:zb0057]
+			if cap(z.PutPlans) >= int(zb0058) {
+				z.PutPlans = (z.PutPlans)[:zb0058]
 			} else {
-				z.PutPlans = make([]Plan, zb0057)
+				z.PutPlans = make([]Plan, zb0058)
 			}
 			for za0028 := range z.PutPlans {
 				bts, err = z.PutPlans[za0028].UnmarshalMsg(bts)
@@ -3248,20 +3267,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SealGroups":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0059 uint32
+			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealGroups")
 				return
 			}
-			if zb0058 > zf88ce922limitArrays {
+			if zb0059 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealGroups) >= int(zb0058) {
-				z.SealGroups = (z.SealGroups)[:zb0058]
+			if cap(z.SealGroups) >= int(zb0059) {
+				z.SealGroups = (z.SealGroups)[:zb0059]
 			} else {
-				z.SealGroups = make([]record.GroupID, zb0058)
+				z.SealGroups = make([]record.GroupID, zb0059)
 			}
 			for za0029 := range z.SealGroups {
 				bts, err = z.SealGroups[za0029].UnmarshalMsg(bts)
@@ -3271,20 +3290,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "DeleteGroups":
-			var zb0059 uint32
-			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0060 uint32
+			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteGroups")
 				return
 			}
-			if zb0059 > zf88ce922limitArrays {
+			if zb0060 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteGroups) >= int(zb0059) {
-				z.DeleteGroups = (z.DeleteGroups)[:zb0059]
+			if cap(z.DeleteGroups) >= int(zb0060) {
+				z.DeleteGroups = (z.DeleteGroups)[:zb0060]
 			} else {
-				z.DeleteGroups = make([]record.GroupID, zb0059)
+				z.DeleteGroups = make([]record.GroupID, zb0060)
 			}
 			for za0030 := range z.DeleteGroups {
 				bts, err = z.DeleteGroups[za0030].UnmarshalMsg(bts)
@@ -3294,20 +3313,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Unplan":
-			var zb0060 uint32
-			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0061 uint32
+			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unplan")
 				return
 			}
-			if zb0060 > zf88ce922limitArrays {
+			if zb0061 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0060) {
-				z.Unplan = (z.Unplan)[:zb0060]
+			if cap(z.Unplan) >= int(zb0061) {
+				z.Unplan = (z.Unplan)[:zb0061]
 			} else {
-				z.Unplan = make([]Unplanning, zb0060)
+				z.Unplan = make([]Unplanning, zb0061)
 			}
 			for za0031 := range z.Unplan {
 				bts, err = z.Unplan[za0031].UnmarshalMsg(bts)
@@ -3317,39 +3336,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Plan":
-			var zb0061 uint32
-			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0062 uint32
+			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Plan")
 				return
 			}
-			if zb0061 > zf88ce922limitArrays {
+			if zb0062 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0061) {
-				z.Plan = (z.Plan)[:zb0061]
+			if cap(z.Plan) >= int(zb0062) {
+				z.Plan = (z.Plan)[:zb0062]
 			} else {
-				z.Plan = make([]Planning, zb0061)
+				z.Plan = make([]Planning, zb0062)
 			}
 			for za0032 := range z.Plan {
-				var zb0062 uint32
-				zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0063 uint32
+				zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Plan", za0032)
 					return
 				}
-				for zb0062 > 0 {
+				for zb0063 > 0 {
 					{
-						var zb0063 uint64
-						zb0063, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0064 uint64
+						zb0064, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Plan", za0032, "Route")
 							return
 						}
-						z.Plan[za0032].Route = RouteID(zb0063)
+						z.Plan[za0032].Route = RouteID(zb0064)
 					}
-					if zb0062--; zb0062 == 0 {
+					if zb0063--; zb0063 == 0 {
 						break
 					}
 					bts, err = z.Plan[za0032].Planned.UnmarshalMsg(bts)
@@ -3357,10 +3376,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Plan", za0032, "Planned")
 						return
 					}
-					if zb0062--; zb0062 == 0 {
+					if zb0063--; zb0063 == 0 {
 						break
 					}
-					for ; zb0062 > 0; zb0062-- {
+					for ; zb0063 > 0; zb0063-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3370,20 +3389,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0064 uint32
-			zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0065 uint32
+			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0064 > zf88ce922limitArrays {
+			if zb0065 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0064) {
-				z.Fix = (z.Fix)[:zb0064]
+			if cap(z.Fix) >= int(zb0065) {
+				z.Fix = (z.Fix)[:zb0065]
 			} else {
-				z.Fix = make([]Fix, zb0064)
+				z.Fix = make([]Fix, zb0065)
 			}
 			for za0033 := range z.Fix {
 				bts, err = z.Fix[za0033].UnmarshalMsg(bts)
@@ -3393,39 +3412,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Open":
-			var zb0065 uint32
-			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0066 uint32
+			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0065 > zf88ce922limitArrays {
+			if zb0066 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0065) {
-				z.Open = (z.Open)[:zb0065]
+			if cap(z.Open) >= int(zb0066) {
+				z.Open = (z.Open)[:zb0066]
 			} else {
-				z.Open = make([]Progress, zb0065)
+				z.Open = make([]Progress, zb0066)
 			}
 			for za0034 := range z.Open {
-				var zb0066 uint32
-				zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0067 uint32
+				zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Open", za0034)
 					return
 				}
-				for zb0066 > 0 {
+				for zb0067 > 0 {
 					{
-						var zb0067 uint64
-						zb0067, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0068 uint64
+						zb0068, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Open", za0034, "Route")
 							return
 						}
-						z.Open[za0034].Route = RouteID(zb0067)
+						z.Open[za0034].Route = RouteID(zb0068)
 					}
-					if zb0066--; zb0066 == 0 {
+					if zb0067--; zb0067 == 0 {
 						break
 					}
 					bts, err = z.Open[za0034].Window.UnmarshalMsg(bts)
@@ -3433,10 +3452,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Open", za0034, "Window")
 						return
 					}
-					if zb0066--; zb0066 == 0 {
+					if zb0067--; zb0067 == 0 {
 						break
 					}
-					for ; zb0066 > 0; zb0066-- {
+					for ; zb0067 > 0; zb0067-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3446,20 +3465,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0068 uint32
-			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0069 uint32
+			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0068 > zf88ce922limitArrays {
+			if zb0069 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0068) {
-				z.Vouch = (z.Vouch)[:zb0068]
+			if cap(z.Vouch) >= int(zb0069) {
+				z.Vouch = (z.Vouch)[:zb0069]
 			} else {
-				z.Vouch = make([]Vouching, zb0068)
+				z.Vouch = make([]Vouching, zb0069)
 			}
 			for za0035 := range z.Vouch {
 				bts, err = z.Vouch[za0035].UnmarshalMsg(bts)
@@ -3469,20 +3488,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "DeleteBuckets":
-			var zb0069 uint32
-			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0070 uint32
+			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0069 > zf88ce922limitArrays {
+			if zb0070 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0069) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0069]
+			if cap(z.DeleteBuckets) >= int(zb0070) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0070]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0069)
+				z.DeleteBuckets = make([]record.BucketID, zb0070)
 			}
 			for za0036 := range z.DeleteBuckets {
 				bts, err = z.DeleteBuckets[za0036].UnmarshalMsg(bts)
@@ -3509,20 +3528,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0070 uint32
-			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0071 uint32
+			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0070 > zf88ce922limitArrays {
+			if zb0071 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0070) {
-				z.Changes = (z.Changes)[:zb0070]
+			if cap(z.Changes) >= int(zb0071) {
+				z.Changes = (z.Changes)[:zb0071]
 			} else {
-				z.Changes = make([]Change, zb0070)
+				z.Changes = make([]Change, zb0071)
 			}
 			for za0037 := range z.Changes {
 				bts, err = z.Changes[za0037].UnmarshalMsg(bts)
@@ -3532,39 +3551,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Reached":
-			var zb0071 uint32
-			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0072 uint32
+			zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reached")
 				return
 			}
-			if zb0071 > zf88ce922limitArrays {
+			if zb0072 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Reached) >= int(zb0071) {
-				z.Reached = (z.Reached)[:zb0071]
+			if cap(z.Reached) >= int(zb0072) {
+				z.Reached = (z.Reached)[:zb0072]
 			} else {
-				z.Reached = make([]Reach, zb0071)
+				z.Reached = make([]Reach, zb0072)
 			}
 			for za0038 := range z.Reached {
-				var zb0072 uint32
-				zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0073 uint32
+				zb0073, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reached", za0038)
 					return
 				}
-				for zb0072 > 0 {
+				for zb0073 > 0 {
 					{
-						var zb0073 uint32
-						zb0073, bts, err = msgp.ReadUint32Bytes(bts)
+						var zb0074 uint32
+						zb0074, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Reached", za0038, "Server")
 							return
 						}
-						z.Reached[za0038].Server = ServerID(zb0073)
+						z.Reached[za0038].Server = ServerID(zb0074)
 					}
-					if zb0072--; zb0072 == 0 {
+					if zb0073--; zb0073 == 0 {
 						break
 					}
 					bts, err = z.Reached[za0038].Log.UnmarshalMsg(bts)
@@ -3572,10 +3591,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Reached", za0038, "Log")
 						return
 					}
-					if zb0072--; zb0072 == 0 {
+					if zb0073--; zb0073 == 0 {
 						break
 					}
-					for ; zb0072 > 0; zb0072-- {
+					for ; zb0073 > 0; zb0073-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3585,20 +3604,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Controls":
-			var zb0074 uint32
-			zb0074, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0075 uint32
+			zb0075, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Controls")
 				return
 			}
-			if zb0074 > zf88ce922limitArrays {
+			if zb0075 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Controls) >= int(zb0074) {
-				z.Controls = (z.Controls)[:zb0074]
+			if cap(z.Controls) >= int(zb0075) {
+				z.Controls = (z.Controls)[:zb0075]
 			} else {
-				z.Controls = make([]string, zb0074)
+				z.Controls = make([]string, zb0075)
 			}
 			for za0039 := range z.Controls {
 				z.Controls[za0039], bts, err = msgp.ReadStringBytes(bts)
@@ -3608,39 +3627,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Strays":
-			var zb0075 uint32
-			zb0075, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0076 uint32
+			zb0076, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Strays")
 				return
 			}
-			if zb0075 > zf88ce922limitArrays {
+			if zb0076 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Strays) >= int(zb0075) {
-				z.Strays = (z.Strays)[:zb0075]
+			if cap(z.Strays) >= int(zb0076) {
+				z.Strays = (z.Strays)[:zb0076]
 			} else {
-				z.Strays = make([]Strays, zb0075)
+				z.Strays = make([]Strays, zb0076)
 			}
 			for za0040 := range z.Strays {
-				var zb0076 uint32
-				zb0076, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0077 uint32
+				zb0077, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Strays", za0040)
 					return
 				}
-				for zb0076 > 0 {
+				for zb0077 > 0 {
 					{
-						var zb0077 uint32
-						zb0077, bts, err = msgp.ReadUint32Bytes(bts)
+						var zb0078 uint32
+						zb0078, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Strays", za0040, "Server")
 							return
 						}
-						z.Strays[za0040].Server = ServerID(zb0077)
+						z.Strays[za0040].Server = ServerID(zb0078)
 					}
-					if zb0076--; zb0076 == 0 {
+					if zb0077--; zb0077 == 0 {
 						break
 					}
 					z.Strays[za0040].Has, bts, err = msgp.ReadBoolBytes(bts)
@@ -3648,10 +3667,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Strays", za0040, "Has")
 						return
 					}
-					if zb0076--; zb0076 == 0 {
+					if zb0077--; zb0077 == 0 {
 						break
 					}
-					for ; zb0076 > 0; zb0076-- {
+					for ; zb0077 > 0; zb0077-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3661,50 +3680,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Calls":
-			var zb0078 uint32
-			zb0078, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0079 uint32
+			zb0079, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Calls")
 				return
 			}
-			if zb0078 > zf88ce922limitArrays {
+			if zb0079 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Calls) >= int(zb0078) {
-				z.Calls = (z.Calls)[:zb0078]
+			if cap(z.Calls) >= int(zb0079) {
+				z.Calls = (z.Calls)[:zb0079]
 			} else {
-				z.Calls = make([]BucketCall, zb0078)
+				z.Calls = make([]BucketCall, zb0079)
 			}
 			for za0041 := range z.Calls {
-				var zb0079 uint32
-				zb0079, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0080 uint32
+				zb0080, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Calls", za0041)
 					return
 				}
-				for zb0079 > 0 {
+				for zb0080 > 0 {
 					z.Calls[za0041].Name, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Calls", za0041, "Name")
 						return
 					}
-					if zb0079--; zb0079 == 0 {
+					if zb0080--; zb0080 == 0 {
 						break
 					}
 					{
-						var zb0080 int64
-						zb0080, bts, err = msgp.ReadInt64Bytes(bts)
+						var zb0081 int64
+						zb0081, bts, err = msgp.ReadInt64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Calls", za0041, "Began")
 							return
 						}
-						z.Calls[za0041].Began = Time(zb0080)
+						z.Calls[za0041].Began = Time(zb0081)
 					}
-					if zb0079--; zb0079 == 0 {
+					if zb0080--; zb0080 == 0 {
 						break
 					}
-					for ; zb0079 > 0; zb0079-- {
+					for ; zb0080 > 0; zb0080-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3714,20 +3733,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "EndRestores":
-			var zb0081 uint32
-			zb0081, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0082 uint32
+			zb0082, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "EndRestores")
 				return
 			}
-			if zb0081 > zf88ce922limitArrays {
+			if zb0082 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.EndRestores) >= int(zb0081) {
-				z.EndRestores = (z.EndRestores)[:zb0081]
+			if cap(z.EndRestores) >= int(zb0082) {
+				z.EndRestores = (z.EndRestores)[:zb0082]
 			} else {
-				z.EndRestores = make([]record.BucketID, zb0081)
+				z.EndRestores = make([]record.BucketID, zb0082)
 			}
 			for za0042 := range z.EndRestores {
 				bts, err = z.EndRestores[za0042].UnmarshalMsg(bts)
@@ -3831,7 +3850,7 @@ func (z *Delta) Msgsize() (s int) {
 	for za0024 := range z.Settle {
 		s += 1 + msgp.Uint64Size + z.Settle[za0024].Window.Msgsize()
 	}
-	s += 10 + msgp.ArrayHeaderSize
+	s += 10 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
 	for za0025 := range z.AllPulled {
 		s += 1 + msgp.Uint64Size + z.AllPulled[za0025].Window.Msgsize()
 	}
@@ -6879,16 +6898,24 @@ func (z Role) Msgsize() (s int) {
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Upgrade == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.FormerFloor == 0 {
+	if z.SettledAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.FloorSince == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.FormerFloor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -6973,6 +7000,16 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "SettledAt"
+			o = append(o, 0xa9, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendInt64(o, int64(z.SettledAt))
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "FloorSince"
+			o = append(o, 0xaa, 0x46, 0x6c, 0x6f, 0x6f, 0x72, 0x53, 0x69, 0x6e, 0x63, 0x65)
+			o = msgp.AppendInt64(o, int64(z.FloorSince))
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "FormerFloor"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
 			o = msgp.AppendInt64(o, int64(z.FormerFloor))
@@ -7133,15 +7170,35 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "FormerFloor":
+		case "SettledAt":
 			{
 				var zb0007 int64
 				zb0007, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "SettledAt")
+					return
+				}
+				z.SettledAt = Time(zb0007)
+			}
+		case "FloorSince":
+			{
+				var zb0008 int64
+				zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FloorSince")
+					return
+				}
+				z.FloorSince = Time(zb0008)
+			}
+		case "FormerFloor":
+			{
+				var zb0009 int64
+				zb0009, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "FormerFloor")
 					return
 				}
-				z.FormerFloor = Time(zb0007)
+				z.FormerFloor = Time(zb0009)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -7175,7 +7232,7 @@ func (z *Route) Msgsize() (s int) {
 	} else {
 		s += z.Upgrade.Msgsize()
 	}
-	s += 12 + msgp.Int64Size
+	s += 10 + msgp.Int64Size + 11 + msgp.Int64Size + 12 + msgp.Int64Size
 	return
 }
 

@@ -36,6 +36,7 @@ type Delta struct {
 	CORS           []CORSChange      `msg:",omitempty"`
 	Spend          []Token           `msg:",omitempty"`
 	Settle         []Progress        `msg:",omitempty"`
+	SettledAt      Time              `msg:",omitempty"` // a time by which all of those had settled
 	AllPulled      []Progress        `msg:",omitempty"`
 	Complete       []Progress        `msg:",omitempty"`
 	ForgetPlans    []PlanID          `msg:",omitempty"`

@@ -3,7 +3,6 @@ package config
 import (
 	"slices"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -95,19 +94,11 @@ type Route struct {
 	Planned   []Planned        // in order of start
 	Vouched   []Vouch
 	Upgrade   *Upgrade `msg:",omitempty"` // nil unless its bucket was made in format 1
-	// FormerFloor is the start of the floor before this one. It is zero if this one completed below formerFloorFormat.
+	// SettledAt is when a window last settled. FloorSince is when the floor did, and FormerFloor when the one before it did.
+	// None is kept below SettledAtFormat.
+	SettledAt   Time `msg:",omitempty"`
+	FloorSince  Time `msg:",omitempty"`
 	FormerFloor Time `msg:",omitempty"`
-}
-
-const formerFloorFormat format.Level = 4
-
-// TombstonesSince returns the start of the floor under which a window's owners pull. They are sent no tombstone from before it.
-// If that is not known, it returns a later time.
-func (r *Route) TombstonesSince(n record.WindowNum) Time {
-	if unknown := r.FormerFloor == 0 && r.Floor() > 1; n > r.Floor() || unknown {
-		return r.Windows[0].Start
-	}
-	return r.FormerFloor
 }
 
 // Floor returns the last window that completed.

@@ -142,7 +142,8 @@ func (c *Coordinator) ageOf(r *Reservation) time.Duration {
 // They forget it once the floor has passed it and grace is over, and new owners are not sent it even within grace.
 // The owners may know of a higher floor than this server, but of none above the window that they have answered for.
 func (o *op) mayMissDelete(span time.Duration) bool {
-	forgotten := span > o.config.Settings.GracePeriod() && o.Within(span, o.window.Start)
+	since, settled := o.chain.WindowSince(o.window)
+	forgotten := span > o.config.Settings.GracePeriod() && (!settled || o.Within(span, since))
 	return forgotten || o.Within(span, o.chain.TombstonesSince(o.window.Num))
 }
 

@@ -77,10 +77,10 @@ func (w *Watch) follow() {
 	}
 }
 
-// windowBegan reports whether the key has had a new window within a span. The next one's owners may not be sent its tombstone.
+// windowBegan reports whether the key has had a window open or settle within a span. The next one's owners may not be sent its tombstone.
 func (w *Watch) windowBegan(span time.Duration) bool {
 	route := w.c.Config().RouteOf(w.key)
-	return route != nil && w.c.Within(span, route.Last().Start)
+	return route != nil && (w.c.Within(span, route.Last().Start) || w.c.Within(span, route.SettledAt))
 }
 
 // unseen returns for how long the call has waited with no look at its key.
