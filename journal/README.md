@@ -332,6 +332,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
 - [Late calls of the Go client undid later ones](late-calls-of-the-go-client.md)
 - [A held-up write brought a file back after two moves](a-delete-that-two-moves-hid.md)
+- [A window that opened late let a deleted file back](a-window-that-opened-late.md)
 - [A held-back stream of the Go client brought a deleted file back](a-stream-that-outlasted-a-tombstone.md)
 - [A DeleteObjects that was given up at once deleted a later save](a-dated-call-that-was-given-up-at-once.md)
 - [Late calls on buckets undid later ones](late-calls-on-buckets.md)

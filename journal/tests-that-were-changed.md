@@ -12,3 +12,6 @@ A reviewer (a model) read every change to an existing test since 8f5c5fc, and th
 | A long copy's refusal beside a conditional write had become the expected result | It [cannot be avoided](long-writes-taken-for-late.md) | It is an expected failure again. |
 | `TestSlowDownIsNotAnsweredWithMoreLoad` answered probes with 503 too, so a slow attempt rightly changed servers | An overloaded server is still ready | Its stub now answers probes. |
 | Four tests of the control plane made a call once, and one panicked when the race build stalled for longer than a connection may be silent | A server calls again | They repeat a call that has timed out, and no other, and judge the first reply as before. |
+| `TestSlowUploadsAreNotHedged` failed CI once. On a starved machine a probe was late, so the client rightly left its server. | The test needs prompt probes | It runs in fake time, with the same pauses and check. Three faults put into the client each fail it. |
+| CI runs the race tests of `ledger`, `rpc`, `s3` and `routing` after the other packages' | They take a slow peer for dead, and failed while the processors were oversubscribed | No test, limit or workload changed. |
+| `TestTheSendingOfAPartThatEndsLastCounts` expected 200 for an attempt that would never count | That was [the bug](the-part-that-ends-last.md) | It expects a refusal. |

@@ -6,8 +6,10 @@
 
 **Cause.** A part kept the version that was reserved before it was sent.
 
-**Fix.** A part takes its version at its commit. Only an attempt that comes after a later sending keeps its reserved one. If another sending came while its body was on its way, its client [must show that it is still there](late-calls-of-the-go-client.md).
+**Fix.** A part takes its version at its commit. If another sending has come since its reservation, its client [must show that it is still there](late-calls-of-the-go-client.md).
 
-**Cost.** Such a part is sent twice, if it can be.
+The first fix let an attempt that arrived after another sending keep its reserved version. A second tester (a model) showed that it then got 200 and never counted, even beside an abandoned sending: 5 of 5.
+
+**Cost.** Such a part is sent twice, if it can be. If one of its attempts is in doubt, it fails as indeterminate.
 
 **Test.** `TestTheSendingOfAPartThatEndsLastCounts`.

@@ -255,7 +255,9 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 		return err
 	})
 	counts("slow")
-	s.do(t, n, sendPartOf(u, "stray", stray))
+	if err := s.try(n, sendPartOf(u, "stray", stray)); !errors.Is(err, coord.ErrReservationExpired) {
+		t.Errorf("an attempt that came after other sendings got %v", err)
+	}
 	counts("slow")
 
 	// A body that can be sent again is refused, and counts when it has been.

@@ -1,18 +1,21 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // deleteBehindAPutAfterStart keeps a planned window from the servers until its start is past. In that gap a put is held up, and its file
-// is deleted under the old window. The put goes on when the function that it returns is called, which checks that the file stays deleted.
-func (s *script) deleteBehindAPutAfterStart() (n *node, finish func()) {
+// is deleted under the old window. The put goes on when the function that it returns is called, which fails if the file is then back.
+func (s *script) deleteBehindAPutAfterStart() (n *node, finish func() error) {
 	s.keepInline()
 	s.plan(api.Move{})
 	start := s.chain().Planned[0].Start.Std()
@@ -31,17 +34,18 @@ func (s *script) deleteBehindAPutAfterStart() (n *node, finish func()) {
 	}
 	s.onAnswer = nil
 	deafen()
-	return n, func() {
+	return n, func() error {
 		heal()
 		s.until("the old put's end", func() bool { return old.Outcome != history.Unknown })
 		if got := s.read(); got != history.Absent {
-			s.t.Errorf("a read finds %v", got)
+			return fmt.Errorf("a read finds %v", got)
 		}
+		return nil
 	}
 }
 
-func TestAWindowThatOpensLateLetsNoFileBackAfterASecondMove(t *testing.T) {
-	s := newScriptWithGrace(t, 5*time.Minute)
+func openLateAndMoveAgain(t *testing.T, level format.Level) error {
+	s := newScriptAt(t, level, config.Settings{RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: time.Hour, UploadExpiry: time.Hour})
 	_, finish := s.deleteBehindAPutAfterStart()
 	s.awaitComplete()
 	s.outside.Do(time.Minute, func() {
@@ -50,7 +54,15 @@ func TestAWindowThatOpensLateLetsNoFileBackAfterASecondMove(t *testing.T) {
 		}
 	})
 	s.until("the second move's end", func() bool { return s.chain().Floor() == 3 })
-	finish()
+	return finish()
+}
+
+func TestAWindowThatOpensLateLetsNoFileBackAfterASecondMove(t *testing.T) {
+	succeeds(t, openLateAndMoveAgain(t, format.Newest))
+}
+
+func TestAWindowThatOpensLateLetsNoFileBackDuringAnUpgrade(t *testing.T) {
+	known.Bug(t, openLateAndMoveAgain(t, config.SettledAtFormat-1))
 }
 
 func TestAWindowThatOpensLateLetsNoFileBackAfterGrace(t *testing.T) {
@@ -63,5 +75,5 @@ func TestAWindowThatOpensLateLetsNoFileBackAfterGrace(t *testing.T) {
 		return s.shows(a).Version.IsZero() && s.shows(b).Version.IsZero() && s.shows(c).Version.IsZero()
 	})
 	resume()
-	finish()
+	succeeds(t, finish())
 }

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -77,7 +78,11 @@ func newScriptWithGrace(t *testing.T, grace time.Duration) *script {
 }
 
 func newScriptWith(t *testing.T, settings config.Settings) *script {
-	s := &script{sim: scriptedWith(t, scriptServers, settings, filesBucket), t: t, blocks: map[int]requests{}, engaged: map[*node]bool{}}
+	return newScriptAt(t, format.Newest, settings)
+}
+
+func newScriptAt(t *testing.T, level format.Level, settings config.Settings) *script {
+	s := &script{sim: scriptedAt(t, level, scriptServers, settings, filesBucket), t: t, blocks: map[int]requests{}, engaged: map[*node]bool{}}
 	if os.Getenv("SIM_TRACE") != "" {
 		s.Trace = t.Output()
 	}

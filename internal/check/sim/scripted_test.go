@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
@@ -25,11 +26,18 @@ func scripted(t *testing.T, servers int, renew time.Duration, buckets ...string)
 }
 
 func scriptedWith(t *testing.T, servers int, settings config.Settings, buckets ...string) *sim {
+	return scriptedAt(t, format.Newest, servers, settings, buckets...)
+}
+
+func scriptedAt(t *testing.T, level format.Level, servers int, settings config.Settings, buckets ...string) *sim {
 	w := world.New(1)
 	t.Cleanup(w.Close)
 	s := newSim(w, profile{servers: servers, zones: 7, controls: 1, syncTime: ms, settings: settings,
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
 	s.startControlPlane()
+	if level < format.Newest {
+		succeeds(t, s.ledger.BeginAt(level))
+	}
 	s.startNodes()
 	for _, b := range buckets {
 		s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket(b) })

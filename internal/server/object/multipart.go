@@ -109,7 +109,7 @@ type UploadInProgress interface {
 	// Headers returns those that it was created with.
 	Headers() []record.Header
 	// Stage is Service.Stage for a part, and goes by the write's Body, Size, Digest, Abandoned, Reserved and Since.
-	// Attempts that share a reservation each leave a part, and none counts above one that had ended before it began.
+	// An attempt whose reservation another sending has passed stores nothing.
 	Stage(number uint16, req Write) (Staged, error)
 }
 
@@ -143,10 +143,8 @@ func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
 	if !u.Records.Late(u.waited()()) {
 		p.earlier = latest
 	}
-	// The sending that ends last counts, so only an attempt that comes after a later sending keeps its reserved version.
-	if req.Reserved == nil || !latest.Above(req.Reserved.Version) {
-		p.shared, req.Reserved, req.Since = cmp.Or(req.Reserved, req.Since), nil, nil
-	}
+	// The sending that ends last counts, so none keeps its reserved version.
+	p.shared, req.Reserved, req.Since = cmp.Or(req.Reserved, req.Since), nil, nil
 	key := u.key(u.PartName(record.Part{Number: number, Attempt: u.rt.Uint64()}))
 	p.content = content{Service: u.Service, req: req, ref: coord.ByID(key), key: key}
 	if err := p.store(); err != nil {
@@ -162,7 +160,7 @@ type stagedPart struct {
 	of           *multipart
 	number       uint16
 	stopRenewing func()
-	// shared is the reservation of an attempt that takes a fresh version. Any other attempts at its call do so too.
+	// shared, if set, is the reservation that the attempts at its call have in common.
 	shared *coord.Reservation
 	// earlier, unless it is zero, is the origin of a sending that is known with no clock to have come before this one.
 	earlier record.Version
@@ -179,9 +177,7 @@ func (p *stagedPart) Commit(meta record.Meta) (record.Version, error) {
 			return twin, err
 		}
 	}
-	if p.req.Reserved == nil {
-		p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.number), p.earlier, waited) })
-	}
+	p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.number), p.earlier, waited) })
 	return p.content.Commit(meta)
 }
 
