@@ -61,7 +61,9 @@ func (s slowWriter) createBesideADelete(pause time.Duration, at requests) error 
 	return nil
 }
 
-func turns(p *world.Packet) bool { return p.Request.Query != nil && p.Request.Query.Intent == wire.Turn }
+func turns(p *world.Packet) bool {
+	return p.Request.Query != nil && p.Request.Query.Intent == wire.Turn
+}
 
 func TestSlowCommitsExcuseNoConditionalWriteThatWasHeldUp(t *testing.T) {
 	for name, test := range map[string]struct {
