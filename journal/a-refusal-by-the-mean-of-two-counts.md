@@ -6,6 +6,8 @@
 
 **Fix.** A write is refused only if it does not fit by any of the counts. One that fits by some waits, and then gets 503.
 
-**Cost.** That wait, of up to 20 s.
+A second tester (a model) showed that two counts can be too high alike, if each owner has missed a delete. Two counts that each lack a recent commit of the other now refuse nothing. After 5 s [no commit is recent](owners-that-missed-different-writes.md), and the false 403 stays.
 
-**Test.** `TestAWriteThatMayFitIsNotRefusedForTheQuota`
+**Cost.** That wait, of up to 20 s. With an owner down, a busy full bucket can be slower to answer 403.
+
+**Test.** `TestAWriteThatMayFitIsNotRefusedForTheQuota`, `TestAWriteThatFitsOutlastsTwoCountsThatEachLackADelete`

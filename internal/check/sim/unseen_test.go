@@ -198,3 +198,24 @@ func TestAWriteThatMayFitIsNotRefusedForTheQuota(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The two owners that answer have each missed a delete, so their counts are equal and both too high.
+func TestAWriteThatFitsOutlastsTwoCountsThatEachLackADelete(t *testing.T) {
+	s := splitWithQuota(t, 0, 0, 8000)
+	s.Run(5 * time.Second)
+	for i := range 8 {
+		s.do(t, s.nodes[0], putOf("b", fmt.Sprint("f", i), 1000))
+	}
+	s.Run(15 * time.Second)
+	owners := s.config.Route(1).Last().Owners
+	a, b, c := s.node(owners[0]), s.node(owners[1]), s.node(owners[2])
+	silentUntil := s.Elapsed() + time.Hour
+	s.net.Meddle = func(p *world.Packet) {
+		cut := p.From == a.name && p.To == b.name || p.From == b.name && p.To == a.name
+		p.Lost = cut || s.Elapsed() < silentUntil && (p.Request.Scan != nil || p.Request.Measure != nil && p.To == c.name)
+	}
+	s.do(t, a, putOf("b", "f0", -1))
+	s.do(t, b, putOf("b", "f1", -1))
+	silentUntil = s.Elapsed() + 300*ms
+	s.do(t, s.nonOwners()[0], putOf("b", "new", 2000))
+}

@@ -50,6 +50,13 @@ func (all *routeReadings) missed(x, y reading) (most amount, some bool) {
 	return most.orLess(y.amount), some
 }
 
+// missEachOther reports whether each of two counts can lack a commit that the other has.
+func (all *routeReadings) missEachOther(x, y reading) bool {
+	_, xLacks := all.missed(x, y)
+	_, yLacks := all.missed(y, x)
+	return xLacks && yLacks
+}
+
 // ceiling returns the most that the owners whose counts stand can have acknowledged. Any two of them bound it.
 // Either may have got records by a pull, which show in no intake, so each is raised by the other's commits.
 func (all *routeReadings) ceiling(counts []reading) amount {

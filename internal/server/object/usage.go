@@ -55,7 +55,7 @@ type usage struct {
 	doubt growth
 	// unseen is the most that the count can lack of the acknowledged writes.
 	unseen growth
-	// behind says that owners whose counts do not stand have taken commits. Any of those may have made room.
+	// behind says that every count of some route may lack a commit, which may have made room.
 	behind bool
 	// guessed is how far off the count can be while owners are counting a split bucket's routes, and their shares stand in.
 	guessed growth
@@ -269,6 +269,7 @@ func usageOf(cfg *config.Config, b *config.Bucket, readings map[config.RouteID]*
 			if a, sure = said.agreed(all); !sure {
 				u.doubt = u.doubt.plus(furthest(all, a))
 				u.unseen = u.unseen.plus(said.ceiling(all).orMore(greatest(all)).beyond(a))
+				u.behind = u.behind || len(all) == config.Quorum && said.missEachOther(all[0], all[1])
 			}
 			sure = sure && r.Last().Owners == r.Window(r.Settled).Owners
 		}
