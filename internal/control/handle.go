@@ -72,7 +72,6 @@ func (m *Member) report(t *controller, from wire.Sender, report *wire.Report) *w
 	}
 	t.Routes.Hear(c, from.Server, report)
 	t.Groups.Hear(c, from, report)
-	t.HearConfig(c, from)
 	m.heartbeats.Hear(from, report) // last, so that whoever sees it sees the news that came with it
 	// If the server hears no answers, its reports may be arriving late, and its clocks would look slow.
 	if report.Term != 0 {

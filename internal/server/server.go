@@ -282,7 +282,7 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 		return &wire.Reply{Time: &now}
 	case req.Witness != nil:
 		seen := r.peers.Furthest(req.Witness.Server)
-		return &wire.Reply{Witness: &seen}
+		return &wire.Reply{Witness: &seen, Version: r.peers.NewestConfig(req.Witness.Server)}
 	case req.Locate != nil && req.Locate.Resolve:
 		winner, err := r.coord.Confirmed(req.Locate.Key, locateTimeout)
 		if err != nil {

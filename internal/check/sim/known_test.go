@@ -57,16 +57,6 @@ func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-// Only the controller that registered the new servers knows that the others have not heard of them.
-func TestANewControllerConfirmsNoRevocationThatTheFormerMajorityHasMissed(t *testing.T) {
-	known.Bug(t, revokeBehindACut(t, func(s *sim) {
-		addHolders(t, s)
-		restart := s.killMember(s.controller())
-		restart()
-		s.Run(time.Minute)
-	}))
-}
-
 func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
 	s, a, b, c := trio(t)
 	s.kill(b)

@@ -60,15 +60,21 @@ func TestAServerThatWasReplacedDoesNotCountAmongMostServers(t *testing.T) {
 	}
 }
 
-// lopsided has four servers in three zones, and returns the two that share one, and the others.
-func lopsided(t *testing.T) (s *sim, large, small []*node) {
+// inZones has a bucket, and servers that take turns among some zones.
+func inZones(t *testing.T, servers, zones int) *sim {
 	w := world.New(1)
 	t.Cleanup(w.Close)
-	s = newSim(w, profile{servers: 4, zones: 3, controls: 1, syncTime: ms, settings: config.DefaultSettings(),
+	s := newSim(w, profile{servers: servers, zones: zones, controls: 1, syncTime: ms, settings: config.DefaultSettings(),
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
 	s.startControlPlane()
 	s.startNodes()
 	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("b") })
+	return s
+}
+
+// lopsided has four servers in three zones, and returns the two that share one, and the others.
+func lopsided(t *testing.T) (s *sim, large, small []*node) {
+	s = inZones(t, 4, 3)
 	return s, []*node{s.nodes[0], s.nodes[3]}, s.nodes[1:3]
 }
 
@@ -99,12 +105,19 @@ func TestARevocationIsNotConfirmedWhileTwoZonesOfThreeTakeTheKey(t *testing.T) {
 // succeeds, since the four still take the key.
 func revokeBehindACut(t *testing.T, change func(*sim)) error {
 	s := scripted(t, 7, time.Hour, "b")
+	return s.revokeAfter(t, func() {
+		s.cutApart(s.nodes[:4]...)
+		s.Run(5 * time.Second)
+		change(s)
+	})
+}
+
+// revokeAfter revokes a key after a cut that leaves the second server among most servers. It returns an error if the command succeeds.
+func (s *sim) revokeAfter(t *testing.T, cut func()) error {
 	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
 	s.do(t, s.nodes[0], putOf("b", "f", 50_000))
 	s.Run(5 * time.Second)
-	s.cutApart(s.nodes[:4]...)
-	s.Run(5 * time.Second)
-	change(s)
+	cut()
 	var err error
 	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
 	s.Run(time.Minute)
@@ -141,6 +154,116 @@ func TestARevocationCountsTheServersAsThoseThatAreCutOffDo(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			if err := revokeBehindACut(t, func(s *sim) { change(t, s) }); err != nil {
 				t.Error(err)
+			}
+		})
+	}
+}
+
+func (s *sim) changeController() {
+	restart := s.killMember(s.controller())
+	restart()
+	s.Run(time.Minute)
+}
+
+func (s *sim) rebootEach(nodes ...*node) {
+	for _, n := range nodes {
+		s.kill(n)
+		s.boot(n)
+		s.until("the boot", n.serving)
+	}
+}
+
+func TestANewControllerConfirmsNoRevocationThatTheFormerMajorityHasMissed(t *testing.T) {
+	if err := revokeBehindACut(t, func(s *sim) {
+		addHolders(t, s)
+		s.changeController()
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNoChangeOfTheFleetConfirmsARevocationThatMostServersHaveMissed(t *testing.T) {
+	for name, fleet := range map[string]func(*testing.T) (s *sim, cut func()){
+		"a drained server returns": func(t *testing.T) (*sim, func()) {
+			s := inZones(t, 6, 1)
+			return s, func() {
+				orderDrain(t, s, "s6", 0)
+				s.Run(2 * time.Minute)
+				s.cutApart(s.nodes[:3]...)
+				s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error { _, err := c.Undrain(api.Undrain{Server: "s6"}); return err })
+				orderDrain(t, s, "s5", 0)
+				s.addNode()
+				s.Run(time.Minute)
+			}
+		},
+		"the zones change": func(t *testing.T) (*sim, func()) {
+			s := inZones(t, 5, 1)
+			return s, func() {
+				s.cutApart(s.nodes[:3]...)
+				s.zones = 7
+				s.rebootEach(s.nodes[3:]...)
+			}
+		},
+		"the cut comes as servers join": func(t *testing.T) (*sim, func()) {
+			s := scripted(t, 7, time.Hour, "b")
+			return s, func() {
+				for range 4 {
+					s.addNode()
+				}
+				s.cutApart(s.nodes[:4]...)
+				orderDrain(t, s, "s7", 0)
+			}
+		},
+	} {
+		for suffix, then := range map[string]func(*sim){"": func(*sim) {}, ", and then the controller": (*sim).changeController} {
+			t.Run(name+suffix, func(t *testing.T) {
+				s, cut := fleet(t)
+				if err := s.revokeAfter(t, func() { cut(); then(s) }); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
+func TestARevocationIsConfirmedWhileTooFewServersAreDownToTakeTheKey(t *testing.T) {
+	for name, fault := range map[string]func(*testing.T, *sim){
+		"one, and nobody remembers it": func(_ *testing.T, s *sim) {
+			s.kill(s.nodes[0])
+			s.rebootEach(s.nodes[1:]...)
+			s.changeController()
+		},
+		"a zone, with the controller": func(_ *testing.T, s *sim) {
+			s.kill(s.nodes[0])
+			s.kill(s.nodes[3])
+			s.changeController()
+		},
+		"a zone, and then the fleet grows": func(t *testing.T, s *sim) {
+			s.kill(s.nodes[0])
+			s.kill(s.nodes[3])
+			s.addNode()
+			s.addNode()
+			orderDrain(t, s, "s5", 0)
+			s.changeController()
+		},
+		"one, beside one that was drained": func(t *testing.T, s *sim) {
+			orderDrain(t, s, "s2", 0)
+			s.Run(2 * time.Minute)
+			s.kill(s.nodes[0])
+			s.kill(s.nodes[1])
+			s.rebootEach(s.nodes[2:]...)
+			s.changeController()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := inZones(t, 6, 3)
+			key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+			s.do(t, s.nodes[0], putOf("b", "f", 50_000))
+			s.Run(10 * time.Second)
+			fault(t, s)
+			s.revoke(key)
+			if err := s.Err(); err != nil || s.config.Key(key.ID) != nil {
+				t.Errorf("the key is not revoked: %v", err)
 			}
 		})
 	}

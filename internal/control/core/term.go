@@ -29,7 +29,7 @@ const (
 type RouteSet map[config.RouteID]struct{}
 
 // Term is what one controller knows of the servers, from the time that it took over.
-// Any task may use ID, Began, Heartbeats, Time, Health, the roll calls and Knows. All else belongs to the controller's task.
+// Any task may use ID, Began, Heartbeats, Time, Health and the roll calls. All else belongs to the controller's task.
 type Term struct {
 	Rt         env.Runtime
 	log        *slog.Logger
@@ -39,7 +39,6 @@ type Term struct {
 	Time       *timekeeper
 	Health     atomic.Pointer[place.Healths] // as of the last round
 	rolls      rollCalls
-	acquainted acquaintance
 
 	Config   *config.Config
 	Servers  []serverState         // indexed by id
@@ -80,7 +79,6 @@ func (t *Term) Measured() bool { return t.Rt.Elapsed()-t.Began >= MeasuredAfter 
 // Observe brings the term up to the config that follows its own.
 func (t *Term) Observe(next *config.Config, changed []config.RouteID) {
 	now := t.Rt.Elapsed()
-	t.acquainted.atFirst.CompareAndSwap(0, int64(next.ServerCount()))
 	for s := range next.Servers() {
 		if int(s.ID) == len(t.Servers) {
 			t.Servers = append(t.Servers, serverState{Routes: RouteSet{}})

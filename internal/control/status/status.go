@@ -17,8 +17,9 @@ import (
 // View is what a controller knows. Any task may use it.
 type View struct {
 	*core.Term
-	Routes *routes.Tracker
-	Groups *groups.Tracker
+	Routes      *routes.Tracker
+	Groups      *groups.Tracker
+	Electorates *core.Electorates
 	// Audits says that the controller runs audits, and audited is the config.Time at which the last complete one began.
 	Audits  bool
 	Audited *atomic.Int64
@@ -41,7 +42,28 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 			s.Unanswered.Uncompared = append(s.Unanswered.Uncompared, server.Name)
 		}
 	}
+	if len(query.Away) > 0 {
+		s.Away = &api.Away{MayBeMost: v.mayBeMost(s.Servers, query.Away)}
+	}
 	return s, nil
+}
+
+// mayBeMost adds what the controller has heard to what the asker knows of the servers that are away. A drained server
+// that is down, and of which nothing is known, is taken to have been destroyed: it stays in the config for ever.
+func (v *View) mayBeMost(servers []api.Server, asked map[config.ServerID]config.Version) []config.ServerID {
+	away := map[config.ServerID]config.Version{}
+	for _, s := range servers {
+		had, isAway := asked[s.ID]
+		had = max(had, v.Heartbeats.NewestConfig(s.ID))
+		if s.Drained && had > 0 && (isAway || s.Health == api.Down) || !s.Drained && isAway {
+			away[s.ID] = had
+		}
+	}
+	most := v.Electorates.MayBeMost(away)
+	if !slices.ContainsFunc(most, func(id config.ServerID) bool { return !servers[id-1].Drained }) {
+		return nil // draining them all is how an operator says that they are gone
+	}
+	return most
 }
 
 // Status walks every route and group, on the task of the request that asked.
@@ -54,7 +76,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 		b, _ := v.Heartbeats.Last(server)
 		s.Servers = append(s.Servers, api.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
-			Weight: cmp.Or(server.Weight, 1), Knows: v.Knows(server.ID),
+			Weight: cmp.Or(server.Weight, 1),
 			Health: core.DescribeHealth(judged, server.ID), Used: b.Usage.Used, Free: b.Usage.Free, ClockOffset: time.Duration(b.Clock - b.Time.Now),
 			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(), Lagging: v.Lags(server),
 			Held: api.Held{Disks: groups.DescribeDisks(b.Disks)},

@@ -3,14 +3,18 @@ package admin
 import (
 	"cmp"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"strings"
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
+
+// mostWitnesses is how many servers are asked which config they last saw another have.
+const mostWitnesses = 32
 
 // CreateKey returns a key that works on every server at once.
 func (c *Client) CreateKey(k api.CreateKey) (*api.Key, error) {
@@ -78,53 +82,72 @@ func (c *Client) RevokeKey(accessKey string) (*api.Revoked, error) {
 	return revoked, nil
 }
 
-// awaitRefusal is awaitEverywhere for a version that lacks a key, or for the present one if v is 0. It fails if most servers
-// cannot be reached: they confirm each other's config, and cannot tell a control plane that is cut off from one that is down.
+// awaitRefusal is awaitEverywhere for a version that lacks a key, or for the present one if v is 0. It fails unless the servers that
+// cannot be reached are known to be too few to confirm each other's config: they cannot tell a control plane that is cut off from one that is down.
 func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error) {
 	status, err := c.Status()
 	if err != nil {
-		return nil, fmt.Errorf("the servers could not be asked whether they know: %w", err)
+		return nil, notAsked(err)
 	}
-	if unreachable, err = c.awaitEverywhere(cmp.Or(v, status.Version)); err != nil {
-		return nil, err
+	if unreachable, err = c.awaitEverywhere(cmp.Or(v, status.Version)); err != nil || len(unreachable) == 0 {
+		return unreachable, err
 	}
-	if mayBeMost(status.Servers, unreachable) {
-		return nil, fmt.Errorf("most servers cannot be reached, and may go on taking it: reconnect %s, or stop them, and drain those that are gone", strings.Join(unreachable, ", "))
+	if status, err = c.Status(); err != nil { // it has every server that was asked
+		return nil, notAsked(err)
+	}
+	away, witnesses := map[config.ServerID]config.Version{}, []api.Server{}
+	for _, s := range status.Servers {
+		if slices.Contains(unreachable, s.Name) {
+			away[s.ID] = 0
+		} else if !s.Drained && len(witnesses) < mostWitnesses {
+			witnesses = append(witnesses, s)
+		}
+	}
+	most, err := c.mayBeMost(away)
+	if len(most) > 0 {
+		// A new controller has not heard those that went away before its term.
+		c.askWitnesses(witnesses, away)
+		most, err = c.mayBeMost(away)
+	}
+	if err != nil {
+		return nil, notAsked(err)
+	}
+	if len(most) > 0 {
+		return nil, fmt.Errorf("servers that cannot be reached may count as most servers, and may go on taking it: "+
+			"reconnect %s, or stop them, and drain those that are gone", strings.Join(most, ", "))
 	}
 	return unreachable, nil
 }
 
-// mayBeMost reports whether the servers that are away may take themselves for most servers. They count by their own config,
-// which may lack the servers that joined last, and in which those that hold no slot may or may not be Voters.
-func mayBeMost(servers []api.Server, away []string) bool {
-	var all, atWorst []*config.Server
-	knows, anyHolds := map[config.ServerID]int{}, false
-	for _, s := range servers {
-		if s.Drained {
-			continue
-		}
-		placed, isAway := &config.Server{ID: s.ID, Name: s.Name, Zone: s.Zone, Address: s.Address}, slices.Contains(away, s.Name)
-		if isAway {
-			knows[s.ID] = cmp.Or(s.Knows, int(servers[len(servers)-1].ID)) // an older controller does not say
-		}
-		if isAway || s.Slots > 0 {
-			atWorst = append(atWorst, placed)
-		}
-		all, anyHolds = append(all, placed), anyHolds || s.Slots > 0
+// mayBeMost names the servers that are away and may take themselves for most servers.
+func (c *Client) mayBeMost(away map[config.ServerID]config.Version) (names []string, err error) {
+	status, err := call[api.Status](c, api.CommandStatus, api.StatusQuery{Away: away}, patience)
+	if err != nil {
+		return nil, err
 	}
-	wereEverMost := func(fleet []*config.Server) bool {
-		for n := range fleet {
-			next := math.MaxInt
-			if n+1 < len(fleet) {
-				next = int(fleet[n+1].ID)
-			}
-			// A server that knows of the next one has a later config than those that had only these.
-			leftBehind := func(s *config.Server) bool { return knows[s.ID] > 0 && knows[s.ID] < next }
-			if slices.ContainsFunc(fleet[:n+1], leftBehind) && config.Weigh(fleet[:n+1], leftBehind) > 0 {
-				return true
+	if status.Away == nil { // an older controller knows no history, so any two may be most
+		status.Away = &api.Away{}
+		if len(away) > 1 {
+			status.Away.MayBeMost = slices.Sorted(maps.Keys(away))
+		}
+	}
+	for _, s := range status.Servers {
+		if slices.Contains(status.Away.MayBeMost, s.ID) {
+			names = append(names, s.Name)
+		}
+	}
+	return names, nil
+}
+
+// askWitnesses raises each version in away to the newest that a witness has seen that server have.
+func (c *Client) askWitnesses(witnesses []api.Server, away map[config.ServerID]config.Version) {
+	for _, id := range slices.Sorted(maps.Keys(away)) {
+		var answered []api.Server
+		for i, reply := range c.askAll(witnesses, wire.Request{Witness: &wire.Witness{Server: id}}) {
+			if reply != nil {
+				away[id], answered = max(away[id], reply.Version), append(answered, witnesses[i])
 			}
 		}
-		return false
+		witnesses = answered
 	}
-	return wereEverMost(all) || anyHolds && wereEverMost(atWorst)
 }

@@ -68,12 +68,16 @@ func (c *Client) askAll(servers []api.Server, req wire.Request) []*wire.Reply {
 // confirmPatience is how long a server that answers may take to learn of a change.
 const confirmPatience = 10 * time.Second
 
+func notAsked(err error) error {
+	return fmt.Errorf("the servers could not be asked whether they know: %w", err)
+}
+
 // awaitEverywhere waits until each server has a config version or cannot be reached, and returns the latter.
 // It asks those that the controller takes to be down too, since they may be cut off from it and still serve.
 func (c *Client) awaitEverywhere(v config.Version) (unreachable []string, err error) {
 	status, err := c.Status()
 	if err != nil {
-		return nil, fmt.Errorf("the servers could not be asked whether they know: %w", err)
+		return nil, notAsked(err)
 	}
 	unreachable = []string{}
 	servers := slices.DeleteFunc(status.Servers, func(s api.Server) bool { return s.Drained && s.Health == api.Down })

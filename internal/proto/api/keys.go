@@ -91,6 +91,12 @@ func (r RevokeKey) Arguments() (string, bool) { return r.Key.String(), true }
 // KeysTrustedFor is how long a server takes access keys after it has last heard from the controller, or from most servers.
 const KeysTrustedFor = 20 * time.Second
 
+// Away is the controller's verdict on the servers that a command cannot reach.
+type Away struct {
+	// MayBeMost are those that may take themselves for most servers, and so go on taking the keys that they know.
+	MayBeMost []config.ServerID `json:"may_be_most"`
+}
+
 // Revoked is the outcome of a revocation.
 type Revoked struct {
 	Key

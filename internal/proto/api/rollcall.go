@@ -1,12 +1,18 @@
 package api
 
-import "fmt"
+import (
+	"fmt"
+
+	"baton.example/baton/internal/proto/config"
+)
 
 // StatusQuery asks for a Status.
 type StatusQuery struct {
 	// RollCall, unless it is zero, is a token that the command has drawn. When a controller first sees it, it asks every server
 	// to report anew, and to compare what it holds with its peers. The Status says who has yet to.
 	RollCall uint64 `json:"roll_call,omitempty"`
+	// Away has the servers that the command cannot reach, each with a config version that it is known to have had, or 0.
+	Away map[config.ServerID]config.Version `json:"away,omitempty"`
 }
 
 // Unanswered names the servers with routes or slots that have yet to answer a roll call.

@@ -39,6 +39,8 @@ type Status struct {
 	Awaited  Awaited           `json:"awaited"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
+	// Away is about the servers that the query says are away, if there are any. An older controller leaves it out.
+	Away *Away `json:"away,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`
 	// Auditing says that a damaged piece had no other copy, and that the controller has yet to find out whether a file is lost.
@@ -77,8 +79,6 @@ type Server struct {
 	Weight   float64         `json:"weight"`
 	Draining bool            `json:"draining"` // it takes no new routes, and is still needed
 	Drained  bool            `json:"drained"`  // it may be destroyed
-	// Knows is the id of the last server to join that it is taken to know of.
-	Knows int `json:"knows_servers"`
 
 	Held
 

@@ -14,7 +14,7 @@ const fewestPlaces = 3
 // unless they are being drained or have been given up.
 // So an order alone never changes whether a server with data counts, which matters to those that have not heard of the order.
 func (c *Config) Voters() []*Server {
-	holds, givenUp := map[ServerID]bool{}, map[ServerID]bool{}
+	holds, givenUp := make([]bool, len(c.servers)+1), map[ServerID]bool{}
 	for g := range c.Groups() {
 		for _, id := range g.Holders {
 			holds[id] = true
@@ -23,7 +23,7 @@ func (c *Config) Voters() []*Server {
 			givenUp[id] = true
 		}
 	}
-	spread := c.LastBucket > 0 && len(holds) > 0
+	spread := c.LastBucket > 0 && slices.Contains(holds, true)
 	return slices.DeleteFunc(slices.Collect(c.Servers()), func(s *Server) bool { return !holds[s.ID] && (spread || s.Leaves != 0 || givenUp[s.ID]) })
 }
 

@@ -30,6 +30,7 @@ type WatchReply struct {
 }
 
 // Witness asks for the furthest Sender that the receiver has seen from a server. It is part of the disk check.
+// A server also answers, as Version, with the newest config that it has seen that server have.
 type Witness struct{ Server config.ServerID }
 
 // Register records a boot in the config, and the reply's Version is the one that did. Previous is the boot that the

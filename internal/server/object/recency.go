@@ -114,7 +114,8 @@ func (s *Service) catchUpWithMost() bool {
 		s.peers.Post(answers, server.ID, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
 	}
 	newest, heard := cfg.Version, map[config.ServerID]bool{}
-	for left := len(voters); config.Weigh(voters, func(server *config.Server) bool { return heard[server.ID] }) <= 0; left-- {
+	isHeard := func(server *config.Server) bool { return heard[server.ID] }
+	for left := len(voters); config.Weigh(voters, isHeard) <= 0; left-- {
 		if left == 0 {
 			return false
 		}
@@ -126,8 +127,9 @@ func (s *Service) catchUpWithMost() bool {
 			newest, heard[a.From] = max(newest, a.Reply.From.Config), true
 		}
 	}
-	_, ok := s.Records.Feed.Await(newest, coord.ControlPatience)
-	return ok
+	// Servers that have moved on to other Voters must lend no weight to the old ones: a revocation counts on that.
+	cfg, ok := s.Records.Feed.Await(newest, coord.ControlPatience)
+	return ok && config.Weigh(cfg.Voters(), isHeard) > 0
 }
 
 // newestConfigAmong returns 0 if none of the servers answers.
