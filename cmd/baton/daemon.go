@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
@@ -62,6 +63,15 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 		}
 	}
 	return log, watch, nil
+}
+
+// carryLog logs the lines that the last process in a directory could not. It returns what keeps this one's for the next.
+func (f *daemonFlags) carryLog(dir string, log *slog.Logger) (keep func() error) {
+	keep, err := f.logQueue.Carry(filepath.Join(dir, "unwritten.log"))
+	if err != nil {
+		log.Error("the lines that the last process could not log cannot be read", "error", err)
+	}
+	return keep
 }
 
 // exitWith returns a function that ends the process at once, which is as safe as a crash.

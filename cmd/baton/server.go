@@ -189,6 +189,8 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
+	keepLog := f.carryLog(f.dirs[0], log) // the store's lock covers the file
+	defer func() { err = errors.Join(err, keepLog()) }()
 	erasure := &server.Erasure{}
 	held, err := f.openPieces(rt, log, erasure, st)
 	if err != nil {

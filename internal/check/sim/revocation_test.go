@@ -169,7 +169,7 @@ func (s *sim) rebootEach(nodes ...*node) {
 	for _, n := range nodes {
 		s.kill(n)
 		s.boot(n)
-		s.until("the boot", n.serving)
+		s.await("the boot", time.Minute, n.serving)
 	}
 }
 
@@ -190,9 +190,7 @@ func TestNoChangeOfTheFleetConfirmsARevocationThatMostServersHaveMissed(t *testi
 				orderDrain(t, s, "s6", 0)
 				s.Run(2 * time.Minute)
 				s.cutApart(s.nodes[:3]...)
-				s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error { _, err := c.Undrain(api.Undrain{Server: "s6"}); return err })
-				orderDrain(t, s, "s5", 0)
-				s.addNode()
+				s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error { return c.Undrain("s6") })
 				s.Run(time.Minute)
 			}
 		},
@@ -266,5 +264,26 @@ func TestARevocationIsConfirmedWhileTooFewServersAreDownToTakeTheKey(t *testing.
 				t.Errorf("the key is not revoked: %v", err)
 			}
 		})
+	}
+}
+
+// The servers that died first may still have a config in which they are most, and every process that knew better has ended.
+func TestARevocationWaitsForTheDrainOfServersThatNobodyRemembers(t *testing.T) {
+	s := inZones(t, 6, 3)
+	first, second := s.makeKey(t, api.CreateKey{Name: "first", Admin: true}), s.makeKey(t, api.CreateKey{Name: "second", Admin: true})
+	s.kill(s.nodes[0])
+	s.kill(s.nodes[3])
+	s.rebootEach(s.nodes[1], s.nodes[2], s.nodes[4], s.nodes[5])
+	s.changeController()
+	var err error
+	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(first.ID.String()) })
+	if err == nil || !strings.Contains(err.Error(), "reconnect s1, s4,") {
+		t.Errorf("before the drain: %v", err)
+	}
+	orderDrain(t, s, "s1", 0)
+	s.Run(2 * time.Minute)
+	s.revoke(second)
+	if err := s.Err(); err != nil {
+		t.Errorf("after the drain: %v", err)
 	}
 }

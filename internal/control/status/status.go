@@ -49,13 +49,13 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 }
 
 // mayBeMost adds what the controller has heard to what the asker knows of the servers that are away. A drained server
-// that is down, and of which nothing is known, is taken to have been destroyed: it stays in the config for ever.
+// of which nothing is known is taken to have been destroyed: it stays in the config for ever.
 func (v *View) mayBeMost(servers []api.Server, asked map[config.ServerID]config.Version) []config.ServerID {
 	away := map[config.ServerID]config.Version{}
 	for _, s := range servers {
 		had, isAway := asked[s.ID]
 		had = max(had, v.Heartbeats.NewestConfig(s.ID))
-		if s.Drained && had > 0 && (isAway || s.Health == api.Down) || !s.Drained && isAway {
+		if isAway && (had > 0 || !s.Drained) {
 			away[s.ID] = had
 		}
 	}

@@ -97,18 +97,14 @@ func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error
 	}
 	away, witnesses := map[config.ServerID]config.Version{}, []api.Server{}
 	for _, s := range status.Servers {
-		if slices.Contains(unreachable, s.Name) {
+		if slices.Contains(unreachable, s.Name) || isGone(s) {
 			away[s.ID] = 0
 		} else if !s.Drained && len(witnesses) < mostWitnesses {
 			witnesses = append(witnesses, s)
 		}
 	}
+	c.askWitnesses(witnesses, away) // a new controller has not heard those that went away before its term
 	most, err := c.mayBeMost(away)
-	if len(most) > 0 {
-		// A new controller has not heard those that went away before its term.
-		c.askWitnesses(witnesses, away)
-		most, err = c.mayBeMost(away)
-	}
 	if err != nil {
 		return nil, notAsked(err)
 	}
@@ -125,16 +121,15 @@ func (c *Client) mayBeMost(away map[config.ServerID]config.Version) (names []str
 	if err != nil {
 		return nil, err
 	}
-	if status.Away == nil { // an older controller knows no history, so any two may be most
-		status.Away = &api.Away{}
-		if len(away) > 1 {
-			status.Away.MayBeMost = slices.Sorted(maps.Keys(away))
-		}
-	}
 	for _, s := range status.Servers {
-		if slices.Contains(status.Away.MayBeMost, s.ID) {
+		// An older controller knows no history, so any two may be most.
+		_, isAway := away[s.ID]
+		if status.Away == nil && isAway && !s.Drained || status.Away != nil && slices.Contains(status.Away.MayBeMost, s.ID) {
 			names = append(names, s.Name)
 		}
+	}
+	if len(names) < 2 {
+		return nil, nil
 	}
 	return names, nil
 }

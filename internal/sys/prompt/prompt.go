@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,6 +29,9 @@ type Writer struct {
 	behind  atomic.Bool
 	dropped atomic.Int64
 	bytes   atomic.Int64 // of the lines that wait
+
+	mu      sync.Mutex
+	waiting [][]byte // the texts in lines, after the one that is being written
 }
 
 type line struct {
@@ -43,9 +47,9 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 		for l := range w.lines {
 			err := writeOnceThereIsRoom(to, l.text)
 			if err != nil {
-				w.dropped.Add(1)
+				w.dropped.Add(linesIn(l.text))
 			}
-			w.bytes.Add(-int64(len(l.text)))
+			w.dequeue()
 			if len(w.lines) == 0 {
 				if err == nil && w.dropped.Load() > 0 {
 					gap(w.dropped.Swap(0))
@@ -72,7 +76,7 @@ func writeOnceThereIsRoom(to io.Writer, text []byte) error {
 
 func (w *Writer) Write(p []byte) (int, error) {
 	l, behind := line{slices.Clone(p), make(chan struct{})}, w.behind.Load()
-	if !w.queue(l) {
+	if !w.queue(l, mostWaitingBytes) {
 		w.dropped.Add(1)
 		return 0, ErrDropped
 	}
@@ -92,14 +96,26 @@ func (w *Writer) Crowded() bool {
 	return len(w.lines) > mostWaiting/2 || w.bytes.Load() > mostWaitingBytes/2
 }
 
-func (w *Writer) queue(l line) bool {
-	if w.bytes.Add(int64(len(l.text))) <= mostWaitingBytes {
-		select {
-		case w.lines <- l:
-			return true
-		default:
-		}
+func (w *Writer) queue(l line, mostBytes int64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.bytes.Load()+int64(len(l.text)) > mostBytes {
+		return false
 	}
-	w.bytes.Add(-int64(len(l.text)))
-	return false
+	select {
+	case w.lines <- l:
+		w.waiting = append(w.waiting, l.text)
+		w.bytes.Add(int64(len(l.text)))
+		return true
+	default:
+		return false
+	}
+}
+
+func (w *Writer) dequeue() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.bytes.Add(-int64(len(w.waiting[0])))
+	w.waiting[0] = nil
+	w.waiting = w.waiting[1:]
 }

@@ -1,0 +1,66 @@
+package prompt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/sys/durable"
+)
+
+// lastWait is how long the destination has to catch up when the process ends.
+const lastWait = time.Second
+
+// Carry takes the lines that wait from one process to the next, in a file that no other process may use meanwhile.
+// It queues what the last process left, and removes the file once that is written. The caller calls keep as it ends,
+// even after an error. A line may be written twice. The file holds the number of lines dropped, a newline, and the lines that waited.
+func (w *Writer) Carry(path string) (keep func() error, err error) {
+	var removal sync.Once
+	remove := func() { _ = os.Remove(path) } // if it stays, its lines are only repeated
+	content, err := os.ReadFile(path)
+	resumed := err == nil
+	if resumed {
+		count, text, _ := bytes.Cut(content, []byte("\n"))
+		dropped, _ := strconv.ParseInt(string(count), 10, 64) // the lines matter more than a damaged count
+		w.dropped.Add(dropped)
+		l := line{text, make(chan struct{})}
+		if resumed = w.queue(l, mostWaitingBytes+int64(len(text))); resumed {
+			go func() {
+				<-l.written
+				removal.Do(remove)
+			}()
+		}
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return func() error {
+		for began := time.Now(); w.bytes.Load() > 0 && time.Since(began) < lastWait; {
+			time.Sleep(patience)
+		}
+		removal.Do(func() {}) // no later removal may take the new file
+		text, dropped := w.unwritten(), w.dropped.Load()
+		if len(text) == 0 && dropped == 0 {
+			if resumed {
+				remove()
+			}
+			return nil
+		}
+		if err := durable.WriteFile(path, append(fmt.Appendln(nil, dropped), text...)); err != nil {
+			return fmt.Errorf("the log is stuck, and %d of its lines are lost: %w", dropped+linesIn(text), err)
+		}
+		return nil
+	}, err
+}
+
+func (w *Writer) unwritten() []byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return bytes.Join(w.waiting, nil)
+}
+
+func linesIn(text []byte) int64 { return int64(bytes.Count(text, []byte("\n"))) }
