@@ -258,6 +258,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [K114 and K38: a split bucket was counted by guesses](counting-a-split-bucket.md)
 - [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
 - [Deletions went unlogged while the log's disk was full](a-log-on-a-full-disk.md)
+- [A stop lost the lines that waited for the log](log-lines-lost-at-a-stop.md)
 - [A config within the limits outgrew a frame (K116)](a-config-that-outgrew-a-frame.md)
 - [A member refused its own config after a rotation (K117)](an-archive-stamped-with-the-old-secret.md)
 - [Connections with no key locked a port (K118)](strangers-who-locked-a-port.md)
@@ -350,7 +351,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [One dead machine froze the config, and every team's key got 503](one-dead-machine-refused-every-key.md)
 - [Servers that were replaced long ago kept a cluster from starting](replaced-servers-that-blocked-a-power-on.md)
 - [A member could not join an epoch that waited for it](a-member-that-could-not-join.md)
-- [A revocation was confirmed while most servers took the key (partly open)](a-revocation-confirmed-after-a-drain-order.md)
+- [A revocation was confirmed while most servers took the key](a-revocation-confirmed-after-a-drain-order.md)
+- [A revocation was confirmed after the fleet had changed behind a cut](revocations-and-earlier-electorates.md)
 - [Blank servers filled their links with copies of the config, and did not boot](a-link-full-of-snapshots.md)
 - [A secret was retired while a process did not answer](a-secret-retired-past-a-silent-process.md)
 - [Over TLS, a write that was held up undoes a later one (open)](a-held-up-write-over-tls.md)

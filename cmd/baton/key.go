@@ -77,7 +77,7 @@ func revokeKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "revoke ACCESS_KEY",
 		Short:   "Revoke an access key, and with it every URL that it has signed",
-		Long:    "Returns once no server takes the key, which is 20 s later if some cannot be reached. It fails if most cannot.",
+		Long:    "Returns once no server takes the key, which is 20 s later if some cannot be reached. It fails if those may be most.",
 		Example: "  baton key revoke BATONAAAAAAAAAAAAAAA",
 		Args:    arguments(1),
 	}

@@ -57,6 +57,11 @@ func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {
 	known.Bug(t, broken)
 }
 
+// Nothing tells these servers from ones that are gone for good, as the operator has said that they are.
+func TestNoRevocationIsConfirmedWhileServersThatWereWrittenOffTakeTheKey(t *testing.T) {
+	known.Bug(t, revokeBehindACut(t, func(s *sim) { writeOff(t, s) }))
+}
+
 func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
 	s, a, b, c := trio(t)
 	s.kill(b)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -285,5 +286,32 @@ func TestARevocationWaitsForTheDrainOfServersThatNobodyRemembers(t *testing.T) {
 	s.revoke(second)
 	if err := s.Err(); err != nil {
 		t.Errorf("after the drain: %v", err)
+	}
+}
+
+// writeOff gives up on the four servers of revokeBehindACut, which drains them.
+func writeOff(t *testing.T, s *sim) {
+	names := []string{"s1", "s2", "s3", "s4"}
+	s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error {
+		_, err := c.Salvage(api.Salvage{Servers: names, Confirm: true})
+		return err
+	})
+	s.Run(2 * time.Minute)
+	s.commandAndRun(t, 0, func(c *admin.Client) error {
+		status, err := c.Status()
+		if err == nil && len(status.Servers) != len(s.nodes)-len(names) {
+			return fmt.Errorf("the salvage has left %d servers", len(status.Servers))
+		}
+		return err
+	})
+}
+
+func TestARevocationCountsAServerThatWasDrainedBehindTheCut(t *testing.T) {
+	if err := revokeBehindACut(t, func(s *sim) {
+		writeOff(t, s)
+		s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error { return c.Undrain("s4") })
+		s.changeController()
+	}); err != nil {
+		t.Error(err)
 	}
 }

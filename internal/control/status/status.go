@@ -42,28 +42,37 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 			s.Unanswered.Uncompared = append(s.Unanswered.Uncompared, server.Name)
 		}
 	}
-	if len(query.Away) > 0 {
-		s.Away = &api.Away{MayBeMost: v.mayBeMost(s.Servers, query.Away)}
+	if query.Away != nil {
+		s.Away = v.judgeAway(c, s.Servers, query.Away)
 	}
 	return s, nil
 }
 
-// mayBeMost adds what the controller has heard to what the asker knows of the servers that are away. A drained server
+// judgeAway adds what the controller has heard to what the asker knows of the servers that are away. A drained server
 // of which nothing is known is taken to have been destroyed: it stays in the config for ever.
-func (v *View) mayBeMost(servers []api.Server, asked map[config.ServerID]config.Version) []config.ServerID {
-	away := map[config.ServerID]config.Version{}
-	for _, s := range servers {
+func (v *View) judgeAway(c *config.Config, listed []api.Server, asked map[config.ServerID]config.Version) *api.Away {
+	drained := map[config.ServerID]bool{}
+	for _, s := range listed {
+		drained[s.ID] = s.Drained
+	}
+	verdict, away := &api.Away{}, map[config.ServerID]config.Version{}
+	for s := range c.Servers() {
+		if _, isListed := drained[s.ID]; !isListed {
+			drained[s.ID], verdict.Unlisted = true, append(verdict.Unlisted, s.ID)
+		}
 		had, isAway := asked[s.ID]
 		had = max(had, v.Heartbeats.NewestConfig(s.ID))
-		if isAway && (had > 0 || !s.Drained) {
+		if isAway && (had > 0 || !drained[s.ID]) {
 			away[s.ID] = had
 		}
 	}
-	most := v.Electorates.MayBeMost(away)
-	if !slices.ContainsFunc(most, func(id config.ServerID) bool { return !servers[id-1].Drained }) {
-		return nil // draining them all is how an operator says that they are gone
+	// Draining them all is how an operator says that they are gone.
+	if most := v.Electorates.MayBeMost(away); slices.ContainsFunc(most, func(id config.ServerID) bool { return !drained[id] }) {
+		for _, id := range most {
+			verdict.MayBeMost = append(verdict.MayBeMost, c.Server(id).Name)
+		}
 	}
-	return most
+	return verdict
 }
 
 // Status walks every route and group, on the task of the request that asked.

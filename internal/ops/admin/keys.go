@@ -92,19 +92,7 @@ func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error
 	if unreachable, err = c.awaitEverywhere(cmp.Or(v, status.Version)); err != nil || len(unreachable) == 0 {
 		return unreachable, err
 	}
-	if status, err = c.Status(); err != nil { // it has every server that was asked
-		return nil, notAsked(err)
-	}
-	away, witnesses := map[config.ServerID]config.Version{}, []api.Server{}
-	for _, s := range status.Servers {
-		if slices.Contains(unreachable, s.Name) || isGone(s) {
-			away[s.ID] = 0
-		} else if !s.Drained && len(witnesses) < mostWitnesses {
-			witnesses = append(witnesses, s)
-		}
-	}
-	c.askWitnesses(witnesses, away) // a new controller has not heard those that went away before its term
-	most, err := c.mayBeMost(away)
+	most, err := c.mayBeMost(unreachable)
 	if err != nil {
 		return nil, notAsked(err)
 	}
@@ -115,23 +103,37 @@ func (c *Client) awaitRefusal(v config.Version) (unreachable []string, err error
 	return unreachable, nil
 }
 
-// mayBeMost names the servers that are away and may take themselves for most servers.
-func (c *Client) mayBeMost(away map[config.ServerID]config.Version) (names []string, err error) {
-	status, err := call[api.Status](c, api.CommandStatus, api.StatusQuery{Away: away}, patience)
+// mayBeMost names the servers that may take themselves for most servers, given those that cannot be reached.
+func (c *Client) mayBeMost(unreachable []string) ([]string, error) {
+	query := api.StatusQuery{Away: map[config.ServerID]config.Version{}}
+	status, err := call[api.Status](c, api.CommandStatus, query, patience)
 	if err != nil {
 		return nil, err
 	}
+	var witnesses []api.Server
 	for _, s := range status.Servers {
-		// An older controller knows no history, so any two may be most.
-		_, isAway := away[s.ID]
-		if status.Away == nil && isAway && !s.Drained || status.Away != nil && slices.Contains(status.Away.MayBeMost, s.ID) {
-			names = append(names, s.Name)
+		if slices.Contains(unreachable, s.Name) {
+			query.Away[s.ID] = 0
+		} else if len(witnesses) < mostWitnesses {
+			witnesses = append(witnesses, s)
 		}
 	}
-	if len(names) < 2 {
-		return nil, nil
+	if status.Away != nil {
+		for _, id := range status.Away.Unlisted {
+			query.Away[id] = 0
+		}
+		c.askWitnesses(witnesses, query.Away) // a new controller has not heard those that went away before its term
+		if status, err = call[api.Status](c, api.CommandStatus, query, patience); err != nil {
+			return nil, err
+		}
 	}
-	return names, nil
+	switch {
+	case status.Away != nil:
+		return status.Away.MayBeMost, nil
+	case len(unreachable) > 1: // an older controller keeps no history, so any two may be most
+		return unreachable, nil
+	}
+	return nil, nil
 }
 
 // askWitnesses raises each version in away to the newest that a witness has seen that server have.

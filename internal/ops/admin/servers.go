@@ -68,8 +68,6 @@ func (c *Client) askAll(servers []api.Server, req wire.Request) []*wire.Reply {
 // confirmPatience is how long a server that answers may take to learn of a change.
 const confirmPatience = 10 * time.Second
 
-func isGone(s api.Server) bool { return s.Drained && s.Health == api.Down }
-
 func notAsked(err error) error {
 	return fmt.Errorf("the servers could not be asked whether they know: %w", err)
 }
@@ -82,7 +80,7 @@ func (c *Client) awaitEverywhere(v config.Version) (unreachable []string, err er
 		return nil, notAsked(err)
 	}
 	unreachable = []string{}
-	servers := slices.DeleteFunc(status.Servers, isGone)
+	servers := slices.DeleteFunc(status.Servers, func(s api.Server) bool { return s.Drained && s.Health == api.Down })
 	for began := c.rt.Elapsed(); ; env.Sleep(c.rt, 10*time.Millisecond) {
 		var behind []api.Server
 		var names []string

@@ -94,7 +94,9 @@ const KeysTrustedFor = 20 * time.Second
 // Away is the controller's verdict on the servers that a command cannot reach.
 type Away struct {
 	// MayBeMost are those that may take themselves for most servers, and so go on taking the keys that they know.
-	MayBeMost []config.ServerID `json:"may_be_most"`
+	MayBeMost []string `json:"may_be_most"`
+	// Unlisted are the drained servers that the Status leaves out. They may still run behind a cut.
+	Unlisted []config.ServerID `json:"unlisted"`
 }
 
 // Revoked is the outcome of a revocation.

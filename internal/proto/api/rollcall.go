@@ -12,7 +12,7 @@ type StatusQuery struct {
 	// to report anew, and to compare what it holds with its peers. The Status says who has yet to.
 	RollCall uint64 `json:"roll_call,omitempty"`
 	// Away has the servers that the command cannot reach, each with a config version that it is known to have had, or 0.
-	Away map[config.ServerID]config.Version `json:"away,omitempty"`
+	Away map[config.ServerID]config.Version `json:"away,omitzero"`
 }
 
 // Unanswered names the servers with routes or slots that have yet to answer a roll call.

@@ -39,7 +39,7 @@ type Status struct {
 	Awaited  Awaited           `json:"awaited"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
-	// Away is about the servers that the query says are away, if there are any. An older controller leaves it out.
+	// Away is about the servers that the query says are away, if its map is not nil. An older controller leaves it out.
 	Away *Away `json:"away,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`
