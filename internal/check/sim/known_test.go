@@ -57,14 +57,9 @@ func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-// Only the controller that registered the new servers knows that the others have not heard of them.
-func TestANewControllerConfirmsNoRevocationThatTheFormerMajorityHasMissed(t *testing.T) {
-	known.Bug(t, revokeBehindACut(t, func(s *sim) {
-		addHolders(t, s)
-		restart := s.killMember(s.controller())
-		restart()
-		s.Run(time.Minute)
-	}))
+// Nothing tells these servers from ones that are gone for good, as the operator has said that they are.
+func TestNoRevocationIsConfirmedWhileServersThatWereWrittenOffTakeTheKey(t *testing.T) {
+	known.Bug(t, revokeBehindACut(t, func(s *sim) { writeOff(t, s) }))
 }
 
 func TestARebootedServerServesBesideADeadOwner(t *testing.T) {

@@ -17,8 +17,9 @@ import (
 // View is what a controller knows. Any task may use it.
 type View struct {
 	*core.Term
-	Routes *routes.Tracker
-	Groups *groups.Tracker
+	Routes      *routes.Tracker
+	Groups      *groups.Tracker
+	Electorates *core.Electorates
 	// Audits says that the controller runs audits, and audited is the config.Time at which the last complete one began.
 	Audits  bool
 	Audited *atomic.Int64
@@ -41,7 +42,37 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 			s.Unanswered.Uncompared = append(s.Unanswered.Uncompared, server.Name)
 		}
 	}
+	if query.Away != nil {
+		s.Away = v.judgeAway(c, s.Servers, query.Away)
+	}
 	return s, nil
+}
+
+// judgeAway adds what the controller has heard to what the asker knows of the servers that are away. A drained server
+// of which nothing is known is taken to have been destroyed: it stays in the config for ever.
+func (v *View) judgeAway(c *config.Config, listed []api.Server, asked map[config.ServerID]config.Version) *api.Away {
+	drained := map[config.ServerID]bool{}
+	for _, s := range listed {
+		drained[s.ID] = s.Drained
+	}
+	verdict, away := &api.Away{}, map[config.ServerID]config.Version{}
+	for s := range c.Servers() {
+		if _, isListed := drained[s.ID]; !isListed {
+			drained[s.ID], verdict.Unlisted = true, append(verdict.Unlisted, s.ID)
+		}
+		had, isAway := asked[s.ID]
+		had = max(had, v.Heartbeats.NewestConfig(s.ID))
+		if isAway && (had > 0 || !drained[s.ID]) {
+			away[s.ID] = had
+		}
+	}
+	// Draining them all is how an operator says that they are gone.
+	if most := v.Electorates.MayBeMost(away); slices.ContainsFunc(most, func(id config.ServerID) bool { return !drained[id] }) {
+		for _, id := range most {
+			verdict.MayBeMost = append(verdict.MayBeMost, c.Server(id).Name)
+		}
+	}
+	return verdict
 }
 
 // Status walks every route and group, on the task of the request that asked.
@@ -54,7 +85,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 		b, _ := v.Heartbeats.Last(server)
 		s.Servers = append(s.Servers, api.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
-			Weight: cmp.Or(server.Weight, 1), Knows: v.Knows(server.ID),
+			Weight: cmp.Or(server.Weight, 1),
 			Health: core.DescribeHealth(judged, server.ID), Used: b.Usage.Used, Free: b.Usage.Free, ClockOffset: time.Duration(b.Clock - b.Time.Now),
 			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(), Lagging: v.Lags(server),
 			Held: api.Held{Disks: groups.DescribeDisks(b.Disks)},
