@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/mirror"
 	"baton.example/baton/internal/proto/api"
 )
 
@@ -389,5 +391,74 @@ func TestAnExportKeepsWhatItsOwnClusterHasLost(t *testing.T) {
 		c.expectRefusal("export --to "+file, "lacks some of its keys")
 		same(t, "the import", c.tries("import "+file), "")
 		same(t, "the export after the import", c.tries("export --to "+file), "")
+	}
+}
+
+func TestARestoreEndsThoughANewBucketWasBackedUpAndDeleted(t *testing.T) {
+	share(t)
+	c, vault, state := halfRestored(t)
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("brief"), u.put("brief", "k", []byte("new"))))
+	mirrored(t, c.File, vault.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
+	must(t, errors.Join(u.delete("brief", "k"), u.deleteBucket("brief")))
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore")
+	same(t, "buckets", c.status().Buckets, 1)
+}
+
+// bucketDated returns the file of a store that is not Baton, and gives its only bucket, designs, a date in this year.
+func (c *cluster) bucketDated(year string) string {
+	return c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/" {
+			_, _ = w.Write([]byte(`<ListAllMyBucketsResult><Buckets><Bucket><Name>designs</Name><CreationDate>` + year + `-01-01T00:00:00Z</CreationDate></Bucket></Buckets></ListAllMyBucketsResult>`))
+		}
+		return r.URL.Path == "/"
+	})
+}
+
+func TestAMoveDeletesInABucketWhoseDateMovesWhileAFileStays(t *testing.T) {
+	share(t)
+	c, next, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, saved := c.user("s1"), []byte("saved")
+	must(t, u.createBucket("designs"))
+	for _, key := range []string{"first", "second", "stays", "third"} {
+		must(t, u.put("designs", key, saved))
+	}
+	mirrored(t, c.bucketDated("2021"), next.File, state, "4 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, u.delete("designs", "first"))
+	mirrored(t, c.bucketDated("2022"), next.File, state, "0 copied, 3 unchanged, 1 deleted", "--delete")
+	must(t, u.delete("designs", "second"))
+	mirrored(t, c.bucketDated("2023"), next.File, state, "0 copied, 2 unchanged, 1 deleted", "--delete")
+	// A bucket that is being refilled has the same bytes under a new date.
+	must(t, errors.Join(u.delete("designs", "third"), u.put("designs", "stays", saved)))
+	mirrored(t, c.bucketDated("2024"), next.File, state, "0 copied, 1 unchanged, 0 deleted, not designs/third", "--delete")
+}
+
+// There are more files than transfers, so some come after the question that fails.
+func TestOneFailedQuestionKeepsNotAllOfABucketsDeletedFiles(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u := c.user("s1")
+	must(t, u.createBucket("designs"))
+	const files = 40
+	for i := range files {
+		must(t, u.put("designs", strconv.Itoa(i), nil))
+	}
+	mirrored(t, c.File, vault.File, state, "40 copied, 0 unchanged, 0 deleted", "--delete")
+	for i := range files {
+		must(t, u.delete("designs", strconv.Itoa(i)))
+	}
+	var failed atomic.Bool
+	from := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		refuse := r.URL.Query().Get(extension.RestoreParam) == extension.RestoreAsk && !failed.Swap(true)
+		if refuse {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refuse
+	})
+	out, err := exec.CommandContext(t.Context(), binary, "mirror", "--json", "--delete", "--from", from, "--to", vault.File, "--state", state).Output()
+	var result mirror.Result
+	must(t, json.Unmarshal(out, &result))
+	if err == nil || result.Deleted == 0 || result.Deleted+len(result.Failed) != files {
+		t.Errorf("the backup ended with %v, and printed %s", err, out)
 	}
 }

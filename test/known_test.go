@@ -56,14 +56,3 @@ func TestARestoreBringsBackNoFileThatWasDeletedAheadOfIt(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
-
-func TestABackupWithNoStateKeepsWhatWasLostWhenEveryDiskWentBack(t *testing.T) {
-	share(t)
-	c, vault, _ := goneBack(t)
-	_ = mirrorError(t, c.File, vault.File, "--delete") // it should name the file, and fail
-	var broken error
-	if vault.user("s1").expect("designs", "lost", nil) == nil {
-		broken = errors.New("the only copy has been deleted")
-	}
-	known.Bug(t, broken)
-}

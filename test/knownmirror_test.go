@@ -4,7 +4,6 @@ package test
 
 import (
 	"errors"
-	"net/http"
 	"os/exec"
 	"testing"
 
@@ -18,15 +17,7 @@ func TestAMoveDeletesForAStoreWhoseBucketDatesMove(t *testing.T) {
 	c, next, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
 	u := c.user("s1")
 	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", []byte("saved"))))
-	dated := func(year string) string {
-		return c.behind(func(w http.ResponseWriter, r *http.Request) bool {
-			if r.URL.Path == "/" {
-				_, _ = w.Write([]byte(`<ListAllMyBucketsResult><Buckets><Bucket><Name>designs</Name><CreationDate>` + year + `-01-01T00:00:00Z</CreationDate></Bucket></Buckets></ListAllMyBucketsResult>`))
-			}
-			return r.URL.Path == "/"
-		})
-	}
-	mirrored(t, dated("2021"), next.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
+	mirrored(t, c.bucketDated("2021"), next.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
 	must(t, u.delete("designs", "k"))
-	known.Bug(t, exec.CommandContext(t.Context(), binary, "mirror", "--delete", "--from", dated("2022"), "--to", next.File, "--state", state).Run())
+	known.Bug(t, exec.CommandContext(t.Context(), binary, "mirror", "--delete", "--from", c.bucketDated("2022"), "--to", next.File, "--state", state).Run())
 }

@@ -3,9 +3,6 @@ package test
 import (
 	"errors"
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +41,7 @@ func TestARestoreNamesAVersionThatASalvageHasUndone(t *testing.T) {
 }
 
 // The proxies play the salvage, and make some of the backup's files older than the cluster.
+// They hide its history, for the sake of which a run with no state would keep all these files anyway.
 func TestABackupThatHasLostItsStateKeepsWhatTheClusterMayHaveLost(t *testing.T) {
 	share(t)
 	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
@@ -55,13 +53,16 @@ func TestABackupThatHasLostItsStateKeepsWhatTheClusterMayHaveLost(t *testing.T) 
 		}
 		return false
 	})
-	mirrored(t, c.File, to, t.TempDir(), "0 copied, 0 unchanged, 1 deleted, not designs/old", "--delete")
+	older := c.relay(func(h http.Header) { h.Del(extension.HistoryHeader); h.Del(extension.LastingHeader) })
+	from := c.behind(func(w http.ResponseWriter, r *http.Request) bool { older.ServeHTTP(w, r); return true })
+	mirrored(t, from, to, t.TempDir(), "0 copied, 0 unchanged, 1 deleted, not designs/old", "--delete")
 
 	must(t, errors.Join(v.put("designs", "lost", saved), u.put("designs", "old", []byte("new"))))
 	must(t, errors.Join(u.put("designs", "undone", []byte("older")), v.put("designs", "undone", saved)))
-	salvaged := c.behind(func(w http.ResponseWriter, _ *http.Request) bool {
+	salvaged := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
 		w.Header().Set(extension.SalvagedHeader, "7")
-		return false
+		older.ServeHTTP(w, r)
+		return true
 	})
 	mirrored(t, salvaged, to, t.TempDir(), "1 copied, 0 unchanged, 0 deleted, not designs/lost, not designs/undone", "--delete")
 	must(t, errors.Join(v.expect("designs", "lost", saved), v.expect("designs", "undone", saved)))
@@ -140,22 +141,10 @@ func TestABackupKeepsAVersionThatWasNewWhenItWasCopied(t *testing.T) {
 func goneBack(t *testing.T) (c, vault *cluster, state string) {
 	c, vault, state = startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
 	must(t, c.user("s1").createBucket("designs"))
-	everyone, snapshots := append(c.controls(), c.serversBut()...), t.TempDir()
-	withAllDown := func(deal func(dir, snapshot string)) {
-		c.kill(everyone...)
-		for _, name := range everyone {
-			deal(c.Process(name).Dir, filepath.Join(snapshots, name))
-		}
-		c.restart(everyone...)
-		c.awaitComplete()
-	}
-	withAllDown(func(dir, snapshot string) {
-		must(t, exec.CommandContext(t.Context(), "cp", "-a", "--sparse=always", dir, snapshot).Run())
-	})
+	goBack := c.snapshot()
 	must(t, c.user("s1").put("designs", "lost", []byte("saved")))
 	mirrored(t, c.File, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
-
-	withAllDown(func(dir, snapshot string) { must(t, errors.Join(os.RemoveAll(dir), os.Rename(snapshot, dir))) })
+	goBack()
 	return c, vault, state
 }
 

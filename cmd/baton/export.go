@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -38,15 +39,15 @@ func exportCommand() *cobra.Command {
 }
 
 func saveExport(c *connection, path string, export *api.Export) error {
-	status, err := c.operator.Status()
-	if err != nil {
-		return err
-	}
-	export.Cluster = status.Cluster
 	var earlier api.Export
 	if err := typed.ReadJSON(path, &earlier, typed.KnownFields); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("kept a file that is not an export: %w", err)
 	}
+	status, err := c.operator.StatusSince(earlier.Point)
+	if err != nil {
+		return err
+	}
+	export.Cluster, export.Point = status.Cluster, status.History.Point
 	if !export.Continues(&earlier) {
 		return fmt.Errorf("kept %s, since this cluster has none of its keys or rules: run baton import on it, or remove it", path)
 	}
@@ -58,6 +59,12 @@ func saveExport(c *connection, path string, export *api.Export) error {
 		case lacks:
 			return fmt.Errorf("kept %s, since this cluster lacks some of its keys or rules: run baton import on it, or remove it", path)
 		}
+	}
+	// A controller that gives no point may be of a snapshot from before the upgrade.
+	wentBack := status.History.WentBack || earlier.Point != "" && export.Point == ""
+	if undone := export.Undoes(&earlier); wentBack && len(undone) > 0 {
+		return fmt.Errorf("kept %s, since this cluster may have gone back to snapshots, and differs from it in %s: "+
+			"set those as the file has them, or move it away", path, strings.Join(undone, ", "))
 	}
 	var text bytes.Buffer
 	showJSON(&text, export)

@@ -79,7 +79,7 @@ func (q *request) beginRestore(name string) error {
 	}
 	mayBeDeleted := cfg.HasRemoved(config.WholeBucket, name) || cfg.Format >= config.RestoringFormat && !cfg.KnowsEveryRemoval()
 	if mayBeDeleted && cfg.BucketNamed(name) == nil {
-		return &apiError{http.StatusConflict, "BucketWasDeleted",
+		return &apiError{http.StatusConflict, extension.BucketWasDeletedCode,
 			"This cluster has deleted a bucket of that name, or does not know all that it has deleted. To restore it all the same, add --accept-revival."}
 	}
 	return q.Backend.BeginRestore(name)
@@ -145,6 +145,9 @@ func (q *request) listBuckets() error {
 	}
 	from, err := parsePageToken(q.query.Get("continuation-token"))
 	if err != nil {
+		return err
+	}
+	if err := q.markHistory(); err != nil {
 		return err
 	}
 	cfg, err := q.Backend.Latest()

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"fmt"
 	"strconv"
 
 	"baton.example/baton/client/shared/extension"
@@ -15,24 +14,23 @@ func (q *request) tellSalvages() {
 	}
 }
 
+// markHistory is for a key that may read everything, as a backup's may. It must come before the config is read for tellHistory.
+func (q *request) markHistory() error {
+	if !q.query.Has(extension.MarkParam) || !q.access.Admin && !q.access.ReadsAll {
+		return nil
+	}
+	return q.Backend.MarkHistory()
+}
+
 // tellHistory lets a backup find out that every disk has gone back, of which the cluster itself knows nothing.
 // latest must be no older than the request.
 func (q *request) tellHistory(latest *config.Config) {
-	const point = "%d-%d-%x"
-	q.set(extension.HistoryHeader, fmt.Sprintf(point, latest.Cluster.Random, latest.Version, latest.Hash[:]))
+	q.set(extension.HistoryHeader, latest.Point().String())
 	if latest.Format >= 4 {
 		q.set(extension.LastingHeader, "true")
 	}
-	var (
-		cluster uint64
-		version config.Version
-		hash    []byte
-	)
-	_, err := fmt.Sscanf(q.query.Get(extension.SinceParam), point, &cluster, &version, &hash)
-	if err != nil || cluster != latest.Cluster.Random || len(hash) != len(config.Hash{}) {
-		return
-	}
-	if version > latest.Version || latest.Contradicts(version, config.Hash(hash)) {
+	since, ok := config.ParsePoint(q.query.Get(extension.SinceParam))
+	if ok && since.Cluster == latest.Cluster.Random && !latest.HasMarksOf(since) {
 		q.set(extension.WentBackHeader, "true")
 	}
 }

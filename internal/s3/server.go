@@ -35,6 +35,7 @@ type Backend interface {
 	BeginRestore(bucket string) error
 	EndRestore(bucket string) error
 	Restoring(bucket string) (bool, error)
+	MarkHistory() error
 	Latest() (*config.Config, error)
 	Recent() (*config.Config, error)
 	Config() *config.Config

@@ -7,6 +7,8 @@ const (
 	LastingHeader = "X-Baton-History-Lasts"
 	// SinceParam gives ListBuckets an earlier value of HistoryHeader.
 	SinceParam = "x-baton-since"
-	// WentBackHeader answers that if the cluster has provably never been at that point, so its disks have gone back.
+	// MarkParam has ListBuckets first add a point to the history, which no earlier snapshot has.
+	MarkParam = "x-baton-mark"
+	// WentBackHeader answers SinceParam if the cluster has never been at that point, so its disks have gone back, or if it can no longer tell.
 	WentBackHeader = "X-Baton-Went-Back"
 )

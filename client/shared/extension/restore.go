@@ -22,6 +22,9 @@ const (
 // BornParam confines RestoreFill and RestoreEnd to the bucket with this CreationDate, in milliseconds since 1970.
 const BornParam = "x-baton-born"
 
+// BucketWasDeletedCode is the error that refuses RestoreBegin.
+const BucketWasDeletedCode = "BucketWasDeleted"
+
 // RestoreEndedCode is the error that refuses RestoreFill.
 const RestoreEndedCode = "RestoreHasEnded"
 

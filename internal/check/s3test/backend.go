@@ -244,6 +244,9 @@ func (b *Backend) BeginRestore(name string) error { return b.CreateBucket(name) 
 // EndRestore has no mark to clear.
 func (b *Backend) EndRestore(name string) error { return b.HeadBucket(name) }
 
+// MarkHistory does nothing, since this backend has no disks that could go back.
+func (*Backend) MarkHistory() error { return nil }
+
 // Restoring reports false.
 func (*Backend) Restoring(string) (bool, error) { return false, nil }
 

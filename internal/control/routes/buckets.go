@@ -27,6 +27,9 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	if req.Action == wire.CreateBucket || req.Action == wire.BeginRestore {
 		return d.createBucket(req, token)
 	}
+	if req.Action == wire.MarkHistory {
+		return d.markHistory(token)
+	}
 	b := d.Config.Bucket(req.ID)
 	if b == nil {
 		return &wire.Reply{Status: wire.Absent}
@@ -108,6 +111,22 @@ func (d *Draft) keepClosed(routes []*config.Route, stands bool) *wire.Reply {
 		state.seen = d.Elapsed
 		d.tracker.routes[r.ID] = state
 	}
+	return &wire.Reply{}
+}
+
+// markEvery keeps marks from pushing out the token of a call that may still be repeated.
+const markEvery = 250 * time.Millisecond
+
+// markHistory has the draft spend a token. Any will do, since each is random.
+func (d *Draft) markHistory(token config.Token) *wire.Reply {
+	if token == 0 || len(d.Delta.Spend) > 0 {
+		return &wire.Reply{}
+	}
+	if d.Elapsed < d.tracker.nextMark {
+		return nil
+	}
+	d.tracker.nextMark = d.Elapsed + markEvery
+	d.Delta.Spend = append(d.Delta.Spend, token)
 	return &wire.Reply{}
 }
 

@@ -21,6 +21,7 @@ type Tracker struct {
 	splits     []config.PlanID // the plans whose split is still to come
 	renewals   pacer
 	maintained time.Duration
+	nextMark   time.Duration // when the history may be marked again
 	byClock    *timers[config.Time]
 	byElapsed  *timers[time.Duration]
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -46,8 +47,7 @@ func (s standing) breaksWith(earlier note) bool {
 }
 
 // standing takes an earlier point and a bucket's name, each of which may be empty.
-func (s *Store) standing(ctx context.Context, earlier, bucket string) (standing, error) {
-	var options []func(*s3.Options)
+func (s *Store) standing(ctx context.Context, earlier, bucket string, options ...func(*s3.Options)) (standing, error) {
 	if earlier != "" {
 		options = append(options, withParam(extension.SinceParam, earlier))
 	}
@@ -112,6 +112,23 @@ func (w *witness) share(ctx context.Context, ask func(context.Context) error) er
 		w.err = ask(ctx)
 	}
 	return w.err
+}
+
+// markAfter sees to it that the source's history has changed since it saved a version, which it has just shown.
+// Otherwise a snapshot that lacks the version could have the very point that keepUp then stores.
+func (m *Mirror) markAfter(ctx context.Context, v version) error {
+	savedBy := time.Now().Add(min(ripeAge-v.age, 0))
+	if marked := m.marked.Load(); !m.From.datesRise || marked != nil && marked.After(savedBy) {
+		return nil
+	}
+	return m.marking.share(ctx, func(ctx context.Context) error {
+		asked := time.Now()
+		_, err := m.From.standing(ctx, "", "", withParam(extension.MarkParam, "true"))
+		if err == nil {
+			m.marked.Store(&asked)
+		}
+		return err
+	})
 }
 
 // keepUp stores the source's present point, since a snapshot from within this run lacks some of what the run copies.

@@ -33,16 +33,18 @@ type job struct {
 	emptied bool
 	// guarded is set while the destination's bucket refuses deletes, and ended once it has ceased to.
 	guarded, ended bool
+	// followed is set if the state has been with the destination's bucket since it was made.
+	followed bool
 
 	pending sync.WaitGroup // its files
 	failed  atomic.Bool
 	witness witness
-	// checkFilled is checkNotRestoring, asked once.
-	checkFilled func() error
+	// restoring is nil until the source has said whether its bucket is being restored.
+	restoring       atomic.Pointer[bool]
+	askingRestoring witness
 }
 
 func (b *job) run(ctx context.Context) error {
-	b.checkFilled = sync.OnceValue(func() error { return b.checkNotRestoring(ctx) })
 	from := b.From
 	if b.emptied {
 		from = nil
@@ -64,7 +66,7 @@ func (b *job) run(ctx context.Context) error {
 			b.count(ctx, file, unchanged, b.noteSurvived(p.key, *known))
 		case known != nil && p.to.exists() && p.from.mayPrecede(known.From) && !b.AcceptLoss:
 			b.start(ctx, file, func() (outcome, error) { return b.updateToOlder(ctx, p, known) })
-		case !b.vouches(known, p) && p.to.exists() && (b.salvaged != "" || !p.from.hasBytesOf(p.to)) && !b.AcceptLoss:
+		case !b.vouches(known, p) && p.to.exists() && (b.salvaged != "" || b.isBlind() || !p.from.hasBytesOf(p.to)) && !b.AcceptLoss:
 			b.start(ctx, file, func() (outcome, error) { return b.updateUnknown(ctx, p) })
 		default:
 			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
@@ -73,10 +75,34 @@ func (b *job) run(ctx context.Context) error {
 	if statusOf(err) == http.StatusNotFound && b.wasDeleted(ctx) {
 		return b.confirm(ctx) // the next run deals with its files
 	}
+	if err == nil && b.emptied {
+		return b.removeBucket(ctx)
+	}
 	if err != nil || !b.guarded {
 		return err
 	}
 	return b.endRestore(ctx)
+}
+
+// removeBucket deletes the emptied bucket, which a restore would make again. It stays if the source may have lost it.
+// It also stays, until a later run, if the destination has old versions in it or does not let the key delete buckets.
+func (b *job) removeBucket(ctx context.Context) error {
+	b.pending.Wait()
+	mayBeLost := b.source != b.known.Source || b.salvaged != b.known.Salvaged
+	if b.failed.Load() || mayBeLost && !b.AcceptLoss {
+		return nil
+	}
+	if err := b.confirm(ctx); err != nil {
+		return err
+	}
+	_, err := b.To.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: &b.bucket})
+	switch status := statusOf(err); {
+	case status == http.StatusConflict, status == http.StatusForbidden:
+		return nil
+	case err != nil && status != http.StatusNotFound:
+		return fmt.Errorf("deleting the bucket: %w", err)
+	}
+	return b.memory.forget(b.place, "")
 }
 
 // wasDeleted reports whether the source has ceased to have a bucket that the operator has neither named nor wants restored.
@@ -135,6 +161,9 @@ func (b *job) updateToOlder(ctx context.Context, p pair, known *note) (outcome, 
 func (b *job) update(ctx context.Context, p pair) (outcome, error) {
 	source, err := b.ripe(ctx, p.key)
 	if err != nil || !source.exists() {
+		return gone, err
+	}
+	if err := b.markAfter(ctx, source); err != nil {
 		return gone, err
 	}
 	if source.hasBytesOf(p.to) {
@@ -198,6 +227,9 @@ func (m *Mirror) copy(ctx context.Context, template transfer, etag string) (sour
 		if err != nil || !present.exists() {
 			return source, written, err
 		}
+		if err := m.markAfter(ctx, present); err != nil {
+			return source, written, err
+		}
 		etag = present.ETag
 	}
 }
@@ -220,7 +252,7 @@ func (m *Mirror) readBack(ctx context.Context, t *transfer, etag string) (versio
 // remove deletes a file that the source has deleted. It keeps one that only an earlier bucket of the name has had,
 // because a store that is being restored lacks files too. So does one that has been salvaged.
 func (b *job) remove(ctx context.Context, key string, known *note) (outcome, error) {
-	if err := b.checkFilled(); err != nil {
+	if err := b.checkNotRestoring(ctx); err != nil {
 		return gone, err
 	}
 	guarded := known != nil && !b.AcceptLoss

@@ -35,6 +35,8 @@ type note struct {
 	Buckets string `json:",omitempty"`
 	// Guarded is set for a bucket that has been seen to refuse deletes for its restore.
 	Guarded bool `json:",omitempty"`
+	// Followed is set for a bucket that a run with this state has created.
+	Followed bool `json:",omitempty"`
 }
 
 type quiet struct{ pebble.Logger }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,8 +42,10 @@ type Mirror struct {
 
 	memory memory
 	// beganAtPoint is set if the source's cluster was known as the run began.
-	beganAtPoint bool
-	advancing    witness
+	beganAtPoint       bool
+	advancing, marking witness
+	// marked is when the run asked for the last mark in the source's history.
+	marked atomic.Pointer[time.Time]
 	// salvaged and toSalvaged are those of the source and the destination, as the run began.
 	salvaged, toSalvaged salvages
 	files                errgroup.Group

@@ -29,7 +29,8 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 		return nil, fmt.Errorf("listing the destination's buckets: %w", err)
 	}
 	names := slices.Sorted(maps.Keys(sources))
-	if names, err = m.withoutLater(names, sources, before); err != nil {
+	names, later, err := m.withoutLater(names, sources, before)
+	if err != nil {
 		return nil, err
 	}
 	if m.Bucket != "" {
@@ -38,7 +39,7 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 		}
 		names = []string{m.Bucket}
 	}
-	names = m.create(ctx, names, before)
+	names = m.create(ctx, names, before, later)
 	after, toSalvaged, err := m.To.buckets(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("listing the destination's buckets: %w", err)
@@ -49,6 +50,10 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 		b := &job{Mirror: m, place: place{name, born}, source: sources[name]}
 		if b.known, err = m.memory.recall(b.place, ""); err != nil || !exists {
 			m.count(ctx, api.File{Bucket: name}, gone, cmp.Or(err, errors.New("the destination does not list this bucket")))
+			continue
+		}
+		if err := b.seeThroughDate(ctx); err != nil {
+			m.count(ctx, api.File{Bucket: name}, gone, err)
 			continue
 		}
 		jobs = append(jobs, b)
@@ -74,20 +79,22 @@ func ofRestore() place { return place{"", -4} }
 
 // withoutLater leaves out of a restore what the destination's own backup has added to the source meanwhile:
 // a bucket that the source lacked at first, and that the destination had before it.
-func (m *Mirror) withoutLater(names []string, sources, destinations map[string]birth) ([]string, error) {
+// later has those that the source lacked at first, whether or not they are left out.
+func (m *Mirror) withoutLater(names []string, sources, destinations map[string]birth) (_ []string, later map[string]bool, _ error) {
 	if !m.Restore || m.Bucket != "" {
-		return names, nil
+		return names, nil, nil
 	}
 	first, err := m.memory.recall(ofRestore(), "")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if first == nil {
-		return names, m.memory.remember(ofRestore(), "", note{Buckets: strings.Join(names, "/")})
+		return names, nil, m.memory.remember(ofRestore(), "", note{Buckets: strings.Join(names, "/")})
 	}
-	atFirst := strings.Split(first.Buckets, "/")
+	atFirst, later := strings.Split(first.Buckets, "/"), map[string]bool{}
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, had := slices.BinarySearch(atFirst, name)
+		later[name] = !had
 		born, exists := destinations[name]
 		if had || !exists || m.AcceptRevival || born > sources[name]+birth(ripeAge.Milliseconds()) {
 			return false
@@ -96,7 +103,30 @@ func (m *Mirror) withoutLater(names []string, sources, destinations map[string]b
 		known, err := m.memory.recall(place{name, born}, "")
 		created, createdErr := m.memory.recall(unborn(name), "")
 		return known == nil && created == nil && err == nil && createdErr == nil
-	}), nil
+	}), later, nil
+}
+
+// seeThroughDate keeps a bucket's first date as its birth, if its store has only moved the date forward, as some do when files change.
+// The proof is a file that is listed just as it was. In a bucket that has been made anew, it would have a new date.
+func (b *job) seeThroughDate(ctx context.Context) error {
+	if b.Restore || b.From.datesRise || b.known == nil || b.source <= b.known.Source {
+		return nil
+	}
+	files, err := list(ctx, b.From, b.bucket)
+	for ; err == nil && files.look.exists(); err = files.advance(ctx) {
+		known, err := b.memory.recall(b.place, files.key)
+		if err != nil {
+			return err
+		}
+		if known != nil && known.Source == b.known.Source && known.From == files.look && !known.Unripe {
+			b.source = known.Source
+			return nil
+		}
+	}
+	if err != nil && statusOf(err) != http.StatusNotFound {
+		return fmt.Errorf("listing the source: %w", err)
+	}
+	return nil
 }
 
 // lineageOf returns a new lineage unless the source has kept a bucket since an earlier run, which proves that it is the same store.
@@ -116,8 +146,8 @@ func unborn(bucket string) place { return place{bucket, -1} }
 // restored is where a restore notes that it has created a bucket of this name.
 func restored(bucket string) place { return place{bucket, -2} }
 
-// create returns the names of the buckets that exist then.
-func (m *Mirror) create(ctx context.Context, names []string, existing map[string]birth) []string {
+// create returns the names of the buckets that exist then. It passes over a later one that the destination has deleted.
+func (m *Mirror) create(ctx context.Context, names []string, existing map[string]birth, later map[string]bool) []string {
 	var creating errgroup.Group
 	creating.SetLimit(transfers)
 	for i, name := range names {
@@ -125,7 +155,11 @@ func (m *Mirror) create(ctx context.Context, names []string, existing map[string
 			continue
 		}
 		creating.Go(func() error {
-			if err := m.createBucket(ctx, name); err != nil {
+			switch err := m.createBucket(ctx, name); {
+			case later[name] && hasCode(err, extension.BucketWasDeletedCode):
+				names[i] = ""
+				m.count(ctx, api.File{Bucket: name}, gone, m.memory.forget(unborn(name), ""))
+			case err != nil:
 				names[i] = ""
 				m.count(ctx, api.File{Bucket: name}, gone, fmt.Errorf("creating the bucket: %w", err))
 			}
@@ -177,7 +211,9 @@ func (b *job) begin(ctx context.Context, lineage birth) error {
 		return errors.New("this restore has not created the bucket, so it could bring back files that were deleted from it: " +
 			"begin the restore before baton import, or add --accept-revival")
 	}
-	if want := (note{Source: b.source, Lineage: lineage, Restored: ours, Guarded: b.guarded || b.ended}); known == nil || *known != want {
+	b.followed = !b.Restore && (created != nil && !created.Restored || known != nil && known.Followed)
+	want := note{Source: b.source, Salvaged: b.salvaged, Lineage: lineage, Restored: ours, Guarded: b.guarded || b.ended, Followed: b.followed}
+	if known == nil || *known != want {
 		if err := b.memory.remember(b.place, "", want); err != nil {
 			return err
 		}
@@ -204,7 +240,7 @@ func (m *Mirror) deletedBuckets(ctx context.Context, unlisted map[string]birth, 
 			source = 0 // which has had no file
 		}
 		if _, err := m.From.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &name}); statusOf(err) == http.StatusNotFound {
-			jobs = append(jobs, &job{Mirror: m, place: place{name, born}, source: source, emptied: true})
+			jobs = append(jobs, &job{Mirror: m, place: place{name, born}, source: source, known: known, emptied: true, followed: known.Followed})
 		} else if err != nil {
 			m.count(ctx, api.File{Bucket: name}, gone, fmt.Errorf("the source no longer lists this bucket: %w", err))
 		}

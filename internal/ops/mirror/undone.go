@@ -9,7 +9,10 @@ import (
 
 // What is left to go by when no note tells a loss from a change. A backup's state may have gone with its cluster.
 
-// mayBeUndone reports whether a cluster's file may be older than its backup's. Only a salvage puts a file back.
+// isBlind reports whether the source's cluster could have gone back to snapshots between an unnoted copy and the state's first point.
+func (b *job) isBlind() bool { return b.From.datesRise && !b.followed }
+
+// mayBeUndone reports whether a cluster's file may be older than its backup's. Only a salvage or a rollback puts a file back.
 func (b *job) mayBeUndone(ctx context.Context, cluster, vault *Store, key string) (bool, error) {
 	// In this order, the time between the two calls can only make the cluster's file seem older.
 	backup, err := vault.head(ctx, b.bucket, key)
@@ -27,7 +30,7 @@ func (b *job) mayBeUndone(ctx context.Context, cluster, vault *Store, key string
 	if err != nil {
 		return false, fmt.Errorf("comparing: %w", err)
 	}
-	return salvaged != "", nil
+	return salvaged != "" || b.isBlind(), nil
 }
 
 // updateUnknown is for a file of the destination that no run remembers.
@@ -37,7 +40,7 @@ func (b *job) updateUnknown(ctx context.Context, p pair) (outcome, error) {
 	case err != nil:
 		return gone, err
 	case undone:
-		return gone, kept("the source has been salvaged, and its version may be older")
+		return gone, kept("the source has been salvaged or may have gone back, and its version may be older")
 	}
 	return b.update(ctx, p)
 }
@@ -47,12 +50,23 @@ func (b *job) checkNotRestoring(ctx context.Context) error {
 	if !b.From.datesRise || b.emptied {
 		return nil
 	}
-	switch restoring, _, err := b.From.restoring(ctx, b.bucket); {
-	case err != nil && statusOf(err) != http.StatusNotFound:
-		return fmt.Errorf("reading: %w", err)
-	case restoring:
+	if b.restoring.Load() == nil {
+		if err := b.askingRestoring.share(ctx, b.askRestoring); err != nil {
+			return err
+		}
+	}
+	if *b.restoring.Load() {
 		return fmt.Errorf("%w: the source's bucket is being restored: finish that restore", errKept)
 	}
+	return nil
+}
+
+func (b *job) askRestoring(ctx context.Context) error {
+	restoring, _, err := b.From.restoring(ctx, b.bucket)
+	if err != nil && statusOf(err) != http.StatusNotFound {
+		return fmt.Errorf("reading: %w", err)
+	}
+	b.restoring.Store(&restoring)
 	return nil
 }
 
@@ -60,6 +74,9 @@ func (b *job) checkNotRestoring(ctx context.Context) error {
 func (b *job) checkDeleted(ctx context.Context, key string, absent version) error {
 	if absent.salvaged != "" {
 		return kept("the source has been salvaged, and may have lost this file")
+	}
+	if b.isBlind() {
+		return kept("this state has no note of this file, and cannot tell whether the source has gone back and lost it")
 	}
 	copied, err := b.To.head(ctx, b.bucket, key)
 	if err != nil {

@@ -1,8 +1,11 @@
 package api
 
 import (
-	"baton.example/baton/internal/proto/config"
+	"fmt"
+	"reflect"
 	"slices"
+
+	"baton.example/baton/internal/proto/config"
 )
 
 // The commands behind export and import.
@@ -20,6 +23,7 @@ const ExportFormat = 1
 type Export struct {
 	Format  int      `json:"format"`
 	Cluster uint64   `json:"cluster,string,omitempty"` // as in Status; only a file that export has written has it
+	Point   string   `json:"point,omitempty"`          // likewise, as in History
 	Buckets []Bucket `json:"buckets"`
 	Keys    []Key    `json:"keys"`
 }
@@ -33,11 +37,39 @@ func (e *Export) Continues(earlier *Export) bool {
 		ruled := func(b Bucket) bool { return b.IsRuled() }
 		return !slices.ContainsFunc(earlier.Buckets, ruled) || slices.ContainsFunc(e.Buckets, ruled)
 	}
+	present := e.accessKeys()
+	return slices.ContainsFunc(earlier.Keys, func(k Key) bool { return present[k.AccessKey] })
+}
+
+func (e *Export) accessKeys() map[string]bool {
 	present := map[string]bool{}
 	for _, k := range e.Keys {
 		present[k.AccessKey] = true
 	}
-	return slices.ContainsFunc(earlier.Keys, func(k Key) bool { return present[k.AccessKey] })
+	return present
+}
+
+// Undoes names the keys, quotas and CORS rules that e does not have as an earlier export has them.
+func (e *Export) Undoes(earlier *Export) (names []string) {
+	keys, buckets := e.accessKeys(), map[string]Bucket{}
+	for _, k := range earlier.Keys {
+		if !keys[k.AccessKey] {
+			names = append(names, fmt.Sprintf("the key %s (%q)", k.AccessKey, k.Name))
+		}
+	}
+	for _, b := range e.Buckets {
+		buckets[b.Bucket] = b
+	}
+	for _, was := range earlier.Buckets {
+		is := buckets[was.Bucket]
+		if is.MaxBytes != was.MaxBytes || is.MaxFiles != was.MaxFiles {
+			names = append(names, "the quota of "+was.Bucket)
+		}
+		if !reflect.DeepEqual(is.Rules(), was.Rules()) {
+			names = append(names, "the CORS rules of "+was.Bucket)
+		}
+	}
+	return names
 }
 
 // Imported is the result of an import, or of a part of one.

@@ -7,6 +7,8 @@ type StatusQuery struct {
 	// RollCall, unless it is zero, is a token that the command has drawn. When a controller first sees it, it asks every server
 	// to report anew, and to compare what it holds with its peers. The Status says who has yet to.
 	RollCall uint64 `json:"roll_call,omitempty"`
+	// Since, unless it is nil, asks for the Status's History. It is an earlier Point, or empty.
+	Since *string `json:"since,omitempty"`
 }
 
 // Unanswered names the servers with routes or slots that have yet to answer a roll call.

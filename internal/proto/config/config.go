@@ -91,7 +91,7 @@ type Token uint64
 // keptTokens is how many tokens a config remembers besides those of its buckets.
 const keptTokens = 1024
 
-// Spent reports whether a call has lately set CORS rules, or created a bucket that has lately been deleted.
+// Spent reports whether a call has lately set CORS rules, marked the history, or created a bucket that has lately been deleted.
 func (c *Config) Spent(token Token) bool { return slices.Contains(c.spent, token) }
 
 // Created reports whether a call has created its bucket, which may have been deleted since.

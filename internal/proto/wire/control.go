@@ -154,6 +154,8 @@ const (
 	// BeginRestore is CreateBucket for a bucket that is marked as Restoring, and EndRestore clears that mark.
 	BeginRestore
 	EndRestore
+	// MarkHistory names no bucket, and only spends its token. A controller that does not know it answers Absent.
+	MarkHistory
 )
 
 // BucketChange asks the controller to act on a bucket. The reply's Version is a config that shows the outcome.

@@ -119,6 +119,12 @@ func (s *Service) mayChange(bucket record.BucketID) error {
 	return nil
 }
 
+// MarkHistory makes a version of the config that no earlier snapshot has, or can come to have.
+func (s *Service) MarkHistory() error {
+	_, err := s.Records.ChangeBucket(wire.BucketChange{Action: wire.MarkHistory}, nil)
+	return err
+}
+
 // Config returns the newest config that this server has.
 func (s *Service) Config() *config.Config { return s.Records.Config() }
 
