@@ -379,8 +379,13 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A snapshot from within a backup let the next one delete the only copies](a-snapshot-during-a-backup.md)
 - [An upgraded cluster refused the daily export for good](an-export-refused-after-an-upgrade.md)
 - [After a rollback, the daily export dropped the newer keys](an-export-after-a-rollback.md)
+- [After a rollback, the export took quotas back, and dropped an upgraded cluster's keys](rules-that-went-back-in-the-export.md)
+- [Three rollbacks that the backup did not notice](rollbacks-that-the-backup-missed.md)
 - [An upgrade during a backup kept a deleted bucket's files](an-upgrade-during-a-backup.md)
 - [A restore never succeeded once the backup had copied a new bucket](a-restore-that-met-its-own-backup.md)
+- [One failed call kept all of a bucket's deleted files in the vault](a-failure-that-the-backup-remembered.md)
+- [A repeated restore failed on a bucket that had come and gone meanwhile](a-restore-that-met-a-deleted-bucket.md)
+- [A deleted bucket stayed in the vault, and a restore made it again](a-deleted-bucket-in-the-vault.md)
 - [A backup advised `--accept-loss` for files that a restore had yet to bring](a-loss-accepted-during-a-restore.md)
 - [A move from `rclone serve s3` left an overwritten file stale](bucket-dates-that-move.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)

@@ -1,4 +1,4 @@
-# After every machine went back to a snapshot, the backup destroyed all that was newer (partly open)
+# After every machine went back to a snapshot, the backup destroyed all that was newer
 
 **Found by** a tester (a model). The control members went back with the servers, so nothing needed a salvage. The daily mirror then deleted and replaced the newer files in the vault, and succeeded.
 
@@ -9,6 +9,6 @@ It also keeps a file whose date in Baton has gone back by over 4 s.
 
 **Cost.** Four more ListBuckets in each run.
 
-**What is left.** A missing file is still believed if the state is lost too, if the config did not change between the snapshots and the last backup, or if it has since gone 16,384 versions past that backup's.
+**What was left.** A missing file was still believed if the state was lost too, if the config had not changed, or after 16,384 more versions. [A later fix](rollbacks-that-the-backup-missed.md) deals with those.
 
-**Test.** `TestABackupKeepsWhatWasLostWhenEveryDiskWentBack`. `TestABackupWithNoStateKeepsWhatWasLostWhenEveryDiskWentBack` shows the first of those, and is expected to fail.
+**Test.** `TestABackupKeepsWhatWasLostWhenEveryDiskWentBack`.

@@ -6,7 +6,7 @@
 
 **Cause.** The restore took every bucket in the vault for one that it had to fill.
 
-**Fix.** From its first run until one succeeds, a restore remembers the vault's buckets. It passes over a later one that the cluster had first. A run after the successful one refuses it again, so that an old state hides no loss. So does any run if the cluster has deleted it, which is a known issue.
+**Fix.** From its first run until one succeeds, a restore remembers the vault's buckets. It passes over a later one that the cluster had first. A run after the successful one refuses it again, so that an old state hides no loss. One that the cluster has deleted needed [a later fix](a-restore-that-met-a-deleted-bucket.md).
 
 **Cost.** One more note in the state.
 
