@@ -285,7 +285,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A Complete acknowledged a file whose parts were lost](a-complete-of-lost-parts.md)
 - [A backup that had lost its state emptied the vault](a-backup-with-no-state.md)
 - [After a salvage, a backup replaced a file that had been busy](a-backup-of-a-file-that-was-being-saved.md)
-- [After every machine went back to a snapshot, the backup destroyed all that was newer (partly open)](a-backup-after-every-disk-went-back.md)
+- [After every machine went back to a snapshot, the backup destroyed all that was newer](a-backup-after-every-disk-went-back.md)
 - [A new disk made the backup report a salvage](a-salvage-that-never-happened.md)
 - [A bound on waits had been raised to fit the code](a-bound-that-had-been-raised.md)
 - [A condemned bucket refuses while the control plane is down (open)](a-condemned-bucket-with-no-control-plane.md)
