@@ -4,7 +4,7 @@
 
 **How it showed.** Every machine went back to a snapshot, and the next backup deleted the newer files from the vault and exited 0.
 
-**Cause.** The witness is a point of the config's history in the mirror's state. The snapshot had that very point if the config had not changed since. The state could be lost. And a config recognises only its last 16,384 versions.
+**Cause.** The witness is a point of the config's history in the mirror's state. The snapshot had that very point if the config had not changed since. The state could be lost. And a config recognises only its last 16,384 versions, which a busy cluster makes in under a day.
 
 **Fix.**
 
@@ -14,6 +14,6 @@
 
 **Cost.** One version of the config for a run that copies anything, and about one more in 4 s while it copies files that have just been saved. A key that may read everything can cause four versions a second. A run with no state, or with a point that is too old, names files that were only deleted, until one run with `--accept-loss`.
 
-**Limit.** The mirror goes by a file's date, with 4 s to spare, to tell whether a mark came after it.
+**Limit.** The mirror goes by a file's date, with 4 s to spare, to tell whether a mark came after it. A backup whose key may not read everything makes no marks.
 
 **Tests.** `TestABackupMarksTheHistoryBeforeItCopiesANewFile`, `TestABackupWithNoStateKeepsWhatWasLostWhenEveryDiskWentBack`, `TestAPointTellsARollbackHoweverLongAgoItWas`.

@@ -54,6 +54,10 @@ func TestABackupMarksTheHistoryBeforeItCopiesANewFile(t *testing.T) {
 	}
 	mirrored(t, from, vault.File, state, "0 copied, 1 unchanged, 0 deleted", "--delete")
 	same(t, "the mark after a run that copied nothing", token(), marked)
+	same(t, "the export", c.tries("export --to "+filepath.Join(t.TempDir(), "teams.json")), "")
+	if token() == marked {
+		t.Error("the export has not marked the history")
+	}
 }
 
 // snapshot restarts every process, and returns what puts them all back to that moment.

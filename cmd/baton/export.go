@@ -47,7 +47,7 @@ func saveExport(c *connection, path string, export *api.Export) error {
 	if err != nil {
 		return err
 	}
-	export.Cluster, export.Point = status.Cluster, status.History.Point
+	export.Cluster = status.Cluster
 	if !export.Continues(&earlier) {
 		return fmt.Errorf("kept %s, since this cluster has none of its keys or rules: run baton import on it, or remove it", path)
 	}
@@ -61,10 +61,15 @@ func saveExport(c *connection, path string, export *api.Export) error {
 		}
 	}
 	// A controller that gives no point may be of a snapshot from before the upgrade.
-	wentBack := status.History.WentBack || earlier.Point != "" && export.Point == ""
+	wentBack := status.History.WentBack || earlier.Point != "" && status.History.Point == ""
 	if undone := export.Undoes(&earlier); wentBack && len(undone) > 0 {
 		return fmt.Errorf("kept %s, since this cluster may have gone back to snapshots, and differs from it in %s: "+
 			"set those as the file has them, or move it away", path, strings.Join(undone, ", "))
+	}
+	if status.History.Point != "" {
+		if export.Point, err = c.operator.MarkHistory(); err != nil {
+			return err
+		}
 	}
 	var text bytes.Buffer
 	showJSON(&text, export)

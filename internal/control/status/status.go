@@ -223,5 +223,5 @@ func (v *View) countFiles(s *api.Status, c *config.Config) {
 func historySince(c *config.Config, earlier string) api.History {
 	since, ok := config.ParsePoint(earlier)
 	own := since.Cluster == c.Cluster.Random || c.Founded < config.FoundedFormat
-	return api.History{Point: c.Point().String(), WentBack: ok && own && !c.HasBeenAt(since)}
+	return api.History{Point: c.Point().String(), WentBack: ok && own && !c.HasMarksOf(since)}
 }

@@ -116,6 +116,18 @@ func (c *Client) Lacks(export *api.Export) (bool, error) {
 	return false, nil
 }
 
+// MarkHistory returns a point that no earlier snapshot has.
+func (c *Client) MarkHistory() (string, error) {
+	if _, err := call[struct{}](c, api.CommandMarkHistory, config.Token(c.rt.Uint64()), patience); err != nil {
+		return "", err
+	}
+	status, err := c.StatusSince("")
+	if err != nil {
+		return "", err
+	}
+	return status.History.Point, nil
+}
+
 // Import creates the buckets, keys, quotas and CORS rules that are missing, and were not removed here.
 // It changes nothing unless the whole export is valid. If it is interrupted, running it again finishes it.
 func (t Teams) Import(export *api.Export) (*api.Imported, error) {

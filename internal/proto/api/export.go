@@ -13,6 +13,7 @@ const (
 	CommandBuckets      = "bucket list"   // BucketsQuery to a list of Bucket, which is empty after the last
 	CommandImportBucket = "import bucket" // takes a Bucket
 	CommandLacks        = "import lacks"  // a part of an Export to a bool: whether an import would still add something of it
+	CommandMarkHistory  = "export mark"   // takes a random config.Token
 	CommandImportKey    = "import key"    // takes an ImportKey
 )
 

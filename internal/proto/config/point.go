@@ -34,13 +34,12 @@ func ParsePoint(text string) (p Point, ok bool) {
 	return p, len(hash) == len(p.Hash)
 }
 
-// HasBeenAt reports whether c is sure to have the point in its history.
-func (c *Config) HasBeenAt(p Point) bool {
-	_, recalls := c.earlier.Get(p.Version)
-	return p.Cluster == c.Cluster.Random && (recalls || p.Version == c.Version) && !c.Contradicts(p.Version, p.Hash)
-}
-
-// HasMarksOf reports whether c is sure to have every mark that was made up to the point. It looks further back than HasBeenAt.
+// HasMarksOf reports whether c is sure to have every mark that was made up to the point.
+// The hashes of a busy cluster reach back less than a day, and beyond them only the token tells.
 func (c *Config) HasMarksOf(p Point) bool {
-	return c.HasBeenAt(p) || p.Version+KeptHashes < c.Version && c.Spent(p.Token)
+	if p.Cluster != c.Cluster.Random || p.Version > c.Version || c.Contradicts(p.Version, p.Hash) {
+		return false
+	}
+	_, recalls := c.earlier.Get(p.Version)
+	return recalls || p.Version == c.Version || p.Token == 0 || c.Spent(p.Token)
 }

@@ -17,18 +17,21 @@ func TestAPointTellsARollbackHoweverLongAgoItWas(t *testing.T) {
 		t.Fatalf("read %v as %v", marked.Point(), point)
 	}
 	for name, test := range map[string]struct {
-		config         *Config
-		been, hasMarks bool
+		config *Config
+		want   bool
 	}{
-		"there":              {marked, true, true},
-		"later":              {after(marked, 3), true, true},
-		"much later":         {after(marked, KeptHashes+1), false, true},
-		"back":               {snapshot, false, false},
-		"back, and marked":   {after(snapshot, 0, 3), false, false},
-		"back, and far past": {after(snapshot, KeptHashes+2), false, false},
+		"there":              {marked, true},
+		"later":              {after(marked, 3), true},
+		"much later":         {after(marked, KeptHashes+1), true},
+		"back":               {snapshot, false},
+		"back, and marked":   {after(snapshot, 0, 3), false},
+		"back, and far past": {after(snapshot, KeptHashes+2), false},
 	} {
-		if been, hasMarks := test.config.HasBeenAt(point), test.config.HasMarksOf(point); been != test.been || hasMarks != test.hasMarks {
-			t.Errorf("%s: got %v and %v, want %v and %v", name, been, hasMarks, test.been, test.hasMarks)
+		if got := test.config.HasMarksOf(point); got != test.want {
+			t.Errorf("%s: got %v, want %v", name, got, test.want)
 		}
+	}
+	if unmarked := sample(t); !after(unmarked, KeptHashes+1).HasMarksOf(unmarked.Point()) {
+		t.Error("an old point with no mark counts as a rollback")
 	}
 }
