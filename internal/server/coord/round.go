@@ -70,6 +70,9 @@ func (w *writer) round() error {
 	began := w.Runtime.Elapsed()
 	winner, err := w.prepareOrYield(ballot, w.seen)
 	w.inLine += w.Runtime.Elapsed() - began
+	if errors.Is(err, errBelowPromise) && w.If == nil {
+		return w.afterLostRound(&winner)
+	}
 	if err != nil {
 		return err
 	}
@@ -97,6 +100,19 @@ func (w *writer) round() error {
 	return outcome
 }
 
+// afterLostRound ends a plain write if the record that its lost round has seen leaves it nothing to do. Other plain writes
+// take no turns, so on a busy key they would pass each of its ballots. The write gains no right to commit here.
+func (w *writer) afterLostRound(seen *record.Record) error {
+	switch {
+	case !seen.Origin.Above(w.Value.Version):
+	case w.exposure == unsent:
+		return cmp.Or(w.yieldTo(seen), errBelowPromise)
+	case len(seen.Lineage) == 0:
+		return w.lookBack(w.Value.Version, errBelowPromise)
+	}
+	return errBelowPromise
+}
+
 // prepare is the first half of a round: it leaves a promise on two owners, and returns the highest record.
 func (o *op) prepare(ballot record.Version) (record.Record, error) {
 	return o.prepareOrYield(ballot, nil)
@@ -104,9 +120,9 @@ func (o *op) prepare(ballot record.Version) (record.Record, error) {
 
 // prepareOrYield is prepare for a request that has just looked, and would rather look again than follow a rival's round with its own.
 // A plain query then usually ends it, and takes no sync. It gives way after that query, so it needs no backoff.
+// With an error, the record is the highest that the round has seen, if any, and may be unconfirmed.
 func (o *op) prepareOrYield(ballot record.Version, seen *findings) (record.Record, error) {
-	var t *findings
-	err := o.awaitTurn(ballot, seen)
+	t, err := o.awaitTurn(ballot, seen)
 	if err == nil {
 		t, err = o.query(question{inline: fromAll, intent: wire.Promise, version: ballot})
 	}
@@ -120,21 +136,21 @@ func (o *op) prepareOrYield(ballot record.Version, seen *findings) (record.Recor
 	if seen != nil && errors.Is(err, errBelowPromise) {
 		err = errAgain
 	}
-	return record.Record{}, err
+	return t.winner, err
 }
 
 // awaitTurn returns once two owners have no other write under way on the key, or have given up waiting for it.
 // Any two rounds meet on one of them, so only one asks for promises at a time. Otherwise the later round would leave its promise
 // on the third owner, and repair could spread it to the others ahead of the earlier round's commit.
-func (o *op) awaitTurn(ballot record.Version, seen *findings) error {
+func (o *op) awaitTurn(ballot record.Version, seen *findings) (*findings, error) {
 	if o.config.Format < 3 {
-		return nil
+		return new(findings), nil
 	}
 	t, err := o.query(question{intent: wire.Turn, version: ballot})
 	if err == nil && (t.passes(ballot) || t.proposed >= ballot.Counter || seen != nil && t.promise.Above(seen.promise)) {
-		return errBelowPromise
+		err = errBelowPromise
 	}
-	return err
+	return t, err
 }
 
 // withdraw gives up a ballot's turn, so that no other round waits for its commit.

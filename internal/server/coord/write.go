@@ -87,7 +87,7 @@ func (o *op) put(req Write) (Written, error) {
 		err = w.endLate(w.run(w.pass))
 	}
 	if errors.Is(err, errBelowMark) && w.exposure == inDoubt {
-		err = w.lookBack()
+		err = w.lookBack(w.first, errBelowMark)
 	}
 	switch {
 	case errors.Is(err, errReplaced):
@@ -100,16 +100,17 @@ func (o *op) put(req Write) (Written, error) {
 	return Written{Key: w.key, Record: w.Value, Sent: w.hasSent(), Replaced: w.replaced}, err
 }
 
-// lookBack ends a write that the marks refuse, and that may not be sent again. It has succeeded all the same
-// if a read shows so. A read cannot show that it has failed, since its value may have been deleted and forgotten.
-func (w *writer) lookBack() error {
+// lookBack is for a write that may have been sent, and that the owners refuse. It has succeeded all the same if a read shows so,
+// by a value whose origin is no lower than least. Otherwise lookBack returns the refusal.
+// A read cannot show that the write has failed, since its value may have been deleted and forgotten.
+func (w *writer) lookBack(least record.Version, refusal error) error {
 	winner, err := (&reader{op: w.newOp(ByID(w.key))}).resolve()
-	if err == nil && !w.first.Above(winner.Origin) {
+	if err == nil && !least.Above(winner.Origin) {
 		if outcome := w.judge(&winner); outcome == nil || errors.Is(outcome, errReplaced) {
 			return outcome
 		}
 	}
-	return errBelowMark
+	return refusal
 }
 
 func (w *writer) hasSent() bool { return w.exposure == inDoubt || w.exposure == settled }
