@@ -339,6 +339,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A late DeleteBucket destroyed a later upload](a-late-deletion-and-a-later-upload.md)
 - [Under load, a pause switched off the guard against late writes](a-pause-that-excused-itself.md)
 - [Long writes were taken for late ones](long-writes-taken-for-late.md)
+- [A late write starved on a busy key](a-late-write-starved-on-a-busy-key.md)
 - [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
 - [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
