@@ -331,6 +331,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [HAProxy waited 2 s for a frozen server's handshake](haproxy-awaited-a-handshake.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
 - [Late calls of the Go client undid later ones](late-calls-of-the-go-client.md)
+- [Late calls undid a part that was committing](a-part-that-was-committing.md)
 - [A held-up write brought a file back after two moves](a-delete-that-two-moves-hid.md)
 - [A window that opened late let a deleted file back](a-window-that-opened-late.md)
 - [A held-back stream of the Go client brought a deleted file back](a-stream-that-outlasted-a-tombstone.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A part kept the version that was reserved before it was sent.
 
-**Fix.** A part takes its version at its commit. If another sending has come since its reservation, its client [must show that it is still there](late-calls-of-the-go-client.md).
+**Fix.** A part looks for other sendings at its commit. If one has come since its reservation, its client [must show that it is still there](late-calls-of-the-go-client.md).
 
 The first fix let an attempt that arrived after another sending keep its reserved version. A second tester (a model) showed that it then got 200 and never counted, even beside an abandoned sending: 5 of 5.
 

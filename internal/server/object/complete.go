@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -95,6 +96,12 @@ func (m *multipart) complete(req *Completion, watch *coord.Watch, waited func() 
 	if err != nil {
 		return record.Record{}, err
 	}
+	if err := m.yieldToDropped(req, file.Manifest, waited); err != nil {
+		if ended := m.giveBack(held, false); ended {
+			err = errPassed
+		}
+		return record.Record{}, err
+	}
 	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.first, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
 	w.Watch, w.Blind = watch, req.If == nil
 	w.Call.First = true // whether another attempt has made the file is for the condition to say
@@ -140,6 +147,22 @@ func (m *multipart) complete(req *Completion, watch *coord.Watch, waited func() 
 		err = errChanged
 	}
 	return record.Record{}, err
+}
+
+// yieldToDropped refuses a Complete that would drop a part which was sent after the Complete began, since its client may have
+// given up. The upload must be claimed: see confirmPart.
+func (m *multipart) yieldToDropped(req *Completion, file *record.Manifest, waited func() time.Duration) error {
+	age, reserved := waited, cmp.Or(req.Reserved, req.Since)
+	if reserved != nil {
+		age = func() time.Duration { return m.peers.ClusterTime().Sub(reserved.At.Std()) }
+	} else if !m.Records.Late(waited()) {
+		return nil
+	}
+	err := m.refuseIfSent(m.PartsPrefix(), age, func(p Part) bool { return !file.Names(m.ID, p.Part) })
+	if reserved != nil && errors.Is(err, coord.ErrLate) {
+		return coord.ErrReservationExpired // so a client that is still there starts again
+	}
+	return err
 }
 
 // lostToRival reports whether the write of a file has had no effect because of another write to its key.
@@ -209,7 +232,8 @@ func (s *Service) Abort(bucket string, u record.Upload) error {
 				return err
 			}
 		}
-		end := m.gated(coord.Write{}, func() error { return m.yieldToParts(m.PartsPrefix(), record.Version{}, waited) })
+		// A condition is asked after each round's promise, which confirmPart needs. The gate is not asked again once the write is in doubt.
+		end := m.gated(coord.Write{If: func(*record.Record) error { return m.yieldToParts(m.PartsPrefix(), record.Version{}, waited) }})
 		if _, err := m.swap(state.Origin, end); err != nil {
 			return err
 		}

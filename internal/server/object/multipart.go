@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -77,10 +78,15 @@ func bodiless(meta record.Meta) coord.Write {
 }
 
 // swap makes a write to the upload's record, if that is still the one that was written as from.
+// The write's own condition, if it has one, comes second.
 func (m *multipart) swap(from record.Version, w coord.Write) (record.Version, error) {
+	own := w.If
 	w.If = func(present *record.Record) error {
 		if !present.Live || present.Origin != from {
 			return errChanged
+		}
+		if own != nil {
+			return own(present)
 		}
 		return nil
 	}
@@ -117,14 +123,20 @@ type UploadInProgress interface {
 func (s *Service) Resume(bucket string, u record.Upload) (UploadInProgress, error) {
 	m, state, err := s.findUpload(bucket, u)
 	if err == nil && record.Claimed(&state) {
-		err = m.untilSteady(func() (err error) {
-			if state, err = m.state(); err == nil && record.Claimed(&state) {
-				err = m.awaitClaim(&state)
-			}
-			return err
-		})
+		state, err = m.awaitOpen()
 	}
 	return &resumed{m, state}, err
+}
+
+// awaitOpen returns the upload's record once no Complete has a claim on it, unless the upload has ended.
+func (m *multipart) awaitOpen() (state record.Record, err error) {
+	err = m.untilSteady(func() (err error) {
+		if state, err = m.state(); err == nil && record.Claimed(&state) {
+			err = m.awaitClaim(&state)
+		}
+		return err
+	})
+	return state, err
 }
 
 type resumed struct {
@@ -139,13 +151,12 @@ func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &stagedPart{of: u.multipart, number: number, stopRenewing: u.keepAlive(u.found)}
+	p := &stagedPart{of: u.multipart, part: record.Part{Number: number, Attempt: u.rt.Uint64()}, stopRenewing: u.keepAlive(u.found)}
 	if !u.Records.Late(u.waited()()) {
 		p.earlier = latest
 	}
-	// The sending that ends last counts, so none keeps its reserved version.
-	p.shared, req.Reserved, req.Since = cmp.Or(req.Reserved, req.Since), nil, nil
-	key := u.key(u.PartName(record.Part{Number: number, Attempt: u.rt.Uint64()}))
+	// A part keeps its reserved version, so it loses to a later sending that is still committing. twin finds those that have ended.
+	key := u.key(u.PartName(p.part))
 	p.content = content{Service: u.Service, req: req, ref: coord.ByID(key), key: key}
 	if err := p.store(); err != nil {
 		p.stopRenewing()
@@ -158,47 +169,77 @@ func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
 type stagedPart struct {
 	content
 	of           *multipart
-	number       uint16
+	part         record.Part
 	stopRenewing func()
-	// shared, if set, is the reservation that the attempts at its call have in common.
-	shared *coord.Reservation
 	// earlier, unless it is zero, is the origin of a sending that is known with no clock to have come before this one.
 	earlier record.Version
 }
 
 // Commit looks first whether the upload has ended, since the body may have taken hours.
-func (p *stagedPart) Commit(meta record.Meta) (record.Version, error) {
+func (p *stagedPart) Commit(meta record.Meta) (origin record.Version, err error) {
 	waited := p.waited()
 	if _, err := p.of.state(); err != nil {
-		return record.Version{}, err
+		return origin, err
 	}
-	if p.shared != nil {
-		if twin, err := p.twin(meta.ETag); err != nil || !twin.IsZero() {
-			return twin, err
+	stored, err := p.twin(meta.ETag)
+	if err == nil && stored.Origin.IsZero() {
+		p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.part.Number), p.earlier, waited) })
+		if p.outlastedWindow() {
+			p.req.Since = nil // or a long copy might never succeed
 		}
+		stored.Part = p.part
+		stored.Origin, err = p.content.Commit(meta)
 	}
-	p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.number), p.earlier, waited) })
-	return p.content.Commit(meta)
+	if err != nil {
+		return origin, err
+	}
+	return stored.Origin, p.of.confirmPart(stored.Part)
 }
 
-// twin returns the origin of a sending of the same bytes since the reservation, or zero. The call has then taken effect,
+// outlastedWindow reports whether the part is sent only once, and its route has a later window than its reservation's.
+func (p *stagedPart) outlastedWindow() bool {
+	route := p.Config().RouteOf(p.key)
+	return p.req.Since != nil && route != nil && route.Last().Num > p.req.Since.Version.Window
+}
+
+// twin returns a sending of the same bytes since the part's reservation, if there is one. The call has then taken effect,
 // and its client may have sent the part anew. If there are only other bytes, the client may have given up on this call:
 // it must say by a new reservation that it has not.
-func (p *stagedPart) twin(etag string) (origin record.Version, err error) {
+func (p *stagedPart) twin(etag string) (twin Part, err error) {
+	reserved := cmp.Or(p.req.Reserved, p.req.Since)
+	if reserved == nil {
+		return twin, nil
+	}
 	followed := false
-	err = p.of.eachPart(p.of.NumberPrefix(p.number), "", func(other Part) bool {
-		if other.Origin.Above(p.shared.Version) {
+	err = p.of.eachPart(p.of.NumberPrefix(p.part.Number), "", func(other Part) bool {
+		if other.Origin.Above(reserved.Version) {
 			followed = true
 			if other.Meta.ETag == etag {
-				origin = other.Origin
+				twin = other
 			}
 		}
-		return origin.IsZero()
+		return twin.Origin.IsZero()
 	})
-	if err == nil && followed && origin.IsZero() {
+	if err == nil && followed && twin.Origin.IsZero() {
 		err = coord.ErrReservationExpired
 	}
-	return origin, err
+	return twin, err
+}
+
+// confirmPart returns nil if a committed part may be acknowledged. An Abort or a Complete marks the upload's record and then
+// lists the parts, and a part commits and then reads that record. So one of the two sees the other.
+func (m *multipart) confirmPart(p record.Part) error {
+	_, err := m.awaitOpen()
+	if errors.Is(err, ErrNoSuchUpload) {
+		var file record.Record
+		if file, err = m.read(m.File); err == nil && !file.Manifest.Names(m.ID, p) {
+			return ErrNoSuchUpload
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", coord.ErrIndeterminate, err)
+	}
+	return nil
 }
 
 // yieldToParts refuses a late call if a part whose name has a prefix has been sent since it arrived. None up to earlier has.
@@ -207,9 +248,14 @@ func (m *multipart) yieldToParts(prefix string, earlier record.Version, waited f
 	if !m.Records.Late(waited()) {
 		return nil
 	}
+	return m.refuseIfSent(prefix, waited, func(p Part) bool { return p.Origin.Above(earlier) })
+}
+
+// refuseIfSent returns ErrLate if a part that a call would undo has been sent within the call's age.
+func (m *multipart) refuseIfSent(prefix string, age func() time.Duration, undoes func(Part) bool) error {
 	followed := false
 	err := m.eachPart(prefix, "", func(p Part) bool {
-		followed = p.Origin.Above(earlier) && m.Records.Within(waited(), config.Time(p.Origin.Counter))
+		followed = undoes(p) && m.Records.Within(age(), config.Time(p.Origin.Counter))
 		return !followed
 	})
 	if followed {

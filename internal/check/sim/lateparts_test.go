@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/check/s3test"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+// lateScene is an upload with one part, on which a call is given up. Its server gets the call only when a later part is on its way.
+type lateScene struct {
+	*script
+	u       *upload
+	late    *node
+	givenUp time.Duration
+}
+
+func newLateScene(t *testing.T) *lateScene {
+	s := &lateScene{script: newScript(t), u: &upload{Upload: record.Upload{File: "parts"}}}
+	s.late = s.outsider()
+	s.do(t, s.late, func(c *object.Service) (err error) {
+		if s.u.ID, err = c.CreateUpload(filesBucket, s.u.File, nil, nil); err != nil {
+			return err
+		}
+		return s3test.WritePart(c, filesBucket, s.u.Upload, 1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{})
+	})
+	s.wait(time.Second)
+	s.givenUp = s.Elapsed()
+	return s
+}
+
+func (s *lateScene) reserve(name string, swap bool) (r *coord.Reservation) {
+	s.do(s.t, s.late, func(c *object.Service) (err error) {
+		r = new(coord.Reservation)
+		if swap {
+			*r, err = c.ReserveSwap(filesBucket, name, nil)
+		} else {
+			*r, err = c.Reserve(filesBucket, name)
+		}
+		return err
+	})
+	return r
+}
+
+// dated makes a call as one that arrived when the scene began.
+func (s *lateScene) dated(call func(*object.Service) error) func(*object.Service) error {
+	return func(c *object.Service) error {
+		return call(c.For(object.Caller{Waited: func() time.Duration { return s.Elapsed() - s.givenUp }}))
+	}
+}
+
+func (s *lateScene) abortIt(c *object.Service) error { return c.Abort(filesBucket, s.u.Upload) }
+
+// completeFirst makes a file of the first parts.
+func (s *lateScene) completeFirst(parts int, r *coord.Reservation) func(*object.Service) error {
+	return func(c *object.Service) error {
+		_, err := c.Complete(object.Completion{Bucket: filesBucket, Upload: s.u.Upload, ETag: "file", Reserved: r,
+			Assemble: func(_ []record.Header, stored []object.Part) (named []record.Part, _ record.Meta, _ error) {
+				for _, p := range stored[:parts] {
+					named = append(named, p.Part)
+				}
+				return named, record.Meta{ETag: "file", Headers: []record.Header{{Value: "of no put in the history"}}}, nil
+			}})
+		return err
+	}
+}
+
+// beginPart sends the later part, and returns once that is at its commit. finish lets it go on, and returns its answer.
+func (s *lateScene) beginPart(held func(*node) requests) (finish func() error) {
+	s.wait(time.Second)
+	n, arrived, ended := s.outsider(), false, false
+	var answer error
+	lift := s.block(func(p *world.Packet) bool {
+		arrived = arrived || commits().from(n)(p)
+		return held(n)(p)
+	})
+	s.on(n, func(c *object.Service) { answer, ended = sendPartOf(s.u, "later", nil)(c), true })
+	s.until("the later part's commit", func() bool { return arrived })
+	return func() error {
+		lift()
+		s.until("the later part's answer", func() bool { return ended })
+		return answer
+	}
+}
+
+func itsCommits(n *node) requests { return commits().from(n) }
+
+// laterCounts returns an error unless the upload is open, and has the later part.
+func (s *lateScene) laterCounts() error {
+	return s.try(s.late, func(c *object.Service) error {
+		parts, _, err := c.Parts(filesBucket, s.u.Upload, 99, 1)
+		if err == nil && parts[0].Meta.ETag != "later" {
+			err = fmt.Errorf("%q counts", parts[0].Meta.ETag)
+		}
+		return err
+	})
+}
+
+// besideACommit makes the late call while the later part commits. The part must then count, unless it is told that the upload has ended.
+func (s *lateScene) besideACommit(call func(*object.Service) error) (answer, undone error) {
+	finish := s.beginPart(itsCommits)
+	succeeds(s.t, s.try(s.late, call))
+	if answer = finish(); answer == nil {
+		undone = s.laterCounts()
+	}
+	return answer, undone
+}
+
+func (s *lateScene) reservePart() *coord.Reservation {
+	return s.reserve(s.u.PartName(record.Part{Number: 99}), false)
+}
+
+func (s *lateScene) sendOnce(r *coord.Reservation) func(*object.Service) error {
+	return func(c *object.Service) error {
+		w := object.Write{Body: blob.From(strings.NewReader("late")), Size: 4, Since: r}
+		return s3test.WritePart(c, filesBucket, s.u.Upload, 99, w, record.Meta{ETag: "late"})
+	}
+}
+
+func TestALatePartUndoesNoneThatIsCommitting(t *testing.T) {
+	t.Run("reserved", func(t *testing.T) {
+		s := newLateScene(t)
+		succeeds(t, errors.Join(s.besideACommit(sendPartOf(s.u, "late", s.reservePart()))))
+	})
+	t.Run("sent once", func(t *testing.T) {
+		s := newLateScene(t)
+		succeeds(t, errors.Join(s.besideACommit(s.sendOnce(s.reservePart()))))
+	})
+}
+
+func TestALatePartWithNoReservedVersionUndoesNoneThatIsCommitting(t *testing.T) {
+	for name, late := range map[string]func(*lateScene) func(*object.Service) error{
+		"a plain client's": func(s *lateScene) func(*object.Service) error { return s.dated(sendPartOf(s.u, "late", nil)) },
+		"sent once, across a handover": func(s *lateScene) func(*object.Service) error {
+			r := s.reservePart()
+			s.plan(api.Move{})
+			s.awaitComplete()
+			s.wait(time.Second)
+			return s.sendOnce(r)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLateScene(t)
+			answer, undone := s.besideACommit(late(s))
+			succeeds(t, answer)
+			known.Bug(t, undone)
+		})
+	}
+}
+
+func TestAPartIsRefusedIfItsUploadEndsAsItCommits(t *testing.T) {
+	for name, end := range map[string]func(*lateScene) func(*object.Service) error{
+		"Abort":    func(s *lateScene) func(*object.Service) error { return s.dated(s.abortIt) },
+		"Complete": func(s *lateScene) func(*object.Service) error { return s.completeFirst(1, s.reserve(s.u.File, true)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLateScene(t)
+			if answer, _ := s.besideACommit(end(s)); !errors.Is(answer, object.ErrNoSuchUpload) || errors.Is(answer, coord.ErrIndeterminate) {
+				t.Errorf("the part got %v", answer)
+			}
+		})
+	}
+}
+
+func TestAPartSucceedsIfItsFileIsMadeBeforeItsAnswer(t *testing.T) {
+	s := newLateScene(t)
+	committed := false
+	finish := s.beginPart(func(n *node) requests {
+		return func(p *world.Packet) bool {
+			committed = committed || commits().from(n)(p)
+			return committed && queries().from(n)(p)
+		}
+	})
+	s.wait(100 * ms)
+	s.do(t, s.late, s.completeFirst(2, nil))
+	succeeds(t, finish())
+}
+
+func TestAnAbortThatStallsAtItsCommitUndoesNoLaterPart(t *testing.T) {
+	s := newLateScene(t)
+	n, stalled, ended := s.outsider(), false, false
+	lift := s.block(func(p *world.Packet) bool {
+		stalled = stalled || commits().from(n)(p)
+		return stalled && p.From == n.name && p.Request.Watch == nil
+	})
+	s.on(n, func(c *object.Service) { _, ended = s.abortIt(c), true })
+	s.until("the Abort's commit", func() bool { return stalled })
+	s.wait(time.Second)
+	s.do(t, s.late, sendPartOf(s.u, "later", nil))
+	lift()
+	s.until("the Abort's end", func() bool { return ended })
+	succeeds(t, s.laterCounts())
+}
+
+func TestALateCompleteDropsNoLaterPart(t *testing.T) {
+	for name, reserved := range map[string]bool{"reserved": true, "a plain client's": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newLateScene(t)
+			late, refusal := s.dated(s.completeFirst(1, nil)), coord.ErrLate
+			if reserved {
+				late, refusal = s.completeFirst(1, s.reserve(s.u.File, true)), coord.ErrReservationExpired
+			}
+			s.wait(time.Second)
+			s.do(t, s.outsider(), sendPartOf(s.u, "later", nil))
+			if err := s.try(s.late, late); !errors.Is(err, refusal) {
+				t.Errorf("the Complete got %v", err)
+			}
+			succeeds(t, s.laterCounts())
+			s.do(t, s.late, s.completeFirst(1, s.reserve(s.u.File, true))) // a client that is still there may leave the part out
+		})
+	}
+}
