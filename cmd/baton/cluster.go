@@ -86,7 +86,7 @@ func (c *connection) needSecret() error {
 }
 
 func (c *connection) withSecret() admin.Teams {
-	return admin.Teams{Client: c.operator, Secret: c.secret}
+	return admin.Teams{Client: c.operator, Secret: c.secret, HasNewest: c.hasNewestSecret}
 }
 
 // teams are the commands for which the holder of a credential borrows the console's secret.

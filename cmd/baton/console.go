@@ -75,6 +75,7 @@ func serveConsole(cmd *cobra.Command, cluster *local.Cluster, address string, tl
 		return "", nil, errors.Join(err, listener.Close())
 	}
 	page := console.New(c.operator, c.secret, log)
+	page.HasNewestSecret = c.hasNewestSecret
 	if active := c.secret.Active(); len(active) > 1 {
 		page.SecretInForce = func() bool { return len(accepting(active[0], cluster.Controls)) > 0 }
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -171,7 +172,16 @@ func (c *connection) lackingNewest(processes []local.Process) *rotation {
 
 // accepting names the processes that answer a holder of the secret.
 func accepting(s secret.Secret, processes []local.Process) []string {
-	network := rpc.NewClient(s.TLS())
+	return answering(s.TLS(), processes)
+}
+
+// hasNewestSecret reports whether a control member has no newer secret than the connection. No key derives from one before all have it.
+func (c *connection) hasNewestSecret() bool {
+	return len(answering(c.secret.StrictTLS(), c.cluster.Controls)) > 0
+}
+
+func answering(config *tls.Config, processes []local.Process) []string {
+	network := rpc.NewClient(config)
 	defer network.Close()
 	names := make([]string, len(processes))
 	var all sync.WaitGroup

@@ -23,6 +23,8 @@ const importsAtOnce = 64
 type Teams struct {
 	Client *Client
 	Secret secret.Secret
+	// HasNewest asks whether the cluster has no newer secret than those of Secret. It is nil if the caller knows that.
+	HasNewest func() bool
 }
 
 // NewKey is a key that has just been created.
@@ -88,10 +90,13 @@ func (t Teams) Export() (*api.Export, error) {
 		keys[i].Read, keys[i].Write = slices.DeleteFunc(k.Read, gone), slices.DeleteFunc(k.Write, gone)
 	}
 	secrets := t.Secret.ByDigest()
-	export.Keys = slices.DeleteFunc(keys, func(k api.Key) bool {
-		_, works := secrets[k.Secret]
-		return !works || (*api.ImportKey)(&k).Order().Check() != nil
-	})
+	ended := func(k api.Key) bool { _, works := secrets[k.Secret]; return !works }
+	// To the holder of an older secret file, the newest keys look ended too.
+	if slices.ContainsFunc(keys, ended) && t.HasNewest != nil && !t.HasNewest() {
+		return nil, errors.New("some keys derive from a secret that may be newer than the one in use here: " +
+			"export with the present secret file, or restart the console with it")
+	}
+	export.Keys = slices.DeleteFunc(keys, func(k api.Key) bool { return ended(k) || (*api.ImportKey)(&k).Order().Check() != nil })
 	return export, nil
 }
 

@@ -32,6 +32,8 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 type Console struct {
 	// SecretInForce is set during a rotation. It asks whether the cluster still accepts the older secret.
 	SecretInForce func() bool
+	// HasNewestSecret is for admin.Teams.
+	HasNewestSecret func() bool
 
 	operator *admin.Client
 	secret   secret.Secret

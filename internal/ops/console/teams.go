@@ -34,7 +34,7 @@ func (c *Console) serveTeams(mux *http.ServeMux) {
 		relay(w, revoked, err)
 	}))
 	mux.Handle("GET /api/v1/export", c.allow(config.ManageTeams, func(w http.ResponseWriter, _ *http.Request, v visitor) {
-		export, err := admin.Teams{Client: v.Client, Secret: c.secret}.Export()
+		export, err := admin.Teams{Client: v.Client, Secret: c.secret, HasNewest: c.HasNewestSecret}.Export()
 		relay(w, export, err)
 	}))
 }

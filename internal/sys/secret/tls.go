@@ -7,7 +7,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"math/big"
+	"slices"
 	"time"
 )
 
@@ -35,6 +37,18 @@ func (s Secret) TLS() *tls.Config {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
+}
+
+// StrictTLS is TLS for a client that also refuses a peer which has a newer secret. Such a peer's chain has a further link.
+func (s Secret) StrictTLS() *tls.Config {
+	config := s.TLS()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if !slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool { return len(chain) == 2 }) {
+			return errors.New("the peer has a newer secret")
+		}
+		return nil
+	}
+	return config
 }
 
 // PEM returns what TLS uses, for a library that takes it from files.
