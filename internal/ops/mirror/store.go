@@ -63,6 +63,7 @@ func NewStore(c *local.Cluster) (*Store, error) {
 	region := cmp.Or(c.Region, defaultRegion)
 	return &Store{region: region, Client: s3.New(s3.Options{
 		Region: region, UsePathStyle: true, EndpointResolverV2: endpoints, Logger: logging.Nop{},
+		APIOptions:  []func(*middleware.Stack) error{endpoints.addTo},
 		Credentials: credentials.NewStaticCredentialsProvider(strings.TrimSpace(c.AccessKey), strings.TrimSpace(c.SecretKey), ""),
 		HTTPClient: &http.Client{
 			Transport:     &http.Transport{TLSClientConfig: trust, DialContext: dial, MaxIdleConnsPerHost: 2 * transfers, DisableCompression: true},
@@ -107,8 +108,23 @@ type inTurn struct {
 	next     atomic.Uint64
 }
 
+// endpointKey marks an attempt's index into the endpoints, in its context.
+type endpointKey struct{}
+
+// addTo gives a call its own count of attempts. With a shared one, every retry could come back to the same dead server.
+func (t *inTurn) addTo(stack *middleware.Stack) error {
+	index := t.next.Add(1)
+	step := middleware.FinalizeMiddlewareFunc("NextEndpoint",
+		func(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+			index++
+			return next.HandleFinalize(context.WithValue(ctx, endpointKey{}, index), in)
+		})
+	return stack.Finalize.Insert(step, "Retry", middleware.After)
+}
+
 func (t *inTurn) ResolveEndpoint(ctx context.Context, p s3.EndpointParameters) (smithyendpoints.Endpoint, error) {
-	p.Endpoint = &t.urls[t.next.Add(1)%uint64(len(t.urls))]
+	index, _ := ctx.Value(endpointKey{}).(uint64)
+	p.Endpoint = &t.urls[index%uint64(len(t.urls))]
 	return t.resolver.ResolveEndpoint(ctx, p)
 }
 
