@@ -386,6 +386,10 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [One failed call kept all of a bucket's deleted files in the vault](a-failure-that-the-backup-remembered.md)
 - [A repeated restore failed on a bucket that had come and gone meanwhile](a-restore-that-met-a-deleted-bucket.md)
 - [A deleted bucket stayed in the vault, and a restore made it again](a-deleted-bucket-in-the-vault.md)
+- [A repeated restore succeeded with files missing](a-restore-repeated-after-a-rollback.md)
+- [A backup forgot its notes of a vault whose bucket dates move](a-vault-whose-bucket-dates-move.md)
+- [An export with an older secret file dropped live keys](an-export-with-an-older-secret.md)
+- [One dead server among a store's endpoints failed the mirror](a-mirror-beside-a-dead-endpoint.md)
 - [A backup advised `--accept-loss` for files that a restore had yet to bring](a-loss-accepted-during-a-restore.md)
 - [A move from `rclone serve s3` left an overwritten file stale](bucket-dates-that-move.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)

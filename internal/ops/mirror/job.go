@@ -58,7 +58,7 @@ func (b *job) run(ctx context.Context) error {
 		case !p.from.exists() && b.Delete:
 			b.start(ctx, file, func() (outcome, error) { return b.remove(ctx, p.key, known) })
 		case !p.from.exists():
-		case known != nil && b.Restore && known.Restored && known.Salvaged == b.toSalvaged:
+		case b.Restore && b.isRestored(p, known):
 			b.count(ctx, file, unchanged, nil)
 		case b.Restore:
 			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p, known) })

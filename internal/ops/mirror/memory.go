@@ -31,6 +31,9 @@ type note struct {
 	Lineage birth `json:",omitempty"`
 	// Restored is set once a restore has dealt with the file, or has begun on the bucket.
 	Restored bool `json:",omitempty"`
+	// InUse is set if the restore has dealt with the file in a bucket that took deletes, and Older if it has left a version that may be older.
+	InUse bool `json:",omitempty"`
+	Older bool `json:",omitempty"`
 	// Buckets is of a whole restore: the source's as it began, with slashes between.
 	Buckets string `json:",omitempty"`
 	// Guarded is set for a bucket that has been seen to refuse deletes for its restore.

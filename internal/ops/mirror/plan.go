@@ -47,8 +47,8 @@ func (m *Mirror) plan(ctx context.Context) (jobs []*job, _ error) {
 	m.toSalvaged = toSalvaged
 	for _, name := range names {
 		born, exists := after[name]
-		b := &job{Mirror: m, place: place{name, born}, source: sources[name]}
-		if b.known, err = m.memory.recall(b.place, ""); err != nil || !exists {
+		b := &job{Mirror: m, source: sources[name]}
+		if b.place, b.known, err = m.recallBucket(ctx, name, born); err != nil || !exists {
 			m.count(ctx, api.File{Bucket: name}, gone, cmp.Or(err, errors.New("the destination does not list this bucket")))
 			continue
 		}
@@ -218,6 +218,9 @@ func (b *job) begin(ctx context.Context, lineage birth) error {
 			return err
 		}
 	}
+	if err := b.notePlace(); err != nil {
+		return err
+	}
 	if created != nil && created.Restored {
 		if err := b.memory.remember(restored(b.bucket), "", *created); err != nil {
 			return err
@@ -230,7 +233,7 @@ func (b *job) begin(ctx context.Context, lineage birth) error {
 // A store that has taken the source's place may be in the middle of a restore, so on its word the files are only named as kept.
 func (m *Mirror) deletedBuckets(ctx context.Context, unlisted map[string]birth, lineage birth) (jobs []*job) {
 	for name, born := range unlisted {
-		known, err := m.memory.recall(place{name, born}, "")
+		at, known, err := m.recallBucket(ctx, name, born)
 		if err != nil || known == nil {
 			m.count(ctx, api.File{Bucket: name}, gone, err)
 			continue
@@ -240,7 +243,7 @@ func (m *Mirror) deletedBuckets(ctx context.Context, unlisted map[string]birth, 
 			source = 0 // which has had no file
 		}
 		if _, err := m.From.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &name}); statusOf(err) == http.StatusNotFound {
-			jobs = append(jobs, &job{Mirror: m, place: place{name, born}, source: source, known: known, emptied: true, followed: known.Followed})
+			jobs = append(jobs, &job{Mirror: m, place: at, source: source, known: known, emptied: true, followed: known.Followed})
 		} else if err != nil {
 			m.count(ctx, api.File{Bucket: name}, gone, fmt.Errorf("the source no longer lists this bucket: %w", err))
 		}

@@ -14,9 +14,31 @@ import (
 
 var errMayBeDeleted = fmt.Errorf("%w: it may have been deleted since an earlier run: to bring it back add --accept-revival", errKept)
 
+var errMayBeLost = fmt.Errorf("%w: it has gone since an earlier run, by a delete or because the destination has gone back: "+
+	"to bring it back give a new --state, or do without it by --accept-loss", errKept)
+
+// isRestored reports whether an earlier run has dealt with the file for good. If it is absent, that must be by a delete.
+// A bucket that refuses deletes has had none, and a cluster that goes back to before a file of its restore refuses them again.
+// A bucket that was in use gives no such sign.
+func (b *job) isRestored(p pair, known *note) bool {
+	return b.hasNoted(known) && (p.to.exists() || !b.guarded && !known.InUse)
+}
+
+func (b *job) hasNoted(known *note) bool {
+	return known != nil && known.Restored && known.Salvaged == b.toSalvaged
+}
+
 // restore writes a file that the destination lacks. It replaces none.
 func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error) {
 	result, present := unchanged, p.to.exists()
+	done := note{Source: b.source, Salvaged: b.toSalvaged, Restored: true}
+	if !present && !b.guarded && b.hasNoted(known) && !known.Older {
+		if !b.AcceptLoss {
+			return gone, errMayBeLost
+		}
+		return unchanged, b.memory.remember(b.place, p.key, done)
+	}
+	done.InUse = b.AcceptRevival && !b.guarded
 	if !present {
 		if mayBeDeleted := b.ended || !b.guarded && known != nil && known.Restored; mayBeDeleted && !b.AcceptRevival {
 			return gone, errMayBeDeleted
@@ -34,11 +56,13 @@ func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error)
 		}
 	}
 	if present && !b.AcceptLoss {
-		if err := b.checkNotUndone(ctx, p.key); err != nil {
+		older, err := b.checkNotUndone(ctx, p.key)
+		if err != nil {
 			return gone, err
 		}
+		done.Older = older
 	}
-	return result, b.memory.remember(b.place, p.key, note{Source: b.source, Salvaged: b.toSalvaged, Restored: true})
+	return result, b.memory.remember(b.place, p.key, done)
 }
 
 // fill has the destination check that the bucket still refuses deletes, since another run may have ended its restore.
@@ -73,11 +97,12 @@ func (b *job) endRestore(ctx context.Context) error {
 	return nil
 }
 
-// checkNotUndone fails if the destination's file may be older than the backup's.
-func (b *job) checkNotUndone(ctx context.Context, key string) error {
-	if undone, err := b.mayBeUndone(ctx, b.To, b.From, key); !undone {
-		return err
+// checkNotUndone reports whether the destination's file may be older than the backup's, and fails if a salvage may have made it so.
+func (b *job) checkNotUndone(ctx context.Context, key string) (older bool, _ error) {
+	older, undone, err := b.mayBeUndone(ctx, b.To, b.From, key)
+	if !undone {
+		return older, err
 	}
-	return fmt.Errorf("%w: the destination has been salvaged, and its version may be older than the backup's: "+
+	return true, fmt.Errorf("%w: the destination has been salvaged, and its version may be older than the backup's: "+
 		"delete it there and run again, or let it stand with --accept-loss", errKept)
 }

@@ -12,30 +12,31 @@ import (
 // isBlind reports whether the source's cluster could have gone back to snapshots between an unnoted copy and the state's first point.
 func (b *job) isBlind() bool { return b.From.datesRise && !b.followed }
 
-// mayBeUndone reports whether a cluster's file may be older than its backup's. Only a salvage or a rollback puts a file back.
-func (b *job) mayBeUndone(ctx context.Context, cluster, vault *Store, key string) (bool, error) {
+// mayBeUndone reports whether a cluster's file may be older than its backup's by their dates, and whether it may then have been put back.
+// Only a salvage or a rollback does that.
+func (b *job) mayBeUndone(ctx context.Context, cluster, vault *Store, key string) (older, undone bool, _ error) {
 	// In this order, the time between the two calls can only make the cluster's file seem older.
 	backup, err := vault.head(ctx, b.bucket, key)
 	if err != nil {
-		return false, fmt.Errorf("comparing: %w", err)
+		return false, false, fmt.Errorf("comparing: %w", err)
 	}
 	present, err := cluster.head(ctx, b.bucket, key)
 	if err != nil {
-		return false, fmt.Errorf("comparing: %w", err)
+		return false, false, fmt.Errorf("comparing: %w", err)
 	}
-	if !backup.exists() || !present.exists() || present.equals(backup) || present.savedAfter(backup) {
-		return false, nil
+	if !backup.exists() || !present.exists() || present.equals(backup) || present.savedAfter(backup) && !backup.mayBeBackdated(present) {
+		return false, false, nil
 	}
 	salvaged, err := cluster.salvages(ctx)
 	if err != nil {
-		return false, fmt.Errorf("comparing: %w", err)
+		return false, false, fmt.Errorf("comparing: %w", err)
 	}
-	return salvaged != "" || b.isBlind(), nil
+	return true, salvaged != "" || b.isBlind(), nil
 }
 
 // updateUnknown is for a file of the destination that no run remembers.
 func (b *job) updateUnknown(ctx context.Context, p pair) (outcome, error) {
-	undone, err := b.mayBeUndone(ctx, b.From, b.To, p.key)
+	_, undone, err := b.mayBeUndone(ctx, b.From, b.To, p.key)
 	switch {
 	case err != nil:
 		return gone, err

@@ -71,6 +71,17 @@ func (v version) savedAfter(other version) bool {
 	return v.age >= 0 && v.age+2*ripeAge < other.age
 }
 
+// mayBeBackdated reports whether a copy's date may be the one that an uploader gave as mtime, which some stores show instead of their own.
+// Such a store may forget the metadata, so then the original's counts.
+func (v version) mayBeBackdated(original version) bool {
+	const header = "X-Amz-Meta-Mtime"
+	if v.headers.Get(header) == "" {
+		return original.headers.Get(header) != ""
+	}
+	mtime, err := strconv.ParseFloat(v.headers.Get(header), 64)
+	return err == nil && int64(mtime) == v.Modified
+}
+
 // differsFrom names a header that other lacks or has another value for, if there is one.
 func (v version) differsFrom(other version) (name string) {
 	for name, values := range v.headers {
