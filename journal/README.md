@@ -390,6 +390,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A backup forgot its notes of a vault whose bucket dates move](a-vault-whose-bucket-dates-move.md)
 - [An export with an older secret file dropped live keys](an-export-with-an-older-secret.md)
 - [One dead server among a store's endpoints failed the mirror](a-mirror-beside-a-dead-endpoint.md)
+- [After a salvage during an upgrade, the backup deleted the lost files (partly open)](a-salvage-that-old-servers-hid.md)
 - [A backup advised `--accept-loss` for files that a restore had yet to bring](a-loss-accepted-during-a-restore.md)
 - [A move from `rclone serve s3` left an overwritten file stale](bucket-dates-that-move.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)

@@ -55,7 +55,7 @@ func (s *Store) standing(ctx context.Context, earlier, bucket string, options ..
 	if bucket != "" {
 		query.Prefix = &bucket
 	}
-	page, err := s.ListBuckets(ctx, query, options...)
+	page, err := s.askNewest(ctx, query, options...)
 	if err != nil {
 		return standing{}, fmt.Errorf("listing the source's buckets: %w", err)
 	}

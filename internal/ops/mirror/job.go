@@ -263,7 +263,7 @@ func (b *job) remove(ctx context.Context, key string, known *note) (outcome, err
 	if err != nil || present.exists() {
 		return gone, err
 	}
-	if guarded && known.Salvaged != present.salvaged {
+	if guarded && (known.Salvaged != present.salvaged || known.Salvaged != b.salvaged) { // a server of 0.3.0 tells of none
 		return gone, kept("the source has been salvaged or has gone back since it had this file, and may have lost it")
 	}
 	if known == nil && !b.AcceptLoss {

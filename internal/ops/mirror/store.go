@@ -40,7 +40,8 @@ const (
 // Store is an S3 store, and the key with which it is used.
 type Store struct {
 	*s3.Client
-	region string
+	region    string
+	endpoints *inTurn
 	// These are set by followHistory, for a source that is Baton.
 	rollbacks int
 	datesRise bool // a key's date never goes back there
@@ -61,7 +62,7 @@ func NewStore(c *local.Cluster) (*Store, error) {
 		endpoints.urls = append(endpoints.urls, u.String())
 	}
 	region := cmp.Or(c.Region, defaultRegion)
-	return &Store{region: region, Client: s3.New(s3.Options{
+	return &Store{region: region, endpoints: endpoints, Client: s3.New(s3.Options{
 		Region: region, UsePathStyle: true, EndpointResolverV2: endpoints, Logger: logging.Nop{},
 		APIOptions:  []func(*middleware.Stack) error{endpoints.addTo},
 		Credentials: credentials.NewStaticCredentialsProvider(strings.TrimSpace(c.AccessKey), strings.TrimSpace(c.SecretKey), ""),
@@ -108,14 +109,17 @@ type inTurn struct {
 	next     atomic.Uint64
 }
 
-// endpointKey marks an attempt's index into the endpoints, in its context.
+// endpointKey marks an attempt's index into the endpoints, in its context. A caller may set it, to choose where the attempts begin.
 type endpointKey struct{}
 
 // addTo gives a call its own count of attempts. With a shared one, every retry could come back to the same dead server.
 func (t *inTurn) addTo(stack *middleware.Stack) error {
-	index := t.next.Add(1)
+	index, chosen := t.next.Add(1), false
 	step := middleware.FinalizeMiddlewareFunc("NextEndpoint",
 		func(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+			if first, ok := ctx.Value(endpointKey{}).(uint64); ok && !chosen {
+				index, chosen = first, true
+			}
 			index++
 			return next.HandleFinalize(context.WithValue(ctx, endpointKey{}, index), in)
 		})
@@ -164,27 +168,48 @@ func (s *Store) salvagesIn(h http.Header) salvages {
 
 // salvages covers every salvage that an earlier call has met.
 func (s *Store) salvages(ctx context.Context) (salvages, error) {
-	page, err := s.ListBuckets(ctx, &s3.ListBucketsInput{MaxBuckets: aws.Int32(1)})
+	page, err := s.askNewest(ctx, &s3.ListBucketsInput{MaxBuckets: aws.Int32(1)})
 	if err != nil {
 		return "", err
 	}
 	return s.salvagesIn(rawHeaders(page.ResultMetadata)), nil
 }
 
+// askNewest lists buckets until a server answers that tells its history. One of 0.3.0 does not, nor does it tell of a salvage.
+// It tries every endpoint, and a lone one several times, since that may be a balancer.
+func (s *Store) askNewest(ctx context.Context, query *s3.ListBucketsInput, options ...func(*s3.Options)) (page *s3.ListBucketsOutput, err error) {
+	first := s.endpoints.next.Add(1)
+	for i := range uint64(max(len(s.endpoints.urls), attempts)) {
+		page, err = s.ListBuckets(context.WithValue(ctx, endpointKey{}, first+i), query, options...)
+		if err != nil || tellsHistory(page) {
+			break
+		}
+	}
+	return page, err
+}
+
+func tellsHistory(page *s3.ListBucketsOutput) bool {
+	return rawHeaders(page.ResultMetadata).Get(extension.HistoryHeader) != ""
+}
+
 // buckets returns those that the key may see.
 func (s *Store) buckets(ctx context.Context) (_ map[string]birth, salvaged salvages, _ error) {
-	births := map[string]birth{}
+	births, told := map[string]birth{}, false
 	for pages := s3.NewListBucketsPaginator(s, &s3.ListBucketsInput{MaxBuckets: aws.Int32(10_000)}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return nil, "", err
 		}
-		salvaged = s.salvagesIn(rawHeaders(page.ResultMetadata))
+		salvaged, told = s.salvagesIn(rawHeaders(page.ResultMetadata)), tellsHistory(page)
 		for _, b := range page.Buckets {
 			births[aws.ToString(b.Name)] = birth(aws.ToTime(b.CreationDate).UnixMilli())
 		}
 	}
-	return births, salvaged, nil
+	if told {
+		return births, salvaged, nil
+	}
+	salvaged, err := s.salvages(ctx)
+	return births, salvaged, err
 }
 
 func (s *Store) createBucket(ctx context.Context, name string, options ...func(*s3.Options)) error {

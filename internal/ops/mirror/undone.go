@@ -73,7 +73,7 @@ func (b *job) askRestoring(ctx context.Context) error {
 
 // checkDeleted fails unless the source has deleted a file that no run remembers. absent is the source's answer for it.
 func (b *job) checkDeleted(ctx context.Context, key string, absent version) error {
-	if absent.salvaged != "" {
+	if absent.salvaged != "" || b.salvaged != "" {
 		return kept("the source has been salvaged, and may have lost this file")
 	}
 	if b.isBlind() {
