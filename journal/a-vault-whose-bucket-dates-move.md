@@ -6,7 +6,7 @@
 
 **Cause.** The notes were kept under the date of the vault's bucket, which that store moves with each new file. With no note, the backup went by the copy's date, which that store takes from `x-amz-meta-mtime`.
 
-**Fix.** The notes stay under the first date if the bucket lists a file just as a run has left it, or if it is empty and the store is not Baton. A copy's date proves nothing if it may come from that header.
+**Fix.** The notes stay under the first date if the bucket lists a file with the bytes that a run has left, or if it is empty and the store is not Baton. A copy's date proves nothing if it may come from that header.
 
 **Cost.** A bucket whose date has moved is listed twice, up to its first noted file. With no note, a changed file that has an mtime is kept and named if its copy has none, or is dated by it.
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
@@ -70,6 +71,9 @@ func TestABackupKeepsItsNotesOfAVaultWhoseBucketDatesMove(t *testing.T) {
 	must(t, errors.Join(u.createBucket("stays"), v.createBucket("stays")))
 	mirrored(t, c.File, vault.dated("2021", "designs", "stays"), state, "2 copied, 0 unchanged, 0 deleted", "--delete")
 	must(t, u.delete("designs", "first"))
+	// This moves the files' dates too.
+	time.Sleep(time.Second)
+	must(t, errors.Join(v.put("designs", "first", saved), v.put("designs", "second", saved)))
 	mirrored(t, c.File, vault.dated("2022", "designs", "stays"), state, "0 copied, 1 unchanged, 1 deleted", "--delete")
 	must(t, u.delete("designs", "second"))
 	mirrored(t, c.File, vault.dated("2023", "designs", "stays"), state, "0 copied, 0 unchanged, 1 deleted", "--delete")

@@ -19,11 +19,11 @@ func (m *Mirror) recallBucket(ctx context.Context, bucket string, listed birth) 
 }
 
 // placeOf returns where the bucket's notes are.
-// Some stores move a bucket's date forward as its files change, and there the notes stay under the first one.
+// Some stores move a bucket's date as its files change, and there the notes stay under the first one.
 func (m *Mirror) placeOf(ctx context.Context, bucket string, listed birth) (place, error) {
 	present := place{bucket, listed}
 	named, err := m.memory.recall(ofName(bucket), "")
-	if err != nil || m.Restore || named == nil || listed <= named.Source {
+	if err != nil || m.Restore || named == nil || listed == named.Source {
 		return present, err
 	}
 	first := place{bucket, named.Source}
@@ -37,7 +37,8 @@ func (m *Mirror) placeOf(ctx context.Context, bucket string, listed birth) (plac
 }
 
 // isStill reports whether the notes hold for the destination's bucket, though its date has moved.
-// The proof is a file that is listed just as a run has left it. An empty bucket has no file that they could misjudge.
+// The proof is a file that has the bytes that a run has left, since such a store may move its date too.
+// An empty bucket has no file that they could misjudge.
 func (m *Mirror) isStill(ctx context.Context, first place) (bool, error) {
 	files, err := list(ctx, m.To, first.bucket)
 	if err == nil && !files.look.exists() {
@@ -46,7 +47,7 @@ func (m *Mirror) isStill(ctx context.Context, first place) (bool, error) {
 	}
 	for ; err == nil && files.look.exists(); err = files.advance(ctx) {
 		known, err := m.memory.recall(first, files.key)
-		if err != nil || known != nil && known.To == files.look {
+		if err != nil || known != nil && (known.To == files.look || known.To.Size > 0 && known.To.hasBytesOf(files.look)) {
 			return err == nil, err
 		}
 	}
