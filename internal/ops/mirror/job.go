@@ -58,7 +58,7 @@ func (b *job) run(ctx context.Context) error {
 		case !p.from.exists() && b.Delete:
 			b.start(ctx, file, func() (outcome, error) { return b.remove(ctx, p.key, known) })
 		case !p.from.exists():
-		case known != nil && b.Restore && known.Restored && known.Salvaged == b.toSalvaged:
+		case b.Restore && b.isRestored(p, known):
 			b.count(ctx, file, unchanged, nil)
 		case b.Restore:
 			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p, known) })
@@ -263,7 +263,7 @@ func (b *job) remove(ctx context.Context, key string, known *note) (outcome, err
 	if err != nil || present.exists() {
 		return gone, err
 	}
-	if guarded && known.Salvaged != present.salvaged {
+	if guarded && (known.Salvaged != present.salvaged || known.Salvaged != b.salvaged) { // a server of 0.3.0 tells of none
 		return gone, kept("the source has been salvaged or has gone back since it had this file, and may have lost it")
 	}
 	if known == nil && !b.AcceptLoss {
