@@ -6,7 +6,7 @@
 
 **Cause.** [The check for a forgotten delete](a-delete-that-two-moves-hid.md) took a window's start for the end of the one before. But the old owners serve until they are fenced, and a tombstone is dropped by its window, not by its time.
 
-**Fix.** The controller dates each settling, by which the old owners are certainly fenced, and the check goes by that. A write that is later than `grace` and finds no record is also refused while its window has not settled. A long copy looks at its key again after each settling.
+**Fix.** The controller dates each settling, by which the old owners are certainly fenced, and the check goes by that. A write that is later than `grace` and finds no record is also refused if its window has not settled, and the owners have a newer config than its server. A long copy looks at its key again after each settling.
 
 **Cost.** Two more fields in a route and one in a change, from format 4 on. Before that the bug stays, since older programs drop those fields. More writes to new keys that were held up across two moves get 503. No time was measured.
 

@@ -199,14 +199,20 @@ func TestAWriteThatMayFitIsNotRefusedForTheQuota(t *testing.T) {
 	}
 }
 
-// The two owners that answer have each missed a delete, so their counts are equal and both too high.
-func TestAWriteThatFitsOutlastsTwoCountsThatEachLackADelete(t *testing.T) {
+// fullOfKilobytes fills the quota of "b" with the files f0 to f7.
+func fullOfKilobytes(t *testing.T) *sim {
 	s := splitWithQuota(t, 0, 0, 8000)
 	s.Run(5 * time.Second)
 	for i := range 8 {
 		s.do(t, s.nodes[0], putOf("b", fmt.Sprint("f", i), 1000))
 	}
 	s.Run(15 * time.Second)
+	return s
+}
+
+// The two owners that answer have each missed a delete, so their counts are equal and both too high.
+func TestAWriteThatFitsOutlastsTwoCountsThatEachLackADelete(t *testing.T) {
+	s := fullOfKilobytes(t)
 	owners := s.config.Route(1).Last().Owners
 	a, b, c := s.node(owners[0]), s.node(owners[1]), s.node(owners[2])
 	silentUntil := s.Elapsed() + time.Hour
@@ -218,4 +224,21 @@ func TestAWriteThatFitsOutlastsTwoCountsThatEachLackADelete(t *testing.T) {
 	s.do(t, b, putOf("b", "f1", -1))
 	silentUntil = s.Elapsed() + 300*ms
 	s.do(t, s.nonOwners()[0], putOf("b", "new", 2000))
+}
+
+// Each owner has missed the delete that went through one other server, and repair has yet to bring it.
+func TestAWriteThatFitsOutlastsThreeCountsThatEachLackADelete(t *testing.T) {
+	s := fullOfKilobytes(t)
+	owners, others := s.config.Route(1).Last().Owners, s.nonOwners()
+	mended := s.Elapsed() + time.Hour
+	s.net.Meddle = func(p *world.Packet) {
+		for i, n := range others {
+			p.Lost = p.Lost || s.Elapsed() < mended && (p.Request.Scan != nil || p.From == n.name && p.To == s.node(owners[i]).name)
+		}
+	}
+	for i, n := range others {
+		s.do(t, n, putOf("b", fmt.Sprint("f", i), -1))
+	}
+	mended = s.Elapsed() + 300*ms
+	known.Bug(t, only(t, object.ErrOverQuota, s.try(s.node(owners[0]), putOf("b", "new", 3000))))
 }

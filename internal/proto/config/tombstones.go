@@ -8,14 +8,9 @@ import (
 // SettledAtFormat is the format from which a route knows when its windows settled.
 const SettledAtFormat format.Level = 4
 
-// WindowSince returns a time from which no record is written under a window before w, or false if that has not come.
-// The start is no such time: the old owners serve until they are fenced, which is certain only once w has settled.
-func (r *Route) WindowSince(w *Window) (Time, bool) {
-	return max(w.Start, r.SettledAt), w.Num <= r.Settled
-}
-
 // TombstonesSince returns a time from which a window's owners are sent every tombstone. They get none from before the floor
-// under which they pull. If the former floor is not known, the present one stands in for it.
+// under which they pull. The floor counts from its settling, since the old owners serve past its start until they are fenced.
+// If the former floor is not known, the present one stands in for it.
 func (r *Route) TombstonesSince(n record.WindowNum) Time {
 	if unknown := r.FormerFloor == 0 && r.Floor() > 1; n > r.Floor() || unknown {
 		return r.floorSince()

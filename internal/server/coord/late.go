@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -142,9 +143,23 @@ func (c *Coordinator) ageOf(r *Reservation) time.Duration {
 // They forget it once the floor has passed it and grace is over, and new owners are not sent it even within grace.
 // The owners may know of a higher floor than this server, but of none above the window that they have answered for.
 func (o *op) mayMissDelete(span time.Duration) bool {
-	since, settled := o.chain.WindowSince(o.window)
-	forgotten := span > o.config.Settings.GracePeriod() && (!settled || o.Within(span, since))
-	return forgotten || o.Within(span, o.chain.TombstonesSince(o.window.Num))
+	return o.mayHaveForgotten(span) || o.Within(span, o.chain.TombstonesSince(o.window.Num))
+}
+
+// mayHaveForgotten reports whether the window may have settled within a span, and over a grace period ago.
+func (o *op) mayHaveForgotten(span time.Duration) bool {
+	cfg := o.Feed.Current()
+	grace, route := o.config.Settings.GracePeriod(), cfg.Route(o.chain.ID)
+	switch {
+	case span <= grace:
+		return false
+	case route == nil || route.Settled > o.window.Num:
+		return true
+	case route.Settled < o.window.Num: // it has not, unless this server has yet to hear of it
+		return slices.ContainsFunc(o.window.Owners[:], func(id config.ServerID) bool { return o.Peers.NewestConfig(id) > cfg.Version })
+	}
+	settled := max(o.window.Start, route.SettledAt)
+	return o.Within(span, settled) && !o.Within(grace, settled)
 }
 
 // adoptSince gives a write that is sent only once its place. A plain one has the reserved version for as long as it can keep it.
