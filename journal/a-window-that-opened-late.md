@@ -8,6 +8,8 @@
 
 **Fix.** The controller dates each settling, by which the old owners are certainly fenced, and the check goes by that. A write that is later than `grace` and finds no record is also refused if its window has not settled, and the owners have a newer config than its server. A long copy looks at its key again after each settling.
 
+The first fix took the later of the start and the settling. A second tester (a model) showed that with 2 s of skew a window can open early, and that a start which is still ahead switched the check off: 6 of 12 trials. The settling alone now counts.
+
 **Cost.** Two more fields in a route and one in a change, from format 4 on. Before that the bug stays, since older programs drop those fields. More writes to new keys that were held up across two moves get 503. No time was measured.
 
-**Test.** `TestAWindowThatOpensLateLetsNoFileBackAfterASecondMove`, `TestAWindowThatOpensLateLetsNoFileBackAfterGrace`. `TestAWindowThatOpensLateLetsNoFileBackDuringAnUpgrade` is expected to fail.
+**Test.** `TestAWindowThatOpensLateLetsNoFileBackAfterASecondMove`, `TestAWindowThatOpensLateLetsNoFileBackAfterGrace`, `TestAFloorThatOpenedEarlyCountsFromItsSettling`. `TestAWindowThatOpensLateLetsNoFileBackDuringAnUpgrade` is expected to fail.

@@ -16,3 +16,11 @@ func TestARouteThatHasForgottenItsFormerFloorGoesByItsFloor(t *testing.T) {
 		}
 	}
 }
+
+// A fast clock opens a window before its start, and it can settle and complete while that is still ahead.
+func TestAFloorThatOpenedEarlyCountsFromItsSettling(t *testing.T) {
+	r := Route{Windows: []Window{{Num: 3, Start: 30}, {Num: 4, Start: 31}}, FloorSince: 28}
+	if got := r.TombstonesSince(4); got != 28 {
+		t.Errorf("got %d", got)
+	}
+}

@@ -158,7 +158,7 @@ func (o *op) mayHaveForgotten(span time.Duration) bool {
 	case route.Settled < o.window.Num: // it has not, unless this server has yet to hear of it
 		return slices.ContainsFunc(o.window.Owners[:], func(id config.ServerID) bool { return o.Peers.NewestConfig(id) > cfg.Version })
 	}
-	settled := max(o.window.Start, route.SettledAt)
+	settled := cmp.Or(route.SettledAt, o.window.Start)
 	return o.Within(span, settled) && !o.Within(grace, settled)
 }
 
