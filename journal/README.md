@@ -407,6 +407,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A conditional write was excused for turns that it never waited for](turns-that-were-never-waited-for.md)
 - [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
 - [A server counted the routes of only 1,024 buckets](too-many-split-buckets.md)
+- [A redeploy waited for the log of a server that had restarted](a-proof-that-awaited-a-bystander.md)
 
 ## Past runs
 

@@ -49,7 +49,10 @@ func (p *prover) attempt(state *api.RedeployState) bool {
 	claims = slices.DeleteFunc(slices.Clone(claims), func(c api.Claim) bool { return p.fenced[c.Under.Route] != c.Under.Window })
 	var logs []wire.Sender
 	for _, id := range slices.Sorted(maps.Keys(p.ends)) {
-		logs = append(logs, p.ends[id])
+		// Only a server that is still asked would show that it has restarted.
+		if slices.ContainsFunc(claims, func(c api.Claim) bool { return c.Owners.Has(id) || slices.Contains(c.Leaving, id) }) {
+			logs = append(logs, p.ends[id])
+		}
 	}
 	holders, ends := p.ask(state.Addresses, claims, logs, wire.HasBytes)
 	for id, end := range ends {
