@@ -281,10 +281,9 @@ func TestAReplacedProcessDoesNotCountItsOwnDisk(t *testing.T) {
 	}
 }
 
-func TestASecondProcessWaitsWhileTheFirstReports(t *testing.T) {
-	s := newLabelled(t, 1, format.Newest)
-	first, boot := s.nodes[0], s.config.Server(1).Boot
-	second := &node{name: "elsewhere", disk: disk.NewMem(s.Rand), process: s.NewProcess("elsewhere")}
+// claimName starts a process with an empty disk at another address, under a server's name.
+func (s *sim) claimName(first *node, address string) (hasBooted func() bool) {
+	second := &node{name: address, disk: disk.NewMem(s.Rand), process: s.NewProcess(address)}
 	booted := false
 	second.process.Go(func() {
 		s.openStore(second)
@@ -296,13 +295,20 @@ func TestASecondProcessWaitsWhileTheFirstReports(t *testing.T) {
 		s.net.Listen(second.process, srv.Handle)
 		booted = srv.Boot() == nil
 	})
+	return func() bool { return booted }
+}
+
+func TestASecondProcessWaitsWhileTheFirstReports(t *testing.T) {
+	s := newLabelled(t, 1, format.Newest)
+	first, boot := s.nodes[0], s.config.Server(1).Boot
+	booted := s.claimName(first, "elsewhere")
 	s.Run(20 * time.Second)
 	if s.config.Server(1).Boot != boot {
 		t.Fatal("identity: a second process has taken the name of one that is reporting")
 	}
 	first.process.Pause()
 	reconnect := s.net.Cut("c1", first.name)
-	s.await("the second process's boot", 10*time.Second, func() bool { return booted })
+	s.await("the second process's boot", 10*time.Second, booted)
 	s.Run(5 * time.Second)
 	first.process.Resume()
 

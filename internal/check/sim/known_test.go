@@ -62,6 +62,11 @@ func TestNoRevocationIsConfirmedWhileServersThatWereWrittenOffTakeTheKey(t *test
 	known.Bug(t, revokeBehindACut(t, func(s *sim) { writeOff(t, s) }))
 }
 
+// Nothing tells these servers from ones that have all moved to new machines.
+func TestNoRevocationIsConfirmedWhileServersWhoseNamesWereAllTakenTakeTheKey(t *testing.T) {
+	known.Bug(t, revokeBehindACut(t, func(s *sim) { takeNames(s, s.nodes[:4], 4) }))
+}
+
 func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
 	s, a, b, c := trio(t)
 	s.kill(b)

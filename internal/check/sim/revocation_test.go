@@ -315,3 +315,22 @@ func TestARevocationCountsAServerThatWasDrainedBehindTheCut(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// takeNames gives new machines the names of servers that are cut off, and that they cannot reach either.
+func takeNames(s *sim, cutOff []*node, taken int) {
+	for _, n := range cutOff[:taken] {
+		for _, other := range cutOff {
+			s.net.Cut("new-"+n.name, other.name)
+			s.net.Cut(other.name, "new-"+n.name)
+		}
+		s.await("the new machine's boot", time.Minute, s.claimName(n, "new-"+n.name))
+	}
+}
+
+func TestARevocationCountsAProcessWhoseNameWasTakenBehindTheCut(t *testing.T) {
+	for _, taken := range []int{1, 3} {
+		if err := revokeBehindACut(t, func(s *sim) { takeNames(s, s.nodes[:4], taken) }); err != nil {
+			t.Errorf("with %d names taken: %v", taken, err)
+		}
+	}
+}

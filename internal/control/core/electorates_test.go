@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 func TestElectoratesThatServersMayStillHave(t *testing.T) {
@@ -44,5 +45,53 @@ func TestASnapshotLeavesEarlierElectoratesUnknown(t *testing.T) {
 	e.Observe(&config.Config{Version: 9})
 	if got := e.MayBeMost(away); len(got) != 2 {
 		t.Errorf("after a snapshot: %v", got)
+	}
+}
+
+// observeBoots has five servers boot in version 1, and then each of the later boots in a version of its own.
+func observeBoots(t *testing.T, later ...config.Boot) *Electorates {
+	deltas := make([]config.Delta, 1)
+	for id := 1; id <= 5; id++ {
+		deltas[0].Boots = append(deltas[0].Boots, bootAt(id, "host", format.Newest))
+	}
+	for _, b := range later {
+		deltas = append(deltas, config.Delta{Boots: []config.Boot{b}})
+	}
+	e, c := &Electorates{}, &config.Config{}
+	for _, d := range deltas {
+		var err error
+		if c, _, err = c.Apply(d.Encode()); err != nil {
+			t.Fatal(err)
+		}
+		e.Observe(c)
+	}
+	return e
+}
+
+func bootAt(id int, host string, speaks format.Level) config.Boot {
+	return config.Boot{Name: fmt.Sprint("s", id), Address: fmt.Sprintf("%s%d:1", host, id), Formats: format.Range{Oldest: format.Oldest, Newest: speaks}}
+}
+
+func TestServersThatMayGoOnTakingKeys(t *testing.T) {
+	type had = map[config.ServerID]config.Version
+	older, moved := bootAt(1, "host", lapsingFormat-1), bootAt(1, "other", format.Newest)
+	otherPort := bootAt(1, "host", format.Newest)
+	otherPort.Address += "0"
+	for name, c := range map[string]struct {
+		boot config.Boot
+		away had
+		want []config.ServerID
+	}{
+		"an older program and one more":    {older, had{1: 2, 2: 2}, []config.ServerID{1, 2}},
+		"an older program alone":           {older, had{1: 2}, nil},
+		"an older program is within reach": {older, had{2: 2, 3: 2}, nil},
+		"most with a displaced process":    {moved, had{2: 1, 3: 1}, []config.ServerID{2, 3}},
+		"displaced on its own host":        {otherPort, had{2: 1, 3: 1}, []config.ServerID{2, 3}},
+		"too few with a displaced process": {moved, had{2: 1}, nil},
+		"one knows of its successor":       {moved, had{2: 1, 3: 2}, nil},
+	} {
+		if got := observeBoots(t, c.boot).MayBeMost(c.away); !slices.Equal(got, c.want) {
+			t.Errorf("%s: %v, and not %v", name, got, c.want)
+		}
 	}
 }

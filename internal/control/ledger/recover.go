@@ -11,13 +11,16 @@ import (
 )
 
 // Recover tells the waiting members which servers and members are lost for good, by name or address, and waits
-// until one leads and has shown all its versions. It passes each new reason for the wait to progress.
+// until a majority are in an epoch, and one leads and has shown all its versions. It passes each new reason for the wait to progress.
 // The members forget the list once they are in an epoch.
 func Recover(ctx context.Context, net wire.Network, members, lost []string, progress func(reason string)) (config.Version, error) {
 	members = slices.Sorted(slices.Values(members))
 	for reason := ""; ; {
 		answers := askAll(members, func(address string) (status, error) { return statusCommand().call(net, address, lost) })
-		if i := slices.IndexFunc(answers, func(a answer[status]) bool { return a.value.Leads && !a.value.Unshown }); i >= 0 {
+		// A leader believes in itself for a while after it has lost its quorum, and keeps no list meanwhile.
+		inEpoch := count(answers, func(a answer[status]) bool { return a.err == nil && !isWaiting(a) })
+		i := slices.IndexFunc(answers, func(a answer[status]) bool { return a.value.Leads && !a.value.Unshown })
+		if i >= 0 && inEpoch >= majority(members) {
 			return answers[i].value.Rank.Version, nil
 		}
 		if now := whyNoLeader(members, answers); now != reason {
