@@ -356,6 +356,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A member could not join an epoch that waited for it](a-member-that-could-not-join.md)
 - [A revocation was confirmed while most servers took the key](a-revocation-confirmed-after-a-drain-order.md)
 - [A revocation was confirmed after the fleet had changed behind a cut](revocations-and-earlier-electorates.md)
+- [A revocation was confirmed after a name had been taken behind a cut](a-revocation-after-a-name-was-taken.md)
+- [A revocation was confirmed while servers of 0.3.0 took the key](a-revocation-during-an-upgrade.md)
+- [`control recover --lost` trusted a leader that had no quorum](recover-and-a-leader-without-a-quorum.md)
 - [Blank servers filled their links with copies of the config, and did not boot](a-link-full-of-snapshots.md)
 - [A secret was retired while a process did not answer](a-secret-retired-past-a-silent-process.md)
 - [Over TLS, a write that was held up undoes a later one (open)](a-held-up-write-over-tls.md)
