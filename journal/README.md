@@ -358,6 +358,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A revocation was confirmed after the fleet had changed behind a cut](revocations-and-earlier-electorates.md)
 - [A revocation was confirmed after a name had been taken behind a cut](a-revocation-after-a-name-was-taken.md)
 - [A revocation was confirmed while servers of 0.3.0 took the key](a-revocation-during-an-upgrade.md)
+- [A revocation fails needlessly beside a drained server](a-revocation-refused-beside-a-drained-server.md)
+- [Carried log lines were removed though their write had failed](carried-lines-and-a-broken-log.md)
 - [`control recover --lost` trusted a leader that had no quorum](recover-and-a-leader-without-a-quorum.md)
 - [Blank servers filled their links with copies of the config, and did not boot](a-link-full-of-snapshots.md)
 - [A secret was retired while a process did not answer](a-secret-retired-past-a-silent-process.md)

@@ -13,7 +13,7 @@ A server that catches up while it counts now counts again by its new config, so 
 
 **Still open.** A drained server is taken to be gone if nothing remembers it, or if all that were left behind with it are drained too. Otherwise a cluster that had lost most of its servers could never confirm a revocation again.
 
-**Cost.** The command can fail needlessly while two or more servers that are not drained are down: if all the others and the controller have restarted since, after 256 changes of the voters, or under an older controller. The key is revoked all the same, and a drain mends it. One server that is down does not make it fail.
+**Cost.** The command can fail needlessly while two or more servers that are not drained are down: if all the others and the controller have restarted since, after 256 changes of the voters, or under an older controller. The key is revoked all the same, and a drain mends it. One server that is down is enough only [beside a drained one](a-revocation-refused-beside-a-drained-server.md) or [a displaced one](a-revocation-after-a-name-was-taken.md).
 While a server is away, the command makes two more status calls, and a round of questions for each server that is away or drained. Members work out the voters of every version.
 No stored format changes. The status loses `knows_servers`, a status query gains `away`, and a server's answer to `Witness` gains a version.
 

@@ -3,7 +3,9 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +67,28 @@ func TestNoRevocationIsConfirmedWhileServersThatWereWrittenOffTakeTheKey(t *test
 // Nothing tells these servers from ones that have all moved to new machines.
 func TestNoRevocationIsConfirmedWhileServersWhoseNamesWereAllTakenTakeTheKey(t *testing.T) {
 	known.Bug(t, revokeBehindACut(t, func(s *sim) { takeNames(s, s.nodes[:4], 4) }))
+}
+
+// Both were last heard before the member's history begins, so nothing says that they were not most together.
+func TestARevocationIsConfirmedWithOneServerDownBesideADrainedOneAfterASnapshot(t *testing.T) {
+	s := inZones(t, 6, 3)
+	s.compactEvery = 5
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	orderDrain(t, s, "s6", 0)
+	s.Run(2 * time.Minute)
+	s.kill(s.nodes[5])
+	s.kill(s.nodes[4])
+	s.changeController()
+	for i := range 3 * s.compactEvery {
+		s.makeKey(t, api.CreateKey{Name: fmt.Sprint("filler", i), Admin: true})
+	}
+	s.changeController()
+	var err error
+	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
+	if err != nil && !strings.Contains(err.Error(), "reconnect s5, s6,") {
+		t.Fatal(err)
+	}
+	known.Bug(t, err)
 }
 
 func TestARebootedServerServesBesideADeadOwner(t *testing.T) {

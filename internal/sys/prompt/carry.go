@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -28,11 +29,13 @@ func (w *Writer) Carry(path string) (keep func() error, err error) {
 		count, text, _ := bytes.Cut(content, []byte("\n"))
 		dropped, _ := strconv.ParseInt(string(count), 10, 64) // the lines matter more than a damaged count
 		w.dropped.Add(dropped)
-		l := line{text, make(chan struct{})}
+		l := line{text: text, written: make(chan struct{}), carried: true}
 		if resumed = w.queue(l, mostWaitingBytes+int64(len(text))); resumed {
 			go func() {
 				<-l.written
-				removal.Do(remove)
+				if w.refused == nil { // it is set only before written is closed
+					removal.Do(remove)
+				}
 			}()
 		}
 	} else if errors.Is(err, fs.ErrNotExist) {
@@ -50,7 +53,11 @@ func (w *Writer) Carry(path string) (keep func() error, err error) {
 			}
 			return nil
 		}
-		if err := durable.WriteFile(path, append(fmt.Appendln(nil, dropped), text...)); err != nil {
+		head := fmt.Appendln(nil, dropped)
+		if w.torn.Load() && len(text) > 0 {
+			head = append(head, '\n') // for the next process to end the torn line with
+		}
+		if err := durable.WriteFile(path, append(head, text...)); err != nil {
 			return fmt.Errorf("the log is stuck, and %d of its lines are lost: %w", dropped+linesIn(text), err)
 		}
 		return nil
@@ -60,7 +67,7 @@ func (w *Writer) Carry(path string) (keep func() error, err error) {
 func (w *Writer) unwritten() []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return bytes.Join(w.waiting, nil)
+	return slices.Concat(w.refused, bytes.Join(w.waiting, nil))
 }
 
 func linesIn(text []byte) int64 { return int64(bytes.Count(text, []byte("\n"))) }

@@ -6,8 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // process logs some lines and ends. A stuck one writes nothing.
@@ -63,3 +66,61 @@ func TestLinesThatCannotBeKeptAreCounted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// failing takes so many bytes, and then returns an error.
+type failing struct {
+	room int
+	err  error
+}
+
+func (f *failing) Write(p []byte) (int, error) {
+	n := min(len(p), f.room)
+	if f.room -= n; n < len(p) {
+		return n, f.err
+	}
+	return n, nil
+}
+
+func TestCarriedLinesOutlastALogThatFails(t *testing.T) {
+	for name, c := range map[string]struct {
+		to   failing
+		want string
+	}{
+		"a broken pipe":       {failing{0, syscall.EPIPE}, "one\ntwo\n"},
+		"full within a line":  {failing{5, syscall.ENOSPC}, "\none\ntwo\n"},
+		"full between lines":  {failing{4, syscall.ENOSPC}, "one\ntwo\n"},
+		"full from the start": {failing{0, syscall.ENOSPC}, "one\ntwo\n"},
+	} {
+		path := filepath.Join(t.TempDir(), "unwritten")
+		if _, err := process(t, path, true, "one\n", "two\n"); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			var ended atomic.Bool
+			w := NewWriter(writerFunc(func(p []byte) (int, error) {
+				if ended.Load() {
+					return 0, io.ErrClosedPipe
+				}
+				return c.to.Write(p)
+			}), func(int64) {})
+			defer close(w.lines)
+			keep, err := w.Carry(path)
+			synctest.Wait()
+			if _, gone := os.Stat(path); err != nil || gone != nil {
+				t.Errorf("%s: while the process runs: %v, %v", name, err, gone)
+			}
+			if err := keep(); err != nil {
+				t.Error(err)
+			}
+			ended.Store(true)
+			time.Sleep(2 * fullPause)
+		})
+		if got, err := process(t, path, false); got != c.want || err != nil {
+			t.Errorf("%s: the next process logged %q, and not %q: %v", name, got, c.want, err)
+		}
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }

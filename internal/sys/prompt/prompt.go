@@ -29,14 +29,17 @@ type Writer struct {
 	behind  atomic.Bool
 	dropped atomic.Int64
 	bytes   atomic.Int64 // of the lines that wait
+	torn    atomic.Bool  // the destination has taken only a part of a line
 
 	mu      sync.Mutex
 	waiting [][]byte // the texts in lines, after the one that is being written
+	refused []byte   // the carried lines, if their write has failed
 }
 
 type line struct {
 	text    []byte
 	written chan struct{}
+	carried bool // from the last process
 }
 
 // NewWriter returns a Writer that lasts as long as the process. Once it has caught up, it tells gap how many lines it has dropped.
@@ -45,8 +48,12 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 	w := &Writer{lines: make(chan line, mostWaiting)}
 	go func() {
 		for l := range w.lines {
-			err := writeOnceThereIsRoom(to, l.text)
-			if err != nil {
+			err := w.writeOnceThereIsRoom(to, l.text)
+			if err != nil && l.carried {
+				w.mu.Lock()
+				w.refused = l.text
+				w.mu.Unlock()
+			} else if err != nil {
 				w.dropped.Add(linesIn(l.text))
 			}
 			w.dequeue()
@@ -63,9 +70,12 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 }
 
 // writeOnceThereIsRoom takes a full disk for a stuck one.
-func writeOnceThereIsRoom(to io.Writer, text []byte) error {
+func (w *Writer) writeOnceThereIsRoom(to io.Writer, text []byte) error {
 	for {
 		n, err := to.Write(text)
+		if n > 0 {
+			w.torn.Store(n < len(text) && text[n-1] != '\n')
+		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
@@ -75,7 +85,7 @@ func writeOnceThereIsRoom(to io.Writer, text []byte) error {
 }
 
 func (w *Writer) Write(p []byte) (int, error) {
-	l, behind := line{slices.Clone(p), make(chan struct{})}, w.behind.Load()
+	l, behind := line{text: slices.Clone(p), written: make(chan struct{})}, w.behind.Load()
 	if !w.queue(l, mostWaitingBytes) {
 		w.dropped.Add(1)
 		return 0, ErrDropped
