@@ -67,13 +67,13 @@ func TestLinesThatCannotBeKeptAreCounted(t *testing.T) {
 	}
 }
 
-// failing takes so many bytes, and then returns an error.
-type failing struct {
+// cramped takes so many bytes, and then returns an error.
+type cramped struct {
 	room int
 	err  error
 }
 
-func (f *failing) Write(p []byte) (int, error) {
+func (f *cramped) Write(p []byte) (int, error) {
 	n := min(len(p), f.room)
 	if f.room -= n; n < len(p) {
 		return n, f.err
@@ -83,13 +83,13 @@ func (f *failing) Write(p []byte) (int, error) {
 
 func TestCarriedLinesOutlastALogThatFails(t *testing.T) {
 	for name, c := range map[string]struct {
-		to   failing
+		to   cramped
 		want string
 	}{
-		"a broken pipe":       {failing{0, syscall.EPIPE}, "one\ntwo\n"},
-		"full within a line":  {failing{5, syscall.ENOSPC}, "\none\ntwo\n"},
-		"full between lines":  {failing{4, syscall.ENOSPC}, "one\ntwo\n"},
-		"full from the start": {failing{0, syscall.ENOSPC}, "one\ntwo\n"},
+		"a broken pipe":       {cramped{0, syscall.EPIPE}, "one\ntwo\n"},
+		"full within a line":  {cramped{5, syscall.ENOSPC}, "\none\ntwo\n"},
+		"full between lines":  {cramped{4, syscall.ENOSPC}, "one\ntwo\n"},
+		"full from the start": {cramped{0, syscall.ENOSPC}, "one\ntwo\n"},
 	} {
 		path := filepath.Join(t.TempDir(), "unwritten")
 		if _, err := process(t, path, true, "one\n", "two\n"); err != nil {
