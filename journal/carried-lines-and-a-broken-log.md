@@ -2,10 +2,12 @@
 
 **Found by** a tester (a model). A server was stopped beside a full log, and started once with a pipe whose reader had gone. 282 of 450 deletions then had no line. After a full disk, a torn line was also joined to the next process's first.
 
-**Cause.** `unwritten.log` was removed once its write had ended, even in an error. Nothing noted that a line was torn.
+**Cause.** `unwritten.log` was removed once its write had ended, even in an error.
 
-**Fix.** Carried lines whose write fails stay in the file, for the next start. If a line is torn when the process ends, the carried text begins with a newline.
+**Fix.** Carried lines whose write fails stay in the file, for the next start.
 
-**Cost.** A log that was rotated meanwhile may get an empty line.
+**Still open.** The torn line. A newline at the start of the carried text was tried, but a server logs its first line before it reads that file.
 
-**Test.** `TestCarriedLinesOutlastALogThatFails`.
+**Cost.** None.
+
+**Test.** `TestCarriedLinesOutlastALogThatFails`. `TestALineThatAFullDiskHasTornIsEndedBeforeTheNext` shows what is left.

@@ -21,7 +21,7 @@ const lapsingFormat format.Level = 4
 type Electorates struct {
 	mu     sync.Mutex
 	latest *config.Config // nil until one is observed
-	kept   []electorate // oldest first
+	kept   []electorate   // oldest first
 }
 
 // An electorate holds from a version until the next electorate does.

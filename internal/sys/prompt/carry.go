@@ -53,11 +53,7 @@ func (w *Writer) Carry(path string) (keep func() error, err error) {
 			}
 			return nil
 		}
-		head := fmt.Appendln(nil, dropped)
-		if w.torn.Load() && len(text) > 0 {
-			head = append(head, '\n') // for the next process to end the torn line with
-		}
-		if err := durable.WriteFile(path, append(head, text...)); err != nil {
+		if err := durable.WriteFile(path, append(fmt.Appendln(nil, dropped), text...)); err != nil {
 			return fmt.Errorf("the log is stuck, and %d of its lines are lost: %w", dropped+linesIn(text), err)
 		}
 		return nil

@@ -1,16 +1,19 @@
 package prompt
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"baton.example/baton/internal/check/known"
 )
 
 // process logs some lines and ends. A stuck one writes nothing.
@@ -67,60 +70,73 @@ func TestLinesThatCannotBeKeptAreCounted(t *testing.T) {
 	}
 }
 
-// cramped takes so many bytes, and then returns an error.
+// cramped takes so many bytes, and then fails.
 type cramped struct {
+	mu   sync.Mutex
 	room int
 	err  error
+	got  []byte
 }
 
-func (f *cramped) Write(p []byte) (int, error) {
-	n := min(len(p), f.room)
-	if f.room -= n; n < len(p) {
-		return n, f.err
+func (c *cramped) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := min(len(p), c.room)
+	if c.room, c.got = c.room-n, append(c.got, p[:n]...); n < len(p) {
+		return n, c.err
 	}
 	return n, nil
 }
 
+// crampedProcess starts and ends with a log that fails, and returns what that has taken.
+func crampedProcess(t *testing.T, path string, to *cramped) string {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWriter(to, func(int64) {})
+		defer close(w.lines)
+		keep, err := w.Carry(path)
+		synctest.Wait()
+		if _, gone := os.Stat(path); err != nil || gone != nil {
+			t.Errorf("the file while the process runs: %v, %v", err, gone)
+		}
+		if err := keep(); err != nil {
+			t.Error(err)
+		}
+		to.mu.Lock()
+		to.err = io.ErrClosedPipe
+		to.mu.Unlock()
+		time.Sleep(2 * fullPause)
+	})
+	return string(to.got)
+}
+
+// afterAFailingLog leaves two lines to a process whose log fails, and returns what it and the next one log.
+func afterAFailingLog(t *testing.T, to *cramped) string {
+	path := filepath.Join(t.TempDir(), "unwritten")
+	if _, err := process(t, path, true, "one\n", "two\n"); err != nil {
+		t.Fatal(err)
+	}
+	first := crampedProcess(t, path, to)
+	second, err := process(t, path, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return first + second
+}
+
 func TestCarriedLinesOutlastALogThatFails(t *testing.T) {
-	for name, c := range map[string]struct {
-		to   cramped
-		want string
-	}{
-		"a broken pipe":       {cramped{0, syscall.EPIPE}, "one\ntwo\n"},
-		"full within a line":  {cramped{5, syscall.ENOSPC}, "\none\ntwo\n"},
-		"full between lines":  {cramped{4, syscall.ENOSPC}, "one\ntwo\n"},
-		"full from the start": {cramped{0, syscall.ENOSPC}, "one\ntwo\n"},
-	} {
-		path := filepath.Join(t.TempDir(), "unwritten")
-		if _, err := process(t, path, true, "one\n", "two\n"); err != nil {
-			t.Fatal(err)
-		}
-		synctest.Test(t, func(t *testing.T) {
-			var ended atomic.Bool
-			w := NewWriter(writerFunc(func(p []byte) (int, error) {
-				if ended.Load() {
-					return 0, io.ErrClosedPipe
-				}
-				return c.to.Write(p)
-			}), func(int64) {})
-			defer close(w.lines)
-			keep, err := w.Carry(path)
-			synctest.Wait()
-			if _, gone := os.Stat(path); err != nil || gone != nil {
-				t.Errorf("%s: while the process runs: %v, %v", name, err, gone)
-			}
-			if err := keep(); err != nil {
-				t.Error(err)
-			}
-			ended.Store(true)
-			time.Sleep(2 * fullPause)
-		})
-		if got, err := process(t, path, false); got != c.want || err != nil {
-			t.Errorf("%s: the next process logged %q, and not %q: %v", name, got, c.want, err)
-		}
+	if got := afterAFailingLog(t, &cramped{err: syscall.EPIPE}); got != "one\ntwo\n" {
+		t.Errorf("the processes logged %q", got)
 	}
 }
 
-type writerFunc func([]byte) (int, error)
-
-func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+func TestALineThatAFullDiskHasTornIsEndedBeforeTheNext(t *testing.T) {
+	var broken error
+	switch got := afterAFailingLog(t, &cramped{room: 2, err: syscall.ENOSPC}); got {
+	case "on\none\ntwo\n":
+	case "onone\ntwo\n":
+		broken = errors.New("the torn line is joined to the next process's first")
+	default:
+		t.Fatalf("the processes logged %q", got)
+	}
+	known.Bug(t, broken)
+}

@@ -29,7 +29,6 @@ type Writer struct {
 	behind  atomic.Bool
 	dropped atomic.Int64
 	bytes   atomic.Int64 // of the lines that wait
-	torn    atomic.Bool  // the destination has taken only a part of a line
 
 	mu      sync.Mutex
 	waiting [][]byte // the texts in lines, after the one that is being written
@@ -48,7 +47,7 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 	w := &Writer{lines: make(chan line, mostWaiting)}
 	go func() {
 		for l := range w.lines {
-			err := w.writeOnceThereIsRoom(to, l.text)
+			err := writeOnceThereIsRoom(to, l.text)
 			if err != nil && l.carried {
 				w.mu.Lock()
 				w.refused = l.text
@@ -70,12 +69,9 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 }
 
 // writeOnceThereIsRoom takes a full disk for a stuck one.
-func (w *Writer) writeOnceThereIsRoom(to io.Writer, text []byte) error {
+func writeOnceThereIsRoom(to io.Writer, text []byte) error {
 	for {
 		n, err := to.Write(text)
-		if n > 0 {
-			w.torn.Store(n < len(text) && text[n-1] != '\n')
-		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
