@@ -32,11 +32,13 @@ type Writer struct {
 
 	mu      sync.Mutex
 	waiting [][]byte // the texts in lines, after the one that is being written
+	refused []byte   // the carried lines, if their write has failed
 }
 
 type line struct {
 	text    []byte
 	written chan struct{}
+	carried bool // from the last process
 }
 
 // NewWriter returns a Writer that lasts as long as the process. Once it has caught up, it tells gap how many lines it has dropped.
@@ -46,7 +48,11 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 	go func() {
 		for l := range w.lines {
 			err := writeOnceThereIsRoom(to, l.text)
-			if err != nil {
+			if err != nil && l.carried {
+				w.mu.Lock()
+				w.refused = l.text
+				w.mu.Unlock()
+			} else if err != nil {
 				w.dropped.Add(linesIn(l.text))
 			}
 			w.dequeue()
@@ -75,7 +81,7 @@ func writeOnceThereIsRoom(to io.Writer, text []byte) error {
 }
 
 func (w *Writer) Write(p []byte) (int, error) {
-	l, behind := line{slices.Clone(p), make(chan struct{})}, w.behind.Load()
+	l, behind := line{text: slices.Clone(p), written: make(chan struct{})}, w.behind.Load()
 	if !w.queue(l, mostWaitingBytes) {
 		w.dropped.Add(1)
 		return 0, ErrDropped
