@@ -260,6 +260,14 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 	}
 	counts("slow")
 
+	// Another call's sending of the same bytes stands for this one only while it counts.
+	overtaken := reserve()
+	s.do(t, n, sendPartOf(u, "same", reserve()))
+	s.do(t, n, sendPartOf(u, "other", reserve()))
+	if err := s.try(n, sendPartOf(u, "same", overtaken)); !errors.Is(err, coord.ErrReservationExpired) {
+		t.Errorf("a sending whose twin no longer counts got %v", err)
+	}
+
 	// A body that can be sent again is refused, and counts when it has been.
 	s.do(t, n, func(c *object.Service) error {
 		reserved, err := c.Reserve(filesBucket, u.PartName(record.Part{Number: 99}))

@@ -202,25 +202,25 @@ func (p *stagedPart) outlastedWindow() bool {
 	return p.req.Since != nil && route != nil && route.Last().Num > p.req.Since.Version.Window
 }
 
-// twin returns a sending of the same bytes since the part's reservation, if there is one. The call has then taken effect,
-// and its client may have sent the part anew. If there are only other bytes, the client may have given up on this call:
+// twin returns a sending of the same bytes since the part's reservation, if it is the call's own or the latest. The call has then
+// taken effect, and its client may have sent the part anew. After any other sending, the client may have given up on this call:
 // it must say by a new reservation that it has not.
 func (p *stagedPart) twin(etag string) (twin Part, err error) {
 	reserved := cmp.Or(p.req.Reserved, p.req.Since)
 	if reserved == nil {
 		return twin, nil
 	}
-	followed := false
 	err = p.of.eachPart(p.of.NumberPrefix(p.part.Number), "", func(other Part) bool {
-		if other.Origin.Above(reserved.Version) {
-			followed = true
-			if other.Meta.ETag == etag {
-				twin = other
-			}
+		if !other.Origin.Above(reserved.Version) {
+			return true
 		}
-		return twin.Origin.IsZero()
+		own := other.Origin.Write == reserved.Version.Write && other.Meta.ETag == etag
+		if own || other.Origin.Above(twin.Origin) {
+			twin = other
+		}
+		return !own
 	})
-	if err == nil && followed && twin.Origin.IsZero() {
+	if err == nil && !twin.Origin.IsZero() && twin.Meta.ETag != etag {
 		err = coord.ErrReservationExpired
 	}
 	return twin, err
