@@ -103,11 +103,17 @@ func TestABackupWithNoStateTrustsNoDateThatAnUploaderMayHaveSet(t *testing.T) {
 	u, v, saved := c.user("s1"), vault.user("s1"), []byte("saved")
 	must(t, errors.Join(u.createBucket("designs"), v.createBucket("designs"), u.put("designs", "k", []byte("older")), v.put("designs", "k", saved)))
 	showing := func(c *cluster, name, value string) string {
+		forward := c.relay(func(h http.Header) {
+			if c == vault { // Baton is no such store
+				h.Del(extension.HistoryHeader)
+			}
+		})
 		return c.behind(func(w http.ResponseWriter, r *http.Request) bool {
 			if r.URL.Path == "/designs/k" {
 				w.Header().Set(name, value)
 			}
-			return false
+			forward.ServeHTTP(w, r)
+			return true
 		})
 	}
 	from, to := showing(c, "X-Amz-Meta-Mtime", "1577836800"), showing(vault, "Last-Modified", "Wed, 01 Jan 2020 00:00:00 GMT")

@@ -107,6 +107,24 @@ func TestAnExportKeepsTheRulesThatWentBackWithItsCluster(t *testing.T) {
 	same(t, "the export of a later change", c.tries(export), "")
 }
 
+func TestAnExportKeepsALostKeyOfABucketWhoseNameWasOnceDeleted(t *testing.T) {
+	share(t)
+	c, file := startCluster(t, local.Options{Servers: 3}), filepath.Join(t.TempDir(), "teams.json")
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), u.deleteBucket("designs"), u.createBucket("designs")))
+	goBack := c.snapshot()
+	key := ask[keyPair](c, "key", "create", "ink", "--write", "designs")
+	same(t, "the export", c.tries("export --to "+file), "")
+	saved, err := os.ReadFile(file)
+	must(t, err)
+
+	goBack()
+	c.expectRefusal("export --to "+file, key.AccessKey)
+	kept, err := os.ReadFile(file)
+	must(t, err)
+	same(t, "the file", string(kept), string(saved))
+}
+
 // A key that was revoked here is one that the cluster does not lack, as all are in an upgraded cluster. A point that it has not reached plays the rollback.
 func TestAnExportKeepsAKeyThatItsClusterCannotAccountForAfterARollback(t *testing.T) {
 	share(t)

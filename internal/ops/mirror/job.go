@@ -56,7 +56,7 @@ func (b *job) run(ctx context.Context) error {
 		case err != nil:
 			b.start(ctx, file, func() (outcome, error) { return gone, err })
 		case !p.from.exists() && b.Delete:
-			b.start(ctx, file, func() (outcome, error) { return b.remove(ctx, p.key, known) })
+			b.start(ctx, file, func() (outcome, error) { return b.remove(ctx, p, known) })
 		case !p.from.exists():
 		case b.Restore && b.isRestored(p, known):
 			b.count(ctx, file, unchanged, nil)
@@ -64,12 +64,8 @@ func (b *job) run(ctx context.Context) error {
 			b.start(ctx, file, func() (outcome, error) { return b.restore(ctx, p, known) })
 		case known != nil && known.Source == b.source && known.From == p.from && known.To == p.to && !known.Unripe:
 			b.count(ctx, file, unchanged, b.noteSurvived(p.key, *known))
-		case known != nil && p.to.exists() && p.from.mayPrecede(known.From) && !b.AcceptLoss:
-			b.start(ctx, file, func() (outcome, error) { return b.updateToOlder(ctx, p, known) })
-		case !b.vouches(known, p) && p.to.exists() && (b.salvaged != "" || b.isBlind() || !p.from.hasBytesOf(p.to)) && !b.AcceptLoss:
-			b.start(ctx, file, func() (outcome, error) { return b.updateUnknown(ctx, p) })
 		default:
-			b.start(ctx, file, func() (outcome, error) { return b.update(ctx, p) })
+			b.start(ctx, file, func() (outcome, error) { return b.weigh(ctx, p, known) })
 		}
 	})
 	if statusOf(err) == http.StatusNotFound && b.wasDeleted(ctx) {
@@ -82,6 +78,22 @@ func (b *job) run(ctx context.Context) error {
 		return err
 	}
 	return b.endRestore(ctx)
+}
+
+// weigh updates a file that may have changed, unless the destination may have a version that the source has lost.
+func (b *job) weigh(ctx context.Context, p pair, known *note) (outcome, error) {
+	stranger, err := b.isStranger(ctx, p, known)
+	switch {
+	case err != nil:
+		return gone, err
+	case !p.to.exists() || b.AcceptLoss:
+		return b.update(ctx, p)
+	case known != nil && p.from.mayPrecede(known.From):
+		return b.updateToOlder(ctx, p, known, stranger)
+	case stranger || !b.vouches(known, p) && (b.salvaged != "" || b.isBlind() || !p.from.hasBytesOf(p.to)):
+		return b.updateUnknown(ctx, p, stranger)
+	}
+	return b.update(ctx, p)
 }
 
 // removeBucket deletes the emptied bucket, which a restore would make again. It stays if the source may have lost it.
@@ -144,7 +156,7 @@ func (b *job) noteSurvived(key string, known note) error {
 
 // updateToOlder is for a file whose date has gone back. Some stores date an upload by its start, so there only a salvage makes that a loss.
 // A salvage may have come since the run began.
-func (b *job) updateToOlder(ctx context.Context, p pair, known *note) (outcome, error) {
+func (b *job) updateToOlder(ctx context.Context, p pair, known *note, stranger bool) (outcome, error) {
 	salvaged, err := b.From.salvages(ctx)
 	if err != nil {
 		return gone, fmt.Errorf("reading: %w", err)
@@ -153,6 +165,9 @@ func (b *job) updateToOlder(ctx context.Context, p pair, known *note) (outcome, 
 	otherBucket := b.source < known.Source || b.From.datesRise && b.source != known.Source
 	if salvaged != known.Salvaged || otherBucket || b.From.datesRise && p.from.Modified+int64(ripeAge/time.Second) < known.From.Modified {
 		return gone, kept("the source has been salvaged or has gone back, and has an older version, which a restore replaces only once it is deleted there")
+	}
+	if stranger {
+		return b.updateUnknown(ctx, p, stranger)
 	}
 	return b.update(ctx, p)
 }
@@ -178,10 +193,14 @@ func (b *job) update(ctx context.Context, p pair) (outcome, error) {
 			return unchanged, b.noteEqual(p.key, source, present)
 		}
 	}
-	t := transfer{bucket: b.bucket, key: p.key}
-	if p.to.exists() {
-		t.mayCommit = b.confirm
-	}
+	t := transfer{bucket: b.bucket, key: p.key, mayCommit: func(ctx context.Context, sent look) error {
+		if p.to.exists() {
+			if err := b.confirm(ctx); err != nil {
+				return err
+			}
+		}
+		return b.noteSent(p, sent)
+	}}
 	source, written, err := b.copy(ctx, t, source.ETag)
 	if err != nil || !source.exists() {
 		return gone, err
@@ -206,7 +225,11 @@ func (b *job) ripe(ctx context.Context, key string) (version, error) {
 }
 
 func (b *job) noteEqual(key string, source, written version) error {
-	return b.memory.remember(b.place, key, note{Source: b.source, Salvaged: b.salvaged, From: source.look, To: written.look, Unripe: source.ripensIn > 0})
+	equal := note{Source: b.source, Salvaged: b.salvaged, From: source.look, To: written.look, Unripe: source.ripensIn > 0}
+	if err := b.memory.remember(b.place, key, equal); err != nil {
+		return err
+	}
+	return b.memory.forget(b.sent(), key)
 }
 
 // copy transfers the source's file, which was last seen with this ETag, and reads back what the destination has kept.
@@ -251,7 +274,8 @@ func (m *Mirror) readBack(ctx context.Context, t *transfer, etag string) (versio
 
 // remove deletes a file that the source has deleted. It keeps one that only an earlier bucket of the name has had,
 // because a store that is being restored lacks files too. So does one that has been salvaged.
-func (b *job) remove(ctx context.Context, key string, known *note) (outcome, error) {
+func (b *job) remove(ctx context.Context, p pair, known *note) (outcome, error) {
+	key := p.key
 	if err := b.checkNotRestoring(ctx); err != nil {
 		return gone, err
 	}
@@ -271,11 +295,17 @@ func (b *job) remove(ctx context.Context, key string, known *note) (outcome, err
 			return gone, err
 		}
 	}
+	switch stranger, err := b.isStranger(ctx, p, known); {
+	case err != nil:
+		return gone, err
+	case stranger:
+		return gone, kept("this state has not written this copy, so it may have gone back together with the source")
+	}
 	if err := b.confirm(ctx); err != nil {
 		return gone, err
 	}
 	if _, err := b.To.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.bucket, Key: &key}); err != nil {
 		return gone, fmt.Errorf("deleting: %w", err)
 	}
-	return deleted, b.memory.forget(b.place, key)
+	return deleted, errors.Join(b.memory.forget(b.place, key), b.memory.forget(b.sent(), key))
 }

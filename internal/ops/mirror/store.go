@@ -42,6 +42,8 @@ type Store struct {
 	*s3.Client
 	region    string
 	endpoints *inTurn
+	// isBaton is set by buckets, if the store has said so. It dates each file by its arrival.
+	isBaton bool
 	// These are set by followHistory, for a source that is Baton.
 	rollbacks int
 	datesRise bool // a key's date never goes back there
@@ -206,6 +208,7 @@ func (s *Store) buckets(ctx context.Context) (_ map[string]birth, salvaged salva
 		}
 	}
 	if told {
+		s.isBaton = true
 		return births, salvaged, nil
 	}
 	salvaged, err := s.salvages(ctx)

@@ -42,8 +42,8 @@ type transfer struct {
 	ifMatch, ifNoneMatch *string
 	// forParts is for the calls that begin an upload and send its parts, and forCommit for the one that makes the file appear.
 	forParts, forCommit []func(*s3.Options)
-	// mayCommit, when set, is asked once all of the source's file has been read.
-	mayCommit func(context.Context) error
+	// mayCommit, when set, is asked once all of the source's file has been read. It gets the ETag and the size that S3 would give the copy.
+	mayCommit func(context.Context, look) error
 
 	source version
 }
@@ -85,13 +85,14 @@ func (t *transfer) run(ctx context.Context, etag string) (string, error) {
 	if parts, _ := strconv.Atoi(suffix); number != nil && (first.size < t.source.Size || parts == 1 || first.numbered) {
 		return t.putParts(ctx, first, int32(parts))
 	}
+	sent := look{ETag: fmt.Sprintf("%x", first.md5), Size: first.size}
 	if number == nil {
-		err = t.verify(fmt.Sprintf("%x", first.md5), first.size)
+		err = t.verify(sent)
 	}
 	if err != nil {
 		return "", err
 	}
-	if err := t.checkCommit(ctx); err != nil {
+	if err := t.checkCommit(ctx, sent); err != nil {
 		return "", err
 	}
 	put, err := t.To.PutObject(ctx, &s3.PutObjectInput{
@@ -103,15 +104,15 @@ func (t *transfer) run(ctx context.Context, etag string) (string, error) {
 	return strings.Trim(aws.ToString(put.ETag), `"`), nil
 }
 
-func (t *transfer) checkCommit(ctx context.Context) error {
+func (t *transfer) checkCommit(ctx context.Context, sent look) error {
 	if t.mayCommit == nil {
 		return nil
 	}
-	return t.mayCommit(ctx)
+	return t.mayCommit(ctx, sent)
 }
 
-func (t *transfer) verify(etag string, size int64) error {
-	if size != t.source.Size || etag != t.source.ETag && md5ETag.MatchString(t.source.ETag) && !t.source.encrypted {
+func (t *transfer) verify(read look) error {
+	if read.Size != t.source.Size || read.ETag != t.source.ETag && md5ETag.MatchString(t.source.ETag) && !t.source.encrypted {
 		return fmt.Errorf("%w: the source's bytes do not match its size or ETag", errAgain)
 	}
 	return nil
@@ -197,10 +198,11 @@ func (t *transfer) putParts(ctx context.Context, first *part, count int32) (etag
 			return "", err
 		}
 	}
-	if err := t.verify(fmt.Sprintf("%x-%d", u.digests.Sum(nil), count), u.size); err != nil {
+	sent := look{ETag: fmt.Sprintf("%x-%d", u.digests.Sum(nil), count), Size: u.size}
+	if err := t.verify(sent); err != nil {
 		return "", err
 	}
-	if err := t.checkCommit(ctx); err != nil {
+	if err := t.checkCommit(ctx, sent); err != nil {
 		return "", err
 	}
 	completed, err := t.To.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{

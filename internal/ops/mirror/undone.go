@@ -24,7 +24,8 @@ func (b *job) mayBeUndone(ctx context.Context, cluster, vault *Store, key string
 	if err != nil {
 		return false, false, fmt.Errorf("comparing: %w", err)
 	}
-	if !backup.exists() || !present.exists() || present.equals(backup) || present.savedAfter(backup) && !backup.mayBeBackdated(present) {
+	newer := present.savedAfter(backup) && (vault.isBaton || !backup.mayBeBackdated(present))
+	if !backup.exists() || !present.exists() || present.equals(backup) || newer {
 		return false, false, nil
 	}
 	salvaged, err := cluster.salvages(ctx)
@@ -35,12 +36,12 @@ func (b *job) mayBeUndone(ctx context.Context, cluster, vault *Store, key string
 }
 
 // updateUnknown is for a file of the destination that no run remembers.
-func (b *job) updateUnknown(ctx context.Context, p pair) (outcome, error) {
-	_, undone, err := b.mayBeUndone(ctx, b.From, b.To, p.key)
+func (b *job) updateUnknown(ctx context.Context, p pair, stranger bool) (outcome, error) {
+	older, undone, err := b.mayBeUndone(ctx, b.From, b.To, p.key)
 	switch {
 	case err != nil:
 		return gone, err
-	case undone:
+	case undone || older && stranger:
 		return gone, kept("the source has been salvaged or may have gone back, and its version may be older")
 	}
 	return b.update(ctx, p)
