@@ -8,7 +8,7 @@
 
 **Fix.** The state notes a copy's ETag and size before the copy can appear. A file of the vault that it has neither noted nor sent is not deleted, and is replaced only by a version that is at least 8 s newer. The run names it, and fails.
 
-**Cost.** One more synced write to the state for each copy out of Baton. Two states that take turns on one vault, or another writer there, can need `--accept-loss`.
+**Cost.** One more synced write to the state for each copy out of Baton. A copy that something else has overwritten in the vault looks the same, so it is now named, and mended only by `--accept-loss`. `TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange` had it mended unasked, and now takes both steps. Two states that take turns on one vault can need that flag too.
 
 **Limit.** A vault that encrypts, or makes other ETags than S3, leaves only the size by which to know a copy that was sent and not noted. A state from that very moment takes a later version of that size for its own: `TestAStateFromInsideACopyKeepsALaterVersionInAVaultThatEncrypts`.
 

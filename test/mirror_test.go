@@ -115,7 +115,10 @@ func TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange(t *testing.T) {
 	must(t, v.put("designs", keys[3], []byte("damaged in the vault")))
 	must(t, u.delete("designs", keys[0]))
 	keys = keys[1:]
-	mirrored(t, from, to, state, "3 copied, 8 unchanged, 0 deleted")
+	// The damage looks just like a later version that the cluster and the state have both lost.
+	mirrored(t, from, to, state, "2 copied, 8 unchanged, 0 deleted, not designs/x/../y")
+	must(t, v.expect("designs", "x/../y", []byte("damaged in the vault")))
+	mirrored(t, from, to, state, "1 copied, 10 unchanged, 0 deleted", "--accept-loss")
 	expectEqual()
 	mirrored(t, from, to, state, "0 copied, 11 unchanged, 1 deleted", "--delete")
 	must(t, v.expect("designs", "a//b", nil))

@@ -299,7 +299,7 @@ func (b *job) remove(ctx context.Context, p pair, known *note) (outcome, error) 
 	case err != nil:
 		return gone, err
 	case stranger:
-		return gone, kept("this state has not written this copy, so it may have gone back together with the source")
+		return gone, errStranger
 	}
 	if err := b.confirm(ctx); err != nil {
 		return gone, err

@@ -9,6 +9,9 @@ import (
 // A state that has gone back with its cluster has a point that the cluster has too.
 // The sign that is left is a stranger: a file of the destination that this state has neither noted nor sent.
 
+var errStranger = fmt.Errorf("%w: this state has not written this copy: restore it if the state has gone back with the source, "+
+	"or run once with --accept-loss if something else has written it", errKept)
+
 // sent is where the state has the copies that it has let appear and not yet noted.
 // From has a copy's ETag and size, and To is the file that it was to replace.
 func (p place) sent() place { return place{p.bucket + "/sent", p.born} }

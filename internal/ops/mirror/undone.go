@@ -41,8 +41,10 @@ func (b *job) updateUnknown(ctx context.Context, p pair, stranger bool) (outcome
 	switch {
 	case err != nil:
 		return gone, err
-	case undone || older && stranger:
+	case undone:
 		return gone, kept("the source has been salvaged or may have gone back, and its version may be older")
+	case older && stranger:
+		return gone, errStranger
 	}
 	return b.update(ctx, p)
 }
