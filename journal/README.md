@@ -396,6 +396,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A backup whose state had gone back too deleted the last copies](a-state-that-went-back-too.md)
 - [A restore took a newer file for an older one, because it had an mtime](a-newer-file-with-an-mtime.md)
 - [After a rollback, the export dropped the key of a bucket whose name had been used before](an-export-and-a-reused-name.md)
+- [A backup's marks made the daily export fail](too-many-marks.md)
+- [A backup that was cut short failed for good in a bucket that was made by hand](a-vault-bucket-made-by-hand.md)
 - [An export with an older secret file dropped live keys](an-export-with-an-older-secret.md)
 - [One dead server among a store's endpoints failed the mirror](a-mirror-beside-a-dead-endpoint.md)
 - [After a salvage during an upgrade, the backup deleted the lost files (partly open)](a-salvage-that-old-servers-hid.md)

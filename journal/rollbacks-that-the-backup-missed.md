@@ -9,7 +9,7 @@
 **Fix.**
 
 - Before it copies a file that was saved since its last mark, the mirror has the controller spend a random token. That makes a version which no earlier snapshot has. The delta is an old one, so the format stays. An older controller ignores the request.
-- Unless the state made the vault's bucket, a file with no note is kept: it is not deleted, and is replaced only by a version that is at least 8 s newer.
+- Unless the state made the vault's bucket or found it empty, a file with no note is kept: it is not deleted, and is replaced only by a version that is at least 8 s newer.
 - A point that is too old counts as a rollback, unless the config still has its token among the last 1,024.
 
 **Cost.** One version of the config for a run that copies anything, and about one more in 4 s while it copies files that have just been saved. A key that may read everything can cause four versions a second. A run with no state, or with a point that is too old, names files that were only deleted, until one run with `--accept-loss`.

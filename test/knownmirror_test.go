@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"baton.example/baton/internal/check/known"
@@ -34,4 +35,33 @@ func TestAStateFromInsideACopyKeepsALaterVersionInAVaultThatEncrypts(t *testing.
 	goBack()
 	_ = exec.CommandContext(t.Context(), binary, "mirror", "--delete", "--from", c.File, "--to", to, "--state", oldState).Run() // it should fail, and keep the file
 	known.Bug(t, vault.user("s1").expect("designs", "k", later))
+}
+
+func TestAnExportAfterARollbackWritesNoRevokedKeyBack(t *testing.T) {
+	share(t)
+	c, export := startCluster(t, local.Options{Servers: 3}), "export --to "+filepath.Join(t.TempDir(), "teams.json")
+	key := ask[keyPair](c, "key", "create", "leaked", "--read-all")
+	goBack := c.snapshot()
+	same(t, "the revocation", c.tries("key revoke "+key.AccessKey), "")
+	same(t, "the export", c.tries(export), "")
+	goBack()
+	var problem error
+	if c.tries(export) == "" {
+		problem = errors.New("the export has replaced the file, with the revoked key")
+	}
+	known.Bug(t, problem)
+}
+
+func TestABackupWithNoStateNamesTheFilesOfADeletedBucket(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", []byte("saved"))))
+	mirrored(t, c.File, vault.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, errors.Join(u.delete("designs", "k"), u.deleteBucket("designs")))
+	var problem error
+	if mirrorError(t, c.File, vault.File, "--delete") == nil {
+		problem = vault.user("s1").expect("designs", "k", nil)
+	}
+	known.Bug(t, problem)
 }

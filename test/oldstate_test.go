@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
@@ -116,4 +118,37 @@ func TestARestoreTrustsTheDatesOfAVaultThatIsBaton(t *testing.T) {
 		return false
 	})
 	mirrored(t, from, to, t.TempDir(), "0 copied, 1 unchanged, 0 deleted", "--restore", "--accept-revival")
+}
+
+func TestABackupThatWasCutShortSucceedsInABucketThatWasMadeByHand(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), vault.user("s1").createBucket("designs"), u.put("designs", "k", []byte("saved"))))
+	mirrored(t, c.File, vault.unanswering(), state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
+	must(t, u.delete("designs", "k"))
+	mirrored(t, c.File, vault.File, state, "0 copied, 0 unchanged, 1 deleted", "--delete")
+}
+
+// The file changes before its first read, and before each that comes over 3 s after a look at it.
+func TestABackupCopiesAFileThatKeepsChanging(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", content(0, 10))))
+	var reads, looked atomic.Int64
+	from := c.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.URL.Path != "/designs/k":
+		case r.Method == http.MethodHead:
+			looked.Store(time.Now().UnixMilli())
+		case reads.Add(1) == 1 || time.Since(time.UnixMilli(looked.Load())) > 3*time.Second:
+			if err := u.put("designs", "k", content(int(reads.Load()), 10)); err != nil {
+				t.Error(err)
+			}
+		}
+		return false
+	})
+	mirrored(t, from, vault.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, vault.user("s1").expect("designs", "k", content(int(reads.Load())-1, 10)))
 }

@@ -116,19 +116,45 @@ func (w *witness) share(ctx context.Context, ask func(context.Context) error) er
 
 // markAfter sees to it that the source's history has changed since it saved a version, which it has just shown.
 // Otherwise a snapshot that lacks the version could have the very point that keepUp then stores.
-func (m *Mirror) markAfter(ctx context.Context, v version) error {
+// It waits until gap has passed since the last mark.
+func (m *Mirror) markAfter(ctx context.Context, v version, gap time.Duration) error {
 	savedBy := time.Now().Add(min(ripeAge-v.age, 0))
-	if marked := m.marked.Load(); !m.From.datesRise || marked != nil && marked.After(savedBy) {
+	for m.From.datesRise {
+		if marked := m.marked.Load(); marked != nil && marked.After(savedBy) {
+			break
+		}
+		select {
+		case <-time.After(m.nextMarkIn(gap)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := m.marking.share(ctx, func(ctx context.Context) error { return m.markIfDue(ctx, gap) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markGap lets new files share a mark, since each ages the points that exports and other backups keep.
+const markGap = 4 * time.Second
+
+func (m *Mirror) nextMarkIn(gap time.Duration) time.Duration {
+	if marked := m.marked.Load(); marked != nil {
+		return time.Until(marked.Add(gap))
+	}
+	return 0
+}
+
+func (m *Mirror) markIfDue(ctx context.Context, gap time.Duration) error {
+	if m.nextMarkIn(gap) > 0 {
 		return nil
 	}
-	return m.marking.share(ctx, func(ctx context.Context) error {
-		asked := time.Now()
-		_, err := m.From.standing(ctx, "", "", withParam(extension.MarkParam, "true"))
-		if err == nil {
-			m.marked.Store(&asked)
-		}
-		return err
-	})
+	asked := time.Now()
+	_, err := m.From.standing(ctx, "", "", withParam(extension.MarkParam, "true"))
+	if err == nil {
+		m.marked.Store(&asked)
+	}
+	return err
 }
 
 // keepUp stores the source's present point, since a snapshot from within this run lacks some of what the run copies.

@@ -14,8 +14,8 @@ import (
 	"baton.example/baton/internal/proto/api"
 )
 
-// tries bounds the transfers of a file that keeps changing, or whose download breaks.
-const tries = 5
+// tries bounds the transfers of a file that keeps changing, or whose download breaks. The first may have waited for a mark.
+const tries = 6
 
 var errKept = errors.New("kept")
 
@@ -33,7 +33,7 @@ type job struct {
 	emptied bool
 	// guarded is set while the destination's bucket refuses deletes, and ended once it has ceased to.
 	guarded, ended bool
-	// followed is set if the state has been with the destination's bucket since it was made.
+	// followed is set if the state has been with the destination's bucket since it was empty.
 	followed bool
 
 	pending sync.WaitGroup // its files
@@ -178,7 +178,7 @@ func (b *job) update(ctx context.Context, p pair) (outcome, error) {
 	if err != nil || !source.exists() {
 		return gone, err
 	}
-	if err := b.markAfter(ctx, source); err != nil {
+	if err := b.markAfter(ctx, source, markGap); err != nil {
 		return gone, err
 	}
 	if source.hasBytesOf(p.to) {
@@ -250,7 +250,7 @@ func (m *Mirror) copy(ctx context.Context, template transfer, etag string) (sour
 		if err != nil || !present.exists() {
 			return source, written, err
 		}
-		if err := m.markAfter(ctx, present); err != nil {
+		if err := m.markAfter(ctx, present, 0); err != nil { // a wait would let it change again
 			return source, written, err
 		}
 		etag = present.ETag

@@ -38,7 +38,7 @@ type note struct {
 	Buckets string `json:",omitempty"`
 	// Guarded is set for a bucket that has been seen to refuse deletes for its restore.
 	Guarded bool `json:",omitempty"`
-	// Followed is set for a bucket that a run with this state has created.
+	// Followed is set for a bucket that a run with this state has created, or found empty.
 	Followed bool `json:",omitempty"`
 }
 

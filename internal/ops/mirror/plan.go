@@ -212,6 +212,13 @@ func (b *job) begin(ctx context.Context, lineage birth) error {
 			"begin the restore before baton import, or add --accept-revival")
 	}
 	b.followed = !b.Restore && (created != nil && !created.Restored || known != nil && known.Followed)
+	if !b.followed && b.From.datesRise { // as with a bucket that was made by hand
+		files, err := list(ctx, b.To, b.bucket)
+		if err != nil {
+			return fmt.Errorf("listing the destination: %w", err)
+		}
+		b.followed = !files.look.exists()
+	}
 	want := note{Source: b.source, Salvaged: b.salvaged, Lineage: lineage, Restored: ours, Guarded: b.guarded || b.ended, Followed: b.followed}
 	if known == nil || *known != want {
 		if err := b.memory.remember(b.place, "", want); err != nil {
