@@ -418,6 +418,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
 - [A server counted the routes of only 1,024 buckets](too-many-split-buckets.md)
 - [A redeploy waited for the log of a server that had restarted](a-proof-that-awaited-a-bystander.md)
+- [A vault that changes a key's name lost the file (partly open)](a-vault-that-renames-keys.md)
+- [An export during an upgrade took a later change for a rollback](an-export-from-before-the-cluster-had-an-id.md)
 
 ## Past runs
 

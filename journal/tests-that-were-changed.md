@@ -1,6 +1,6 @@
 # Tests that were changed after they had failed
 
-A reviewer (a model) read every change to an existing test since 8f5c5fc, and that commit's change to CI.
+A reviewer (a model) who had not made them read the changes to existing tests since 8f5c5fc, and those to CI.
 
 | Change | Why | Verdict |
 |---|---|---|
@@ -15,3 +15,6 @@ A reviewer (a model) read every change to an existing test since 8f5c5fc, and th
 | `TestSlowUploadsAreNotHedged` failed CI once. On a starved machine a probe was late, so the client rightly left its server. | The test needs prompt probes | It runs in fake time, with the same pauses and check. Three faults put into the client each fail it. |
 | CI runs the race tests of `ledger`, `rpc`, `s3` and `routing` after the other packages' | They take a slow peer for dead, and failed while the processors were oversubscribed | No test, limit or workload changed. |
 | `TestTheSendingOfAPartThatEndsLastCounts` expected 200 for an attempt that would never count | That was [the bug](the-part-that-ends-last.md) | It expects a refusal. |
+| `TestABackupThatHasLostItsStateKeepsWhatTheClusterMayHaveLost` hides the history's headers | With them, a run with no state now keeps every file | Weaker by itself, so `TestABackupWithNoStateCopiesAFileThatIsClearlyNewer` was added. |
+| `TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange` expected a copy that was overwritten in the vault to be mended unasked | That cannot be told from [a lost version](a-state-that-went-back-too.md) | It expects the copy to be named and kept, and then mended by `--accept-loss`. |
+| `TestABackupWithNoStateTrustsNoDateThatAnUploaderMayHaveSet` hides that its vault is Baton | A Baton vault's dates [are now trusted](a-newer-file-with-an-mtime.md) | Its checks are unchanged. |

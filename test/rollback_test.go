@@ -32,6 +32,22 @@ func TestABackupWithNoStateKeepsWhatWasLostWhenEveryDiskWentBack(t *testing.T) {
 	mirrored(t, c.File, vault.File, state, "1 copied, 0 unchanged, 1 deleted", "--delete", "--accept-loss")
 }
 
+// The proxy makes the vault's copy far older than the cluster's file.
+func TestABackupWithNoStateCopiesAFileThatIsClearlyNewer(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u, v, newer := c.user("s1"), vault.user("s1"), []byte("newer")
+	must(t, errors.Join(u.createBucket("designs"), v.createBucket("designs"), v.put("designs", "k", []byte("old")), u.put("designs", "k", newer)))
+	to := vault.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodHead && strings.HasSuffix(r.URL.Path, "/k") {
+			w.Header().Set("Last-Modified", "Wed, 01 Jan 2020 00:00:00 GMT")
+		}
+		return false
+	})
+	mirrored(t, c.File, to, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--delete")
+	must(t, v.expect("designs", "k", newer))
+}
+
 // A snapshot that lacks a file must lack the point that the backup keeps, though nothing else has changed the config.
 func TestABackupMarksTheHistoryBeforeItCopiesANewFile(t *testing.T) {
 	share(t)
