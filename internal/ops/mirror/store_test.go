@@ -50,7 +50,8 @@ func TestACallsRetriesReachEveryEndpointWhateverOtherCallsDo(t *testing.T) {
 				call(func() {})
 			}
 		})
-		if slices.Sort(hosts); fmt.Sprint(hosts) != "[a.test b.test]" {
+		slices.Sort(hosts)
+		if fmt.Sprint(hosts) != "[a.test b.test]" {
 			t.Errorf("beside %d other calls, one has tried %v", others, hosts)
 		}
 	}

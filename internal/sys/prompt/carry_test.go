@@ -82,7 +82,8 @@ func (c *cramped) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := min(len(p), c.room)
-	if c.room, c.got = c.room-n, append(c.got, p[:n]...); n < len(p) {
+	c.room, c.got = c.room-n, append(c.got, p[:n]...)
+	if n < len(p) {
 		return n, c.err
 	}
 	return n, nil
