@@ -418,8 +418,12 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
 - [A server counted the routes of only 1,024 buckets](too-many-split-buckets.md)
 - [A redeploy waited for the log of a server that had restarted](a-proof-that-awaited-a-bystander.md)
+- [A broken log took the count of its lost lines (open)](a-count-that-a-broken-log-took.md)
+- [A revocation misjudged a change of address during an upgrade (open)](revocations-beside-older-programs.md)
+- [A backup with a team's key missed a rollback (open)](a-backup-that-could-not-mark.md)
+- [A state that went back deleted a file that had been saved again (open)](a-save-of-the-same-bytes.md)
 - [A vault that changes a key's name lost the file (partly open)](a-vault-that-renames-keys.md)
-- [An export during an upgrade took a later change for a rollback](an-export-from-before-the-cluster-had-an-id.md)
+- [An export during an upgrade took a later change for a rollback (partly open)](an-export-from-before-the-cluster-had-an-id.md)
 
 ## Past runs
 

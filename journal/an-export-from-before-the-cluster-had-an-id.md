@@ -1,4 +1,4 @@
-# An export during an upgrade took a later change for a rollback
+# An export during an upgrade took a later change for a rollback (partly open)
 
 **Found by** a tester (a model), 2 of 2.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The file held a point from before the cluster had an id, which an upgraded cluster took for one that it had lost. And the steps of an upgrade left out the consoles.
 
-**Fix.** A point with no id says nothing. The steps restart the consoles.
+**Fix.** The steps restart the consoles. A point with no id was made to say nothing, but a second tester (a model) showed that the export then dropped a key that a rollback had lost. That was worse, so it was undone.
 
-**Cost.** A rollback from such a point is not noticed by its point.
-
-**Test.** `TestAnUpgradedClusterTellsThatItHasGoneBack`. The manual's step has none.
+**Test.** `TestAPointFromBeforeTheClustersIdIsNoRollback` is expected to fail. The manual's step has none.

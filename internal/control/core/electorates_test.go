@@ -1,10 +1,12 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 )
@@ -94,4 +96,22 @@ func TestServersThatMayGoOnTakingKeys(t *testing.T) {
 			t.Errorf("%s: %v, and not %v", name, got, c.want)
 		}
 	}
+}
+
+func TestADisplacedProcessOfAnOlderProgramMayGoOnTakingKeys(t *testing.T) {
+	e := observeBoots(t, bootAt(1, "host", lapsingFormat-1), bootAt(1, "other", format.Newest))
+	var broken error
+	if e.MayBeMost(map[config.ServerID]config.Version{2: 2}) == nil {
+		broken = errors.New("the server that is cut off with it is not named")
+	}
+	known.Bug(t, broken)
+}
+
+func TestALoneServerOfAnOlderProgramIsNotMostAfterAnotherHasMoved(t *testing.T) {
+	e := observeBoots(t, bootAt(1, "host", lapsingFormat-1), bootAt(3, "other", format.Newest))
+	var broken error
+	if named := e.MayBeMost(map[config.ServerID]config.Version{1: 3}); named != nil {
+		broken = fmt.Errorf("%v may be most", named)
+	}
+	known.Bug(t, broken)
 }

@@ -253,6 +253,6 @@ func (v *View) countFiles(s *api.Status, c *config.Config) {
 // a snapshot from before the cluster had an id gets a new one.
 func historySince(c *config.Config, earlier string) api.History {
 	since, ok := config.ParsePoint(earlier)
-	own := since.Cluster == c.Cluster.Random || since.Cluster != 0 && c.Founded < config.FoundedFormat
+	own := since.Cluster == c.Cluster.Random || c.Founded < config.FoundedFormat
 	return api.History{Point: c.Point().String(), WentBack: ok && own && !c.HasMarksOf(since)}
 }

@@ -141,3 +141,27 @@ func TestALineThatAFullDiskHasTornIsEndedBeforeTheNext(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+func TestACountOfLostLinesOutlastsALogThatFails(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "unwritten")
+	if _, err := process(t, path, false, strings.Repeat("x", mostWaitingBytes)+"\n"); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWriter(&cramped{err: syscall.EPIPE}, func(int64) {})
+		defer close(w.lines)
+		keep, err := w.Carry(path)
+		synctest.Wait()
+		if err := errors.Join(err, keep()); err != nil {
+			t.Error(err)
+		}
+	})
+	var broken error
+	switch got, err := process(t, path, false); {
+	case err != nil || got != "" && got != "dropped 1\n":
+		t.Fatalf("the last process logged %q: %v", got, err)
+	case got == "":
+		broken = errors.New("the count is forgotten")
+	}
+	known.Bug(t, broken)
+}
