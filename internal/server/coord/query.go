@@ -15,6 +15,8 @@ type findings struct {
 	winner  record.Record
 	promise record.Version
 	holders []config.Voter // those that showed the winner
+	// age is the longest for which any of the holders has had the winner, and the query's floor.
+	age time.Duration
 	// proposed is the highest counter that the owners have heard other writes announce.
 	proposed uint64
 	// common is the floor before which the route's owners have had every record, or zero. sawFile is set once any has shown a live one.
@@ -37,6 +39,16 @@ func (t *findings) add(voter config.Voter, e *record.Entry) {
 		if t.winner.LacksInline() {
 			t.winner = e.Record
 		}
+	}
+}
+
+// addAge comes before add.
+func (t *findings) addAge(shown *record.Record, age time.Duration) {
+	switch order := shown.Version.Compare(t.winner.Version); {
+	case order > 0:
+		t.age = age
+	case order == 0:
+		t.age = max(t.age, age)
 	}
 }
 
@@ -147,6 +159,7 @@ func (o *op) query(q question) (*findings, error) {
 		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version, Write: o.dates.write}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
+		t.addAge(&r.Entries[0].Record, r.Age)
 		t.add(voter, &r.Entries[0])
 		t.proposed = max(t.proposed, r.Proposed)
 		o.dates.hear(r)

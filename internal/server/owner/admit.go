@@ -29,6 +29,8 @@ type admission struct {
 	span   record.Span
 	counts bool            // this server is a voter of the request's window
 	synced *records.Ticket // the answer waits for this
+	// floorSince is a time at which the request's floor had been reached.
+	floorSince time.Duration
 }
 
 func (a admission) reply() *wire.Reply {
@@ -96,7 +98,10 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 		o.Fenced(u.Route)
 	}
 	a.Since, a.span, a.synced = v.config.Since(v.route, o.Self), v.Span, v.saved
-	a.route, a.held = v.route, v.holding
+	a.route, a.held, a.floorSince = v.route, v.holding, v.floorSince
+	if u.Floor > v.Floor {
+		a.floorSince = o.Runtime.Elapsed()
+	}
 	a.counts = window.Counts(o.Self, a.Since)
 	if how == serve {
 		v.served++

@@ -88,6 +88,7 @@ func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *Tic
 			e.Promise = record.Version{}
 		}
 		if !e.Record.Version.IsZero() || !e.Promise.IsZero() {
+			o.noteChange(e.Key)
 			kept = append(kept, e)
 		}
 	}

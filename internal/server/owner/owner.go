@@ -53,7 +53,8 @@ type Owner struct {
 	// syncs is how long queries and commits wait for what they write.
 	syncs env.Usual
 	// served is the sum of the holdings' own.
-	served atomic.Int64
+	served  atomic.Int64
+	changed changeTimes
 }
 
 // Open loads the routes' states. A floor that has risen meanwhile is applied before the next decision on its route.

@@ -25,7 +25,7 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
 		reply.Proposed, reply.Rival = proposed, o.rival(q)
 		e, err := o.Store.Get(q.Key, q.Inline)
-		reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
+		reply.Entries, reply.NoRoom, reply.Age = []record.Entry{e}, o.Store.Full(), o.age(q.Key, &a)
 		if q.Intent != wire.Look && e.Record.Version.Write == q.Version.Write {
 			o.committed(q.Under.Route, q.Key, e.Record.Version) // the commit has overtaken this query
 		}
@@ -59,6 +59,7 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 		if !a.counts {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
+		o.noteChange(c.Key)
 		return &records.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}, Essential: c.WriteBack}
 	})
 	if err != nil {
