@@ -6,7 +6,7 @@
 // An older process would drop a field that it skips, or act without it. So a release that adds fields raises Newest,
 // and leaves them zero until the config's Format has reached that level, which it does once every process speaks it:
 //
-//	if cfg.Format >= 3 {
+//	if cfg.Format >= format.Five {
 //		rec.NewField = value
 //	}
 //
@@ -28,8 +28,11 @@ const (
 	// Oldest is the lowest level to which this program can confine what it writes. It still reads what format 1 stored.
 	Oldest Level = 2
 	// Newest is the highest level that this program understands.
-	Newest Level = 4
+	Newest Level = 5
 )
+
+// Five is the level from which no process runs 0.4.0. Whatever that release would misread or drop waits for it.
+const Five Level = 5
 
 // ErrUnsupported means that data or a peer is sound, but of a level that this program does not speak.
 var ErrUnsupported = errors.New("unsupported format")
