@@ -116,7 +116,10 @@ func (k *dayKey) signRequest(r *http.Request, query Query, stamp, signedHeaders,
 
 // Sign adds an Authorization header to r, which covers its host and its x-amz-* headers.
 // The body is left unsigned unless X-Amz-Content-Sha256 is already set. It fails only on a malformed query.
-func (k *Keyring) Sign(r *http.Request, now time.Time) error {
+func (k *Keyring) Sign(r *http.Request, now time.Time) error { return k.SignIn(Region, r, now) }
+
+// SignIn is Sign for a store in any region. The signature also covers the further headers that r has.
+func (k *Keyring) SignIn(region string, r *http.Request, now time.Time, further ...string) error {
 	query, err := ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return err
@@ -128,14 +131,14 @@ func (k *Keyring) Sign(r *http.Request, now time.Time) error {
 	}
 	names := append(make([]string, 0, 8), "host")
 	for name := range r.Header {
-		if strings.HasPrefix(name, "X-Amz-") {
+		if strings.HasPrefix(name, "X-Amz-") || slices.Contains(further, name) {
 			names = append(names, strings.ToLower(name))
 		}
 	}
 	slices.Sort(names)
 	signed := strings.Join(names, ";")
-	sig := k.keyFor(now, Region).signRequest(r, query, stamp, signed, r.Header.Get(payloadHeader))
-	r.Header.Set("Authorization", algorithm+" Credential="+k.credentials.AccessKey+"/"+stamp[:dayLength]+"/"+Region+scopeSuffix+
+	sig := k.keyFor(now, region).signRequest(r, query, stamp, signed, r.Header.Get(payloadHeader))
+	r.Header.Set("Authorization", algorithm+" Credential="+k.credentials.AccessKey+"/"+stamp[:dayLength]+"/"+region+scopeSuffix+
 		", SignedHeaders="+signed+", Signature="+string(sig[:]))
 	return nil
 }

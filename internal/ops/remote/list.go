@@ -1,0 +1,116 @@
+package remote
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Look is all that a listing shows of a file. The zero Look is that of an absent file.
+type Look struct {
+	ETag     string // without quotes
+	Size     int64
+	Modified int64 // in seconds, by its own store's clock
+}
+
+// Exists reports whether there is such a file.
+func (l Look) Exists() bool { return l != Look{} }
+
+// HasBytesOf reports whether the ETags and sizes are the same.
+func (l Look) HasBytesOf(other Look) bool {
+	return l.ETag != "" && l.ETag == other.ETag && l.Size == other.Size
+}
+
+// Listed is a file in a listing.
+type Listed struct {
+	Key string
+	Look
+}
+
+// Listing selects the keys of a bucket that begin with Prefix and sort above After.
+type Listing struct{ Bucket, Prefix, After string }
+
+type listPage struct {
+	XMLName               xml.Name `xml:"ListBucketResult"`
+	IsTruncated           *bool
+	NextContinuationToken string
+	EncodingType          string
+	Contents              []struct {
+		Key, ETag    string
+		Size         *int64
+		LastModified time.Time
+	}
+}
+
+func (p *listPage) check() error {
+	switch {
+	case p.IsTruncated == nil:
+		return errors.New("the store's listing does not say whether it has ended")
+	case *p.IsTruncated && p.NextContinuationToken == "":
+		return errors.New("the store gives no token for the next page")
+	}
+	for _, file := range p.Contents {
+		if file.Key == "" || file.Size == nil {
+			return errors.New("the store lists a file without its key or size")
+		}
+	}
+	return nil
+}
+
+func (p *listPage) files() (_ []Listed, err error) {
+	files := make([]Listed, len(p.Contents))
+	for i, file := range p.Contents {
+		files[i] = Listed{file.Key, Look{strings.Trim(file.ETag, `"`), *file.Size, file.LastModified.Unix()}}
+		if p.EncodingType != "url" {
+			continue
+		}
+		if files[i].Key, err = url.QueryUnescape(file.Key); err != nil {
+			return nil, fmt.Errorf("the store lists the key %q: %w", file.Key, err)
+		}
+	}
+	return files, nil
+}
+
+// Pages yields a listing in the store's own order. It ends without an error only once the store has said that
+// no page follows. A page may be empty.
+func (s *Store) Pages(ctx context.Context, l Listing) iter.Seq2[[]Listed, error] {
+	return func(yield func([]Listed, error) bool) {
+		query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}}
+		if l.Prefix != "" {
+			query.Set("prefix", l.Prefix)
+		}
+		if l.After != "" {
+			query.Set("start-after", l.After)
+		}
+		for {
+			files, next, err := s.page(ctx, l.Bucket, query)
+			if !yield(files, err) || next == "" {
+				return
+			}
+			query.Del("start-after")
+			query.Set("continuation-token", next)
+		}
+	}
+}
+
+// page returns no token with the last page, or with an error.
+func (s *Store) page(ctx context.Context, bucket string, query url.Values) (_ []Listed, next string, _ error) {
+	page, _, err := fetch[listPage](ctx, s, Call{Method: http.MethodGet, Bucket: bucket, Query: query})
+	if err != nil {
+		return nil, "", err
+	}
+	files, err := page.files()
+	switch {
+	case err != nil || !*page.IsTruncated:
+		return files, "", err
+	case page.NextContinuationToken == query.Get("continuation-token"):
+		return nil, "", errors.New("the store gives the same token for the next page")
+	}
+	return files, page.NextContinuationToken, nil
+}

@@ -1,0 +1,68 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"baton.example/baton/client/shared/extension"
+)
+
+func restoreStep(step string) url.Values { return url.Values{extension.RestoreParam: {step}} }
+
+// step confines a step of a restore to this bucket, so that it holds for no later bucket of the name.
+func (b Bucket) step(step string) url.Values {
+	return url.Values{extension.RestoreParam: {step}, extension.BornParam: {strconv.FormatInt(b.Born, 10)}}
+}
+
+// BeginRestore creates a bucket that refuses deletes until EndRestore. Unless revive is set, Baton refuses with
+// extension.BucketWasDeletedCode if it may have deleted a bucket of the name.
+func (s *Store) BeginRestore(ctx context.Context, bucket string, revive bool) error {
+	if revive {
+		return s.createBucket(ctx, bucket, restoreStep(extension.RestoreRevive))
+	}
+	return s.createBucket(ctx, bucket, restoreStep(extension.RestoreBegin))
+}
+
+// Restoring reports whether a bucket has refused every delete since a restore created it,
+// and whether the store has such buckets at all.
+func (s *Store) Restoring(ctx context.Context, bucket string) (restoring, knows bool, _ error) {
+	header, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Query: restoreStep(extension.RestoreAsk)})
+	mark := header.Get(extension.RestoringHeader)
+	return mark == "true", mark != "", err
+}
+
+// Filling is the Write.Query of a restored file. Baton refuses the write with extension.RestoreEndedCode
+// once the bucket takes deletes.
+func (b Bucket) Filling() url.Values { return b.step(extension.RestoreFill) }
+
+// EndRestore lets the bucket take deletes.
+func (s *Store) EndRestore(ctx context.Context, b Bucket) error {
+	return s.createBucket(ctx, b.Name, b.step(extension.RestoreEnd))
+}
+
+// ReplacingLost is the Write.Query of a file that the cluster has lost. It exempts the root's write from the quota.
+func ReplacingLost() url.Values { return restoreStep(extension.RestoreLost) }
+
+// LostFile returns a file if Baton says that its bytes are lost, and else the zero File.
+func (s *Store) LostFile(ctx context.Context, bucket, key string) (File, error) {
+	present, err := s.Head(ctx, bucket, key)
+	if err != nil || !present.Exists() {
+		return File{}, err
+	}
+	download, err := s.Get(ctx, Read{Bucket: bucket, Key: key})
+	if err == nil {
+		defer download.Close()
+		_, err = io.Copy(io.Discard, download)
+	}
+	switch {
+	case IsLost(err):
+		return present, nil
+	case StatusOf(err) == http.StatusNotFound, errors.Is(err, ErrChanged):
+		return File{}, nil
+	}
+	return File{}, err
+}
