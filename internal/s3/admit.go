@@ -18,9 +18,9 @@ const maxDrained = 4 << 20
 
 // gate is an admission.Gate.
 type gate interface {
-	Enter(ctx context.Context, t *admission.Ticket, bucket string) bool
-	Yield(*admission.Ticket)
-	Leave(*admission.Ticket)
+	Enter(ctx context.Context, t *admission.Seat, bucket string) bool
+	Yield(*admission.Seat)
+	Leave(*admission.Seat)
 }
 
 // refusals holds a prebuilt response and pooled buffers, so that shedding a request is cheap.
@@ -41,8 +41,8 @@ func newRefusals() *refusals {
 // serveInTurn comes after authorization, so that nobody can make another team's bucket look noisy.
 func (q *request) serveInTurn(op *operation) error {
 	q.trace.enter(stepQueue)
-	q.ticket.Write, q.ticket.Bytes = op.method != http.MethodGet && op.method != http.MethodHead, q.announcedBytes()
-	if !q.limits.gate.Enter(q.r.Context(), &q.ticket, q.bucket) {
+	q.seat.Write, q.seat.Bytes = op.method != http.MethodGet && op.method != http.MethodHead, q.announcedBytes()
+	if !q.limits.gate.Enter(q.r.Context(), &q.seat, q.bucket) {
 		q.shed()
 		return nil
 	}

@@ -15,9 +15,9 @@ import (
 // switchedGate refuses every request while it is shut.
 type switchedGate struct{ shut atomic.Bool }
 
-func (g *switchedGate) Enter(context.Context, *admission.Ticket, string) bool { return !g.shut.Load() }
-func (g *switchedGate) Yield(*admission.Ticket)                               {}
-func (g *switchedGate) Leave(*admission.Ticket)                               {}
+func (g *switchedGate) Enter(context.Context, *admission.Seat, string) bool { return !g.shut.Load() }
+func (g *switchedGate) Yield(*admission.Seat)                               {}
+func (g *switchedGate) Leave(*admission.Seat)                               {}
 
 func TestAShedUploadStoresNothingAndKeepsItsConnection(t *testing.T) {
 	var g switchedGate

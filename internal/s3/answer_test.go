@@ -16,9 +16,9 @@ import (
 // leavingGate admits everything, and tells of each operation that has ended.
 type leavingGate chan struct{}
 
-func (leavingGate) Enter(context.Context, *admission.Ticket, string) bool { return true }
-func (leavingGate) Yield(*admission.Ticket)                               {}
-func (g leavingGate) Leave(*admission.Ticket)                             { g <- struct{}{} }
+func (leavingGate) Enter(context.Context, *admission.Seat, string) bool { return true }
+func (leavingGate) Yield(*admission.Seat)                               {}
+func (g leavingGate) Leave(*admission.Seat)                             { g <- struct{}{} }
 
 // An operation holds its body's share of the budget, and its answer, until it ends.
 func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {

@@ -213,7 +213,7 @@ func (q *request) completeUpload() error {
 	} else if err != nil {
 		return err
 	}
-	q.setVersion(file.Origin)
+	q.setBallot(file.Origin)
 	return q.respondXML(http.StatusOK, struct {
 		XMLName          xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
 		Location, Bucket string

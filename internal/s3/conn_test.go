@@ -191,9 +191,9 @@ func TestASlowAnswerDoesNotSpoilTheConnection(t *testing.T) {
 	t.Parallel()
 	f := start(t, func(f *fixture) {
 		f.limits.idle = time.Second
-		f.backend.write = f.backend.afterCommit(func(version record.Version, err error) (record.Version, error) {
+		f.backend.write = f.backend.afterCommit(func(ballot record.Ballot, err error) (record.Ballot, error) {
 			time.Sleep(f.limits.idle * 3 / 2)
-			return version, err
+			return ballot, err
 		})
 	})
 	for _, body := range []string{"", "content"} {

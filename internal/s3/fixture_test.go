@@ -37,10 +37,10 @@ type hooked struct {
 }
 
 // afterCommit returns a hook that lets the backend do a write, and then passes on its result as change says.
-func (h *hooked) afterCommit(change func(record.Version, error) (record.Version, error)) func(object.Write) (object.Staged, error) {
+func (h *hooked) afterCommit(change func(record.Ballot, error) (record.Ballot, error)) func(object.Write) (object.Staged, error) {
 	return func(w object.Write) (object.Staged, error) {
 		staged, err := h.Backend.Stage(w)
-		return s3test.Staged(func(meta record.Meta) (record.Version, error) { return change(staged.Commit(meta)) }), err
+		return s3test.Staged(func(meta record.Meta) (record.Ballot, error) { return change(staged.Commit(meta)) }), err
 	}
 }
 
@@ -50,7 +50,7 @@ func fileOf(r record.Record, body blob.Stream) *object.File {
 }
 
 func (h *hooked) Stage(w object.Write) (object.Staged, error) { return h.write(w) }
-func (h *hooked) Write(w object.Write) (record.Version, error) {
+func (h *hooked) Write(w object.Write) (record.Ballot, error) {
 	return s3test.Write(h.write, w, record.Meta{})
 }
 func (h *hooked) Read(r object.Read) (*object.File, error) { return h.read(r) }

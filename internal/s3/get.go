@@ -116,7 +116,7 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 func (d *download) open(file *object.File) (_ blob.Stream, err error) {
 	d.trace.enter(stepBytes)
 	_, offset, length := d.plan(&file.Record)
-	d.ticket.Bytes = length
+	d.seat.Bytes = length
 	d.memory.release()
 	if d.memory, err = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.MaxBlobSize)); err != nil || length == 0 {
 		return nil, err

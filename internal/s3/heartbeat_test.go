@@ -75,8 +75,8 @@ func startDripping(t *testing.T, outcome error) (f *fixture, heard chan struct{}
 		f.backend.read = func(object.Read) (*object.File, error) {
 			return fileOf(record.Record{Live: true, Size: drippingSize, Meta: record.Meta{ETag: drippingETag}}, dripping{heard}), nil
 		}
-		f.backend.write = f.backend.afterCommit(func(version record.Version, err error) (record.Version, error) {
-			return version, cmp.Or(err, outcome)
+		f.backend.write = f.backend.afterCommit(func(ballot record.Ballot, err error) (record.Ballot, error) {
+			return ballot, cmp.Or(err, outcome)
 		})
 		f.multipart = heldUploads{backend: f.backend}
 	}), heard

@@ -39,7 +39,7 @@ type request struct {
 	form        *form // nil unless the request is a browser's form
 
 	trace      trace
-	ticket     admission.Ticket
+	seat       admission.Seat
 	turn       turn
 	holdup     *holdup
 	beforeTail *io.LimitedReader // nil unless a tail follows the body

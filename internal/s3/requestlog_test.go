@@ -50,9 +50,9 @@ func TestASlowRequestNamesItsSlowStep(t *testing.T) {
 			pause := map[string]time.Duration{slow: slowAfter}
 			log := logOf(t, func(object.Write) (object.Staged, error) {
 				time.Sleep(pause["bytes"])
-				return s3test.Staged(func(record.Meta) (record.Version, error) {
+				return s3test.Staged(func(record.Meta) (record.Ballot, error) {
 					time.Sleep(pause["record"])
-					return record.Version{}, nil
+					return record.Ballot{}, nil
 				}), nil
 			}, func(f *fixture) { f.put("k", "") })
 			if !regexp.MustCompile(`slow request.* steps="[^"]*` + slow + ` \d+(\.\d+)?s`).MatchString(log) {

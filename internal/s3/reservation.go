@@ -24,7 +24,7 @@ import (
 type token struct {
 	coord.Reservation
 	// Source is the origin of the file that a copy reads, so that all its attempts write the same.
-	Source record.Version
+	Source record.Ballot
 }
 
 const (

@@ -76,9 +76,9 @@ func TestStalledDownloadsShutNobodyOut(t *testing.T) {
 // yieldingGate admits everything, and tells of each turn that is given up.
 type yieldingGate chan struct{}
 
-func (yieldingGate) Enter(context.Context, *admission.Ticket, string) bool { return true }
-func (yieldingGate) Leave(*admission.Ticket)                               {}
-func (g yieldingGate) Yield(*admission.Ticket)                             { g <- struct{}{} }
+func (yieldingGate) Enter(context.Context, *admission.Seat, string) bool { return true }
+func (yieldingGate) Leave(*admission.Seat)                               {}
+func (g yieldingGate) Yield(*admission.Seat)                             { g <- struct{}{} }
 
 func TestARequestThatWaitsForItsClientGivesUpItsTurn(t *testing.T) {
 	yields := make(yieldingGate, 1)

@@ -40,7 +40,7 @@ func (t *turn) arm() {
 // poll releases the slot if the socket is not ready. If it is ready, the request is only waiting for a CPU, and keeps its slot.
 func (t *turn) poll() {
 	if event := t.awaited.Load(); event != 0 && !t.q.polls(int16(event)) {
-		t.q.limits.gate.Yield(&t.q.ticket)
+		t.q.limits.gate.Yield(&t.q.seat)
 		return
 	}
 	t.armed.Store(false)
@@ -53,5 +53,5 @@ func (t *turn) end() {
 	if t.timer != nil {
 		t.timer.Stop()
 	}
-	t.q.limits.gate.Leave(&t.q.ticket)
+	t.q.limits.gate.Leave(&t.q.seat)
 }

@@ -10,8 +10,8 @@ import (
 
 func TestAWriteThatNeverLearnedItsVersionShowsNone(t *testing.T) {
 	f := start(t, func(f *fixture) {
-		f.backend.write = f.backend.afterCommit(func(_ record.Version, err error) (record.Version, error) {
-			return record.Version{}, err
+		f.backend.write = f.backend.afterCommit(func(_ record.Ballot, err error) (record.Ballot, error) {
+			return record.Ballot{}, err
 		})
 	})
 	for _, got := range []reply{

@@ -74,7 +74,7 @@ func lists(signedHeaders, header string) bool {
 	return slices.Contains(strings.Split(signedHeaders, ";"), header)
 }
 
-// claim is a signature as the request states it.
+// statedSignature is a signature as the request states it.
 type claim struct {
 	credential, signedHeaders, signature string
 	stamp, payload                       string

@@ -23,10 +23,10 @@ import (
 // It has no body.
 func oldFile(bucket record.BucketID, i int) record.Entry {
 	named, drawn := rand.New(rand.NewPCG(uint64(i), 0)), rand.New(rand.NewPCG(uint64(i), uint64(bucket)))
-	version := record.Version{Window: 1, Counter: 1, Write: record.WriteID(drawn.Uint64())}
+	ballot := record.Ballot{Window: 1, Counter: 1, Write: record.WriteID(drawn.Uint64())}
 	return record.Entry{
 		Key: record.Key{Bucket: bucket, Name: fmt.Sprintf("old/%016x/%08x.svg", named.Uint64(), named.Uint32())},
-		Record: record.Record{Version: version, Origin: version, Stamp: 1, Live: true, Meta: record.Meta{
+		Record: record.Record{Ballot: ballot, Origin: ballot, Stamp: 1, Live: true, Meta: record.Meta{
 			ETag: fmt.Sprintf("%016x%016x", named.Uint64(), drawn.Uint64()), Modified: 1.7e18 + drawn.Int64N(1e16),
 			Headers: []record.Header{{Name: "Content-Type", Value: "image/svg+xml"}},
 		}},

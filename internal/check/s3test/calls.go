@@ -9,10 +9,10 @@ import (
 )
 
 // Staged is an object.Staged that has nothing to free.
-type Staged func(record.Meta) (record.Version, error)
+type Staged func(record.Meta) (record.Ballot, error)
 
 // Commit calls the function.
-func (s Staged) Commit(meta record.Meta) (record.Version, error) { return s(meta) }
+func (s Staged) Commit(meta record.Meta) (record.Ballot, error) { return s(meta) }
 
 // Close does nothing.
 func (Staged) Close() {}
@@ -29,10 +29,10 @@ func (o Opener) Open(offset, length int64, _ bool) (blob.Stream, error) {
 }
 
 // Write stages a write and commits it, as the front end does.
-func Write(stage func(object.Write) (object.Staged, error), w object.Write, meta record.Meta) (record.Version, error) {
+func Write(stage func(object.Write) (object.Staged, error), w object.Write, meta record.Meta) (record.Ballot, error) {
 	staged, err := stage(w)
 	if err != nil {
-		return record.Version{}, err
+		return record.Ballot{}, err
 	}
 	defer staged.Close()
 	return staged.Commit(meta)

@@ -63,7 +63,7 @@ func TestAWriteCountsPastAnEarlierReservation(t *testing.T) {
 	})
 	reserved := s.newWrite(s.key, false, false)
 	later := s.put()
-	s.attempt(n, reserved, &reservation, func(v record.Version, err error) { s.answerWrite(reserved, v, err) })
+	s.attempt(n, reserved, &reservation, func(v record.Ballot, err error) { s.answerWrite(reserved, v, err) })
 	s.awaitOK("the reserved put", reserved)
 	if got := s.read(); got != later.Value {
 		t.Fatalf("the reserved put has won: a read finds %v", got)

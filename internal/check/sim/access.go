@@ -131,7 +131,7 @@ func (s *sim) serve(n *node, c *call, request func(*object.Service) error) {
 		key, err := authenticate(co, t.id)
 		s.Logf("%s: key %v for %v: error %v", n.name, t.id, c.Key, err)
 		if err != nil {
-			s.answer(c, history.Refused, record.Version{})
+			s.answer(c, history.Refused, record.Ballot{})
 		} else {
 			err = request(co.As(key))
 		}

@@ -35,11 +35,11 @@ type asker struct {
 }
 
 type spreadID struct {
-	from    string
-	window  record.WindowNum
-	version record.Version
-	epoch   config.Epoch
-	blob    record.BlobID
+	from   string
+	window record.WindowNum
+	ballot record.Ballot
+	epoch  config.Epoch
+	blob   record.BlobID
 }
 
 // spread keeps a record from all but one owner, or a record or a blob from just one.
@@ -165,7 +165,7 @@ func (s *sim) steerRequest(p *world.Packet) {
 		c := req.Commit
 		s.linger(p)
 		if r := s.config.RouteOf(c.Key); r != nil && r.Window(c.Under.Window) != nil {
-			s.confine(p, spreadID{from: p.From, window: c.Under.Window, version: c.Record.Version}, r.Window(c.Under.Window).Owners, s.pLone)
+			s.confine(p, spreadID{from: p.From, window: c.Under.Window, ballot: c.Record.Ballot}, r.Window(c.Under.Window).Owners, s.pLone)
 		}
 	case req.PutCopy != nil:
 		put := req.PutCopy

@@ -115,7 +115,7 @@ func TestRenewalsAndSweepsGoOnUnderAWrongClockAndAfterIt(t *testing.T) {
 			s.within(t, 6*renewEvery, "the tombstone to go", func() bool {
 				return !slices.ContainsFunc(s.nodes, func(n *node) bool {
 					e, err := n.store.Get(key, false)
-					return err != nil || !e.Record.Version.IsZero()
+					return err != nil || !e.Record.Ballot.IsZero()
 				})
 			})
 			if took := s.Now().Sub(began); took < s.settings.Grace {

@@ -15,10 +15,10 @@ const invariantsEvery = 25 * ms
 
 // fact is what is known of a key from outside the servers.
 type fact struct {
-	// acknowledged is the highest version that a client has been told of.
-	acknowledged record.Version
+	// acknowledged is the highest ballot that a client has been told of.
+	acknowledged record.Ballot
 	// forgettable is the highest tombstone that a floor has passed. Nothing at or below it needs to be kept.
-	forgettable record.Version
+	forgettable record.Ballot
 }
 
 // bucketID returns 0 if the key's bucket does not exist.
@@ -36,8 +36,8 @@ func (s *sim) fact(k record.Key) *fact {
 	return s.facts[k]
 }
 
-// acknowledged is told of each version that a client learns, and of the bucket's id when it asked.
-func (s *sim) acknowledged(k *key, bucket record.BucketID, v record.Version) {
+// acknowledged is told of each ballot that a client learns, and of the bucket's id when it asked.
+func (s *sim) acknowledged(k *key, bucket record.BucketID, v record.Ballot) {
 	if bucket == 0 || bucket != s.bucketID(k) {
 		return
 	}
@@ -58,7 +58,7 @@ func (s *sim) recordOf(st *records.Store, k record.Key) record.Record {
 // checkSynced runs when a write is acknowledged, and checks that it would survive a power loss on two servers: two have its
 // record or a higher one, and two have its bytes or a higher record. It reads the bytes from copies of the disks that keep only
 // what was synced. One missing copy is excused if its disk has been lost since the write began.
-func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, began int) {
+func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Ballot, began int) {
 	k := record.Key{Bucket: bucket, Name: c.Key.Name}
 	r := s.config.RouteOf(k)
 	if r == nil || !v.Above(s.fact(k).forgettable) {
@@ -91,10 +91,10 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 	}
 	higher := func(st *records.Store) bool {
 		held := s.recordOf(st, k)
-		return held.Origin != v && held.Version.Above(v)
+		return held.Origin != v && held.Ballot.Above(v)
 	}
 	if n := count(func(st *records.Store) bool { return s.recordOf(st, k).Origin == v || higher(st) }); n < config.Quorum {
-		s.failf(Synced, "%v was acknowledged as %v with its record synced on %d servers", writeText{c}, versionText(v), n)
+		s.failf(Synced, "%v was acknowledged as %v with its record synced on %d servers", writeText{c}, ballotText(v), n)
 	}
 	if count(higher) >= config.Quorum || mine == nil || c.Kind != history.Put || mine.Manifest != nil { // parts are writes of their own
 		return
@@ -102,7 +102,7 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 	if !mine.IsInline() {
 		s.checkBlobsSynced(c, mine, began)
 	} else if n := count(func(st *records.Store) bool { return intact(st, k, mine, c.content) }); n < config.Quorum {
-		s.failf(Synced, "%v was acknowledged as %v with its bytes synced on %d servers", writeText{c}, versionText(v), n)
+		s.failf(Synced, "%v was acknowledged as %v with its bytes synced on %d servers", writeText{c}, ballotText(v), n)
 	}
 }
 
@@ -110,7 +110,7 @@ func (s *sim) checkSynced(c *call, bucket record.BucketID, v record.Version, beg
 // That is part of its record, so a higher record stands in for both.
 func intact(st *records.Store, k record.Key, r *record.Record, value history.Value) bool {
 	e, err := st.Get(k, true)
-	if err != nil || e.Record.Version.Above(r.Origin) && e.Record.Origin != r.Origin {
+	if err != nil || e.Record.Ballot.Above(r.Origin) && e.Record.Origin != r.Origin {
 		return err == nil
 	}
 	got := &verifier{value: value}

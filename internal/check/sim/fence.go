@@ -8,9 +8,9 @@ import (
 // fence is the latest window under which a server has answered for a key.
 type fence struct {
 	window record.WindowNum
-	// queried is the last query that it answered, and shown the version in that answer.
+	// queried is the last query that it answered, and shown the ballot in that answer.
 	queried wire.Under
-	shown   record.Version
+	shown   record.Ballot
 }
 
 // guardFences checks from a server's answers that it keeps rule 1. The history alone would rarely show a breach, because losing
@@ -38,13 +38,13 @@ func (s *sim) guardFences(n *node, req *wire.Request, handle wire.Handler) *wire
 	case u.Window < before:
 		s.failf(Fence, "%s took a request for %s under window %d, after answering under %d", n.name, k.Name, u.Window, before)
 	case req.Query != nil:
-		n.fences[k] = fence{max(n.fences[k].window, u.Window), u, reply.Entries[0].Record.Version}
+		n.fences[k] = fence{max(n.fences[k].window, u.Window), u, reply.Entries[0].Record.Ballot}
 	default:
 		n.raiseFences([]record.Key{k}, u.Window)
 		// The commit arrived first. Unless a floor has dropped it since, the later window's query must have shown it.
-		f, v := n.fences[k], req.Commit.Record.Version
+		f, v := n.fences[k], req.Commit.Record.Ballot
 		if u.Window < f.queried.Window && v.Above(f.shown) && s.countsFor(n, u, reply) {
-			s.failf(Fence, "%s acknowledged %v under window %d, and a query under %d did not show it", n.name, versionText(v), u.Window, f.queried.Window)
+			s.failf(Fence, "%s acknowledged %v under window %d, and a query under %d did not show it", n.name, ballotText(v), u.Window, f.queried.Window)
 		}
 	}
 	return reply

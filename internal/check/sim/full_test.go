@@ -141,7 +141,7 @@ func TestALargeFileBehindAPromiseIsReadWithAFullOwnerAndACrash(t *testing.T) {
 	s.fillUp(full)
 	s.do(t, sound, putOf("b", "k", 1<<20))
 	key := record.Key{Bucket: 1, Name: "k"}
-	promise := s.recordOf(sound.store, key).Version
+	promise := s.recordOf(sound.store, key).Ballot
 	promise.Counter++
 	sound.process.Do(time.Second, func() {
 		_ = sound.store.Submit(records.Batch{Merge: []record.Entry{{Key: key, Promise: promise}}}).Wait()

@@ -66,12 +66,12 @@ func (s *sim) holdings(k record.Key, r *config.Route) []holding {
 			h.Record = record.Record{}
 		}
 		if !h.Live && h.Stamp < r.Floor() {
-			f.forgettable = f.forgettable.Max(h.Version)
+			f.forgettable = f.forgettable.Max(h.Ballot)
 		}
 	}
 	for i := range held {
 		h := &held[i]
-		if j := slices.IndexFunc(held[:i], func(o holding) bool { return o.Version == h.Version }); j >= 0 {
+		if j := slices.IndexFunc(held[:i], func(o holding) bool { return o.Ballot == h.Ballot }); j >= 0 {
 			h.copies = held[j].copies
 		} else if h.Live {
 			h.copies = s.copiesOf(k, &h.Record)
@@ -101,12 +101,12 @@ func (s *sim) checkFloor(k record.Key, r *config.Route, held []holding) {
 	floor, forgettable := &r.Windows[0], s.fact(k).forgettable
 	for _, h := range held {
 		problem := ""
-		if h.Live && forgettable.Above(h.Version) {
+		if h.Live && forgettable.Above(h.Ballot) {
 			problem = "keeps a file whose tombstone may be forgotten"
 		}
 		for _, owner := range held {
 			finished := owner.known && floor.Owners.Has(owner.id) && !owner.lacks(floor)
-			if finished && h.Stamp < floor.Num && h.Version.Above(owner.Version.Max(forgettable)) {
+			if finished && h.Stamp < floor.Num && h.Ballot.Above(owner.Ballot.Max(forgettable)) {
 				problem = "has a record from before the floor that " + owner.name + " lacks"
 			}
 		}
@@ -146,10 +146,10 @@ func (s *sim) keysUnder(n *node, u wire.Under) (keys []record.Key) {
 
 func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destroyed *node) {
 	// least is the lowest winner over all choices of two owners from each window.
-	var least record.Version
+	var least record.Ballot
 	var readable []*holding
 	for _, w := range r.Consulted(r.Last().Num) {
-		var lowest, second record.Version
+		var lowest, second record.Ballot
 		voters := 0
 		for i := range held {
 			h := &held[i]
@@ -160,11 +160,11 @@ func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destro
 			}
 			switch readable, voters = append(readable, h), voters+1; {
 			case voters == 1:
-				lowest = h.Version
-			case lowest.Above(h.Version):
-				lowest, second = h.Version, lowest
-			case voters == 2 || second.Above(h.Version):
-				second = h.Version
+				lowest = h.Ballot
+			case lowest.Above(h.Ballot):
+				lowest, second = h.Ballot, lowest
+			case voters == 2 || second.Above(h.Ballot):
+				second = h.Ballot
 			}
 		}
 		least = least.Max(second)
@@ -174,21 +174,21 @@ func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destro
 		if destroyed != nil {
 			problem = "with " + destroyed.name + " destroyed, " + problem
 		}
-		s.failf(check, "%s: %s; %v is acknowledged\n%s%s", k.Name, problem, versionText(f.acknowledged), describeHoldings(held), s.describeRoutes())
+		s.failf(check, "%s: %s; %v is acknowledged\n%s%s", k.Name, problem, ballotText(f.acknowledged), describeHoldings(held), s.describeRoutes())
 	}
 	if f.acknowledged.Above(least.Max(f.forgettable)) {
-		fail(Value, fmt.Sprintf("a read could pick %v", versionText(least)))
+		fail(Value, fmt.Sprintf("a read could pick %v", ballotText(least)))
 	}
 	for _, h := range readable {
 		switch {
-		case !h.Live || least.Above(h.Version):
-		case f.acknowledged.Above(h.Version):
-			fail(Value, fmt.Sprintf("a read could bring back %v from %s", versionText(h.Version), h.name))
+		case !h.Live || least.Above(h.Ballot):
+		case f.acknowledged.Above(h.Ballot):
+			fail(Value, fmt.Sprintf("a read could bring back %v from %s", ballotText(h.Ballot), h.name))
 		case !h.copies.survive(destroyed):
-			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", versionText(h.Version), h.name))
+			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", ballotText(h.Ballot), h.name))
 		case destroyed == nil && s.degraded() == nil && !s.salvaged && s.overdrawn == nil:
 			if problem := s.weakStripe(h.copies); problem != "" {
-				fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and %s", versionText(h.Version), h.name, problem))
+				fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and %s", ballotText(h.Ballot), h.name, problem))
 			}
 		}
 	}

@@ -87,12 +87,12 @@ func (f *bigFolder) store(from, to int, live bool) {
 	for i := from; i < to; i++ {
 		k := record.Key{Bucket: 1, Name: folderName(i)}
 		w := f.config.RouteOf(k).Last()
-		v := record.Version{Window: w.Num, Counter: 2}
+		v := record.Ballot{Window: w.Num, Counter: 2}
 		if live {
 			v.Counter = 1
 		}
 		for _, id := range w.Owners {
-			batches[id] = append(batches[id], record.Entry{Key: k, Record: record.Record{Version: v, Origin: v, Stamp: w.Num, Live: live}})
+			batches[id] = append(batches[id], record.Entry{Key: k, Record: record.Record{Ballot: v, Origin: v, Stamp: w.Num, Live: live}})
 		}
 	}
 	for _, n := range f.nodes {

@@ -167,7 +167,7 @@ func (s *sim) complete(n *node, u *upload) {
 		file, err := co.Complete(req)
 		s.Logf("%s: complete %v as %v: %v, error %v", n.name, u, writeText{c}, recordText{&file}, err)
 		if err != nil {
-			s.answerWrite(c, record.Version{}, err)
+			s.answerWrite(c, record.Ballot{}, err)
 			return
 		}
 		u.completed = true
@@ -176,7 +176,7 @@ func (s *sim) complete(n *node, u *upload) {
 			return
 		}
 		if file.Manifest == nil { // another attempt wrote the file, and it has been replaced
-			s.answer(c, history.Refused, record.Version{})
+			s.answer(c, history.Refused, record.Ballot{})
 			return
 		}
 		if s.putOf(&file) == c {

@@ -8,7 +8,7 @@ func format1Mutants() []scriptedMutant {
 	punchAtOnce := one("store/records/oldchunks.go", "s.dropped.places = append(s.dropped.places, at)", "s.punch(at)")
 	return []scriptedMutant{
 		{"old-record-proves-chunks-dead", dir, "TestALoneRecordFromFormat1CannotWinOnceItsBytesAreGone", lost,
-			one("server/format1/file.go", "winner.Version.Window <= f.route.Upgrade.Window", "false")},
+			one("server/format1/file.go", "winner.Ballot.Window <= f.route.Upgrade.Window", "false")},
 		{"migrate-any-winner", dir, "TestMigratingNeverUndoesAWrite", "k has",
 			one("server/format1/file.go", "winner.Origin == old.Origin && len(winner.OldBlobs) > 0", "true")},
 		{"chunks-dropped-unconfirmed", dir, "TestAMigrationWhoseCommitTimesOutDropsNothing", lost,

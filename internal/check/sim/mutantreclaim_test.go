@@ -14,7 +14,7 @@ func reclaimMutants() []scriptedMutant {
 	}
 	return []scriptedMutant{
 		script("sweep-ignores-promise", "TestTheSweepWaitsForARoundThatHasItsPromise", lost,
-			one(verdict, "case differs, promisedAbove(shown.Version, answers):", "case differs:")),
+			one(verdict, "case differs, promisedAbove(shown.Ballot, answers):", "case differs:")),
 		script("sweep-ignores-fence", "TestTheSweepObeysTheFence", lost,
 			one(verdict, "route.Current(now, 0) == floor", "now != 0"),
 			one("server/owner/admit.go", "case u.Window < v.fence():", "case u.Window < v.fence() && u.Config < v.config.Version:")),
@@ -23,7 +23,7 @@ func reclaimMutants() []scriptedMutant {
 		script("sweep-no-mark", "TestTheSweepsMarkRefusesALateWriteBack", lost, one("server/owner/inspect.go", "if sweep && h.Mark", "if false && h.Mark")),
 		script("sweep-two-owners", "TestTheSweepHearsAllThreeOwners", lost, one(verdict, "len(answers) < len(floor.Owners)", "len(answers) < config.Quorum")),
 		script("sweep-unequal", "TestTheSweepNeedsTheOwnersToAgree", lost,
-			one(verdict, "return a.Version != shown.Version", "return a.Names != shown.Names")),
+			one(verdict, "return a.Ballot != shown.Ballot", "return a.Names != shown.Names")),
 		script("sweep-trusts-one-owner", "TestTheSweepTakesNoBlobForALoneRecord", lost, one(verdict, "case differs, ", "case differs && false, ")),
 		script("sweep-closed-late", "TestTheSweepGoesByTheErasThatItsFloorKnew", lost,
 			one(inspect, "sweepMayAsk(route, q.Blobs, now)", "sweepMayAsk(route, nil, now) && sweepable(&config.Window{OpenEra: later.OpenEra}, q.Blobs)"),
@@ -43,7 +43,7 @@ func reclaimMutants() []scriptedMutant {
 
 		script("release-unconfirmed", "TestALoneRecordReleasesNoBlob", lost, one(verdict, "votes >= config.Quorum &&", "votes >= 0 &&")),
 		script("release-by-version", "TestAnOldValueUnderAHighVersionReleasesNoBlob", "(synced|bytes): ",
-			one(verdict, "confirmed.Origin.Above(", "confirmed.Version.Above(")),
+			one(verdict, "confirmed.Origin.Above(", "confirmed.Ballot.Above(")),
 		script("release-sent-once", "TestAReleaseIsRepeatedUntilEveryMemberHasAnswered", left, one(release, "case len(kept) == 0:", "case true:")),
 		script("release-waits-for-a-deleted-group", "TestANoteOnABlobOfADeletedGroupEnds", "keeps a note for ever",
 			one(release, "return cfg.GroupDeleted(id.Group())", "return false")),

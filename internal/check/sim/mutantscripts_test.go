@@ -35,9 +35,9 @@ func scriptedMutants() []scriptedMutant {
 			one("server/saver.go", "\tw := &s.waiting\n", "\tw := &s.waiting\ns.feed.Publish(next, nil)\n")},
 
 		{"second-version-unannounced", "check/sim", "TestAVersionThatReplacesAGuessIsAnnouncedToo", "the abandoned put has won",
-			one("server/coord/version.go", "\tt, err = o.query(q)\n", "")},
+			one("server/coord/ballot.go", "\tt, err = o.query(q)\n", "")},
 		{"reservation-unannounced", "check/sim", "TestAWriteCountsPastAnEarlierReservation", "the reserved put has won",
-			one("server/coord/write.go", "version, _, err := o.announce(id, 0, question{})",
+			one("server/coord/write.go", "ballot, _, err := o.announce(id, 0, question{})",
 				"_, err := o.query(question{intent: wire.Propose})\nversion := o.choose(id, 0)")},
 		{"restart-forgets-proposals", "server/owner", "TestARestartedOwnerTakesNoWriteUnderTheOldWindow", "got ok .*want not ready",
 			one("server/owner/proposals.go", "q.Under.FixedAt <= o.Boot", "false")},
@@ -91,7 +91,7 @@ func scriptedMutants() []scriptedMutant {
 		{"cursor-survives-rollback", "server/owner", "TestACursorIsVoidOnceARolledBackLogHasGrownPastIt", "the scan showed",
 			one("server/owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Run != 0 && c.Log.Seq <= head.Seq &&")},
 		{"rotten-lone-body-stays", "check/sim", "TestARottenBodyThatNobodyElseHasHoldsUpNoFloor", "the floors are",
-			one("server/handover/heal.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
+			one("server/handover/heal.go", "return h.Displace(e.Key, e.Record.Ballot, scanTimeout)", "return nil")},
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
 			one("server/object/uploadclaim.go", "case held.alone && !inDoubt:", "case true:")},

@@ -189,7 +189,7 @@ func (s *sim) partsOf(k record.Key, file *record.Record) iter.Seq2[record.Key, *
 			latest := new(record.Record)
 			for _, id := range config.OwnersOf(s.config.RouteOf(k).Windows) {
 				if st := s.view(s.node(id)); st != nil {
-					if held := s.recordOf(st, at); held.Version.Above(latest.Version) {
+					if held := s.recordOf(st, at); held.Ballot.Above(latest.Ballot) {
 						latest = &held
 					}
 				}

@@ -22,7 +22,7 @@ func TestADeletedNameIsForgottenWhileItIsPolled(t *testing.T) {
 	}
 	s.do(t, s.nodes[0], putOf("b", "k", 10))
 	s.do(t, s.nodes[0], putOf("b", "k", -1))
-	keeps := func(n *node) bool { return !s.recordOf(n.store, record.Key{Bucket: 1, Name: "k"}).Version.IsZero() }
+	keeps := func(n *node) bool { return !s.recordOf(n.store, record.Key{Bucket: 1, Name: "k"}).Ballot.IsZero() }
 	for deadline := s.Now().Add(within / 2); s.Now().Before(deadline); s.Run(50 * ms) {
 		for _, n := range s.nodes {
 			if err := s.try(n, getOf("b", "k")); !errors.Is(err, object.ErrNoSuchKey) {

@@ -154,8 +154,8 @@ func (p *prober) writeRound(changes []*change, through []*node, base config.Quot
 		}
 		p.waiting++
 		began := p.Elapsed()
-		p.attempt(n, c.call, nil, func(version record.Version, err error) {
-			p.answerWrite(c.call, version, err)
+		p.attempt(n, c.call, nil, func(ballot record.Ballot, err error) {
+			p.answerWrite(c.call, ballot, err)
 			c.err = err
 			took := p.Elapsed() - began
 			inDoubt := c.adds.Files > 0 && took > p.settings.GracePeriod() || p.ownClocks && p.skew > 0

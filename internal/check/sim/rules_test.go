@@ -48,7 +48,7 @@ func TestAPullBringsPromises(t *testing.T) {
 	deaf := s.block(queries().to(c))
 	s.putLone(a, true)
 	deaf()
-	if !s.shows(a).Version.Above(s.shows(c).Version) {
+	if !s.shows(a).Ballot.Above(s.shows(c).Ballot) {
 		t.Fatal("the script needs the conditional write to have the higher version")
 	}
 
@@ -184,7 +184,7 @@ func TestAnOldValueUnderAHighVersionReleasesNoBlob(t *testing.T) {
 	confined := s.block(commits().from(writer).notTo(a))
 	file := s.beginPut(writer, false)
 	s.until("sending a lone record", func() bool { return s.valueOf(s.shows(a)) == file.Value })
-	lone := s.shows(a).Version
+	lone := s.shows(a).Ballot
 
 	rival := s.outsider()
 	s.block(queries().from(rival).to(a))
@@ -206,7 +206,7 @@ func TestAnOldValueUnderAHighVersionReleasesNoBlob(t *testing.T) {
 
 	proposed := false
 	lateProposal := s.block(func(p *world.Packet) bool {
-		again := p.From == writer.name && p.Request.Commit != nil && p.Request.Commit.Record.Version != lone
+		again := p.From == writer.name && p.Request.Commit != nil && p.Request.Commit.Record.Ballot != lone
 		proposed = proposed || again
 		return again
 	})

@@ -97,9 +97,9 @@ func TestAnOwnerTakesNothingFromAPlannedOwner(t *testing.T) {
 	s := scripted(t, 4, time.Hour, "b")
 	_, planned := s.planMove(t)
 	s.Run(2 * time.Second)
-	key, v := record.Key{Bucket: 1, Name: "k"}, record.Version{Window: 1, Counter: 1}
+	key, v := record.Key{Bucket: 1, Name: "k"}, record.Ballot{Window: 1, Counter: 1}
 	planned.process.Do(time.Second, func() {
-		_ = planned.store.Submit(records.Batch{Merge: []record.Entry{{Key: key, Record: record.Record{Version: v, Origin: v, Stamp: 1, Live: true}}}}).Wait()
+		_ = planned.store.Submit(records.Batch{Merge: []record.Entry{{Key: key, Record: record.Record{Ballot: v, Origin: v, Stamp: 1, Live: true}}}}).Wait()
 	})
 	s.Run(10 * time.Second)
 	for _, n := range s.nodes {
@@ -140,10 +140,10 @@ func TestAPlannedOwnerBringsNoDeletedFileBack(t *testing.T) {
 func TestARottenBodyThatNobodyElseHasHoldsUpNoFloor(t *testing.T) {
 	s := scripted(t, 3, 5*time.Second, "rotten", "other")
 	n := s.nodes[0]
-	v := record.Version{Window: 1, Counter: 1}
+	v := record.Ballot{Window: 1, Counter: 1}
 	n.process.Do(time.Second, func() { // the state in which readPiece leaves an unacknowledged write
 		_ = n.store.Submit(records.Batch{Merge: []record.Entry{{Key: record.Key{Bucket: 1, Name: "k"},
-			Record: record.Record{Version: v, Origin: v, Stamp: 1, Live: true, Size: 10}}}}).Wait()
+			Record: record.Record{Ballot: v, Origin: v, Stamp: 1, Live: true, Size: 10}}}}).Wait()
 	})
 	s.Run(3 * time.Minute)
 	if a, b := s.config.Route(1).Floor(), s.config.Route(2).Floor(); a < 10 || b < 10 {

@@ -149,7 +149,7 @@ const (
 	Uploads   Check = "uploads"   // a multipart upload keeps its parts, and is completed or aborted but not both
 	Floor     Check = "floor"     // what is forgotten can no longer be needed, and cannot come back
 	Fence     Check = "fence"     // nothing from an earlier window lands on a server that has answered under a later one
-	Abandoned Check = "abandoned" // no new version is sent for a client that has gone
+	Abandoned Check = "abandoned" // no new ballot is sent for a client that has gone
 	Restart   Check = "restart"   // an intact disk opens with all that it showed, and a lost one is noticed
 	Identity  Check = "identity"  // no server opens a disk that is another's
 	Drained   Check = "drained"   // no route needs a server whose drain has returned

@@ -17,7 +17,7 @@ func TestAConditionalWriteThatStallsLearnsItsOutcome(t *testing.T) {
 	var err error
 	ended := false
 	swap := s.newWrite(s.key, false, true)
-	s.attempt(n, swap, nil, func(v record.Version, outcome error) {
+	s.attempt(n, swap, nil, func(v record.Ballot, outcome error) {
 		s.answerWrite(swap, v, outcome)
 		err, ended = outcome, true
 	})

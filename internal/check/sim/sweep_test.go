@@ -131,7 +131,7 @@ func TestTheSweepWaitsForARoundThatHasItsPromise(t *testing.T) {
 	rival := s.outsider()
 	s.block(queries().from(rival).to(c))
 	round := s.intercept(rival, func() {
-		above := s.shows(c).Version
+		above := s.shows(c).Ballot
 		s.on(rival, func(co *object.Service) { _ = co.Records.Displace(s.storedKey(), above, aWhile) })
 	})
 	repair()

@@ -84,7 +84,7 @@ func (s *sim) onlyFiles(n *node) (extra error) {
 			case record.Internal(e.Key.Name) && !s.isNamed(n.store, e.Key):
 				extra = fmt.Errorf("%q, an upload or a part that no file names", e.Key.Name)
 			case !e.Promise.IsZero():
-				extra = fmt.Errorf("the promise %v of %v", versionText(e.Promise), e.Key)
+				extra = fmt.Errorf("the promise %v of %v", ballotText(e.Promise), e.Key)
 			}
 			return extra == nil
 		})
@@ -107,7 +107,7 @@ func (s *sim) threeCopies(k record.Key) error {
 	for _, id := range owners {
 		n := s.node(id)
 		switch held := s.recordOf(n.store, k); {
-		case held.Version != first.Version:
+		case held.Ballot != first.Ballot:
 			return fmt.Errorf("one owner has %v and %s has %v", recordText{&first}, n.name, recordText{&held})
 		case held.Live && held.IsInline() && !intact(n.store, k, &held, s.contentOf(s.valueOf(&held))):
 			// This read is also how the store finds rot, if its scrubber has not yet.

@@ -14,10 +14,10 @@ import (
 
 // The types named *Text format themselves only if a trace or a failure asks for it.
 
-type versionText record.Version
+type ballotText record.Ballot
 
-func (v versionText) String() string {
-	if record.Version(v).IsZero() {
+func (v ballotText) String() string {
+	if record.Ballot(v).IsZero() {
 		return "none"
 	}
 	return fmt.Sprintf("v%d.%d.%04x.%02x", v.Window, v.Counter, uint16(v.Write), uint8(v.Attempt))
@@ -26,16 +26,16 @@ func (v versionText) String() string {
 type recordText struct{ *record.Record }
 
 func (r recordText) String() string {
-	if r.Version.IsZero() {
+	if r.Ballot.IsZero() {
 		return "<absent>"
 	}
 	text := "<tombstone"
 	if r.Live {
 		text = "<value " + r.Meta.ETag
 	}
-	text += fmt.Sprintf(" %v stamp %d", versionText(r.Version), r.Stamp)
-	if r.Origin != r.Version {
-		text += fmt.Sprint(" origin ", versionText(r.Origin))
+	text += fmt.Sprintf(" %v stamp %d", ballotText(r.Ballot), r.Stamp)
+	if r.Origin != r.Ballot {
+		text += fmt.Sprint(" origin ", ballotText(r.Origin))
 	}
 	for _, b := range r.Blobs {
 		text += " blob " + blobText(b.ID)
@@ -153,8 +153,8 @@ func describeRequest(req *wire.Request) (text string) {
 	switch {
 	case req.Query != nil:
 		text = fmt.Sprintf("query %s %s", describeUnder(req.Query.Under), req.Query.Key.Name)
-		if q := req.Query; !q.Version.IsZero() {
-			text += fmt.Sprint([...]string{wire.Propose: " proposing ", wire.Promise: " ballot ", wire.Turn: " turn "}[q.Intent], versionText(q.Version))
+		if q := req.Query; !q.Ballot.IsZero() {
+			text += fmt.Sprint([...]string{wire.Propose: " proposing ", wire.Promise: " ballot ", wire.Turn: " turn "}[q.Intent], ballotText(q.Ballot))
 		}
 	case req.Commit != nil:
 		text = fmt.Sprintf("commit %s %s %v", describeUnder(req.Commit.Under), req.Commit.Key.Name, recordText{&req.Commit.Record})
@@ -206,7 +206,7 @@ func describeReply(r *wire.Reply) string {
 	for i := range r.Entries {
 		text += fmt.Sprint(" ", recordText{&r.Entries[i].Record})
 		if !r.Entries[i].Promise.IsZero() {
-			text += fmt.Sprint(" promise ", versionText(r.Entries[i].Promise))
+			text += fmt.Sprint(" promise ", ballotText(r.Entries[i].Promise))
 		}
 	}
 	if r.List != nil {
@@ -220,7 +220,7 @@ func describeReply(r *wire.Reply) string {
 			text += fmt.Sprintf(" (%v, since %d, to %d, done %v)", v.Status, v.Since, v.Cursor.Log.Seq, v.Done)
 		}
 		for _, d := range r.Scan.Digests {
-			text += fmt.Sprintf(" %s=%v", d.Key.Name, versionText(d.Version))
+			text += fmt.Sprintf(" %s=%v", d.Key.Name, ballotText(d.Ballot))
 		}
 	}
 	return text

@@ -147,7 +147,7 @@ func (r *rollout) stillProves(route *config.Route, n record.WindowNum, batch []c
 
 func (r *rollout) ask(route *config.Route, leaving []config.ServerID) {
 	w := route.Window(route.Settled)
-	r.state.Unproven = append(r.state.Unproven, api.Claim{Under: wire.NewUnder(route, w), Owners: w.Owners, Leaving: leaving})
+	r.state.Unproven = append(r.state.Unproven, api.Obligation{Under: wire.NewUnder(route, w), Owners: w.Owners, Leaving: leaving})
 	if r.state.Addresses == nil {
 		r.state.Addresses = map[config.ServerID]string{}
 	}

@@ -132,11 +132,11 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 		return nil, err
 	}
 	winner := file.Record
-	if winner.Version.IsZero() {
+	if winner.Ballot.IsZero() {
 		return nil, fmt.Errorf("bucket %q has no key %q", bucket, name)
 	}
 	l := &locator{Client: c, servers: status.Servers, codes: map[record.GroupID]config.Code{}, Location: &Location{
-		Bucket: bucket, Key: name, Version: winner.Version.String(), Deleted: !winner.Live, Size: winner.Size,
+		Bucket: bucket, Key: name, Version: winner.Ballot.String(), Deleted: !winner.Live, Size: winner.Size,
 		Bytes: []string{}, Unreachable: []string{}, Blobs: []BlobLocation{},
 	}}
 	l.Record = l.holdersOfRecord(file)
@@ -187,7 +187,7 @@ func (l *locator) ask(req wire.Request, answer func(server string, reply *wire.R
 func (l *locator) holdersOfRecord(e record.Entry) []string {
 	holders := []string{}
 	l.ask(wire.Request{Locate: &wire.Locate{Key: e.Key}}, func(server string, reply *wire.Reply) {
-		if reply.Locate.Version == e.Record.Version {
+		if reply.Locate.Ballot == e.Record.Ballot {
 			holders = append(holders, server)
 		}
 	})

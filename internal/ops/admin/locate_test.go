@@ -23,7 +23,7 @@ type holdings struct {
 }
 
 type disk struct {
-	version  record.Version // of every record
+	ballot   record.Ballot // of every record
 	blobs    []record.BlobID
 	oldBlobs bool
 }
@@ -54,28 +54,28 @@ func (h holdings) Send(_ string, req *wire.Request, _ time.Duration, done func(*
 		done(&wire.Reply{Entries: []record.Entry{{Record: h.parts[req.Locate.Key.Name]}}}, nil)
 	default:
 		d := h.held[req.To-1]
-		done(&wire.Reply{Locate: &wire.LocateReply{Version: d.version, HasBlobs: d.oldBlobs}}, nil)
+		done(&wire.Reply{Locate: &wire.LocateReply{Ballot: d.ballot, HasBlobs: d.oldBlobs}}, nil)
 	}
 }
 
 func TestLocate(t *testing.T) {
-	older, winner := record.Version{Counter: 1}, record.Version{Counter: 2}
+	older, winner := record.Ballot{Counter: 1}, record.Ballot{Counter: 2}
 	a, b := record.Blob{ID: record.NewBlobID(1, 1, 1), Size: 10}, record.Blob{ID: record.NewBlobID(2, 1, 2), Size: 5}
 	held := []*disk{nil, {winner, []record.BlobID{a.ID}, true}, {winner, nil, false}, {older, []record.BlobID{a.ID, b.ID}, true}}
 	manifest := &record.Manifest{Parts: []record.Part{{Number: 1}, {Number: 2}}}
 	parts := map[string]record.Record{
-		record.Upload{File: "k"}.PartName(manifest.Parts[0]): {Version: winner, Live: true, Blobs: []record.Blob{a}},
-		record.Upload{File: "k"}.PartName(manifest.Parts[1]): {Version: winner, Live: true, Size: 3},
+		record.Upload{File: "k"}.PartName(manifest.Parts[0]): {Ballot: winner, Live: true, Blobs: []record.Blob{a}},
+		record.Upload{File: "k"}.PartName(manifest.Parts[1]): {Ballot: winner, Live: true, Size: 3},
 	}
 	locate := func(r record.Record) (*Location, error) {
 		return NewClient(env.Real(0), holdings{r, parts, held}, []string{"c1"}).Locate("b", "k")
 	}
 	for want, r := range map[string]record.Record{
-		"[s2 s4] at least 1: 0+10 [s2 s4] 10+5 [s4]":       {Version: winner, Live: true, Blobs: []record.Blob{a, b}},
-		"[s2 s3 s4] at least 2: 0+10 [s2 s4] 10+3 [s2 s3]": {Version: winner, Live: true, Manifest: manifest},
-		"[s2 s4] at least 2: 0+7 [s2 s4]":                  {Version: winner, Live: true, Size: 7, OldBlobs: []record.Blob{{}}},
-		"[s2 s3] at least 2: 0+7 [s2 s3]":                  {Version: winner, Live: true, Size: 7},
-		"[] at least 0:":                                   {Version: winner},
+		"[s2 s4] at least 1: 0+10 [s2 s4] 10+5 [s4]":       {Ballot: winner, Live: true, Blobs: []record.Blob{a, b}},
+		"[s2 s3 s4] at least 2: 0+10 [s2 s4] 10+3 [s2 s3]": {Ballot: winner, Live: true, Manifest: manifest},
+		"[s2 s4] at least 2: 0+7 [s2 s4]":                  {Ballot: winner, Live: true, Size: 7, OldBlobs: []record.Blob{{}}},
+		"[s2 s3] at least 2: 0+7 [s2 s3]":                  {Ballot: winner, Live: true, Size: 7},
+		"[] at least 0:":                                   {Ballot: winner},
 	} {
 		l, err := locate(r)
 		if err != nil {
@@ -90,7 +90,7 @@ func TestLocate(t *testing.T) {
 		}
 	}
 	clear(parts)
-	if _, err := locate(record.Record{Version: winner, Live: true, Manifest: manifest}); err == nil || !strings.Contains(err.Error(), "part 1 is gone") {
+	if _, err := locate(record.Record{Ballot: winner, Live: true, Manifest: manifest}); err == nil || !strings.Contains(err.Error(), "part 1 is gone") {
 		t.Errorf("a missing part gave %v", err)
 	}
 	if _, err := locate(record.Record{}); err == nil || !strings.Contains(err.Error(), `no key "k"`) {
@@ -99,8 +99,8 @@ func TestLocate(t *testing.T) {
 }
 
 func TestLocatePassesOverServersThatHaveJustDied(t *testing.T) {
-	winner := record.Record{Version: record.Version{Counter: 1}, Live: true}
-	held := append(make([]*disk, maxRefusals), &disk{version: winner.Version})
+	winner := record.Record{Ballot: record.Ballot{Counter: 1}, Live: true}
+	held := append(make([]*disk, maxRefusals), &disk{ballot: winner.Ballot})
 	l, err := NewClient(env.Real(0), holdings{winner, nil, held}, []string{"c1"}).Locate("b", "k")
 	if err != nil || len(l.Record) != 1 || len(l.Unreachable) != maxRefusals {
 		t.Fatalf("got %+v, %v", l, err)

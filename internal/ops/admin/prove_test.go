@@ -25,8 +25,8 @@ func (b boots) Send(_ string, req *wire.Request, _ time.Duration, done func(*wir
 
 func TestAProofAwaitsNoEndOfALogThatAnotherRouteNeeded(t *testing.T) {
 	unproven := func(route config.RouteID, owners config.Owners) *api.RedeployState {
-		claim := api.Claim{Under: wire.Under{Route: route, Window: 2}, Owners: owners, Leaving: []config.ServerID{1}}
-		return &api.RedeployState{Unproven: []api.Claim{claim}, Addresses: map[config.ServerID]string{1: "a", owners[0]: "b", owners[1]: "c", owners[2]: "d"}}
+		obligation := api.Obligation{Under: wire.Under{Route: route, Window: 2}, Owners: owners, Leaving: []config.ServerID{1}}
+		return &api.RedeployState{Unproven: []api.Obligation{obligation}, Addresses: map[config.ServerID]string{1: "a", owners[0]: "b", owners[1]: "c", owners[2]: "d"}}
 	}
 	cluster := boots{1: 1, 2: 2, 3: 3, 4: 4, 5: 5}
 	p := NewClient(env.Real(0), cluster, nil).newProver()

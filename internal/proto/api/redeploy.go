@@ -38,12 +38,12 @@ const (
 // RedeployState is where a redeploy stands after a step.
 type RedeployState struct {
 	// Rival is set, and nothing else is, if the step was refused because another command is the driver.
-	Rival    *Rival  `json:"rival,omitempty"`
-	Turns    []Turn  `json:"turns"`
-	Ended    bool    `json:"ended"`
-	Waiting  string  `json:"waiting,omitempty"` // what for, in words
-	Unproven []Claim `json:"unproven,omitempty"`
-	// Addresses has those of the servers that the claims name.
+	Rival    *Rival       `json:"rival,omitempty"`
+	Turns    []Turn       `json:"turns"`
+	Ended    bool         `json:"ended"`
+	Waiting  string       `json:"waiting,omitempty"` // what for, in words
+	Unproven []Obligation `json:"unproven,omitempty"`
+	// Addresses has those of the servers that the obligations name.
 	Addresses map[config.ServerID]string `json:"addresses,omitempty"`
 }
 
@@ -68,8 +68,8 @@ type Turn struct {
 	Machine string `json:"machine,omitempty"`
 }
 
-// Claim is what must be proven before servers stop: that two owners of a window can do without them.
-type Claim struct {
+// Obligation is what must be proven before servers stop: that two owners of a window can do without them.
+type Obligation struct {
 	Under   wire.Under        `json:"under"`
 	Owners  config.Owners     `json:"owners"`
 	Leaving []config.ServerID `json:"leaving"`

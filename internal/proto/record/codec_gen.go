@@ -13,6 +13,97 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Ballot) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Window"
+	o = append(o, 0x84, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
+	o = msgp.AppendUint32(o, uint32(z.Window))
+	// string "Counter"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Counter)
+	// string "Write"
+	o = append(o, 0xa5, 0x57, 0x72, 0x69, 0x74, 0x65)
+	o = msgp.AppendUint64(o, uint64(z.Write))
+	// string "Attempt"
+	o = append(o, 0xa7, 0x41, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
+	o = msgp.AppendUint32(o, z.Attempt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ballot) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Window":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Window")
+					return
+				}
+				z.Window = WindowNum(zb0002)
+			}
+		case "Counter":
+			z.Counter, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counter")
+				return
+			}
+		case "Write":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Write")
+					return
+				}
+				z.Write = WriteID(zb0003)
+			}
+		case "Attempt":
+			z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attempt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ballot) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Blob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -228,9 +319,9 @@ func (z *Digest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.Key.Bucket))
 	o = msgp.AppendString(o, z.Key.Name)
-	o, err = z.Version.MarshalMsg(o)
+	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Version")
+		err = msgp.WrapError(err, "Ballot")
 		return
 	}
 	o, err = z.Promise.MarshalMsg(o)
@@ -288,9 +379,9 @@ func (z *Digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Version.UnmarshalMsg(bts)
+		bts, err = z.Ballot.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Ballot")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -318,7 +409,7 @@ func (z *Digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Digest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + z.Version.Msgsize() + z.Promise.Msgsize()
+	s = 1 + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + z.Ballot.Msgsize() + z.Promise.Msgsize()
 	return
 }
 
@@ -1186,9 +1277,9 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 14
 	o = append(o, 0x9e)
-	o, err = z.Version.MarshalMsg(o)
+	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Version")
+		err = msgp.WrapError(err, "Ballot")
 		return
 	}
 	o, err = z.Origin.MarshalMsg(o)
@@ -1251,9 +1342,9 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Version.UnmarshalMsg(bts)
+		bts, err = z.Ballot.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Ballot")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1280,7 +1371,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Lineage) >= int(zb0002) {
 			z.Lineage = (z.Lineage)[:zb0002]
 		} else {
-			z.Lineage = make([]Version, zb0002)
+			z.Lineage = make([]Ballot, zb0002)
 		}
 		for za0001 := range z.Lineage {
 			bts, err = z.Lineage[za0001].UnmarshalMsg(bts)
@@ -1506,7 +1597,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Ballot.Msgsize() + z.Origin.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
@@ -1867,85 +1958,6 @@ func (z *UploadID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UploadID) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Version) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint32(o, uint32(z.Window))
-	o = msgp.AppendUint64(o, z.Counter)
-	o = msgp.AppendUint64(o, uint64(z.Write))
-	o = msgp.AppendUint32(o, z.Attempt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Window")
-				return
-			}
-			z.Window = WindowNum(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Counter, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Counter")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Write")
-				return
-			}
-			z.Write = WriteID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Attempt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Version) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -30,20 +30,20 @@ func withFields(t testing.TB, m msgp.Marshaler, keep uint32, extra ...msgp.Marsh
 }
 
 func sampleRecord() Record {
-	version := Version{Window: 3, Counter: 9, Write: 1 << 60}
+	ballot := Ballot{Window: 3, Counter: 9, Write: 1 << 60}
 	return Record{
-		Version: version, Origin: version, Stamp: 3, Live: true, Size: 4096, Inline: make([]byte, 4096),
+		Ballot: ballot, Origin: ballot, Stamp: 3, Live: true, Size: 4096, Inline: make([]byte, 4096),
 		Meta: Meta{ETag: "0123456789abcdef0123456789abcdef", Modified: 1 << 60, Headers: []Header{{"Content-Type", "image/png"}}},
 	}
 }
 
 func TestARecordMayHaveFewerOrMoreFields(t *testing.T) {
-	r, key, promise := sampleRecord(), Key{Bucket: 1, Name: "a"}, Version{Counter: 10}
+	r, key, promise := sampleRecord(), Key{Bucket: 1, Name: "a"}, Ballot{Counter: 10}
 	for writer, c := range map[string]struct {
 		encoded msgp.Raw
 		want    Record
 	}{
-		"an older program": {withFields(t, &r, 2), Record{Version: r.Version, Origin: r.Origin}},
+		"an older program": {withFields(t, &r, 2), Record{Ballot: r.Ballot, Origin: r.Origin}},
 		"a newer program":  {withFields(t, &r, 1000, &key, &r), r},
 	} {
 		// The record lies in the middle of an entry, so a field too many or too few would garble the promise.

@@ -9,7 +9,7 @@ type Note struct {
 	Key   Key
 	Blobs []BlobID // never empty
 	// Origin is that of the record which named the blobs. Only a Displaced note has one.
-	Origin Version
+	Origin Ballot
 	// Bytes is the size of one copy of the blobs, or zero if that is not known. It is only shown to operators.
 	Bytes int64
 }

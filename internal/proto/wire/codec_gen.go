@@ -3175,9 +3175,9 @@ func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	o, err = z.Version.MarshalMsg(o)
+	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Version")
+		err = msgp.WrapError(err, "Ballot")
 		return
 	}
 	o, err = z.Origin.MarshalMsg(o)
@@ -3204,9 +3204,9 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Version.UnmarshalMsg(bts)
+		bts, err = z.Ballot.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Ballot")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3258,7 +3258,7 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Finding) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + z.Promise.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Ballot.Msgsize() + z.Origin.Msgsize() + z.Promise.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -5063,9 +5063,9 @@ func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
 	if zb0001Len != 0 {
 		// string "Version"
 		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o, err = z.Version.MarshalMsg(o)
+		o, err = z.Ballot.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Ballot")
 			return
 		}
 		// string "HasBlobs"
@@ -5110,9 +5110,9 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Version":
-			bts, err = z.Version.UnmarshalMsg(bts)
+			bts, err = z.Ballot.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Version")
+				err = msgp.WrapError(err, "Ballot")
 				return
 			}
 		case "HasBlobs":
@@ -5158,7 +5158,7 @@ func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LocateReply) Msgsize() (s int) {
-	s = 1 + 8 + z.Version.Msgsize() + 9 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
+	s = 1 + 8 + z.Ballot.Msgsize() + 9 + msgp.BoolSize + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.Replaced {
 		s += z.Replaced[za0001].Msgsize()
 	}
@@ -5807,9 +5807,9 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Inline)
 	o = msgp.AppendUint8(o, uint8(z.Intent))
-	o, err = z.Version.MarshalMsg(o)
+	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Version")
+		err = msgp.WrapError(err, "Ballot")
 		return
 	}
 	o, err = z.Write.MarshalMsg(o)
@@ -5865,9 +5865,9 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Version.UnmarshalMsg(bts)
+		bts, err = z.Ballot.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Ballot")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -5895,7 +5895,7 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Query) Msgsize() (s int) {
-	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + msgp.Uint8Size + z.Version.Msgsize() + z.Write.Msgsize()
+	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + msgp.Uint8Size + z.Ballot.Msgsize() + z.Write.Msgsize()
 	return
 }
 

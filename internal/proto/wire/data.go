@@ -24,11 +24,11 @@ func NewUnder(r *config.Route, w *config.Window) Under {
 
 // Query asks for one key's entry, which comes back as the only one of Entries.
 type Query struct {
-	Under   Under
-	Key     record.Key
-	Inline  bool // include an inline body
-	Intent  Intent
-	Version record.Version
+	Under  Under
+	Key    record.Key
+	Inline bool // include an inline body
+	Intent Intent
+	Ballot record.Ballot
 	// Write, unless it is 0, asks for the reply's Rival: the highest counter that a write with another id has announced.
 	Write record.WriteID
 }
@@ -39,15 +39,15 @@ type Intent uint8
 // The intents. With Propose and Turn, the reply's Proposed is the highest counter that another write has announced.
 const (
 	Look    Intent = iota // a read
-	Propose               // a write, which announces its Version if it has one yet
-	Promise               // a round, whose ballot is the Version: the owner syncs a promise first
+	Propose               // a write, which announces its Ballot if it has one yet
+	Promise               // a round under the Ballot: the owner syncs a promise first
 	Turn                  // a round that has yet to ask for promises: the owner answers once lower proposals are over. From format 3.
 )
 
 // Withdraw tells an owner that a round has given up its ballot.
 type Withdraw struct {
 	Route  config.RouteID
-	Ballot record.Version
+	Ballot record.Ballot
 }
 
 // Commit asks an owner to sync a record, unless it holds a higher one.
@@ -125,7 +125,7 @@ type Locate struct {
 
 // LocateReply is what one server holds.
 type LocateReply struct {
-	Version  record.Version  // of its record
+	Ballot   record.Ballot   `msg:"Version"` // of its record
 	HasBlobs bool            // it has every chunk of the blobs asked for
 	Replaced []record.BlobID `msg:",omitempty"`
 }

@@ -42,9 +42,9 @@ type RouteFinding struct {
 
 // Finding is what one owner's entry says to a Question.
 type Finding struct {
-	Version, Origin, Promise record.Version
-	Names                    bool // the record names at least one of the blobs
-	Held                     bool
+	Ballot, Origin, Promise record.Ballot
+	Names                   bool // the record names at least one of the blobs
+	Held                    bool
 }
 
 const (

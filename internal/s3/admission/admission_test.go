@@ -79,7 +79,7 @@ func TestOverloadedDisksShedWritesPromptlyAndLetReadsPass(t *testing.T) {
 		if len(load.waits) < 10*disks*99/100 || load.p99() > second || load.delayed > 0 {
 			t.Errorf("%d buckets: served %d with a p99 of %v, and delayed %d refusals", buckets, len(load.waits), load.p99(), load.delayed)
 		}
-		var read Ticket
+		var read Seat
 		m.arrive(&read, 1, m.clock)
 		if read.state != running {
 			t.Errorf("%d buckets: a read did not start at once", buckets)
@@ -353,14 +353,14 @@ func TestTheGateMovesWithNobodyComingOrGoing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, began := New(4), time.Now()
 		for range limit {
-			g.Enter(t.Context(), new(Ticket), "slow")
+			g.Enter(t.Context(), new(Seat), "slow")
 		}
 		hurried, cancel := context.WithTimeout(t.Context(), leastPatience/2)
 		defer cancel()
-		if g.Enter(hurried, new(Ticket), "b") {
+		if g.Enter(hurried, new(Seat), "b") {
 			t.Fatal("a request ran past the limit")
 		}
-		if !g.Enter(t.Context(), new(Ticket), "b") || time.Since(began) > 2*leastPatience {
+		if !g.Enter(t.Context(), new(Seat), "b") || time.Since(began) > 2*leastPatience {
 			t.Fatalf("not admitted after %v", time.Since(began))
 		}
 	})
@@ -368,9 +368,9 @@ func TestTheGateMovesWithNobodyComingOrGoing(t *testing.T) {
 
 func BenchmarkCalm(b *testing.B) {
 	g := New(4)
-	var t Ticket
+	var t Seat
 	for b.Loop() {
-		t = Ticket{}
+		t = Seat{}
 		g.Enter(b.Context(), &t, "designs")
 		g.Leave(&t)
 	}

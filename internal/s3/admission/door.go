@@ -30,7 +30,7 @@ type bucket struct {
 
 // door is the logic of a Gate. It is told the time, and never blocks.
 type door struct {
-	admitted    func(*Ticket) // is told when a ticket that had to wait starts
+	admitted    func(*Seat) // is told when a seat that had to wait starts
 	now, ticked time.Duration
 	lanes       [lanes]lane
 	buckets     map[uint64]*bucket
@@ -39,7 +39,7 @@ type door struct {
 	budget      budget
 }
 
-func (d *door) init(cores int, admitted func(*Ticket)) {
+func (d *door) init(cores int, admitted func(*Seat)) {
 	d.admitted, d.buckets, d.readWeight = admitted, map[uint64]*bucket{}, 1
 	d.budget.gap = time.Second / time.Duration(refusalsPerCore*cores)
 	for id := range d.lanes {
@@ -51,8 +51,8 @@ func (d *door) waiting() int {
 	return len(d.lanes[reads].waiting) + len(d.lanes[writes].waiting) + len(d.lanes[floods].waiting)
 }
 
-// arrive leaves the ticket running, waiting, or outside if it is refused.
-func (d *door) arrive(t *Ticket, id uint64, now time.Duration) {
+// arrive leaves the seat running, waiting, or outside if it is refused.
+func (d *door) arrive(t *Seat, id uint64, now time.Duration) {
 	d.advance(now)
 	b := d.buckets[id]
 	if b == nil {
@@ -83,18 +83,18 @@ func (d *door) arrive(t *Ticket, id uint64, now time.Duration) {
 }
 
 // sheds reports whether a request is part of an overload's excess.
-func (d *door) sheds(t *Ticket) bool {
+func (d *door) sheds(t *Seat) bool {
 	l := t.lane
 	return l.overloaded() && (l.crowded() || l.limit < d.lanes[reads].limit) && l.ahead(t) > mostAhead
 }
 
-func (d *door) refuse(t *Ticket) {
+func (d *door) refuse(t *Seat) {
 	t.lane.lastRefusal = d.now
 	t.delay = d.budget.spend(t.lane, d.now)
 	d.forget(t)
 }
 
-func (d *door) forget(t *Ticket) {
+func (d *door) forget(t *Seat) {
 	b := t.bucket
 	t.bucket = nil
 	b.present--
@@ -104,13 +104,13 @@ func (d *door) forget(t *Ticket) {
 }
 
 // mayStart holds back a flood, but not for so long that a closed loop would be refused for waiting.
-func (d *door) mayStart(t *Ticket) bool {
+func (d *door) mayStart(t *Seat) bool {
 	l := t.lane
 	return l.hasRoom(d.now) && (l.id != floods || d.restraint.allows(l.running.len, d.now) || d.now-t.arrived > maxWait/2 && !l.overloaded())
 }
 
-// leave is for a ticket that was not refused on arrival, whether it has run or has given up waiting.
-func (d *door) leave(t *Ticket, now time.Duration) {
+// leave is for a seat that was not refused on arrival, whether it has run or has given up waiting.
+func (d *door) leave(t *Seat, now time.Duration) {
 	d.advance(now)
 	l := t.lane
 	if t.state != waiting && !t.yielded {
@@ -130,8 +130,8 @@ func (d *door) leave(t *Ticket, now time.Duration) {
 	d.release(t)
 }
 
-// yield counts a running ticket as served, but not its time, which its client set. One that is outside is left alone.
-func (d *door) yield(t *Ticket, now time.Duration) {
+// yield counts a running seat as served, but not its time, which its client set. One that is outside is left alone.
+func (d *door) yield(t *Seat, now time.Duration) {
 	d.advance(now)
 	if t.state != running {
 		return
@@ -144,7 +144,7 @@ func (d *door) yield(t *Ticket, now time.Duration) {
 	d.release(t)
 }
 
-func (d *door) release(t *Ticket) {
+func (d *door) release(t *Seat) {
 	if t.bucket != nil {
 		t.lane.unlist(t)
 		d.forget(t)

@@ -28,12 +28,12 @@ type Gate struct {
 // New returns a gate for a server with so many cores.
 func New(cores int) *Gate {
 	g := &Gate{epoch: time.Now(), seed: maphash.MakeSeed()}
-	g.door.init(cores, func(t *Ticket) { close(t.admitted) })
+	g.door.init(cores, func(t *Seat) { close(t.admitted) })
 	return g
 }
 
-// Enter waits for a request's turn, and reports whether it may run. If so, the caller must Leave. The ticket must be new.
-func (g *Gate) Enter(ctx context.Context, t *Ticket, bucket string) bool {
+// Enter waits for a request's turn, and reports whether it may run. If so, the caller must Leave. The seat must be new.
+func (g *Gate) Enter(ctx context.Context, t *Seat, bucket string) bool {
 	id, now := maphash.String(g.seed, bucket), time.Since(g.epoch)
 	g.mu.Lock()
 	g.door.arrive(t, id, now)
@@ -58,7 +58,7 @@ func (g *Gate) Enter(ctx context.Context, t *Ticket, bucket string) bool {
 }
 
 // Yield gives a request's turn to another, because it is waiting for its client. It runs on, and must still Leave.
-func (g *Gate) Yield(t *Ticket) {
+func (g *Gate) Yield(t *Seat) {
 	now := time.Since(g.epoch)
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -66,7 +66,7 @@ func (g *Gate) Yield(t *Ticket) {
 }
 
 // Leave ends a request.
-func (g *Gate) Leave(t *Ticket) {
+func (g *Gate) Leave(t *Seat) {
 	now := time.Since(g.epoch)
 	g.mu.Lock()
 	defer g.mu.Unlock()

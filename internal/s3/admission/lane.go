@@ -31,7 +31,7 @@ const (
 
 // line is the requests that wait in one lane, as a heap. A request's turn is its weight after that of its bucket's last request,
 // or after that of the last to start. So the buckets get equal weights served, and one that asks for little does not wait long.
-type line []*Ticket
+type line []*Seat
 
 func (q line) Len() int { return len(q) }
 
@@ -45,7 +45,7 @@ func (q line) Swap(i, j int) {
 }
 
 func (q *line) Push(x any) {
-	t := x.(*Ticket)
+	t := x.(*Seat)
 	t.index, *q = len(*q), append(*q, t)
 }
 
@@ -71,12 +71,12 @@ func (l *lane) hasRoom(now time.Duration) bool {
 	return l.running.weight < l.limit || now-l.lastStart >= min(max(l.meanRun/4, leastPatience), mostPatience)
 }
 
-func (l *lane) start(t *Ticket, now time.Duration) {
+func (l *lane) start(t *Seat, now time.Duration) {
 	t.state, t.started, l.lastStart = running, now, now
 	l.running.push(t)
 }
 
-func (l *lane) enqueue(t *Ticket) {
+func (l *lane) enqueue(t *Seat) {
 	own := &t.bucket.lanes[l.id]
 	if own.waiting == 0 {
 		own.turn = 0
@@ -89,8 +89,8 @@ func (l *lane) enqueue(t *Ticket) {
 	l.waitingWeight += t.weight
 }
 
-// unlist takes a ticket out of whichever queue it is in.
-func (l *lane) unlist(t *Ticket) {
+// unlist takes a seat out of whichever queue it is in.
+func (l *lane) unlist(t *Seat) {
 	switch t.state {
 	case running:
 		l.running.remove(t)
@@ -107,7 +107,7 @@ func (l *lane) unlist(t *Ticket) {
 }
 
 // passHung takes their places from the requests that t, which has just ended, has left far behind.
-func (l *lane) passHung(t *Ticket, now time.Duration) {
+func (l *lane) passHung(t *Seat, now time.Duration) {
 	l.meanRun += (now - t.started - l.meanRun) / 16
 	before := t.started - max(hungAfter*l.meanRun, leastPatience)
 	for old := l.running.first; old != nil && old.started < before; {
@@ -120,6 +120,6 @@ func (l *lane) passHung(t *Ticket, now time.Duration) {
 }
 
 // ahead estimates the weight that would start before a request, if it joined the line.
-func (l *lane) ahead(t *Ticket) int {
+func (l *lane) ahead(t *Seat) int {
 	return (t.bucket.lanes[l.id].waiting + 1) * t.weight * l.waitingBuckets
 }

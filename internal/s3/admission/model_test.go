@@ -30,7 +30,7 @@ type model struct {
 	outside []*job        // those that have
 	working []*job
 	delayed []*job // refusals
-	jobs    map[*Ticket]*job
+	jobs    map[*Seat]*job
 	teams   []*team
 
 	longestQueue int
@@ -51,7 +51,7 @@ type team struct {
 }
 
 type job struct {
-	Ticket
+	Seat
 	team *team
 	due  time.Duration
 }
@@ -59,8 +59,8 @@ type job struct {
 func arrivals(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 2)) }
 
 func newModel(teams ...*team) *model {
-	m := &model{rng: arrivals(*seed), speed: 1, jobs: map[*Ticket]*job{}, teams: teams}
-	m.init(4, func(t *Ticket) {
+	m := &model{rng: arrivals(*seed), speed: 1, jobs: map[*Seat]*job{}, teams: teams}
+	m.init(4, func(t *Seat) {
 		m.decide(m.jobs[t])
 		delete(m.jobs, t)
 	})
@@ -107,7 +107,7 @@ func (m *model) run(d time.Duration) {
 
 func (m *model) send(t *team) {
 	t.busy++
-	m.outside = append(m.outside, &job{Ticket: Ticket{Write: t.writes > 0, Bytes: t.writes}, team: t, due: m.clock})
+	m.outside = append(m.outside, &job{Seat: Seat{Write: t.writes > 0, Bytes: t.writes}, team: t, due: m.clock})
 }
 
 func (m *model) serve() {
@@ -115,9 +115,9 @@ func (m *model) serve() {
 	for n := 0; n < 5*int(capacity*step/time.Second) && len(m.outside) > 0; n++ {
 		j := m.outside[0]
 		m.outside = m.outside[1:]
-		m.arrive(&j.Ticket, j.team.first+uint64(m.rng.IntN(int(j.team.buckets))), m.clock)
+		m.arrive(&j.Seat, j.team.first+uint64(m.rng.IntN(int(j.team.buckets))), m.clock)
 		if j.state == waiting {
-			m.jobs[&j.Ticket] = j
+			m.jobs[&j.Seat] = j
 		} else {
 			m.decide(j)
 		}
@@ -131,7 +131,7 @@ func (m *model) serve() {
 		m.working = m.working[1:]
 		j.team.busy--
 		j.team.waits = append(j.team.waits, m.clock-j.due)
-		m.leave(&j.Ticket, m.clock)
+		m.leave(&j.Seat, m.clock)
 	}
 	if m.waiting() > 0 && m.clock%wakeEvery == 0 {
 		m.wake(m.clock)

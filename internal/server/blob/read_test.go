@@ -32,7 +32,7 @@ func newWideRig(t *testing.T) *wideRig {
 	r := &wideRig{rig: newRig(t), data: content(codedSize)}
 	r.change(config.Delta{Format: config.CodingFormat})
 	r.change(config.Delta{CreateGroups: []config.NewGroup{{Holders: []config.ServerID{1, 2, 3, 4, 5, 6}, Code: config.NewCode(3, 3)}}})
-	r.file = record.Record{Size: codedSize, Blobs: r.mustStore(r.data), Origin: record.Version{Counter: uint64(r.Peers.Now())}}
+	r.file = record.Record{Size: codedSize, Blobs: r.mustStore(r.data), Origin: record.Ballot{Counter: uint64(r.Peers.Now())}}
 	r.id = r.file.Blobs[0].ID
 	r.world.Run(2 * r.Feed.Current().Settings.CodingAge())
 	return r

@@ -11,7 +11,7 @@ var ErrNotRenewed = errors.New("the route has not been renewed yet")
 
 // Amendment asks for a key's value to be committed again as it is, or with its bytes in new blobs.
 type Amendment struct {
-	// After is a window that the new version must lie beyond.
+	// After is a window that the new ballot must lie beyond.
 	After record.WindowNum
 	// Bytes may be nil. Otherwise Attach is given the winner and their blobs, and reports whether it has made it name them.
 	// It must do so for one origin only, so that rule B4 releases the blobs only when that value can no longer win.
@@ -41,7 +41,7 @@ func (c *Coordinator) Amend(k record.Key, a Amendment) (winner record.Record, se
 		if winner.LacksInline() {
 			return errAgain
 		}
-		winner.Version = ballot
+		winner.Ballot = ballot
 		if a.Bytes != nil && a.Attach(&winner, blobs) {
 			o.pinned = true
 		}

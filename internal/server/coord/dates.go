@@ -18,7 +18,7 @@ type rivalDates struct {
 	write  record.WriteID // 0 unless the request is a write
 	latest int64
 	// marked is the origin under which the value was last marked. All that is sent under one origin is the same.
-	marked record.Version
+	marked record.Ballot
 }
 
 func (d *rivalDates) hear(r *wire.Reply) {

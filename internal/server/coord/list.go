@@ -94,7 +94,7 @@ func (l *lister) accept(s *survey) bool {
 }
 
 // collect adds a survey's files to the page. It stops at the first name that some answer did not reach,
-// since that server might hold a higher version of it, or a tombstone.
+// since that server might hold a higher ballot of it, or a tombstone.
 func (l *lister) collect(s *survey) error {
 	next, last := s.reach()
 	for c := range s.candidates() {

@@ -11,7 +11,7 @@ import (
 //
 // To the rules this is a round that commits the value which it finds. So the mark is kept, handed over and
 // replaced with the record, and users see no change.
-func (c *Coordinator) MarkLost(k record.Key, origin record.Version, lost bool, timeout time.Duration) error {
+func (c *Coordinator) MarkLost(k record.Key, origin record.Ballot, lost bool, timeout time.Duration) error {
 	o := c.newOp(ByID(k)).within(timeout)
 	return o.run(func() error {
 		ballot := o.choose(o.newWriteID(), 0)
@@ -22,7 +22,7 @@ func (c *Coordinator) MarkLost(k record.Key, origin record.Version, lost bool, t
 		if winner.LacksInline() {
 			return errAgain
 		}
-		winner.Version = ballot
+		winner.Ballot = ballot
 		if winner.Origin == origin && !winner.IsInline() {
 			winner.Lost = lost
 		}
@@ -30,24 +30,24 @@ func (c *Coordinator) MarkLost(k record.Key, origin record.Version, lost bool, t
 	})
 }
 
-// MarkBodyLost commits a small file again as lost, with no body, if the version whose body is gone is still the key's winner.
-func (c *Coordinator) MarkBodyLost(k record.Key, version record.Version, timeout time.Duration) error {
+// MarkBodyLost commits a small file again as lost, with no body, if the ballot whose body is gone is still the key's winner.
+func (c *Coordinator) MarkBodyLost(k record.Key, bodiless record.Ballot, timeout time.Duration) error {
 	o := c.newOp(ByID(k)).within(timeout)
-	o.counter, o.opened = version.Counter, version.Window
+	o.counter, o.opened = bodiless.Counter, bodiless.Window
 	return o.run(func() error {
-		if t, err := o.query(question{}); err != nil || t.winner.Version != version {
+		if t, err := o.query(question{}); err != nil || t.winner.Ballot != bodiless {
 			return err
 		}
 		ballot := o.choose(o.newWriteID(), 0)
-		t, err := o.query(question{intent: wire.Promise, version: ballot})
+		t, err := o.query(question{intent: wire.Promise, ballot: ballot})
 		if err == nil && t.passes(ballot) {
 			err = errBelowPromise
 		}
-		if err != nil || t.winner.Version != version {
+		if err != nil || t.winner.Ballot != bodiless {
 			o.withdraw(ballot)
 			return err
 		}
-		t.winner.Version, t.winner.Lost = ballot, true
+		t.winner.Ballot, t.winner.Lost = ballot, true
 		return o.recommit(t.winner)
 	})
 }

@@ -13,7 +13,7 @@ import (
 // findings weigh the entries that servers have shown for one key.
 type findings struct {
 	winner  record.Record
-	promise record.Version
+	promise record.Ballot
 	holders []config.Voter // those that showed the winner
 	// proposed is the highest counter that the owners have heard other writes announce.
 	proposed uint64
@@ -24,12 +24,12 @@ type findings struct {
 
 // counter returns what a new version must count past. A file from format 1 has a date that is not its counter.
 func (t *findings) counter() uint64 {
-	return max(t.winner.Version.Counter, uint64(max(t.winner.Meta.Modified, 0)), t.promise.Counter, t.proposed)
+	return max(t.winner.Ballot.Counter, uint64(max(t.winner.Meta.Modified, 0)), t.promise.Counter, t.proposed)
 }
 
 func (t *findings) add(voter config.Voter, e *record.Entry) {
 	t.promise, t.sawFile = t.promise.Max(e.Promise), t.sawFile || e.Record.Live
-	switch order := e.Record.Version.Compare(t.winner.Version); {
+	switch order := e.Record.Ballot.Compare(t.winner.Ballot); {
 	case order > 0:
 		t.winner, t.holders = e.Record, append(t.holders[:0], voter)
 	case order == 0:
@@ -41,11 +41,11 @@ func (t *findings) add(voter config.Voter, e *record.Entry) {
 }
 
 // contested reports whether a round may be about to replace the winner.
-func (t *findings) contested() bool { return t.promise.Above(t.winner.Version) }
+func (t *findings) contested() bool { return t.promise.Above(t.winner.Ballot) }
 
-// passes reports whether a higher ballot or version has made a ballot useless.
-func (t *findings) passes(ballot record.Version) bool {
-	return t.promise.Max(t.winner.Version).Above(ballot)
+// passes reports whether a higher promise or record has made a ballot useless.
+func (t *findings) passes(ballot record.Ballot) bool {
+	return t.promise.Max(t.winner.Ballot).Above(ballot)
 }
 
 // confirmed reports whether the winner may be returned as it stands (rule 4).
@@ -56,7 +56,7 @@ func (t *findings) confirmed(w *config.Window) bool {
 // forgettable reports whether the winner is a tombstone that every owner has had, and that some may have forgotten (rule 7).
 // To commit it again would give it a new stamp, and a name that is read often would never be erased.
 func (t *findings) forgettable() bool {
-	return !t.sawFile && !t.winner.Version.IsZero() && t.winner.Stamp < t.common
+	return !t.sawFile && !t.winner.Ballot.IsZero() && t.winner.Stamp < t.common
 }
 
 // consult is rule 2: it hears from two owners of every window from the settled one to the request's own.
@@ -126,9 +126,9 @@ const (
 
 // question is what a pass wants from its query.
 type question struct {
-	inline  inline
-	intent  wire.Intent
-	version record.Version
+	inline inline
+	intent wire.Intent
+	ballot record.Ballot
 	// confirm asks the third owner before settling for a winner that would have to be written back.
 	confirm bool
 	// room fails the query with ErrFull unless two owners can take a new file.
@@ -144,7 +144,7 @@ func (o *op) query(q question) (*findings, error) {
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
-		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Version: q.version, Write: o.dates.write}}
+		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot, Write: o.dates.write}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
 		t.add(voter, &r.Entries[0])

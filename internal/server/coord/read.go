@@ -33,7 +33,7 @@ func (r *reader) pass() (record.Record, error) {
 		if winner, err = r.prepareOrYield(ballot, t); err != nil {
 			return record.Record{}, err
 		}
-		winner.Version, confirmed = ballot, false
+		winner.Ballot, confirmed = ballot, false
 	}
 	if winner.LacksInline() && (r.inline != fromNobody || !confirmed) {
 		r.inline = fromAll
@@ -73,9 +73,9 @@ func (c *Coordinator) Confirmed(k record.Key, timeout time.Duration) (record.Rec
 	return r.resolve()
 }
 
-// Displace commits a key's winner again, above a version whose body has been lost. If that version was never confirmed,
+// Displace commits a key's winner again, above a ballot whose body has been lost. If that ballot was never confirmed,
 // no other server can supply it, and this is the only way to be rid of it.
-func (c *Coordinator) Displace(k record.Key, lost record.Version, timeout time.Duration) error {
+func (c *Coordinator) Displace(k record.Key, lost record.Ballot, timeout time.Duration) error {
 	r := reader{op: c.newOp(ByID(k)).within(timeout), inline: fromAll, displace: true}
 	r.counter, r.opened = lost.Counter, lost.Window
 	_, err := r.resolve()

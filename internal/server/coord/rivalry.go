@@ -21,13 +21,13 @@ const (
 // a round alone, and look for the quiet moment after it. They keep looking often: one that backed off further and
 // further would starve behind a client that never has to wait.
 type rivalry struct {
-	promise      record.Version // the last one seen
+	promise      record.Ballot // the last one seen
 	since, yield time.Duration
 }
 
 // giveWay waits a moment for the round that made a promise. It reports false instead if that promise has stood
 // for so long that the request must run a round itself.
-func (r *rivalry) giveWay(c *Coordinator, promise record.Version) bool {
+func (r *rivalry) giveWay(c *Coordinator, promise record.Ballot) bool {
 	rt := c.Runtime
 	now := rt.Elapsed()
 	if promise != r.promise {

@@ -123,8 +123,8 @@ func etag(data []byte) string { return fmt.Sprintf("%x", md5.Sum(data)) }
 
 // oldRecord returns a record as format 1 wrote it, or with no data a tombstone.
 func (c *cluster) oldRecord(counter uint64, data []byte) record.Record {
-	v := record.Version{Window: 1, Counter: counter, Write: record.WriteID(c.Uint64())}
-	r := record.Record{Version: v, Origin: v, Stamp: 1, Live: data != nil, Size: int64(len(data))}
+	v := record.Ballot{Window: 1, Counter: counter, Write: record.WriteID(c.Uint64())}
+	r := record.Record{Ballot: v, Origin: v, Stamp: 1, Live: data != nil, Size: int64(len(data))}
 	if r.Live {
 		r.Meta = record.Meta{ETag: etag(data), Modified: 1e9 + int64(counter)}
 	}
@@ -321,7 +321,7 @@ func read(objects *object.Service, name string, into blob.Sink) (record.Record, 
 }
 
 // write runs in a task of the server. With no data it deletes.
-func write(objects *object.Service, name string, data []byte) (record.Version, error) {
+func write(objects *object.Service, name string, data []byte) (record.Ballot, error) {
 	var meta record.Meta
 	w := object.Write{Bucket: bucket, Key: name}
 	if data != nil {

@@ -49,7 +49,7 @@ func (f *file) retire(migrate bool) (dead bool, err error) {
 		return false, nil
 	case len(winner.OldBlobs) > 0:
 		winner, err = f.migrate(&winner)
-	case f.route.Upgrade != nil && winner.Version.Window <= f.route.Upgrade.Window:
+	case f.route.Upgrade != nil && winner.Ballot.Window <= f.route.Upgrade.Window:
 		winner, _, err = f.Coord.Amend(f.key, coord.Amendment{After: f.lastOldWindow()})
 	}
 	return err == nil && len(winner.OldBlobs) == 0, err

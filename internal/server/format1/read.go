@@ -77,7 +77,7 @@ func (r Reader) AppendExtents(extents []blob.Extent, k record.Key, file *record.
 }
 
 // fetch asks the route's old holders. If none has the bytes, the file may have been migrated since its record was read.
-func (r Reader) fetch(wanted oldRange, origin record.Version) blob.Pending {
+func (r Reader) fetch(wanted oldRange, origin record.Ballot) blob.Pending {
 	cfg := r.Coord.Config()
 	route := cfg.RouteOf(wanted.Key)
 	if route == nil {
@@ -108,7 +108,7 @@ func releasedHolders(cfg *config.Config, route *config.Route) []config.ServerID 
 	return slices.DeleteFunc(slices.Clone(route.Upgrade.Owners), func(id config.ServerID) bool { return cfg.Server(id).HoldsOld })
 }
 
-func (r Reader) fetchMigrated(wanted oldRange, origin record.Version) ([]byte, error) {
+func (r Reader) fetchMigrated(wanted oldRange, origin record.Ballot) ([]byte, error) {
 	now, err := r.Coord.Confirmed(wanted.Key, coord.Patience)
 	if err != nil {
 		return nil, err

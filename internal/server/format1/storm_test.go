@@ -29,9 +29,9 @@ type key struct {
 	// mayBeAbsent is false while the key is known to have had a file that nobody has tried to delete.
 	mayBeAbsent bool
 	// least is the highest origin that any finished request has seen.
-	least record.Version
+	least record.Ballot
 	// old has the records that format 1 wrote, by origin.
-	old map[record.Version]record.Meta
+	old map[record.Ballot]record.Meta
 }
 
 // TestRandomUpgrades starts from random states of format 1, and migrates under power cuts, lost messages, moves and writes.
@@ -75,10 +75,10 @@ func (c *cluster) someOwners(least int) (owners []*node) {
 
 // drawKey leaves garbage, an acknowledged value, and perhaps a later write that reached one owner.
 func (c *cluster) drawKey(name string) *key {
-	k := &key{name: name, written: c.Chance(0.4), old: map[record.Version]record.Meta{}}
+	k := &key{name: name, written: c.Chance(0.4), old: map[record.Ballot]record.Meta{}}
 	garbage := content(c.Uint64(), blobSize)
 	giveBytes(name, c.oldRecord(1, garbage), garbage, c.someOwners(0)...)
-	store := func(counter uint64, owners []*node) record.Version {
+	store := func(counter uint64, owners []*node) record.Ballot {
 		data := c.drawContent()
 		r := c.oldRecord(counter, data)
 		giveRecord(name, r, owners...)
@@ -157,8 +157,8 @@ func (c *cluster) request(n *node, k *key) {
 		}
 		data := c.drawContent()
 		k.mayBeAbsent = k.mayBeAbsent || data == nil
-		if version, err := write(n.objects, k.name, data); err == nil {
-			k.least = k.least.Max(version)
+		if ballot, err := write(n.objects, k.name, data); err == nil {
+			k.least = k.least.Max(ballot)
 		}
 	})
 }

@@ -46,14 +46,14 @@ type terms struct {
 // assign works out a route's assignment. The caller holds the lock.
 func (h *Handover) assign(id config.RouteID) {
 	cfg := h.Feed.Current()
-	standing := h.Owner.ApplyConfig(id)
+	milestones := h.Owner.ApplyConfig(id)
 	old, _ := h.assignments.Get(id)
 	r := cfg.Route(id)
 	if r == nil {
 		h.replace(id, old, nil)
 		return
 	}
-	opened := standing.Fence
+	opened := milestones.Fence
 	if old != nil {
 		opened = max(opened, old.opened)
 	}
@@ -74,7 +74,7 @@ func (h *Handover) assign(id config.RouteID) {
 		h.replace(id, old, nil)
 		return
 	}
-	a.first = firstState(r, w, standing, w.Counts(h.self, cfg.Since(r, h.self)), h.Peers.Boot)
+	a.first = firstState(r, w, milestones, w.Counts(h.self, cfg.Since(r, h.self)), h.Peers.Boot)
 	a.state = a.first
 	switch a.first {
 	case pulling:

@@ -65,7 +65,7 @@ func (h *Handover) dropSharedBodies(r *config.Route, source config.ServerID, ent
 	}
 	seen, left := make([]int, len(keys)), len(keys)
 	h.askForEntries(holders, keys, func(_ config.ServerID, i int, theirs *record.Record) bool {
-		if theirs.Version != records[i].Version || theirs.LacksInline() {
+		if theirs.Ballot != records[i].Ballot || theirs.LacksInline() {
 			return false
 		}
 		seen[i]++
@@ -111,11 +111,11 @@ func (h *Handover) borrow(r *config.Route, entries []*record.Entry) (accounted b
 	done, left := make([]bool, len(keys)), len(keys)
 	h.askForEntries(h.without(config.OwnersOf(r.Windows)), keys, func(from config.ServerID, i int, theirs *record.Record) bool {
 		mine := &entries[i].Record
-		found := theirs.Version == mine.Version && !theirs.LacksInline()
+		found := theirs.Ballot == mine.Ballot && !theirs.LacksInline()
 		if found {
 			mine.Inline = theirs.Inline
 		}
-		if !done[i] && (found || theirs.Version.Above(mine.Version) && owners.Has(from)) {
+		if !done[i] && (found || theirs.Ballot.Above(mine.Ballot) && owners.Has(from)) {
 			done[i] = true
 			left--
 		}

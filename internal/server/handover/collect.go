@@ -66,7 +66,7 @@ func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Di
 		switch {
 		case p.mayHaveMissed(h.self, i, &mine.Record, d):
 			wanted = append(wanted, d)
-		case !d.Version.Above(mine.Record.Version) && !d.Promise.Above(mine.Promise):
+		case !d.Ballot.Above(mine.Record.Ballot) && !d.Promise.Above(mine.Promise):
 		case p.links[i].assignment.onlyTracks(h.self, p.source.id):
 			p.verdicts[i].Status = wire.NotReady // until a fellow owner has supplied it, or a floor has dropped it
 		default:
@@ -80,10 +80,10 @@ func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Di
 // The old owners never see that write, so unless the record is merged here, nobody notes its blobs (rule B4).
 func (p *page) mayHaveMissed(self config.ServerID, i int, mine *record.Record, d record.Digest) bool {
 	a := p.links[i].assignment
-	if !p.request.Pull || mine.Stamp < a.under.Window || d.Version.IsZero() || d.Version.Window >= a.under.Window {
+	if !p.request.Pull || mine.Stamp < a.under.Window || d.Ballot.IsZero() || d.Ballot.Window >= a.under.Window {
 		return false
 	}
-	return mine.Version.Above(d.Version) && !a.windows[0].Owners.Has(self)
+	return mine.Ballot.Above(d.Ballot) && !a.windows[0].Owners.Has(self)
 }
 
 // collectAll collects the entries a batch at a time. Unless it is a pull, it may rest between batches.
@@ -189,7 +189,7 @@ func (h *Handover) isMoot(e record.Entry) bool {
 		return false
 	}
 	mine, err := h.Owner.LocalEntry(e.Key, false)
-	return err == nil && mine.Record.Version.Above(e.Record.Version) && !e.Promise.Above(mine.Promise)
+	return err == nil && mine.Record.Ballot.Above(e.Record.Ballot) && !e.Promise.Above(mine.Promise)
 }
 
 // mergeAll syncs the entries of the routes at some places in the page. One route's trouble leaves the others alone.

@@ -42,7 +42,7 @@ func (h *Handover) hasMerged(u wire.Under, logs []wire.Sender) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	a, ok := h.assignments.Get(u.Route)
-	if !ok || a.under.Window != u.Window || h.Owner.Standing(u.Route).Pulled != u.Window {
+	if !ok || a.under.Window != u.Window || h.Owner.Milestones(u.Route).Pulled != u.Window {
 		return false
 	}
 	merged := true

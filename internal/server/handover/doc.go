@@ -3,7 +3,7 @@ package handover
 // # Storms
 //
 // A boundary is one config change, however many routes it has. Each server scans each peer for many routes at once, and
-// fences share an fsync. A scan gets keys and versions first. The reader fetches what it lacks, syncs it, and only then
+// fences share an fsync. A scan gets keys and ballots first. The reader fetches what it lacks, syncs it, and only then
 // moves its cursor.
 //
 // A split's halves inherit the chain of windows, and each server's fence, mark and cursors, so it copies nothing. A pull

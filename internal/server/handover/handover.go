@@ -39,7 +39,7 @@ type Options struct {
 	Peers   *peers.Peers
 	Changed *Changes
 	// Displace and MarkBodyLost are the coordinator's.
-	Displace, MarkBodyLost func(record.Key, record.Version, time.Duration) error
+	Displace, MarkBodyLost func(record.Key, record.Ballot, time.Duration) error
 	Log                    *slog.Logger
 }
 

@@ -90,7 +90,7 @@ func (h *Handover) missingKeys(from record.Key) (keys []record.Key, next record.
 }
 
 func (h *Handover) openWindow(r *config.Route) *config.Window {
-	return r.Current(h.Peers.Now(), h.Owner.Standing(r.ID).Fence)
+	return r.Current(h.Peers.Now(), h.Owner.Milestones(r.ID).Fence)
 }
 
 func (h *Handover) healKey(k record.Key) error {
@@ -108,7 +108,7 @@ func (h *Handover) healKey(k record.Key) error {
 	return err
 }
 
-// heal replaces a rotten inline body by another server's copy of the same value, under whichever version that has it.
+// heal replaces a rotten inline body by another server's copy of the same value, under whichever ballot that has it.
 func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.ServerID) error {
 	req := &wire.Collect{Routes: []wire.Under{wire.NewUnder(r, h.openWindow(r))}, Keys: []record.Key{e.Key}}
 	h.Peers.Rank(holders)
@@ -122,5 +122,5 @@ func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.Serve
 	if lost, err := h.concludeLost(e); lost {
 		return err
 	}
-	return h.Displace(e.Key, e.Record.Version, scanTimeout)
+	return h.Displace(e.Key, e.Record.Ballot, scanTimeout)
 }

@@ -43,7 +43,7 @@ func (h *Handover) concludeLost(e *record.Entry) (lost bool, err error) {
 			return false, nil
 		}
 	}
-	return true, h.MarkBodyLost(e.Key, e.Record.Version, scanTimeout)
+	return true, h.MarkBodyLost(e.Key, e.Record.Ballot, scanTimeout)
 }
 
 // isNowhere reports whether every server that could have a record's body has answered that it has not.
@@ -60,10 +60,10 @@ func (h *Handover) isNowhere(cfg *config.Config, e *record.Entry) bool {
 	open, answered, shown, found := h.openWindow(r), 0, 0, false
 	h.askForEntries(holders, []record.Key{e.Key}, func(from config.ServerID, _ int, theirs *record.Record) bool {
 		answered++
-		if theirs.Version == e.Record.Version {
+		if theirs.Ballot == e.Record.Ballot {
 			shown++
 		}
-		replaced := theirs.Version.Above(e.Record.Version) && open.Owners.Has(from)
+		replaced := theirs.Ballot.Above(e.Record.Ballot) && open.Owners.Has(from)
 		found = replaced || hasBodyOf(theirs, &e.Record)
 		return found
 	})

@@ -36,13 +36,13 @@ const (
 
 // firstState returns the state in which an assignment for a route's open window begins.
 // counts says whether this server is a voter of that window, and boot is its last boot.
-func firstState(r *config.Route, open *config.Window, standing owner.Standing, counts bool, boot config.Version) state {
+func firstState(r *config.Route, open *config.Window, milestones owner.Milestones, counts bool, boot config.Version) state {
 	// A route's first window has nothing to pull, unless this server has restarted since.
-	pulled := standing.Pulled == open.Num || open.Num == 1 && open.FixedAt > boot
+	pulled := milestones.Pulled == open.Num || open.Num == 1 && open.FixedAt > boot
 	switch {
 	case counts && !pulled:
 		return pulling
-	case counts && r.AllPulled == open.Num && open.Num > max(standing.Finished, r.Floor()):
+	case counts && r.AllPulled == open.Num && open.Num > max(milestones.Finished, r.Floor()):
 		return merging
 	}
 	return following

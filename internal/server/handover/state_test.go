@@ -37,21 +37,21 @@ func TestFirstState(t *testing.T) {
 		name                   string
 		floor, open, allPulled record.WindowNum
 		fixedAt                config.Version
-		standing               owner.Standing
+		milestones             owner.Milestones
 		counts                 bool
 		want                   state
 	}{
-		{"a new route has nothing to pull", 1, 1, 1, boot + 1, owner.Standing{}, true, following},
-		{"unless the server has restarted", 1, 1, 1, boot - 1, owner.Standing{}, true, pulling},
-		{"a server that does not count only follows", 1, 2, 1, boot + 1, owner.Standing{}, false, following},
-		{"a window opens", 1, 2, 1, boot + 1, owner.Standing{}, true, pulling},
-		{"the others have yet to pull", 1, 2, 1, boot + 1, owner.Standing{Pulled: 2}, true, following},
-		{"all have pulled", 1, 2, 2, boot + 1, owner.Standing{Pulled: 2}, true, merging},
-		{"it has finished", 1, 2, 2, boot + 1, owner.Standing{Pulled: 2, Finished: 2}, true, following},
-		{"the window is the floor", 2, 2, 2, boot + 1, owner.Standing{Pulled: 2}, true, following},
+		{"a new route has nothing to pull", 1, 1, 1, boot + 1, owner.Milestones{}, true, following},
+		{"unless the server has restarted", 1, 1, 1, boot - 1, owner.Milestones{}, true, pulling},
+		{"a server that does not count only follows", 1, 2, 1, boot + 1, owner.Milestones{}, false, following},
+		{"a window opens", 1, 2, 1, boot + 1, owner.Milestones{}, true, pulling},
+		{"the others have yet to pull", 1, 2, 1, boot + 1, owner.Milestones{Pulled: 2}, true, following},
+		{"all have pulled", 1, 2, 2, boot + 1, owner.Milestones{Pulled: 2}, true, merging},
+		{"it has finished", 1, 2, 2, boot + 1, owner.Milestones{Pulled: 2, Finished: 2}, true, following},
+		{"the window is the floor", 2, 2, 2, boot + 1, owner.Milestones{Pulled: 2}, true, following},
 	} {
 		r := &config.Route{Windows: []config.Window{{Num: c.floor}}, AllPulled: c.allPulled}
-		if got := firstState(r, &config.Window{Num: c.open, FixedAt: c.fixedAt}, c.standing, c.counts, boot); got != c.want {
+		if got := firstState(r, &config.Window{Num: c.open, FixedAt: c.fixedAt}, c.milestones, c.counts, boot); got != c.want {
 			t.Errorf("%s: state %d, want %d", c.name, got, c.want)
 		}
 	}

@@ -63,7 +63,7 @@ func (s *Service) handover(bucket record.BucketID) config.Owners {
 }
 
 func (s *Service) settleClaim(c keptClaim) {
-	err := s.Records.Displace(c.key, record.Version{}, claimTimeout)
+	err := s.Records.Displace(c.key, record.Ballot{}, claimTimeout)
 	s.meters.claims.tried(c, err == nil || errors.Is(err, coord.ErrNoSuchBucket), s.rt.Elapsed())
 }
 

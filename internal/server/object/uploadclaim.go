@@ -15,7 +15,7 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// A Complete claims its upload before it writes the file, so that no Abort can win. The claim's first version lies above the
+// A Complete claims its upload before it writes the file, so that no Abort can win. The claim's first ballot lies above the
 // key's value, and the file's lies above the claim. No attempt replaces a value from after the claim. So the file is made
 // once, and the key shows anybody whether it may have been, whoever has died. Owners keep the key's tombstone until the claim ends.
 
@@ -36,7 +36,7 @@ var errUnsettled = fmt.Errorf("%w: a Complete has claimed it", ErrNoSuchUpload)
 
 // claim is what an upload's record says. The upload is open if there is no etag.
 type claim struct {
-	origin, first record.Version
+	origin, first record.Ballot
 	etag          string
 	headers       []record.Header
 	// fenced means that no attempt may join the claim, or write under it.
@@ -79,14 +79,14 @@ func (m *multipart) writeID(etag string) record.WriteID {
 }
 
 // madeAs returns the origin of the upload's file, if that is the key's value or is known to have come before it.
-func (m *multipart) madeAs(present *record.Record, etag string) record.Version {
+func (m *multipart) madeAs(present *record.Record, etag string) record.Ballot {
 	if present.Manifest.Of(m.ID) && present.Meta.ETag == etag {
 		return present.Origin
 	}
-	if i := slices.IndexFunc(present.Lineage, func(v record.Version) bool { return v.Write == m.writeID(etag) }); i >= 0 {
+	if i := slices.IndexFunc(present.Lineage, func(v record.Ballot) bool { return v.Write == m.writeID(etag) }); i >= 0 {
 		return present.Lineage[i]
 	}
-	return record.Version{}
+	return record.Ballot{}
 }
 
 // mayBeMade reports whether the file may have been made under a claim, given the key's value.
@@ -98,8 +98,8 @@ func (m *multipart) mayBeMade(present *record.Record, c *claim) bool {
 	return present.Manifest.Of(m.ID) || oldest.Above(c.first) || !m.madeAs(present, c.etag).IsZero()
 }
 
-// takeClaim claims an upload that was found open, or joins the claim of another attempt. The key's value has the given version.
-func (m *multipart) takeClaim(found claim, req *Completion, value record.Version) (claim, error) {
+// takeClaim claims an upload that was found open, or joins the claim of another attempt. The key's value has the given ballot.
+func (m *multipart) takeClaim(found claim, req *Completion, value record.Ballot) (claim, error) {
 	held, joins := found, found.etag != "" && m.settles()
 	held.etag, held.alone = req.ETag, found.etag == ""
 	w := bodiless(record.Meta{ETag: req.ETag, Headers: held.headers})

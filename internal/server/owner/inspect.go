@@ -42,7 +42,7 @@ func (o *Owner) Inspect(req *wire.Inspect) *wire.Reply {
 			return Failure(err)
 		}
 		reply.Findings[i] = wire.Finding{
-			Version: e.Record.Version, Origin: e.Record.Origin, Promise: e.Promise,
+			Ballot: e.Record.Ballot, Origin: e.Record.Origin, Promise: e.Promise,
 			Names: NamesAny(&e.Record, q.Blobs), Held: o.holds.covers(&q, &e.Record, o.Runtime.Elapsed()),
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// intakeSpan is how far apart the versions of one intake can be.
+	// intakeSpan is how far apart the ballots of one intake can be.
 	intakeSpan = uint64(500 * time.Millisecond)
 	// intakeLife is how long repair is given to bring a commit to a fellow owner that has missed it.
 	intakeLife = 5 * time.Second
@@ -31,10 +31,10 @@ type intake struct {
 
 // noteIntake comes after a commit is in the store's counts, and before it is acknowledged.
 func (o *Owner) noteIntake(c *wire.Commit) {
-	version := c.Record.Version
+	ballot := c.Record.Ballot
 	adds := records.CountOfRecord(c.Key, &c.Record)
-	in := wire.Intake{Window: c.Under.Window, Span: version.Counter / intakeSpan, Files: adds.Files, Bytes: adds.Bytes, Parts: adds.Parts}
-	in.Digest = xxhash.Sum64String(c.Key.Name)*(version.Counter<<1|1) + uint64(version.Write) + uint64(version.Attempt)
+	in := wire.Intake{Window: c.Under.Window, Span: ballot.Counter / intakeSpan, Files: adds.Files, Bytes: adds.Bytes, Parts: adds.Parts}
+	in.Digest = xxhash.Sum64String(c.Key.Name)*(ballot.Counter<<1|1) + uint64(ballot.Write) + uint64(ballot.Attempt)
 
 	o.mu.Lock()
 	defer o.mu.Unlock()

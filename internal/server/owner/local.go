@@ -51,7 +51,7 @@ func (o *Owner) MissingIn(b record.BucketID, yield func(Missing) bool) error {
 // TakeUnreadable returns the keys whose bodies the device has failed to read since the last call.
 func (o *Owner) TakeUnreadable() []record.Key { return o.Store.TakeUnreadable() }
 
-// Heal gives a record its inline body back. It changes no version, so no fence applies.
+// Heal gives a record its inline body back. It changes no ballot, so no fence applies.
 func (o *Owner) Heal(e record.Entry) error { return o.Store.Heal(e).Wait() }
 
 // LogEnd returns the end of this server's change log.

@@ -8,24 +8,24 @@ import (
 	"baton.example/baton/internal/sys/pace"
 )
 
-// Standing is how far this server has come with a route.
-type Standing struct {
+// Milestones say how far this server has come with a route.
+type Milestones struct {
 	Fence, Pulled, Finished record.WindowNum
 }
 
-// Standing returns zero for a route that is not held. It changes nothing, and so may lag the config: see ApplyConfig.
-func (o *Owner) Standing(id config.RouteID) Standing {
+// Milestones returns zero for a route that is not held. It changes nothing, and so may lag the config: see ApplyConfig.
+func (o *Owner) Milestones(id config.RouteID) Milestones {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	h, _ := o.held.Get(id)
-	return h.standing()
+	return h.milestones()
 }
 
-func (h *holding) standing() Standing {
+func (h *holding) milestones() Milestones {
 	if h == nil {
-		return Standing{}
+		return Milestones{}
 	}
-	return Standing{h.Fence, h.pulled, h.Finished}
+	return Milestones{h.Fence, h.pulled, h.Finished}
 }
 
 // Prepare readies this server to scan others under u. For a pull it raises its own fence first.
@@ -85,9 +85,9 @@ func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *Tic
 			e.Record = record.Record{}
 		}
 		if e.Promise.Window < h.Mark {
-			e.Promise = record.Version{}
+			e.Promise = record.Ballot{}
 		}
-		if !e.Record.Version.IsZero() || !e.Promise.IsZero() {
+		if !e.Record.Ballot.IsZero() || !e.Promise.IsZero() {
 			kept = append(kept, e)
 		}
 	}

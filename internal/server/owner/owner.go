@@ -114,10 +114,10 @@ func (o *Owner) applyConfig(id config.RouteID) view { return o.apply(o.Feed.Curr
 
 // ApplyConfig applies the newest config's splits and floor to a route, and returns how far this server has come with it.
 // If the floor has risen to a window that this server did not finish, the route's records are dropped.
-func (o *Owner) ApplyConfig(id config.RouteID) Standing {
+func (o *Owner) ApplyConfig(id config.RouteID) Milestones {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.applyConfig(id).standing()
+	return o.applyConfig(id).milestones()
 }
 
 // apply is applyConfig for a config that the caller has read under the lock.

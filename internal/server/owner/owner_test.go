@@ -29,7 +29,7 @@ func TestAFenceWaitsForTheCommitsAdmittedBeforeIt(t *testing.T) {
 	second := r.fix(config.Owners{2, 3, 4})
 	var late *wire.Reply
 	r.process.Go(func() { late = r.Commit(commitOf(first, "a", 1)) })
-	r.world.RunUntil(1e9, func() bool { return r.Standing(1).Fence == first.Window })
+	r.world.RunUntil(1e9, func() bool { return r.Milestones(1).Fence == first.Window })
 	if late != nil {
 		t.Fatal("the commit was to be still on its way to the disk")
 	}
@@ -154,9 +154,9 @@ func TestChildrenInheritTheFenceAndCursorsThroughSeveralSplits(t *testing.T) {
 
 // Both rigs play a planned owner of a route that 2, 3 and 4 own.
 func TestAPlannedOwnerBehindOnTheFloorShowsNothing(t *testing.T) {
-	v := func(w record.WindowNum, n uint64) record.Version { return record.Version{Window: w, Counter: n} }
-	live := record.Entry{Key: key("a"), Record: record.Record{Version: v(2, 1), Origin: v(2, 1), Stamp: 2, Live: true}}
-	dead := record.Entry{Key: key("a"), Record: record.Record{Version: v(2, 2), Origin: v(2, 2), Stamp: 2}}
+	v := func(w record.WindowNum, n uint64) record.Ballot { return record.Ballot{Window: w, Counter: n} }
+	live := record.Entry{Key: key("a"), Record: record.Record{Ballot: v(2, 1), Origin: v(2, 1), Stamp: 2, Live: true}}
+	dead := record.Entry{Key: key("a"), Record: record.Record{Ballot: v(2, 2), Origin: v(2, 2), Stamp: 2}}
 	merge := func(r *rig, u wire.Under, e ...record.Entry) {
 		r.do(func() { _ = r.Prepare(u, false).Wait(); _ = r.Merge(u, e).Wait() })
 	}
@@ -178,7 +178,7 @@ func TestAPlannedOwnerBehindOnTheFloorShowsNothing(t *testing.T) {
 	}
 	merge(reader, u, dead) // from a real owner, which has not even swept it yet
 	if e := reader.want(reader.query(reader.fix(config.Owners{1, 2, 3}), "a"), wire.OK).Entries[0]; e.Record.Live {
-		t.Fatalf("the deleted file is back, at version %v", e.Record.Version)
+		t.Fatalf("the deleted file is back, at version %v", e.Record.Ballot)
 	}
 }
 

@@ -46,7 +46,7 @@ func (o *Owner) Progress(all bool) ([]wire.RouteProgress, *records.Ticket) {
 
 	var news []wire.RouteProgress
 	for _, id := range ids {
-		s, r := o.Standing(id), o.Feed.Current().Route(id)
+		s, r := o.Milestones(id), o.Feed.Current().Route(id)
 		if r != nil && (s.Pulled > r.AllPulled || s.Finished > r.Floor()) {
 			news = append(news, wire.RouteProgress{Route: id, Pulled: s.Pulled, Finished: s.Finished})
 		}

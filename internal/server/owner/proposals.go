@@ -25,12 +25,12 @@ const (
 	keptEnds = 32
 )
 
-// proposal is a version that a coordinator has announced, and has not committed here yet.
+// proposal is a ballot that a coordinator has announced, and has not committed here yet.
 type proposal struct {
-	// subject is the hash of the name whose later writes must count past the version.
+	// subject is the hash of the name whose later writes must count past the ballot.
 	subject uint64
 	ofPart  bool
-	version record.Version
+	ballot  record.Ballot
 	// over opens once no round needs to wait for the proposal any longer.
 	over *env.Latch
 	// heard is when its coordinator last asked about it, or when it last moved up in the line.
@@ -44,10 +44,10 @@ type proposal struct {
 type proposals struct {
 	open []proposal
 	// overflow stands for all the proposals that did not fit. It has their highest window and their highest counter.
-	overflow record.Version
+	overflow record.Ballot
 	// overflowOfFiles is the highest counter of those that are not of parts. Those of parts stay, and so overflow under any load.
 	overflowOfFiles uint64
-	// ended stands for the versions last committed or withdrawn. That news can overtake the query that proposes one.
+	// ended stands for the ballots last committed or withdrawn. That news can overtake the query that proposes one.
 	ended recent[uint64]
 	// writtenBack has the last records that this owner has accepted from others than their writers.
 	writtenBack recent[acceptance]
@@ -55,8 +55,8 @@ type proposals struct {
 
 // acceptance is a commit that an owner has synced, with no higher promise.
 type acceptance struct {
-	version record.Version
-	window  record.WindowNum
+	ballot record.Ballot
+	window record.WindowNum
 }
 
 // recent is the last keptEnds values that were added.
@@ -69,29 +69,29 @@ func (r *recent[T]) add(v T) {
 	*r = append(*r, v)
 }
 
-// endOf is the same for all attempts under one version.
-func endOf(v record.Version) uint64 { return v.Counter ^ uint64(v.Write) }
+// endOf is the same for all attempts under one ballot.
+func endOf(v record.Ballot) uint64 { return v.Counter ^ uint64(v.Write) }
 
-// highest returns the highest counter that may have been proposed for a subject, in a version that is not the asker's own.
-func (p *proposals) highest(subject uint64, own func(record.Version) bool) uint64 {
+// highest returns the highest counter that may have been proposed for a subject, in a ballot that is not the asker's own.
+func (p *proposals) highest(subject uint64, own func(record.Ballot) bool) uint64 {
 	return max(p.overflow.Counter, p.highestOpen(subject, own))
 }
 
-func (p *proposals) highestOpen(subject uint64, own func(record.Version) bool) (counter uint64) {
+func (p *proposals) highestOpen(subject uint64, own func(record.Ballot) bool) (counter uint64) {
 	for _, other := range p.open {
-		if other.subject == subject && !own(other.version) {
-			counter = max(counter, other.version.Counter)
+		if other.subject == subject && !own(other.ballot) {
+			counter = max(counter, other.ballot.Counter)
 		}
 	}
 	return counter
 }
 
 // add remembers a proposal. It takes the place of the same attempt's lower one.
-func (p *proposals) add(subject uint64, ofPart bool, v record.Version, now time.Duration) {
+func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, now time.Duration) {
 	sameAttempt := func(q proposal) bool {
-		return q.subject == subject && q.version.Write == v.Write && q.version.Attempt == v.Attempt
+		return q.subject == subject && q.ballot.Write == v.Write && q.ballot.Attempt == v.Attempt
 	}
-	if i := slices.IndexFunc(p.open, sameAttempt); i >= 0 && !v.Above(p.open[i].version) {
+	if i := slices.IndexFunc(p.open, sameAttempt); i >= 0 && !v.Above(p.open[i].ballot) {
 		p.open[i].heard = now
 		return
 	}
@@ -111,17 +111,17 @@ func (p *proposals) spill() {
 	slices.SortStableFunc(p.open, func(a, b proposal) int {
 		switch {
 		case a.ofPart == b.ofPart:
-			return cmp.Compare(b.version.Counter, a.version.Counter)
+			return cmp.Compare(b.ballot.Counter, a.ballot.Counter)
 		case a.ofPart:
 			return 1
 		}
 		return -1
 	})
 	for _, low := range p.open[maxProposals/2:] {
-		p.overflow.Window = max(p.overflow.Window, low.version.Window)
-		p.overflow.Counter = max(p.overflow.Counter, low.version.Counter)
+		p.overflow.Window = max(p.overflow.Window, low.ballot.Window)
+		p.overflow.Counter = max(p.overflow.Counter, low.ballot.Counter)
 		if !low.ofPart {
-			p.overflowOfFiles = max(p.overflowOfFiles, low.version.Counter)
+			p.overflowOfFiles = max(p.overflowOfFiles, low.ballot.Counter)
 		}
 		low.over.Open()
 	}
@@ -130,11 +130,11 @@ func (p *proposals) spill() {
 
 // ahead returns something that a round must wait for, which is another attempt's lower proposal, or nil.
 // heard is when any such proposal was last heard of.
-func (p *proposals) ahead(subject uint64, ballot record.Version) (over *env.Latch, heard time.Duration) {
+func (p *proposals) ahead(subject uint64, ballot record.Ballot) (over *env.Latch, heard time.Duration) {
 	for _, other := range p.open {
 		// A reservation is announced with no attempt's number, and belongs to all of them.
-		own := other.version.Write == ballot.Write && (other.version.Attempt == ballot.Attempt || other.version.Attempt == 0)
-		if other.subject == subject && !own && ballot.Above(other.version) && !other.over.IsOpen() {
+		own := other.ballot.Write == ballot.Write && (other.ballot.Attempt == ballot.Attempt || other.ballot.Attempt == 0)
+		if other.subject == subject && !own && ballot.Above(other.ballot) && !other.over.IsOpen() {
 			over, heard = cmp.Or(over, other.over), max(heard, other.heard)
 		}
 	}
@@ -152,11 +152,11 @@ func (p *proposals) drop(match func(proposal) bool) {
 	})
 }
 
-// dropBefore forgets what was proposed before a floor. Every new version has a higher window than those.
+// dropBefore forgets what was proposed before a floor. Every new ballot has a higher window than those.
 func (p *proposals) dropBefore(floor record.WindowNum) {
-	p.drop(func(q proposal) bool { return q.version.Window < floor })
+	p.drop(func(q proposal) bool { return q.ballot.Window < floor })
 	if p.overflow.Window < floor {
-		p.overflow, p.overflowOfFiles = record.Version{}, 0
+		p.overflow, p.overflowOfFiles = record.Ballot{}, 0
 	}
 }
 
@@ -180,9 +180,9 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 		return 0
 	}
 	subject := subjectOf(q.Key)
-	highest := a.held.proposals.highest(subject, func(v record.Version) bool { return v == q.Version })
-	if !q.Version.IsZero() {
-		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Version, o.Runtime.Elapsed())
+	highest := a.held.proposals.highest(subject, func(v record.Ballot) bool { return v == q.Ballot })
+	if !q.Ballot.IsZero() {
+		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, o.Runtime.Elapsed())
 	}
 	return highest
 }
@@ -200,14 +200,14 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
 			highest := o.hearProposal(q, a)
 			var heard time.Duration
-			ahead, heard = a.held.proposals.ahead(subjectOf(q.Key), q.Version)
+			ahead, heard = a.held.proposals.ahead(subjectOf(q.Key), q.Ballot)
 			if !waited {
 				proposed, deadline = highest, heard+turn // what was left behind long ago has had its turn
 			}
 			if ahead != nil || !a.counts || q.Intent == wire.Turn {
 				return nil
 			}
-			return &records.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Version}}}
+			return &records.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Ballot}}}
 		})
 		if ahead == nil || err != nil {
 			return a, proposed, err
@@ -223,7 +223,7 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 func (o *Owner) rival(q *wire.Query) (counter uint64) {
 	if q.Write != 0 {
 		o.withProposals(q.Under.Route, func(p *proposals) {
-			counter = max(p.overflowOfFiles, p.highestOpen(subjectOf(q.Key), func(v record.Version) bool { return v.Write == q.Write }))
+			counter = max(p.overflowOfFiles, p.highestOpen(subjectOf(q.Key), func(v record.Ballot) bool { return v.Write == q.Write }))
 		})
 	}
 	return counter
@@ -234,7 +234,7 @@ func (o *Owner) Withdraw(w *wire.Withdraw) *wire.Reply {
 	o.withProposals(w.Route, func(p *proposals) {
 		p.ended.add(endOf(w.Ballot))
 		for _, q := range p.open {
-			if q.version == w.Ballot {
+			if q.ballot == w.Ballot {
 				q.over.Open()
 			}
 		}
@@ -243,12 +243,12 @@ func (o *Owner) Withdraw(w *wire.Withdraw) *wire.Reply {
 }
 
 // committed forgets the proposals that a key's synced record or promise now stands for, and that no round waits for.
-func (o *Owner) committed(route config.RouteID, k record.Key, v record.Version) {
+func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot) {
 	subject := xxhash.Sum64String(k.Name) // never that of a part's proposal, which the part's own record does not stand for
 	o.withProposals(route, func(p *proposals) {
 		p.ended.add(endOf(v))
 		p.drop(func(q proposal) bool {
-			return q.subject == subject && !q.version.Above(v) && (q.version.Write == v.Write || q.over.IsOpen())
+			return q.subject == subject && !q.ballot.Above(v) && (q.ballot.Write == v.Write || q.over.IsOpen())
 		})
 	})
 }
@@ -259,7 +259,7 @@ func (o *Owner) accepted(c *wire.Commit, refused bool) (accepted bool) {
 	if !refused && !c.WriteBack {
 		return true
 	}
-	this := acceptance{c.Record.Version, c.Under.Window}
+	this := acceptance{c.Record.Ballot, c.Under.Window}
 	o.withProposals(c.Under.Route, func(p *proposals) {
 		if refused {
 			accepted = slices.Contains(p.writtenBack, this)

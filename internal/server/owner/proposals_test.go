@@ -11,8 +11,8 @@ import (
 )
 
 func queryOf(u wire.Under, name string, intent wire.Intent, counter uint64) *wire.Query {
-	v := record.Version{Window: u.Window, Counter: counter, Write: record.WriteID(counter)}
-	return &wire.Query{Under: u, Key: key(name), Intent: intent, Version: v}
+	v := record.Ballot{Window: u.Window, Counter: counter, Write: record.WriteID(counter)}
+	return &wire.Query{Under: u, Key: key(name), Intent: intent, Ballot: v}
 }
 
 func (r *rig) propose(u wire.Under, name string, counter uint64) (reply *wire.Reply) {
@@ -22,7 +22,7 @@ func (r *rig) propose(u wire.Under, name string, counter uint64) (reply *wire.Re
 
 func (r *rig) commitProposal(u wire.Under, name string, counter uint64) (reply *wire.Reply) {
 	c := commitOf(u, name, counter)
-	c.Record.Version.Write = record.WriteID(counter)
+	c.Record.Ballot.Write = record.WriteID(counter)
 	r.do(func() { reply = r.Commit(c) })
 	return reply
 }
@@ -74,7 +74,7 @@ func TestProposalsAreBoundedAndNoneIsLost(t *testing.T) {
 		t.Fatalf("%d proposals are kept", n)
 	}
 	for i := range uint64(keys) {
-		if got := held.proposals.highest(subjectOf(key(fmt.Sprint(i))), func(record.Version) bool { return false }); got <= i {
+		if got := held.proposals.highest(subjectOf(key(fmt.Sprint(i))), func(record.Ballot) bool { return false }); got <= i {
 			t.Fatalf("key %d shows the proposal %d", i, got)
 		}
 	}
@@ -125,7 +125,7 @@ func TestARoundWaitsForLowerProposals(t *testing.T) {
 	r.do(func() { r.process.NewSignal().Wait(turnWait / 10) })
 	r.want(r.commitProposal(u, "a", 50), wire.OK)
 	r.do(func() { r.process.NewSignal().Wait(turnWait / 10) })
-	if promised == nil || promised.Entries[0].Record.Version.Counter != 55 {
+	if promised == nil || promised.Entries[0].Record.Ballot.Counter != 55 {
 		t.Fatalf("the round did not follow the commit: %+v", promised)
 	}
 
@@ -136,7 +136,7 @@ func TestARoundWaitsForLowerProposals(t *testing.T) {
 		if took := r.world.Elapsed() - began; promised.Status != wire.OK || took > limit {
 			t.Fatalf("round %d: %v after %v", counter, promised.Status, took)
 		}
-		r.Withdraw(&wire.Withdraw{Route: u.Route, Ballot: queryOf(u, "a", wire.Promise, counter).Version})
+		r.Withdraw(&wire.Withdraw{Route: u.Route, Ballot: queryOf(u, "a", wire.Promise, counter).Ballot})
 	}
 }
 
@@ -177,7 +177,7 @@ func TestABallotWhoseWithdrawalCameFirstHoldsUpNoRound(t *testing.T) {
 	u := r.under("a")
 	r.propose(u, "b", 1) // so that the route is held
 	late := queryOf(u, "a", wire.Turn, 50)
-	r.Withdraw(&wire.Withdraw{Route: u.Route, Ballot: late.Version})
+	r.Withdraw(&wire.Withdraw{Route: u.Route, Ballot: late.Ballot})
 	r.do(func() { r.Query(late) })
 	began := r.world.Elapsed()
 	r.do(func() { r.Query(queryOf(u, "a", wire.Turn, 60)) })

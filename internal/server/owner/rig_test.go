@@ -101,8 +101,8 @@ func (r *rig) complete(u wire.Under) {
 }
 
 func commitOf(u wire.Under, name string, counter uint64) *wire.Commit {
-	v := record.Version{Window: u.Window, Counter: counter}
-	return &wire.Commit{Under: u, Key: key(name), Record: record.Record{Version: v, Origin: v, Stamp: u.Window, Live: true}}
+	v := record.Ballot{Window: u.Window, Counter: counter}
+	return &wire.Commit{Under: u, Key: key(name), Record: record.Record{Ballot: v, Origin: v, Stamp: u.Window, Live: true}}
 }
 
 func (r *rig) commit(u wire.Under, name string, counter uint64) (reply *wire.Reply) {
@@ -143,7 +143,7 @@ func (r *rig) want(reply *wire.Reply, status wire.Status) *wire.Reply {
 
 func (r *rig) wantCounter(u wire.Under, name string, counter uint64) {
 	r.t.Helper()
-	if got := r.want(r.query(u, name), wire.OK).Entries[0].Record.Version.Counter; got != counter {
+	if got := r.want(r.query(u, name), wire.OK).Entries[0].Record.Ballot.Counter; got != counter {
 		r.t.Fatalf("%s has counter %d, want %d", name, got, counter)
 	}
 }

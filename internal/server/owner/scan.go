@@ -142,7 +142,7 @@ func (s *scan) readByName(head record.Position) error {
 			}
 			examined++
 			if span.Has(e.Key) {
-				s.add(record.Digest{Key: e.Key, Version: e.Record.Version, Promise: e.Promise})
+				s.add(record.Digest{Key: e.Key, Ballot: e.Record.Ballot, Promise: e.Promise})
 			}
 			return true
 		})

@@ -35,7 +35,7 @@ func TestAWholeReadOutlastsTheLogAndMissesNoChange(t *testing.T) {
 			reply := r.Scan(&wire.Scan{Routes: []wire.ScanRoute{{Under: u, Cursor: v.Cursor}}})
 			v = reply.Scan.Routes[0]
 			for _, d := range reply.Scan.Digests {
-				shown[d.Key.Name] = d.Version.Counter
+				shown[d.Key.Name] = d.Ballot.Counter
 			}
 		})
 	}

@@ -26,8 +26,8 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 		reply.Proposed, reply.Rival = proposed, o.rival(q)
 		e, err := o.Store.Get(q.Key, q.Inline)
 		reply.Entries, reply.NoRoom = []record.Entry{e}, o.Store.Full()
-		if q.Intent != wire.Look && e.Record.Version.Write == q.Version.Write {
-			o.committed(q.Under.Route, q.Key, e.Record.Version) // the commit has overtaken this query
+		if q.Intent != wire.Look && e.Record.Ballot.Write == q.Ballot.Write {
+			o.committed(q.Under.Route, q.Key, e.Record.Ballot) // the commit has overtaken this query
 		}
 		// An overwritten record may go without its body, since the fellow owner's will win.
 		if LacksOnlyBody(&e, err) && o.BorrowBodies(reply.Entries) {
@@ -67,7 +67,7 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 	if a.Status != wire.OK || !a.counts {
 		return a.reply()
 	}
-	o.committed(c.Under.Route, c.Key, c.Record.Version)
+	o.committed(c.Under.Route, c.Key, c.Record.Ballot)
 	o.noteIntake(c)
 	if !o.accepted(c, a.synced.Refused()) {
 		a.Status = wire.BelowPromise
@@ -81,7 +81,7 @@ func (o *Owner) Locate(l *wire.Locate) *wire.Reply {
 	if err != nil {
 		return Failure(err)
 	}
-	return &wire.Reply{Locate: &wire.LocateReply{Version: e.Record.Version}}
+	return &wire.Reply{Locate: &wire.LocateReply{Ballot: e.Record.Ballot}}
 }
 
 // Failure returns the reply that reports an error of the store.

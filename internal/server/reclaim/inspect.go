@@ -104,7 +104,7 @@ func (r *Reclaimer) confirm(inquiries []*inquiry) {
 		}
 		if w, err := r.Confirmed(k, confirmTimeout); err == nil {
 			for _, q := range disputed[k] {
-				q.confirmed = &wire.Finding{Version: w.Version, Origin: w.Origin, Names: owner.NamesAny(&w, q.Blobs)}
+				q.confirmed = &wire.Finding{Ballot: w.Ballot, Origin: w.Origin, Names: owner.NamesAny(&w, q.Blobs)}
 			}
 		}
 	})

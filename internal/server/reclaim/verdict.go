@@ -113,8 +113,8 @@ func heardEnough(windows []config.Window, answers []answer) bool {
 	return config.Covered(windows, votersOf(answers, func(answer) bool { return true }))
 }
 
-// promisedAbove reports whether a round may be about to commit something above a version.
-func promisedAbove(v record.Version, answers []answer) bool {
+// promisedAbove reports whether a round may be about to commit something above a ballot.
+func promisedAbove(v record.Ballot, answers []answer) bool {
 	return slices.ContainsFunc(answers, func(a answer) bool { return a.Promise.Above(v) })
 }
 
@@ -124,14 +124,14 @@ func confirmedRecord(windows []config.Window, answers []answer) (wire.Finding, b
 	if len(answers) == 0 || !heardEnough(windows, answers) {
 		return wire.Finding{}, false
 	}
-	winner := slices.MaxFunc(answers, func(a, b answer) int { return a.Version.Compare(b.Version) })
-	votes := windows[len(windows)-1].Votes(votersOf(answers, func(a answer) bool { return a.Version == winner.Version }))
-	return winner.Finding, votes >= config.Quorum && !promisedAbove(winner.Version, answers)
+	winner := slices.MaxFunc(answers, func(a, b answer) int { return a.Ballot.Compare(b.Ballot) })
+	votes := windows[len(windows)-1].Votes(votersOf(answers, func(a answer) bool { return a.Ballot == winner.Ballot }))
+	return winner.Finding, votes >= config.Quorum && !promisedAbove(winner.Ballot, answers)
 }
 
 // releaseVerdict is rule B4(b), for blobs that a record of some origin named. A round commits an old value under a high
-// version, so only the confirmed record's origin shows that it came later.
-func releaseVerdict(namedBy record.Version, confirmed wire.Finding) verdict {
+// ballot, so only the confirmed record's origin shows that it came later.
+func releaseVerdict(namedBy record.Ballot, confirmed wire.Finding) verdict {
 	switch {
 	case confirmed.Names:
 		return live
@@ -161,9 +161,9 @@ func sweepVerdict(floor *config.Window, answers []answer) verdict {
 	}
 	assert.That(len(answers) <= len(floor.Owners), "each of a floor's owners answers once, and there are %d answers", len(answers))
 	shown := answers[0]
-	differs := slices.ContainsFunc(answers, func(a answer) bool { return a.Version != shown.Version })
+	differs := slices.ContainsFunc(answers, func(a answer) bool { return a.Ballot != shown.Ballot })
 	switch {
-	case differs, promisedAbove(shown.Version, answers):
+	case differs, promisedAbove(shown.Ballot, answers):
 		return undecided
 	case shown.Names:
 		return live

@@ -10,15 +10,15 @@ import (
 
 const fixedAt = 10
 
-func v(counter uint64) record.Version { return record.Version{Window: 1, Counter: counter} }
+func v(counter uint64) record.Ballot { return record.Ballot{Window: 1, Counter: counter} }
 
 func window(owners ...config.ServerID) config.Window {
 	return config.Window{Owners: config.Owners(owners), FixedAt: fixedAt, OpenEra: 7}
 }
 
-// shows is the answer of a server that counts, and whose record was first written under the version that it has.
+// shows is the answer of a server that counts, and whose record was first written under the ballot that it has.
 func shows(server config.ServerID, counter uint64) answer {
-	return answer{Voter: config.Voter{Server: server}, Finding: wire.Finding{Version: v(counter), Origin: v(counter)}}
+	return answer{Voter: config.Voter{Server: server}, Finding: wire.Finding{Ballot: v(counter), Origin: v(counter)}}
 }
 
 func (a answer) naming() answer {

@@ -21,10 +21,10 @@ type Batch struct {
 	Notes []record.Note
 	// Values sets named values. A nil Data deletes.
 	Values []Value
-	// Merge keeps the higher record and the higher promise of each key. A record of equal version changes nothing.
+	// Merge keeps the higher record and the higher promise of each key. A record of equal ballot changes nothing.
 	// A record that lacks its inline body is kept, and is listed as Missing.
 	Merge []record.Entry
-	// Commit is a merge of a record that is refused if its version is below the key's promise.
+	// Commit is a merge of a record that is refused if its ballot is below the key's promise.
 	Commit *record.Entry
 	// Essential lets the batch use the reserve, all but its last segment. It is for what reads wait on, never for new files.
 	Essential bool
@@ -140,7 +140,7 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 	for i := range op.Entries {
 		e := &op.Entries[i]
 		old := t.entry(e.Key)
-		refused = op.Commit && i == len(op.Entries)-1 && old.Promise.Above(e.Record.Version)
+		refused = op.Commit && i == len(op.Entries)-1 && old.Promise.Above(e.Record.Ballot)
 		if !refused {
 			t.merge(old, e, op.body(i, f), seq+1+record.Seq(i))
 		}

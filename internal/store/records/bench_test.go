@@ -28,7 +28,7 @@ func benchKey(n int) record.Key {
 }
 
 func benchEntry(n int, body []byte) record.Entry {
-	e := inlineEntry(benchKey(n), record.Version{Window: 1, Counter: 1, Write: record.WriteID(rand.Uint64())}, 0)
+	e := inlineEntry(benchKey(n), record.Ballot{Window: 1, Counter: 1, Write: record.WriteID(rand.Uint64())}, 0)
 	e.Record.Inline, e.Record.Size = body, int64(len(body))
 	e.Record.Meta = record.Meta{ETag: fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()), Modified: time.Now().UnixNano()}
 	return e
@@ -105,7 +105,7 @@ func BenchmarkOverwrite4KB(b *testing.B) {
 	load(b, s, n, body)
 	measure(b, 64, func(i int) error {
 		e := benchEntry(rand.IntN([]int{n / 20, n / 20, n}[i%3]), body)
-		e.Record.Version.Counter += uint64(i + 1)
+		e.Record.Ballot.Counter += uint64(i + 1)
 		return s.Submit(Batch{Commit: &e}).Wait()
 	})
 }

@@ -35,7 +35,7 @@ func (inline) lookUp(s *Store, k record.Key) (place, *moveOp, error) {
 	// A range-deleted row counts: applying the move erases it.
 	var r entryRow
 	_, err := s.get(entries.key(k), &r)
-	return r.Body, &moveOp{Kind: moveBody, Key: k, Version: r.Record.Version}, err
+	return r.Body, &moveOp{Kind: moveBody, Key: k, Ballot: r.Record.Ballot}, err
 }
 
 func (inline) discard(t *txn, b body) bool {
@@ -61,11 +61,11 @@ func (s *Store) submitMove(lane laneID, op *moveOp, data []byte) *Ticket {
 }
 
 // applyMove never brings back a body that has been dropped. A move may overtake a newer copy, which is
-// harmless: the body of a version has only ever one content.
+// harmless: the body of a ballot has only ever one content.
 func (t *txn) applyMove(op *moveOp, at place) {
 	if op.Kind != moveBody {
 		t.applyChunk(op, at)
-	} else if old := t.entry(op.Key); old.Record.Version == op.Version && old.Record.LacksInline() && old.Record.Size == int64(at.Len) {
+	} else if old := t.entry(op.Key); old.Record.Ballot == op.Ballot && old.Record.LacksInline() && old.Record.Size == int64(at.Len) {
 		t.setBody(op.Key, old, at)
 	} else {
 		t.s.noteDrop()

@@ -727,9 +727,9 @@ func (z *moveOp) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tag")
 		return
 	}
-	o, err = z.Version.MarshalMsg(o)
+	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Version")
+		err = msgp.WrapError(err, "Ballot")
 		return
 	}
 	o = msgp.AppendUint32(o, z.Sum)
@@ -789,9 +789,9 @@ func (z *moveOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Version.UnmarshalMsg(bts)
+		bts, err = z.Ballot.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Ballot")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -819,7 +819,7 @@ func (z *moveOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *moveOp) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + z.Tag.Msgsize() + z.Version.Msgsize() + msgp.Uint32Size
+	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + z.Tag.Msgsize() + z.Ballot.Msgsize() + msgp.Uint32Size
 	return
 }
 

@@ -18,7 +18,7 @@ func TestASegmentThatCannotBeCompactedHoldsUpNoOther(t *testing.T) {
 	full := r.space.logBytes.Load()
 	for n := range files {
 		if n%5 != 0 {
-			r.must(r.do(func() error { return replace(r.Store, tombstone(key(n), version(2))) }))
+			r.must(r.do(func() error { return replace(r.Store, tombstone(key(n), ballot(2))) }))
 		}
 	}
 	r.idle(time.Minute)

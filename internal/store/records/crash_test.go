@@ -192,14 +192,14 @@ func (c *crashRun) randomBlob() record.Blob {
 }
 
 // randomVersion is usually, but not always, above those before it. It never repeats.
-func (c *crashRun) randomVersion() record.Version {
+func (c *crashRun) randomBallot() record.Ballot {
 	c.counter++
 	n := c.counter + uint64(c.world.IntN(40))
-	return record.Version{Window: record.WindowNum(n/40 + 1), Counter: n, Write: record.WriteID(c.counter)}
+	return record.Ballot{Window: record.WindowNum(n/40 + 1), Counter: n, Write: record.WriteID(c.counter)}
 }
 
 func (c *crashRun) randomEntry() record.Entry {
-	k, v := world.Pick(c.world, c.keys...), c.randomVersion()
+	k, v := world.Pick(c.world, c.keys...), c.randomBallot()
 	return world.Pick(c.world, tombstone(k, v), inlineEntry(k, v, c.world.IntN(600)), inlineEntry(k, v, c.world.IntN(60)),
 		blobEntry(k, v, c.randomBlob()), blobEntry(k, v, c.randomBlob(), c.randomBlob()))
 }
@@ -215,7 +215,7 @@ func (c *crashRun) randomBatch() (b Batch) {
 	for w.Chance(0.4) {
 		e := c.randomEntry()
 		if w.Chance(0.5) {
-			e.Promise, e.Record = c.randomVersion(), world.Pick(w, e.Record, record.Record{})
+			e.Promise, e.Record = c.randomBallot(), world.Pick(w, e.Record, record.Record{})
 		}
 		b.Merge = append(b.Merge, e)
 	}

@@ -16,7 +16,7 @@ type file struct {
 	n, version, size int
 }
 
-func (f file) inline() record.Entry { return inlineEntry(key(f.n), version(f.version), f.size) }
+func (f file) inline() record.Entry { return inlineEntry(key(f.n), ballot(f.version), f.size) }
 
 // put runs as a task.
 func (f file) put(s *Store) error { return replace(s, f.inline()) }
@@ -25,7 +25,7 @@ func replace(s *Store, e record.Entry) error { return s.Submit(Batch{Commit: &e}
 
 func (f file) check(s *Store) error {
 	e, err := s.Get(key(f.n), true)
-	if e.Record.Version != version(f.version) || err == nil && !bytes.Equal(e.Record.Inline, f.inline().Record.Inline) {
+	if e.Record.Ballot != ballot(f.version) || err == nil && !bytes.Equal(e.Record.Inline, f.inline().Record.Inline) {
 		return errors.New(e.Key.Name + " has the wrong version or bytes")
 	}
 	return err
@@ -110,7 +110,7 @@ func TestTheScrubberGetsThroughFrequentRestarts(t *testing.T) {
 	r := started(t, 1, func(r *rig) { r.tuning.SegmentSize, r.tuning.Scrub = 1<<20, 2*time.Second })
 	var b Batch
 	for n := range 6000 { // six seconds of scrubbing
-		b.Merge = append(b.Merge, inlineEntry(key(n), version(1), 10))
+		b.Merge = append(b.Merge, inlineEntry(key(n), ballot(1), 10))
 	}
 	r.must(r.wait(r.Submit(b)))
 	last, err := r.entryRow(key(999))

@@ -84,14 +84,14 @@ func TestTheCachesKeepUpWithAWriter(t *testing.T) {
 		least := uint64(acknowledged.Load())
 		must(t, s.Changes(from, s.Head().Seq, func(seq record.Seq, d record.Digest) bool {
 			from, logged = seq, logged+1
-			if d.Version.Counter != logged {
-				t.Errorf("change %d is to version %d", logged, d.Version.Counter)
+			if d.Ballot.Counter != logged {
+				t.Errorf("change %d is to version %d", logged, d.Ballot.Counter)
 			}
 			return true
 		}))
 		e, err := s.Get(key(0), true)
 		must(t, err)
-		v := e.Record.Version.Counter
+		v := e.Record.Ballot.Counter
 		if logged < least || v < logged || v > 0 && !bytes.Equal(e.Record.Inline, file{0, int(v), size}.inline().Record.Inline) {
 			t.Errorf("after version %d was acknowledged, the log reached %d and a read gave %d, or the wrong bytes", least, logged, v)
 		}
@@ -116,7 +116,7 @@ func TestALostIndexIsCorruptionAndCanBeSetAside(t *testing.T) {
 	for range 2 {
 		s, err := openReal(dir, Tuning{})
 		must(t, err)
-		if e, err := s.Get(key(1), false); err != nil || !e.Record.Version.IsZero() {
+		if e, err := s.Get(key(1), false); err != nil || !e.Record.Ballot.IsZero() {
 			t.Fatalf("a new store has %v, %v", e, err)
 		}
 		must(t, errors.Join(file{1, 1, 100}.put(s), s.Close(), os.RemoveAll(filepath.Join(dir, storeDir, indexDir))))
@@ -161,7 +161,7 @@ func TestARealDeviceFillsUp(t *testing.T) {
 	for i, f := range files {
 		must(t, f.check(s))
 		if i%4 > 0 {
-			must(t, replace(s, tombstone(key(f.n), version(2))))
+			must(t, replace(s, tombstone(key(f.n), ballot(2))))
 		}
 	}
 	for deadline := time.Now().Add(time.Minute); s.Full(); time.Sleep(10 * time.Millisecond) {

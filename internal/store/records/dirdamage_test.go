@@ -162,7 +162,7 @@ func checkRightOrWanted(s *Store, f file) error {
 	if err != nil {
 		return err
 	}
-	if e.Record.Version != version(f.version) {
+	if e.Record.Ballot != ballot(f.version) {
 		return errors.New(e.Key.Name + " has the wrong version")
 	}
 	problem := f.check(s)

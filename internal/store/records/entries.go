@@ -11,7 +11,7 @@ func (r *entryRow) entry(k record.Key) record.Entry {
 	return record.Entry{Key: k, Record: r.Record, Promise: r.Promise}
 }
 
-func (r *entryRow) isZero() bool { return r.Record.Version.IsZero() && r.Promise.IsZero() }
+func (r *entryRow) isZero() bool { return r.Record.Ballot.IsZero() && r.Promise.IsZero() }
 
 func (r *entryRow) lostBody() bool { return r.Record.LacksInline() && r.Body.Len == 0 }
 
@@ -72,7 +72,7 @@ func (t *txn) entry(k record.Key) *entryRow {
 func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) {
 	next := *old
 	next.Promise = old.Promise.Max(e.Promise)
-	switch order := e.Record.Version.Compare(old.Record.Version); {
+	switch order := e.Record.Ballot.Compare(old.Record.Ballot); {
 	case order > 0:
 		next.Record, next.Body = e.Record, body
 		t.noteDisplaced(e.Key, &old.Record, &e.Record)
@@ -84,9 +84,9 @@ func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) 
 	case old.lostBody():
 		next.Body = body
 	}
-	if next.Promise != old.Promise || next.Record.Version != old.Record.Version {
+	if next.Promise != old.Promise || next.Record.Ballot != old.Record.Ballot {
 		next.Seq = seq
-		t.logChange(seq, record.Digest{Key: e.Key, Version: next.Record.Version, Promise: next.Promise})
+		t.logChange(seq, record.Digest{Key: e.Key, Ballot: next.Record.Ballot, Promise: next.Promise})
 	} else if next.Body == old.Body {
 		return
 	}
@@ -101,7 +101,7 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	} else {
 		t.put(entries.key(k), next)
 	}
-	if next.isZero() || !old.Record.Version.IsZero() && old.Record.Version != next.Record.Version {
+	if next.isZero() || !old.Record.Ballot.IsZero() && old.Record.Ballot != next.Record.Ballot {
 		t.s.noteDrop()
 	}
 	t.repoint(k, old.Body, next.Body)

@@ -36,7 +36,7 @@ func BenchmarkErase(b *testing.B) {
 		erase func()
 	}{{"first", pass}, {"later", pass}, {"compact", compact}} {
 		for n := round; n < b.N; n += 1000 {
-			e := tombstone(benchKey(n), record.Version{Window: 1, Counter: 2})
+			e := tombstone(benchKey(n), record.Ballot{Window: 1, Counter: 2})
 			must(b, s.Submit(Batch{Commit: &e}).Wait())
 			must(b, s.Forget(e.Key, 2))
 		}

@@ -43,19 +43,19 @@ func (r *eraseRig) next(label string, size int) record.Entry {
 		k = record.Key{Bucket: record.BucketID(1 + r.world.IntN(3)), Name: r.search.Name(label)}
 	}
 	r.counter++
-	e := inlineEntry(k, version(r.counter), size)
+	e := inlineEntry(k, ballot(r.counter), size)
 	e.Record.Inline = r.search.Content(bodyLabel(&e), size)
 	r.live[label] = e
 	return e
 }
 
-func bodyLabel(e *record.Entry) string { return fmt.Sprint("body ", e.Record.Version.Counter) }
+func bodyLabel(e *record.Entry) string { return fmt.Sprint("body ", e.Record.Ballot.Counter) }
 
 func (r *eraseRig) delete(label string) {
 	k := r.live[label].Key
 	delete(r.live, label)
 	r.counter++
-	r.commit(tombstone(k, version(r.counter)))
+	r.commit(tombstone(k, ballot(r.counter)))
 	r.must(r.Forget(k, 2))
 	r.must(r.wait(r.Submit(Batch{})))
 }
@@ -171,7 +171,7 @@ func (r *eraseRig) step() {
 		refused := r.next(label, size())
 		r.live[label] = kept
 		r.counter++
-		r.must(r.wait(r.Submit(Batch{Merge: []record.Entry{{Key: kept.Key, Promise: version(r.counter)}}, Commit: &refused})))
+		r.must(r.wait(r.Submit(Batch{Merge: []record.Entry{{Key: kept.Key, Promise: ballot(r.counter)}}, Commit: &refused})))
 	case 7, 8, 9:
 		r.must(r.wait(r.Submit(Batch{Merge: []record.Entry{r.next(fresh(), size()), r.next(fresh(), size())}})))
 	case 10:
@@ -246,7 +246,7 @@ func TestWhatIsDroppedAroundAPassIsErasedByTheNext(t *testing.T) {
 		label := fmt.Sprint("name ", next)
 		if next < 100 {
 			r.counter++
-			e := tombstone(r.live[label].Key, version(r.counter))
+			e := tombstone(r.live[label].Key, ballot(r.counter))
 			r.Submit(Batch{Commit: &e})
 			r.must(r.Forget(e.Key, 2))
 			delete(r.live, label)

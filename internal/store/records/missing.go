@@ -32,12 +32,12 @@ func (s *Store) missing(from record.Key, to []byte, yield func(Missing) bool) er
 	return err
 }
 
-// Heal rewrites the inline body of a key's record, if that still has e's version.
+// Heal rewrites the inline body of a key's record, if that still has e's ballot.
 func (s *Store) Heal(e record.Entry) *Ticket {
 	if r := &e.Record; !r.IsInline() || r.LacksInline() || r.Size == 0 {
 		return finished(fmt.Errorf("the record of %q has no inline body to heal with", e.Key.Name))
 	}
-	return s.submitMove(movedLane, &moveOp{Kind: moveBody, Key: e.Key, Version: e.Record.Version}, e.Record.Inline)
+	return s.submitMove(movedLane, &moveOp{Kind: moveBody, Key: e.Key, Ballot: e.Record.Ballot}, e.Record.Inline)
 }
 
 func (t *txn) setMissing(k record.Key, missing bool, now record.Seq) {

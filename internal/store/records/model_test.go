@@ -35,7 +35,7 @@ func (m *reference) submit(b Batch) (refused bool) {
 		m.merge(e)
 	}
 	if c := b.Commit; c != nil {
-		refused = m.entries[c.Key].Promise.Above(c.Record.Version)
+		refused = m.entries[c.Key].Promise.Above(c.Record.Ballot)
 		if !refused {
 			m.merge(*c)
 		}
@@ -45,7 +45,7 @@ func (m *reference) submit(b Batch) (refused bool) {
 
 func (m *reference) merge(e record.Entry) {
 	old := m.entries[e.Key]
-	if !e.Record.Version.Above(old.Record.Version) {
+	if !e.Record.Ballot.Above(old.Record.Ballot) {
 		e.Record = old.Record
 		if !e.Promise.Above(old.Promise) {
 			return
@@ -53,7 +53,7 @@ func (m *reference) merge(e record.Entry) {
 	}
 	e.Promise = e.Promise.Max(old.Promise)
 	m.entries[e.Key] = e
-	m.changes = append(m.changes, record.Digest{Key: e.Key, Version: e.Record.Version, Promise: e.Promise})
+	m.changes = append(m.changes, record.Digest{Key: e.Key, Ballot: e.Record.Ballot, Promise: e.Promise})
 }
 
 func (m *reference) forget(k record.Key, floor record.WindowNum) {
@@ -62,10 +62,10 @@ func (m *reference) forget(k record.Key, floor record.WindowNum) {
 		e.Record = record.Record{}
 	}
 	if e.Promise.Window < floor {
-		e.Promise = record.Version{}
+		e.Promise = record.Ballot{}
 	}
 	m.entries[k] = e
-	if e.Record.Version.IsZero() && e.Promise.IsZero() {
+	if e.Record.Ballot.IsZero() && e.Promise.IsZero() {
 		delete(m.entries, k)
 	}
 }
@@ -87,7 +87,7 @@ func (m reference) compare(s *Store, keys []record.Key) error {
 		}
 		if shown, err := s.Get(k, true); err != nil || !sameEntry(shown, e) {
 			return errors.Join(err, fmt.Errorf("%v has version %v and promise %v, want %v and %v",
-				k, shown.Record.Version, shown.Promise, e.Record.Version, e.Promise))
+				k, shown.Record.Ballot, shown.Promise, e.Record.Ballot, e.Promise))
 		}
 	}
 	var err error

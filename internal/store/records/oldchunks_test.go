@@ -136,7 +136,7 @@ func TestARottenOldChunkKeepsItsKeyListed(t *testing.T) {
 
 func TestChunksThatFormat1LackedAreNoLongerMissing(t *testing.T) {
 	r := started(t, 1)
-	old, bare := tombstone(key(1), version(1)), inlineEntry(key(2), version(1), 5)
+	old, bare := tombstone(key(1), ballot(1)), inlineEntry(key(2), ballot(1), 5)
 	old.Record.Live, old.Record.Size, old.Record.OldBlobs = true, 1, []record.Blob{{Size: 1}}
 	bare.Record.Inline = nil
 	r.must(r.wait(r.Submit(Batch{Merge: []record.Entry{old, bare}})))

@@ -177,7 +177,7 @@ func collect[T any](r *rig, scan func(record.Key, func(T) bool) error) (all []T)
 
 func key(n int) record.Key { return record.Key{Bucket: 1, Name: fmt.Sprint("file", n)} }
 
-func version(n int) record.Version { return record.Version{Window: 1, Counter: uint64(n)} }
+func ballot(n int) record.Ballot { return record.Ballot{Window: 1, Counter: uint64(n)} }
 
 // content returns bytes that only these numbers give, and none of which is zero.
 func content(size int, a, b uint64) []byte {
@@ -188,19 +188,19 @@ func content(size int, a, b uint64) []byte {
 	return data
 }
 
-func inlineEntry(k record.Key, v record.Version, size int) record.Entry {
+func inlineEntry(k record.Key, v record.Ballot, size int) record.Entry {
 	return record.Entry{Key: k, Record: record.Record{
-		Version: v, Origin: v, Stamp: v.Window, Live: true, Size: int64(size),
+		Ballot: v, Origin: v, Stamp: v.Window, Live: true, Size: int64(size),
 		Inline: content(size, record.Hash(k.Name), v.Counter),
 	}}
 }
 
-func blobEntry(k record.Key, v record.Version, blobs ...record.Blob) record.Entry {
-	return record.Entry{Key: k, Record: record.Record{Version: v, Origin: v, Stamp: v.Window, Live: true, Size: 1, Blobs: blobs}}
+func blobEntry(k record.Key, v record.Ballot, blobs ...record.Blob) record.Entry {
+	return record.Entry{Key: k, Record: record.Record{Ballot: v, Origin: v, Stamp: v.Window, Live: true, Size: 1, Blobs: blobs}}
 }
 
-func tombstone(k record.Key, v record.Version) record.Entry {
-	return record.Entry{Key: k, Record: record.Record{Version: v, Origin: v, Stamp: v.Window}}
+func tombstone(k record.Key, v record.Ballot) record.Entry {
+	return record.Entry{Key: k, Record: record.Record{Ballot: v, Origin: v, Stamp: v.Window}}
 }
 
 // eachSeed runs f for seeds from 1, each as a subtest that is named after it.

@@ -60,18 +60,18 @@ const (
 	stageChunk moveKind = iota + 1 // only format 1 wrote these two
 	retagBlob
 	moveChunk // takes effect only if the store still has the chunk
-	moveBody  // takes effect only if the key's record still has Version
+	moveBody  // takes effect only if the key's record still has Ballot
 )
 
 // moveOp is the meta of a frame in the other two lanes. The frame's data is one body.
 type moveOp struct {
-	Kind    moveKind
-	Key     record.Key
-	Blob    record.BlobID // of a chunk, as is Index
-	Index   uint32
-	Tag     record.WindowNum // unused since format 1
-	Version record.Version
-	Sum     uint32
+	Kind   moveKind
+	Key    record.Key
+	Blob   record.BlobID // of a chunk, as is Index
+	Index  uint32
+	Tag    record.WindowNum // unused since format 1
+	Ballot record.Ballot
+	Sum    uint32
 }
 
 // place says where a body is. The zero value is nowhere.
@@ -97,7 +97,7 @@ type stateRow struct {
 
 type entryRow struct {
 	Record  record.Record // without its inline body
-	Promise record.Version
+	Promise record.Ballot
 	Seq     record.Seq // of the last change
 	Body    place      // zero if the record has no inline body, or that is lost
 }

@@ -8,7 +8,7 @@ import (
 
 func TestAStoreOpensAfterAnyNumberOfStarts(t *testing.T) {
 	r := started(t, 1)
-	r.commit(tombstone(key(1), version(1)))
+	r.commit(tombstone(key(1), ballot(1)))
 	shown := r.Head()
 	// Format 3 left this many.
 	r.view.Load().runs = append(make(record.Runs, record.KeptRuns), r.view.Load().runs...)

@@ -30,9 +30,9 @@ func (r *rig) skimLive(from string, rows int, visit func()) (names []string, k *
 func TestASkimReadsARunOfTombstonesOnce(t *testing.T) {
 	r := started(t, 1)
 	for i := range 500 {
-		r.commit(tombstone(key(1000+i), version(1)))
+		r.commit(tombstone(key(1000+i), ballot(1)))
 	}
-	r.commit(inlineEntry(key(2000), version(1), 1))
+	r.commit(inlineEntry(key(2000), ballot(1), 1))
 	if names, _, next := r.skimLive("", 300, func() {}); len(names) > 0 || next != key(1300).Name {
 		t.Fatalf("with 300 rows to read, it showed %v and stopped at %q", names, next)
 	}
@@ -53,9 +53,9 @@ func TestASkimShowsEveryFileThatCameBeforeIt(t *testing.T) {
 			k := key(10 + r.world.IntN(40))
 			live[k.Name] = r.world.IntN(5) == 0
 			if live[k.Name] {
-				return inlineEntry(k, version(counter), 1)
+				return inlineEntry(k, ballot(counter), 1)
 			}
-			return tombstone(k, version(counter))
+			return tombstone(k, ballot(counter))
 		}
 		for range 100 {
 			r.commit(draw())
@@ -99,7 +99,7 @@ func (x *uncompacted) Range(from, to []byte) disk.Range {
 
 func TestASkimCrawlsOverDeletedRowsOnce(t *testing.T) {
 	r := started(t, 1)
-	r.commit(inlineEntry(key(5), version(1), 1))
+	r.commit(inlineEntry(key(5), ballot(1), 1))
 	index := &uncompacted{Index: r.index, rt: r.process, below: string(entries.key(key(5)))}
 	r.index = index
 	for range 3 {

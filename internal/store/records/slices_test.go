@@ -15,7 +15,7 @@ func TestSpansAreCountedExactlyThroughWritesAndRangeDeletes(t *testing.T) {
 		random := r.rand()
 		var first []record.Entry
 		for i := range files {
-			first = append(first, inlineEntry(key(i), version(1), 1+i%9))
+			first = append(first, inlineEntry(key(i), ballot(1), 1+i%9))
 		}
 		r.must(r.wait(r.Submit(Batch{Merge: first})))
 		span := func(i uint64) record.Span { return record.Span{Bucket: 1, From: i * quarter, To: (i+1)*quarter - 1} }
@@ -24,9 +24,9 @@ func TestSpansAreCountedExactlyThroughWritesAndRangeDeletes(t *testing.T) {
 			t.Fatal("there is a count before the scan has ended")
 		}
 		for i := range 400 {
-			e := inlineEntry(key(random.IntN(2*files)), version(2+i), 1+random.IntN(99))
+			e := inlineEntry(key(random.IntN(2*files)), ballot(2+i), 1+random.IntN(99))
 			if i%3 == 0 {
-				e = tombstone(e.Key, e.Record.Version)
+				e = tombstone(e.Key, e.Record.Ballot)
 			}
 			b := Batch{Commit: &e}
 			if i == 5 || i == 390 {
@@ -61,7 +61,7 @@ func TestEveryRouteOfEveryBucketHasACount(t *testing.T) {
 	r := started(t, 1, func(r *rig) { r.tuning.SegmentSize = 1 << 20 })
 	var files []record.Entry
 	for id := range record.BucketID(buckets) {
-		files = append(files, inlineEntry(record.Key{Bucket: id + 1, Name: "f"}, version(1), 7))
+		files = append(files, inlineEntry(record.Key{Bucket: id + 1, Name: "f"}, ballot(1), 7))
 	}
 	r.must(r.wait(r.Submit(Batch{Merge: files})))
 	for _, f := range files {

@@ -11,7 +11,7 @@ import (
 )
 
 func (r *rig) delete(f file) error {
-	return r.do(func() error { return replace(r.Store, tombstone(key(f.n), version(f.version+1))) })
+	return r.do(func() error { return replace(r.Store, tombstone(key(f.n), ballot(f.version+1))) })
 }
 
 func TestAFullDiskRefusesBytesAndRecovers(t *testing.T) {
@@ -33,7 +33,7 @@ func TestAFullDiskRefusesBytesAndRecovers(t *testing.T) {
 			t.Fatalf("%d files of about 700 bytes fit in 256 KiB", len(files))
 		}
 		r.must(r.boot())
-		r.must(r.wait(r.Submit(Batch{Values: []Value{{"fence", []byte{1}}}, Merge: []record.Entry{{Key: key(-1), Promise: version(1)}}})))
+		r.must(r.wait(r.Submit(Batch{Values: []Value{{"fence", []byte{1}}}, Merge: []record.Entry{{Key: key(-1), Promise: ballot(1)}}})))
 		for i, f := range files {
 			r.must(f.check(r.Store))
 			if i%3 == 0 {
@@ -85,7 +85,7 @@ func TestADiskThatSomethingElseFillsLosesNothing(t *testing.T) {
 
 // An owner that waits for a batch takes the fences before it to be synced too.
 func TestNothingOvertakesABatchThatCloseGivesUp(t *testing.T) {
-	for name, behind := range map[string]Batch{"a barrier": {}, "a promise": {Merge: []record.Entry{{Key: key(1), Promise: version(1)}}}} {
+	for name, behind := range map[string]Batch{"a barrier": {}, "a promise": {Merge: []record.Entry{{Key: key(1), Promise: ballot(1)}}}} {
 		r := started(t, 1)
 		r.mem.SetCapacity(0)
 		fence := r.Submit(Batch{Values: []Value{{"fence", make([]byte, 5000)}}})
@@ -152,7 +152,7 @@ func TestEssentialBatchesUseTheReserveAndLeaveRoomForDeletes(t *testing.T) {
 	r.mem.SetCapacity(r.diskUse() + r.tuning.Reserve/2)
 	r.idle(2 * packInterval)
 	submit := func(n int, essential bool) error {
-		small := record.Record{Version: version(1), Live: true, Size: 1000, Inline: make([]byte, 1000)}
+		small := record.Record{Ballot: ballot(1), Live: true, Size: 1000, Inline: make([]byte, 1000)}
 		return r.wait(r.Submit(Batch{Commit: &record.Entry{Key: key(n), Record: small}, Essential: essential}))
 	}
 	if err := submit(100, false); !errors.Is(err, ErrFull) {

@@ -25,13 +25,13 @@ func expect[T comparable](r *rig, what string, got []T, want ...T) {
 
 func TestNothingShowsBeforeItIsSynced(t *testing.T) {
 	r := started(t, 1)
-	e, head, syncs := inlineEntry(key(1), version(1), 10), r.Head(), 0
+	e, head, syncs := inlineEntry(key(1), ballot(1), 10), r.Head(), 0
 	first := r.Submit(Batch{Commit: &e, Values: []Value{{"fence", []byte{1}}}})
 	barrier := r.Submit(Batch{})
 	r.mem.OnSync(func() {
 		values, _ := r.Values("")
 		syncs++
-		if !r.get(e.Key).Record.Version.IsZero() || len(values) > 0 || r.Head() != head || first.Done() || barrier.Done() {
+		if !r.get(e.Key).Record.Ballot.IsZero() || len(values) > 0 || r.Head() != head || first.Done() || barrier.Done() {
 			t.Error("a batch shows before its sync")
 		}
 	})
@@ -49,7 +49,7 @@ func TestWritesShareASync(t *testing.T) {
 	r, syncs := started(t, 1, func(r *rig) { r.tuning.SegmentSize = 1 << 20 }), 0
 	r.mem.OnSync(func() { syncs++ })
 	for i := range 200 {
-		e := inlineEntry(key(i), version(1), 100)
+		e := inlineEntry(key(i), ballot(1), 100)
 		r.Submit(Batch{Commit: &e})
 	}
 	r.must(r.wait(r.Submit(Batch{})))
@@ -61,7 +61,7 @@ func TestWritesShareASync(t *testing.T) {
 func TestABodyIsMissingUntilItArrives(t *testing.T) {
 	r := started(t, 1)
 	bare := func(v int) Batch {
-		e := inlineEntry(key(1), version(v), 5)
+		e := inlineEntry(key(1), ballot(v), 5)
 		e.Record.Inline = nil
 		return Batch{Merge: []record.Entry{e}}
 	}
@@ -72,9 +72,9 @@ func TestABodyIsMissingUntilItArrives(t *testing.T) {
 		t.Fatalf("missing %v after a merge between %d and %d", want, before, r.Head().Seq)
 	}
 	r.must(r.wait(r.Submit(bare(2))))
-	r.must(r.wait(r.Heal(inlineEntry(key(1), version(1), 5))))
+	r.must(r.wait(r.Heal(inlineEntry(key(1), ballot(1), 5))))
 	expect(r, "missing", collect(r, r.MissingFrom), want...)
-	r.must(r.wait(r.Heal(inlineEntry(key(1), version(2), 5))))
+	r.must(r.wait(r.Heal(inlineEntry(key(1), ballot(2), 5))))
 	expect(r, "missing", collect(r, r.MissingFrom))
 }
 
@@ -87,8 +87,8 @@ func (r *rig) forgettableFloors() (floors []record.WindowNum) {
 }
 
 func TestLitterNamesTheFloorAtWhichItGoes(t *testing.T) {
-	r, e := started(t, 1), tombstone(key(1), record.Version{Window: 3})
-	e.Promise = record.Version{Window: 5}
+	r, e := started(t, 1), tombstone(key(1), record.Ballot{Window: 3})
+	e.Promise = record.Ballot{Window: 5}
 	r.must(r.wait(r.Submit(Batch{Merge: []record.Entry{e}})))
 	for i, want := range [][]record.WindowNum{{4}, {6}, {6}, {}} {
 		r.must(r.Forget(e.Key, record.WindowNum(3+i)))
@@ -102,19 +102,19 @@ func TestManyVoidsHideAtOnceAndAreErasedLater(t *testing.T) {
 	var fill, rangeDelete Batch
 	for i := range 5000 {
 		k := record.Key{Bucket: record.BucketID(i + 1), Name: "a"}
-		bare := inlineEntry(k, version(9), 1)
+		bare := inlineEntry(k, ballot(9), 1)
 		bare.Record.Inline = nil
-		fill.Merge = append(fill.Merge, bare, tombstone(key(i), version(9)))
+		fill.Merge = append(fill.Merge, bare, tombstone(key(i), ballot(9)))
 		rangeDelete.RangeDeletes = append(rangeDelete.RangeDeletes, record.Span{Bucket: k.Bucket, To: 1<<64 - 1})
 	}
 	last := record.Key{Bucket: 5000, Name: "a"}
 	r.must(r.wait(r.Submit(fill)))
-	rangeDelete.Merge = []record.Entry{inlineEntry(key(7), version(1), 5)}
+	rangeDelete.Merge = []record.Entry{inlineEntry(key(7), ballot(1), 5)}
 	r.must(r.wait(r.Submit(rangeDelete)))
 	for range 2 {
 		expect(r, "wants", collect(r, r.MissingFrom))
 		expect(r, "tombstones", r.forgettableFloors())
-		expect(r, "versions", []record.Version{r.get(last).Record.Version, r.get(key(7)).Record.Version}, record.Version{}, version(1))
+		expect(r, "versions", []record.Ballot{r.get(last).Record.Ballot, r.get(key(7)).Record.Ballot}, record.Ballot{}, ballot(1))
 		r.must(r.boot())
 	}
 	r.idle(time.Minute)
@@ -128,15 +128,15 @@ func TestManyVoidsHideAtOnceAndAreErasedLater(t *testing.T) {
 
 func TestARolledBackLogDoesNotContinue(t *testing.T) {
 	r := started(t, 1)
-	r.commit(tombstone(key(1), version(1)))
+	r.commit(tombstone(key(1), ballot(1)))
 	early, old := r.Head(), r.fork()
 	defer old.end()
-	r.commit(tombstone(key(2), version(1)))
+	r.commit(tombstone(key(2), ballot(1)))
 	late := r.Head()
 	r.must(r.boot())
 	r.must(old.boot())
 	for i := range 10 {
-		old.commit(tombstone(key(i), version(2))) // so that its seq passes late's
+		old.commit(tombstone(key(i), ballot(2))) // so that its seq passes late's
 	}
 	expect(r, "after a restart", []bool{r.Continues(early), r.Continues(late), r.Continues(r.Head())}, true, true, true)
 	expect(r, "after a rollback", []bool{old.Continues(early), old.Continues(late), old.Continues(r.Head())}, true, false, false)
@@ -147,7 +147,7 @@ func TestTheChangeLogKnowsTheTimeAndIsTrimmed(t *testing.T) {
 	r := started(t, 1, func(r *rig) { r.tuning.Retention = 30 * time.Second })
 	var heads []record.Seq
 	for i := range 10 {
-		r.commit(tombstone(key(i), version(1)))
+		r.commit(tombstone(key(i), ballot(1)))
 		heads = append(heads, r.Head().Seq)
 		r.idle(10 * time.Second)
 		r.process.Skew -= time.Hour
@@ -171,7 +171,7 @@ func TestTheChangeLogDoesNotOutgrowTheFiles(t *testing.T) {
 	r := started(t, 1)
 	for v := range 3 {
 		for n := range files {
-			r.commit(inlineEntry(key(n), version(v+1), 1))
+			r.commit(inlineEntry(key(n), ballot(v+1), 1))
 			r.idle(10 * time.Millisecond)
 		}
 	}
@@ -188,32 +188,32 @@ func TestTheChangeLogDoesNotOutgrowTheFiles(t *testing.T) {
 
 func TestMalformedWritesAreRefused(t *testing.T) {
 	r := started(t, 1)
-	long, bare := inlineEntry(key(1), version(1), record.InlineLimit+1), inlineEntry(key(1), version(1), 5)
+	long, bare := inlineEntry(key(1), ballot(1), record.InlineLimit+1), inlineEntry(key(1), ballot(1), 5)
 	bare.Record.Inline = nil
 	with := func(r record.Record) Batch {
-		r.Version = version(1)
+		r.Ballot = ballot(1)
 		return Batch{Commit: &record.Entry{Key: key(2), Record: r}}
 	}
 	for name, ticket := range map[string]*Ticket{
 		"too many parts": r.Submit(with(record.Record{Manifest: &record.Manifest{Parts: make([]record.Part, maxListLen+1)}})),
-		"long lineage":   r.Submit(with(record.Record{Lineage: make([]record.Version, maxListLen+1)})),
+		"long lineage":   r.Submit(with(record.Record{Lineage: make([]record.Ballot, maxListLen+1)})),
 		"body and parts": r.Submit(with(record.Record{Size: 1, Inline: []byte{1}, Manifest: &record.Manifest{}})),
 		"long body":      r.Submit(Batch{Merge: []record.Entry{long}}),
 		"no body":        r.Submit(Batch{Commit: &bare}),
 		"no healing":     r.Heal(bare),
-		"too many blobs": r.Submit(Batch{Merge: []record.Entry{blobEntry(key(1), version(1), make([]record.Blob, maxListLen+1)...)}}),
+		"too many blobs": r.Submit(Batch{Merge: []record.Entry{blobEntry(key(1), ballot(1), make([]record.Blob, maxListLen+1)...)}}),
 	} {
 		if r.wait(ticket) == nil {
 			t.Errorf("%s was accepted", name)
 		}
 	}
-	r.commit(blobEntry(key(1), version(1), make([]record.Blob, maxListLen)...))
+	r.commit(blobEntry(key(1), ballot(1), make([]record.Blob, maxListLen)...))
 	r.must(r.boot())
 	expect(r, "blobs", []int{len(r.get(key(1)).Record.Blobs)}, maxListLen)
 }
 
 func TestCloseFinishesQueuedWrites(t *testing.T) {
-	r, e := started(t, 1), inlineEntry(key(1), version(1), 10)
+	r, e := started(t, 1), inlineEntry(key(1), ballot(1), 10)
 	queued := r.Submit(Batch{Commit: &e})
 	r.must(r.do(r.Close))
 	r.must(r.wait(queued))

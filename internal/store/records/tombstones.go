@@ -2,7 +2,7 @@ package records
 
 import "baton.example/baton/internal/proto/record"
 
-func (r *entryRow) isTombstone() bool { return !r.Record.Live && !r.Record.Version.IsZero() }
+func (r *entryRow) isTombstone() bool { return !r.Record.Live && !r.Record.Ballot.IsZero() }
 
 // forgettableFrom returns the lowest floor at which forget would drop something, or zero if there is none.
 func (r *entryRow) forgettableFrom() record.WindowNum {
@@ -50,7 +50,7 @@ func (t *txn) forget(k record.Key, floor record.WindowNum) {
 		next.Record, next.Body = record.Record{}, place{}
 	}
 	if old.Promise.Window < floor {
-		next.Promise = record.Version{}
+		next.Promise = record.Ballot{}
 	}
 	t.replace(k, old, &next, t.s.state.Head)
 }

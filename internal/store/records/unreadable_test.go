@@ -10,7 +10,7 @@ import (
 
 // A store that failed with ErrCorrupt would be set aside.
 func TestAStartThatCannotReadTheJournalIsNoProofOfDamage(t *testing.T) {
-	r, want := started(t, 1), inlineEntry(key(1), version(1), 100)
+	r, want := started(t, 1), inlineEntry(key(1), ballot(1), 100)
 	r.commit(want)
 	r.kill()
 	mend := r.mem.FailReadsOf(want.Record.Inline)

@@ -18,8 +18,8 @@ const (
 	running
 )
 
-// Ticket is one request's place. The caller provides it, and sets its first two fields.
-type Ticket struct {
+// Seat is one request's place. The caller provides it, and sets its first two fields.
+type Seat struct {
 	Write bool
 	// Bytes is the length of the body. A read sets it once it is known, and so tells the gate what the next reads will weigh.
 	Bytes int64
@@ -31,19 +31,19 @@ type Ticket struct {
 	arrived, started time.Duration
 	turn             int64 // in its line
 	index            int
-	prev, next       *Ticket
+	prev, next       *Seat
 	yielded          bool          // it has given up its place to wait for its client
 	delay            time.Duration // of a refusal
-	admitted         chan struct{} // is closed when a ticket that had to wait starts
+	admitted         chan struct{} // is closed when a seat that had to wait starts
 }
 
-// queue is a list of tickets, oldest first. container/list would allocate for each.
+// queue is a list of seats, oldest first. container/list would allocate for each.
 type queue struct {
-	first, last *Ticket
+	first, last *Seat
 	len, weight int
 }
 
-func (q *queue) push(t *Ticket) {
+func (q *queue) push(t *Seat) {
 	t.prev, t.next = q.last, nil
 	if q.last == nil {
 		q.first = t
@@ -55,7 +55,7 @@ func (q *queue) push(t *Ticket) {
 	q.weight += t.weight
 }
 
-func (q *queue) remove(t *Ticket) {
+func (q *queue) remove(t *Seat) {
 	if t.prev == nil {
 		q.first = t.next
 	} else {

@@ -12,12 +12,12 @@ import (
 
 func (c *Coordinator) newWriteID() record.WriteID { return record.WriteID(c.Runtime.Uint64()) }
 
-// choose returns a version above all that the request has seen. Its counter is the cluster time if that is high enough.
-// The time dates the file, and makes it likely that a version chosen before any query is already the highest.
-func (o *op) choose(id record.WriteID, attempt uint32) record.Version {
+// choose returns a ballot above all that the request has seen. Its counter is the cluster time if that is high enough.
+// The time dates the file, and makes it likely that a ballot chosen before any query is already the highest.
+func (o *op) choose(id record.WriteID, attempt uint32) record.Ballot {
 	now := uint64(max(o.Now().UnixNano(), 0))
 	o.counter = max(nextCounter(o.counter, now), now)
-	return record.Version{Window: o.window.Num, Counter: o.counter, Write: id, Attempt: attempt}
+	return record.Ballot{Window: o.window.Num, Counter: o.counter, Write: id, Attempt: attempt}
 }
 
 // nextCounter counts past the highest counter seen. If that is a date from clocks that were ahead, clients may have cached it,
@@ -31,20 +31,20 @@ func nextCounter(seen, now uint64) uint64 {
 	return seen + 1
 }
 
-// announce returns a version that two owners of the window have heard of. It is above every version that was announced,
+// announce returns a ballot that two owners of the window have heard of. It is above every ballot that was announced,
 // promised or committed before the call. So a write that begins later counts past it, however late its record is sent.
 //
 // The first query proposes a guess. If the owners know of nothing as high, that is the only round trip.
-func (o *op) announce(id record.WriteID, attempt uint32, q question) (record.Version, *findings, error) {
-	q.intent, q.version = wire.Propose, o.choose(id, attempt)
+func (o *op) announce(id record.WriteID, attempt uint32, q question) (record.Ballot, *findings, error) {
+	q.intent, q.ballot = wire.Propose, o.choose(id, attempt)
 	t, err := o.query(q)
-	if err != nil || q.version.Counter > t.counter() {
-		return q.version, t, err
+	if err != nil || q.ballot.Counter > t.counter() {
+		return q.ballot, t, err
 	}
-	// What the second query finds above the new version began after this call did, and may win.
-	q.version = o.choose(id, attempt)
+	// What the second query finds above the new ballot began after this call did, and may win.
+	q.ballot = o.choose(id, attempt)
 	t, err = o.query(q)
-	return q.version, t, err
+	return q.ballot, t, err
 }
 
 // id returns the id that all retries of a client's call share. The content is part of it,
