@@ -130,6 +130,9 @@ require (
 	sigs.k8s.io/yaml v1.6.0 // indirect
 )
 
-tool github.com/tinylib/msgp
+tool (
+	baton.example/baton/internal/sys/codecgen
+	github.com/tinylib/msgp
+)
 
 replace baton.example/baton/client => ./client

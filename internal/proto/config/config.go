@@ -15,7 +15,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:4194304 maps:64"
+//go:generate go tool codecgen -file . -d "limit arrays:4194304 maps:64"
 //msgp:ignore Config
 
 // Version counts config changes. Version 0 is the empty config.

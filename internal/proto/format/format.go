@@ -18,7 +18,7 @@ import (
 	"fmt"
 )
 
-//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
+//go:generate go tool codecgen -file .
 //msgp:vartuple Range
 
 // Level is one revision.

@@ -14,7 +14,7 @@ import (
 	"baton.example/baton/internal/sys/pace"
 )
 
-//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -d "limit arrays:134217728 maps:64"
+//go:generate go tool codecgen -file . -d "limit arrays:134217728 maps:64"
 //msgp:ignore Handler Network
 //msgp:vartuple Sender
 //msgp:replace pace.Throttle with:uint8

@@ -12,7 +12,7 @@ import (
 	"baton.example/baton/internal/sys/assert"
 )
 
-//go:generate go tool msgp -file state.go -o codec_gen.go -io=false -tests=false -unexported -d "limit arrays:4096 maps:64"
+//go:generate go tool codecgen -file state.go -unexported -d "limit arrays:4096 maps:64"
 //msgp:ignore holding
 //msgp:vartuple sourceCursor
 

@@ -2,7 +2,7 @@ package pieces
 
 import "baton.example/baton/internal/proto/record"
 
-//go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
+//go:generate go tool codecgen -file rows.go -unexported
 //msgp:vartuple label header frame extent pieceRow groupRow stateRow layout partRow leftovers
 
 // page numbers the 4 KiB pages of a disk's data files, one file after another.

@@ -7,7 +7,7 @@ import (
 	"baton.example/baton/internal/store/seglog"
 )
 
-//go:generate go tool msgp -file rows.go -o codec_gen.go -io=false -tests=false -unexported
+//go:generate go tool codecgen -file rows.go -unexported
 //msgp:vartuple journalOp valueOp forgetOp moveOp stateRow entryRow place changeRow markRow tombstoneRow
 //msgp:vartuple missingRow segmentRow rangeDeleteRow sizeRow
 //msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
