@@ -1,14 +1,3 @@
-// Package client sends S3 requests straight to the Baton servers that own their keys.
-//
-// It keeps each bucket's routes and windows, picks the window by the request's time, and steers around servers
-// that are down or slow. Routing only saves a hop: any server gives the right answer to any request.
-//
-//	c, err := client.New(client.Options{Endpoints: endpoints, AccessKey: access, SecretKey: secret})
-//	...
-//	defer c.Close()
-//	files := s3.New(s3.Options{}, c.Configure)
-//
-// A Client is also an http.RoundTripper for path-style S3 requests.
 package client
 
 import (

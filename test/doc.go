@@ -1,5 +1,5 @@
-package test
-
+// Package test checks Baton from outside: it runs the built program as real processes and talks to it as users do.
+//
 // # The fault matrix
 //
 // In TestOneFaultAtABoundary, nine servers with 2 s of skew take checked load, every route replaces all three owners, and
@@ -14,3 +14,4 @@ package test
 //
 // The storm, the soak and nine of these cases also run on a lived-in fleet (-tags faults -run LivedIn), which takes up to
 // 14 GiB of memory.
+package test

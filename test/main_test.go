@@ -1,4 +1,3 @@
-// Package test checks Baton from outside: it runs the built program as real processes and talks to it as users do.
 package test
 
 import (

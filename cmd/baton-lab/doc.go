@@ -1,5 +1,5 @@
-package main
-
+// Command baton-lab takes the measurements in the docs that `baton bench` and `baton demo` cannot.
+//
 // # Stores side by side
 //
 // baton-lab compare starts a fresh cluster of each store in turn, three times, and prints medians and ranges.
@@ -28,3 +28,4 @@ package main
 //
 // The fault cut parts the victim from the other processes, and not from clients. The fault slow makes its syncs take 100
 // times as long, and hang lets none end. In a build with -tags inject, INJECT_DISK_MB_S=100 caps what each process writes.
+package main

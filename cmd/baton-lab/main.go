@@ -1,4 +1,3 @@
-// Command baton-lab takes the measurements in the docs that `baton bench` and `baton demo` cannot.
 package main
 
 import (

@@ -1,5 +1,10 @@
-package control
-
+// Package control is the control plane's logic. Every member follows the ledger and serves the config. The one that
+// leads is the controller, and the only author of changes. In each round it begins a core.Draft, lets the packages
+// orders, routes, groups and redeploy add their decisions, and writes the result as one change.
+//
+// Safety rests on the ledger's compare-and-swap alone. What a controller keeps in memory is either derived from the
+// config, or a fact that stays true (a server has pulled for a window), or a guess that only decides when to act.
+//
 // # Keeping the config
 //
 // Embedded etcd orders the config's changes and elects the controller. A change is shown only once a majority of members
@@ -39,3 +44,4 @@ package control
 // The controller keeps it, and servers copy it four times a second. While there is no controller, the servers ask each
 // other, and a new controller takes it over from them. The controller declares a window open 6 s after it was fixed,
 // whatever the clocks say.
+package control

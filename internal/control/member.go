@@ -1,9 +1,3 @@
-// Package control is the control plane's logic. Every member follows the ledger and serves the config. The one that
-// leads is the controller, and the only author of changes. In each round it begins a core.Draft, lets the packages
-// orders, routes, groups and redeploy add their decisions, and writes the result as one change.
-//
-// Safety rests on the ledger's compare-and-swap alone. What a controller keeps in memory is either derived from the
-// config, or a fact that stays true (a server has pulled for a window), or a guess that only decides when to act.
 package control
 
 import (

@@ -1,5 +1,5 @@
-package s3
-
+// Package s3 is the S3 front end: it authenticates and parses requests, and hands them to a coordinator.
+//
 // # Slow clients
 //
 // A slow client costs about 40 KiB for its connection, and its bytes wait in the spool: unlinked files in the first --dir.
@@ -24,3 +24,4 @@ package s3
 //
 // Waits for the client, and 50 ms for each MiB uploaded, do not count. waited_for names the servers that kept any call
 // waiting for 100 ms meanwhile, so one of them may have held up only other requests.
+package s3

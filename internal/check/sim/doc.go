@@ -1,5 +1,6 @@
-package sim
-
+// Package sim runs a whole cluster of the production servers, stores and controllers in a simulated world,
+// under faults drawn from a seed, and checks every promise. doc.go describes the faults and the checks.
+//
 // # Suites
 //
 // A seed takes about 0.4 s of one core. Besides TestSeeds, each of these suites takes -seeds N. The test that is named
@@ -67,3 +68,4 @@ package sim
 // The first column is fake seconds. -> is a request, and => an answer. w4[3 2 4]@25 is window 4, owned by s3, s2 and s4
 // and fixed by config 25. A version is window, counter, write and attempt. Start by searching for the key in the failure.
 // SIM_TRACE=1 traces a scripted test.
+package sim

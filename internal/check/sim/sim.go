@@ -1,5 +1,3 @@
-// Package sim runs a whole cluster of the production servers, stores and controllers in a simulated world,
-// under faults drawn from a seed, and checks every promise. doc.go describes the faults and the checks.
 package sim
 
 import (

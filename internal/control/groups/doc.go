@@ -1,5 +1,5 @@
-package groups
-
+// Package groups decides which servers hold each group of blobs, and completes its epochs (rules B7 and D2 to D5).
+//
 // # Placing groups
 //
 // A server of average size holds about 30 open groups, and that count sets its share of new bytes. Groups use the same
@@ -44,3 +44,4 @@ package groups
 //
 // A server that was given up, or is restored from a backup, may still have a piece that a record names. It reports that, and
 // the group is revived, closed and with the code of the piece, on the servers of an open group.
+package groups

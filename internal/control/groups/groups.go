@@ -1,4 +1,3 @@
-// Package groups decides which servers hold each group of blobs, and completes its epochs (rules B7 and D2 to D5).
 package groups
 
 import (

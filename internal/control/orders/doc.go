@@ -1,5 +1,5 @@
-package orders
-
+// Package orders carries out the operator's commands that change the config.
+//
 // # Moves and cancelling
 //
 // A move applies to the owners that the route will have once its pending plans have run. --to skips routes that the server
@@ -27,3 +27,4 @@ package orders
 //   - split: The halves stay where they are.
 //   - rebalance: It fills no server past 85% of its room. It says so if it can move nothing off a full server.
 //   - A replacement, a redeploy, a plan whose servers have since filled up: It waits for room.
+package orders

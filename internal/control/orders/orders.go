@@ -1,4 +1,3 @@
-// Package orders carries out the operator's commands that change the config.
 package orders
 
 import (

@@ -1,5 +1,5 @@
-package redeploy
-
+// Package redeploy decides when a server may be restarted: once its routes are lent out, and its groups can spare it.
+//
 // # What happens to each batch
 //
 // A batch is up to a tenth of the servers, no two of which share a route or a group's copies. It leaves each coded blob a
@@ -29,3 +29,4 @@ package redeploy
 //   - Nobody resumes it: Its loans are handed back after replace-after, or a minute if that is longer. Only then can a
 //     stopped server be replaced.
 //   - A server never comes back: Run baton redeploy --abort. The server is replaced like any dead one.
+package redeploy

@@ -1,4 +1,3 @@
-// Package redeploy decides when a server may be restarted: once its routes are lent out, and its groups can spare it.
 package redeploy
 
 import (

@@ -1,5 +1,3 @@
-// Package blob stores and reads files' bytes in groups of servers that have nothing to do with routes (rules B1 to B4).
-// It knows of no record. Package holder is the other end.
 package blob
 
 import (

@@ -1,5 +1,6 @@
-package blob
-
+// Package blob stores and reads files' bytes in groups of servers that have nothing to do with routes (rules B1 to B4).
+// It knows of no record. Package holder is the other end.
+//
 // # Writing and reading
 //
 // A writer compares two random open groups. For a file of one blob, the first is one that it holds itself, which saves a
@@ -27,3 +28,4 @@ package blob
 //
 // The controller closes an era grace and 3 s after it ends, unless a server still has an upload from it. An upload holds
 // an era open for about a day at most.
+package blob

@@ -1,11 +1,3 @@
-// Package format1 reads the bytes that format 1 kept on each route's owners, and migrates them into groups.
-// A server enters it in three places: at boot, to answer FetchOld and DropOld, and, only in a cluster that has used
-// format 1, through a Reader.
-// The chunks lie in the record store's own segments, so their rows are kept there, in oldchunks.go.
-//
-// Old bytes never move. Each server walks the keys of which it has chunks, commits the same value again with new blobs,
-// and then has the chunks dropped everywhere. It keeps no state but the chunks, so it may be killed at any point.
-// doc.go has the argument for its safety.
 package format1
 
 import (

@@ -1,5 +1,9 @@
-package handover
-
+// Package handover moves records to where the config says that they belong:
+// pre-copy, the pull at a boundary or a restart (rule 5), repair (rule 6), and finishing a window.
+//
+// All four are one mechanism. Each route gives this server an assignment, and each assignment names the servers whose change logs
+// it follows. One task for each of those servers scans for all its routes at once, pulls first.
+//
 // # Storms
 //
 // A boundary is one config change, however many routes it has. Each server scans each peer for many routes at once, and
@@ -31,3 +35,4 @@ package handover
 //
 // Salvage is the one change to a fixed window. It lowers that window's quorum, and requests then ask every window back to
 // the last that all three owners pulled.
+package handover

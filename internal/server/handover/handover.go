@@ -1,8 +1,3 @@
-// Package handover moves records to where the config says that they belong:
-// pre-copy, the pull at a boundary or a restart (rule 5), repair (rule 6), and finishing a window.
-//
-// All four are one mechanism. Each route gives this server an assignment, and each assignment names the servers whose change logs
-// it follows. One task for each of those servers scans for all its routes at once, pulls first.
 package handover
 
 import (

@@ -1,5 +1,8 @@
-package identity
-
+// Package identity keeps a server off directories that are not its own (rule D1). It would drop all that they hold,
+// since its routes and groups have no use for it.
+//
+// The folder of the records, and each folder of pieces, has a label that names its cluster and its server.
+//
 // # Labels
 //
 // Each folder's label has its server's name, its cluster's id and an id of its own, twice, with checksums. The cluster's
@@ -11,3 +14,4 @@ package identity
 //
 // A damaged label is logged and written again. A directory of release 0.1.0 or 0.2.0 is labelled once its name, its config
 // and the blobs that it holds have been checked. Another member must have one of the blobs of a further disk.
+package identity

@@ -1,7 +1,3 @@
-// Package identity keeps a server off directories that are not its own (rule D1). It would drop all that they hold,
-// since its routes and groups have no use for it.
-//
-// The folder of the records, and each folder of pieces, has a label that names its cluster and its server.
 package identity
 
 import (

@@ -1,5 +1,6 @@
-package peers
-
+// Package peers is how one server calls the others, itself included. It learns from every answer who is healthy,
+// how far each server's log has come, and whether a newer config exists.
+//
 // # Slow servers
 //
 // A server keeps one record of how each other server has answered each kind of call. Queries, reads, writes and reclaiming
@@ -9,3 +10,4 @@ package peers
 // A query goes to the quickest owners that make up a quorum, and to the rest after three times the usual wait, or 5 ms. A
 // connection that owes an answer and is silent for 1.6 s is dialled again. At most 64 MiB wait on a connection, and a
 // process handles at most 8,192 of its peers' requests at once.
+package peers

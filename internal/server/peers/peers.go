@@ -1,5 +1,3 @@
-// Package peers is how one server calls the others, itself included. It learns from every answer who is healthy,
-// how far each server's log has come, and whether a newer config exists.
 package peers
 
 import (

@@ -1,5 +1,11 @@
-package reclaim
-
+// Package reclaim deletes what no request can need any more. Every decision that a blob is dead is in verdict.go.
+//
+// Blobs go by notes. An owner writes one when a record with blobs is displaced (rule B4), and the sweep writes one when it
+// cannot find a piece live (rule B5, sweep.go). Once a note has waited out grace, its key's owners are asked about it
+// (inspect.go), and the members of the groups are told to drop what is dead (release.go).
+//
+// Tombstones, promises and the parts of ended uploads are records (records.go).
+//
 // # Freeing blobs
 //
 //   - Notes: When an owner replaces a record, it notes the old blobs in the same step. Notes outlive handovers, and a
@@ -30,3 +36,4 @@ package reclaim
 // copies the records again before the hand-back.
 //
 // Two waits do not shrink with erase-within: a blob is kept for 2 s, and no floor rises in the 3 s before a move.
+package reclaim

@@ -1,10 +1,3 @@
-// Package reclaim deletes what no request can need any more. Every decision that a blob is dead is in verdict.go.
-//
-// Blobs go by notes. An owner writes one when a record with blobs is displaced (rule B4), and the sweep writes one when it
-// cannot find a piece live (rule B5, sweep.go). Once a note has waited out grace, its key's owners are asked about it
-// (inspect.go), and the members of the groups are told to drop what is dead (release.go).
-//
-// Tombstones, promises and the parts of ended uploads are records (records.go).
 package reclaim
 
 import (

@@ -1,5 +1,7 @@
-package pieces
-
+// Package pieces keeps the pieces of blobs that a server holds, on one or more disks. doc.go has the design.
+//
+// Nothing is shown before it is synced. Methods block, in the sense of package env, unless they say that they do not.
+//
 // # The files in DIR/pieces
 //
 // Pieces are written into free extents of big sparse files. Nothing is compacted, so each byte is written once.
@@ -82,3 +84,4 @@ package pieces
 // The disks are even once they are equally full within 5%. While others have room, the first keeps 1/20 free, and as much
 // again as the records take. Directories on one file system count it once. A disk that refuses a write though it shows
 // room, as under a quota, counts as full for 5 s.
+package pieces

@@ -1,6 +1,3 @@
-// Package pieces keeps the pieces of blobs that a server holds, on one or more disks. doc.go has the design.
-//
-// Nothing is shown before it is synced. Methods block, in the sense of package env, unless they say that they do not.
 package pieces
 
 import (

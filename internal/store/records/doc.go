@@ -1,5 +1,11 @@
-package records
-
+// Package records is one server's durable state: records with their inline bodies, a change log and a few named values.
+//
+// Everything that a read shows has been synced. Batches take effect whole, in the order of their Submit calls.
+//
+// A write is appended to one of two logs, the lanes, then synced, and only then applied to the index. The lanes are
+// the only write-ahead log: the index records how far it has applied each, and Open replays the rest. Bodies stay
+// where they were appended until compaction moves them. doc.go has the formats.
+//
 // # The files in DIR/store
 //
 //   - journal-N.seg: Batches of records, fences and config, with bodies of up to 16 KiB.
@@ -53,3 +59,4 @@ package records
 // permission or space is never taken for damage.
 //
 // A server's format is the name of an empty file in index/.
+package records

@@ -1,10 +1,3 @@
-// Package records is one server's durable state: records with their inline bodies, a change log and a few named values.
-//
-// Everything that a read shows has been synced. Batches take effect whole, in the order of their Submit calls.
-//
-// A write is appended to one of two logs, the lanes, then synced, and only then applied to the index. The lanes are
-// the only write-ahead log: the index records how far it has applied each, and Open replays the rest. Bodies stay
-// where they were appended until compaction moves them. doc.go has the formats.
 package records
 
 import (

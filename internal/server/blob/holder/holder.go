@@ -1,13 +1,3 @@
-// Package holder is a server's part in the groups that keep blobs. It stores, serves and drops pieces (rules B1, B3
-// and B4), gets those that it lacks (B6), finishes epochs (B7), turns old copies into shards (B8), and drops what it no
-// longer needs (B9). It tells the controller of every disk that it loses, and of every one that comes back (D2 to D4).
-//
-// Each holder follows the order in which pieces arrived at every other member, with a cursor. One invariant makes that
-// a comparison. Take a piece that a member had at the cursor, and still has. Each piece that it may call for here is synced,
-// or is dead, or is in the piece store's list of lost pieces, or was not called for by the answers of all the members.
-//
-// A copy is simply fetched if this holder has no shard of its blob (fetch.go). Any other piece takes the joined answers of
-// the members (shown.go, rebuild.go). docs/internals/bytes.md has the rules, and doc.go the design.
 package holder
 
 import (
