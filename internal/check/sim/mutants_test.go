@@ -3,38 +3,23 @@
 package sim_test
 
 import (
-	"encoding/json"
+	"context"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/internal/check/mutation"
 	"baton.example/baton/internal/check/sim"
 )
 
-// coresEach is what one hunt may use. Most end within a few seeds, and on more cores those would run more seeds for nothing.
-const coresEach = 4
-
-// hunts bounds how many mutants are hunted at a time. A build leaves most of its cores idle, so hunts overlap.
-var hunts = make(chan struct{}, max(2, 2*runtime.GOMAXPROCS(0)/coresEach))
-
-// goTest runs tests on the product with a mutant's edits, and returns what they print.
-func goTest(t *testing.T, m mutant, args ...string) []byte {
-	hunts <- struct{}{}
-	defer func() { <-hunts }()
-	cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", m.overlay(t), "-vet=off", "-timeout=0"}, args...)...)
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresEach))
-	out, _ := cmd.CombinedOutput() // the caller looks for the failure that it expects
-	return out
-}
-
-// mutant is the product with one rule broken. The compiler reads its edits through an overlay, so no file changes
-// and no binary that is shipped can have them.
+// mutant is the product with one rule broken.
 type mutant struct {
 	name string
 	// checks are those that may catch it. A hang or a panic does not show that a rule is needed for safety.
@@ -64,29 +49,14 @@ func (m mutant) hunter() (test string, run simulation) {
 // edit replaces text that occurs exactly once in a file under internal/.
 type edit struct{ file, from, to string }
 
-// overlay writes the edited files, and returns the file that tells the compiler of them.
-func (m mutant) overlay(t *testing.T) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for _, e := range m.edits {
-		original, err := filepath.Abs(filepath.Join("../..", e.file))
+func applyEdits(t *testing.T, edits []edit) mutation.Overlay {
+	edited := mutation.Overlay{}
+	for _, e := range edits {
+		path, err := filepath.Abs(filepath.Join("../..", e.file))
 		must(t, err)
-		source := original
-		if replace[original] != "" {
-			source = replace[original]
-		}
-		text, err := os.ReadFile(source)
-		must(t, err)
-		if n := strings.Count(string(text), e.from); n != 1 {
-			t.Fatalf("the mutant no longer applies: %s has %d of %q", e.file, n, e.from)
-		}
-		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
-		must(t, os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.from, e.to, 1)), 0o600))
+		must(t, edited.Replace(path, e.from, e.to))
 	}
-	encoded, err := json.Marshal(struct{ Replace map[string]string }{replace})
-	must(t, err)
-	path := filepath.Join(dir, "overlay.json")
-	must(t, os.WriteFile(path, encoded, 0o600))
-	return path
+	return edited
 }
 
 func must(t *testing.T, err error) {
@@ -96,31 +66,105 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// hunt is a mutant of either kind, and the way to catch it with the tests of the package at dir.
+type hunt struct {
+	name, dir string
+	edits     []edit
+	catch     func(*testing.T, mutatedTests)
+}
+
+func hunts() (all []hunt) {
+	for _, m := range mutants() {
+		all = append(all, hunt{m.name, "check/sim", m.edits, m.catch})
+	}
+	for _, m := range slices.Concat(scriptedMutants(), groupMutants()) {
+		all = append(all, hunt{m.name, m.dir, m.edits, m.catch})
+	}
+	return all
+}
+
 // TestMutantsApply takes a moment. Run it after changing the product.
 func TestMutantsApply(t *testing.T) {
-	for _, m := range mutants() {
-		t.Run(m.name, func(t *testing.T) { m.overlay(t) })
+	shared := newSharedBuild(t)
+	for _, h := range hunts() {
+		t.Run(h.name, func(t *testing.T) { shared.add(t, h) })
 	}
 }
 
+// TestMutantsCompile finds a mutant whose new text is out of date, without hunting any.
+func TestMutantsCompile(t *testing.T) {
+	forEachMutant(t, func(*testing.T, hunt, mutatedTests) {})
+}
+
 func TestMutantsAreCaught(t *testing.T) {
-	t.Parallel()
-	caught := regexp.MustCompile(`seed (\d+): (.*)`)
-	for _, m := range mutants() {
-		t.Run(m.name, func(t *testing.T) {
+	forEachMutant(t, func(t *testing.T, h hunt, tests mutatedTests) { h.catch(t, tests) })
+}
+
+// forEachMutant builds the mutants that -run selects. Each joins the build before any subtest is past t.Parallel.
+func forEachMutant(t *testing.T, use func(*testing.T, hunt, mutatedTests)) {
+	shared := newSharedBuild(t)
+	for _, h := range hunts() {
+		t.Run(h.name, func(t *testing.T) {
+			build := shared.add(t, h)
 			t.Parallel()
-			test, run := m.hunter()
-			out := goTest(t, m, "-v", ".", "-run", test, "-first", fmt.Sprint(flags.first), "-seeds", fmt.Sprint(m.seeds), "-checks", m.checks)
-			match := caught.FindSubmatch(out)
-			if match == nil {
-				t.Fatalf("not caught in %d seeds:\n%.2000s", m.seeds, out)
-			}
-			seed, err := strconv.ParseUint(string(match[1]), 10, 64)
+			tests, err := build()
 			must(t, err)
+			use(t, h, tests)
+		})
+	}
+}
+
+// seedsPerProcess makes the start of a process a small part of its work.
+const seedsPerProcess = 10
+
+// catch runs rounds of seeds, each as large as all before it. Most hunts end within the first, on one core,
+// and a long one spreads over every free core.
+func (m mutant) catch(t *testing.T, tests mutatedTests) {
+	for tried := 0; tried < m.seeds; {
+		end := min(m.seeds, max(seedsPerProcess, 2*tried))
+		if seed, failure := m.trySeeds(t, tests, tried, end); failure != "" {
+			_, run := m.hunter()
 			if err := run(seed, nil).Err; err != nil {
 				t.Fatalf("seed %d fails without the mutant too: %v", seed, err)
 			}
-			t.Logf("%s: caught by seed %d, of a budget of %d: %s", m.name, seed, m.seeds, match[2])
+			t.Logf("%s: caught by seed %d, of a budget of %d: %s", m.name, seed, m.seeds, failure)
+			return
+		}
+		tried = end
+	}
+	t.Fatalf("not caught in %d seeds", m.seeds)
+}
+
+// trySeeds runs the seeds from begin to before end, counted from -first, until one fails by the mutant's checks.
+func (m mutant) trySeeds(t *testing.T, tests mutatedTests, begin, end int) (seed uint64, failure string) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	test, _ := m.hunter()
+	caught, finished := regexp.MustCompile(`seed (\d+): (.+)`), regexp.MustCompile(`\d+ seeds from`)
+	outputs := make([][]byte, (end-begin+seedsPerProcess-1)/seedsPerProcess)
+	var processes errgroup.Group
+	processes.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range outputs {
+		first := begin + i*seedsPerProcess
+		processes.Go(func() error {
+			outputs[i] = tests.run(ctx, "-test.v", "-test.run", test, "-checks", m.checks,
+				"-first", fmt.Sprint(flags.first+uint64(first)), "-seeds", fmt.Sprint(min(seedsPerProcess, end-first)))
+			if caught.Match(outputs[i]) {
+				stop()
+			} else if !finished.Match(outputs[i]) {
+				return fmt.Errorf("not caught, and a run of seeds crashed:\n%.2000s", outputs[i])
+			}
+			return nil
 		})
 	}
+	crash := processes.Wait()
+	for _, out := range outputs {
+		if match := caught.FindSubmatch(out); match != nil {
+			seed, err := strconv.ParseUint(string(match[1]), 10, 64)
+			must(t, err)
+			return seed, string(match[2])
+		}
+	}
+	must(t, crash)
+	return 0, ""
 }

@@ -100,24 +100,13 @@ func scriptedMutants() []scriptedMutant {
 	})
 }
 
-func TestScriptedMutantsApply(t *testing.T) {
-	for _, m := range slices.Concat(scriptedMutants(), groupMutants()) {
-		t.Run(m.name, func(t *testing.T) { mutant{edits: m.edits}.overlay(t) })
+// catch runs the mutant's test. That the test passes without the mutant is for the ordinary suite to show.
+func (m scriptedMutant) catch(t *testing.T, tests mutatedTests) {
+	tests.threads = 4 // a test outside the simulator may need its goroutines to race
+	out := tests.run(t.Context(), "-test.run", "^"+m.test+"$")
+	failure := regexp.MustCompile(`(?s)--- FAIL: ` + m.test + `.*?(?-s)(` + m.says + `.*)`).FindSubmatch(out)
+	if failure == nil {
+		t.Fatalf("%s did not fail with %q:\n%.2000s", m.test, m.says, out)
 	}
-}
-
-// That each of these tests passes without its mutant is for the ordinary suite to show.
-func TestScriptedMutantsAreCaught(t *testing.T) {
-	t.Parallel()
-	for _, m := range slices.Concat(scriptedMutants(), groupMutants()) {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			out := goTest(t, mutant{edits: m.edits}, "../../"+m.dir, "-run", "^"+m.test+"$")
-			failure := regexp.MustCompile(`(?s)--- FAIL: ` + m.test + `.*?(?-s)(` + m.says + `.*)`).FindSubmatch(out)
-			if failure == nil {
-				t.Fatalf("%s did not fail with %q:\n%.2000s", m.test, m.says, out)
-			}
-			t.Logf("%s: caught by %s: %s", m.name, m.test, failure[1])
-		})
-	}
+	t.Logf("%s: caught by %s: %s", m.name, m.test, failure[1])
 }
