@@ -1,9 +1,13 @@
-package handover
-
+// Package handover moves records to where the config says that they belong:
+// pre-copy, the pull at a boundary or a restart (rule 5), repair (rule 6), and finishing a window.
+//
+// All four are one mechanism. Each route gives this server an assignment, and each assignment names the servers whose change logs
+// it follows. One task for each of those servers scans for all its routes at once, pulls first.
+//
 // # Storms
 //
 // A boundary is one config change, however many routes it has. Each server scans each peer for many routes at once, and
-// fences share an fsync. A scan gets keys and versions first. The reader fetches what it lacks, syncs it, and only then
+// fences share an fsync. A scan gets keys and ballots first. The reader fetches what it lacks, syncs it, and only then
 // moves its cursor.
 //
 // A split's halves inherit the chain of windows, and each server's fence, mark and cursors, so it copies nothing. A pull
@@ -31,3 +35,4 @@ package handover
 //
 // Salvage is the one change to a fixed window. It lowers that window's quorum, and requests then ask every window back to
 // the last that all three owners pulled.
+package handover

@@ -1,8 +1,3 @@
-// Package handover moves records to where the config says that they belong:
-// pre-copy, the pull at a boundary or a restart (rule 5), repair (rule 6), and finishing a window.
-//
-// All four are one mechanism. Each route gives this server an assignment, and each assignment names the servers whose change logs
-// it follows. One task for each of those servers scans for all its routes at once, pulls first.
 package handover
 
 import (
@@ -39,7 +34,7 @@ type Options struct {
 	Peers   *peers.Peers
 	Changed *Changes
 	// Displace and MarkBodyLost are the coordinator's.
-	Displace, MarkBodyLost func(record.Key, record.Version, time.Duration) error
+	Displace, MarkBodyLost func(record.Key, record.Ballot, time.Duration) error
 	Log                    *slog.Logger
 }
 

@@ -13,6 +13,97 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Ballot) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Window"
+	o = append(o, 0x84, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
+	o = msgp.AppendUint32(o, uint32(z.Window))
+	// string "Counter"
+	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Counter)
+	// string "Write"
+	o = append(o, 0xa5, 0x57, 0x72, 0x69, 0x74, 0x65)
+	o = msgp.AppendUint64(o, uint64(z.Write))
+	// string "Attempt"
+	o = append(o, 0xa7, 0x41, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
+	o = msgp.AppendUint32(o, z.Attempt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ballot) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Window":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Window")
+					return
+				}
+				z.Window = WindowNum(zb0002)
+			}
+		case "Counter":
+			z.Counter, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counter")
+				return
+			}
+		case "Write":
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Write")
+					return
+				}
+				z.Write = WriteID(zb0003)
+			}
+		case "Attempt":
+			z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attempt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ballot) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Blob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -66,132 +157,6 @@ func (z *Blob) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *BlobID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendBytes(o, (z)[:])
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *BlobID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	bts, err = msgp.ReadExactBytes(bts, (z)[:])
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *BlobID) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Blocks) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendInt(o, z.Size)
-	o = msgp.AppendInt(o, z.First)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Sums)))
-	for za0001 := range z.Sums {
-		o = msgp.AppendUint32(o, z.Sums[za0001])
-	}
-	o = msgp.AppendBytes(o, z.Data)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Blocks) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Size, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Size")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.First, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "First")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sums")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Sums) >= int(zb0002) {
-			z.Sums = (z.Sums)[:zb0002]
-		} else {
-			z.Sums = make(Sums, zb0002)
-		}
-		for za0001 := range z.Sums {
-			z.Sums[za0001], bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sums", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Data")
-			return
-		}
-		if zb0003 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if uint32(len(bts)) < zb0003 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		z.Data = bts[:zb0003]
-		bts = bts[zb0003:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Blocks) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Data)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z BucketID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -228,9 +193,9 @@ func (z *Digest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.Key.Bucket))
 	o = msgp.AppendString(o, z.Key.Name)
-	o, err = z.Version.MarshalMsg(o)
+	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Version")
+		err = msgp.WrapError(err, "Ballot")
 		return
 	}
 	o, err = z.Promise.MarshalMsg(o)
@@ -288,9 +253,9 @@ func (z *Digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Version.UnmarshalMsg(bts)
+		bts, err = z.Ballot.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Ballot")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -318,7 +283,7 @@ func (z *Digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Digest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + z.Version.Msgsize() + z.Promise.Msgsize()
+	s = 1 + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + z.Ballot.Msgsize() + z.Promise.Msgsize()
 	return
 }
 
@@ -422,62 +387,6 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Entry) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + z.Record.Msgsize() + z.Promise.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Era) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint64(o, uint64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Era) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint64
-		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Era(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Era) Msgsize() (s int) {
-	s = msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z GroupID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint32(o, uint32(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *GroupID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint32
-		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = GroupID(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z GroupID) Msgsize() (s int) {
-	s = msgp.Uint32Size
 	return
 }
 
@@ -588,86 +497,6 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Key) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Name)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.Upload)[:])
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
-	for za0002 := range z.Parts {
-		o, err = z.Parts[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Parts", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = msgp.ReadExactBytes(bts, (z.Upload)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "Upload")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Parts")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Parts) >= int(zb0002) {
-			z.Parts = (z.Parts)[:zb0002]
-		} else {
-			z.Parts = make([]Part, zb0002)
-		}
-		for za0002 := range z.Parts {
-			bts, err = z.Parts[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Parts", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Manifest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Parts {
-		s += z.Parts[za0002].Msgsize()
-	}
 	return
 }
 
@@ -796,331 +625,6 @@ func (z *Meta) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint8(o, uint8(z.State))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.Key.Bucket))
-	o = msgp.AppendString(o, z.Key.Name)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
-		o = msgp.AppendBytes(o, (z.Blobs[za0001])[:])
-	}
-	o, err = z.Origin.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Origin")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Bytes)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "State")
-				return
-			}
-			z.State = NoteState(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		for zb0003 > 0 {
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Key", "Bucket")
-					return
-				}
-				z.Key.Bucket = BucketID(zb0004)
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Key.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Key", "Name")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Blobs")
-			return
-		}
-		if zb0005 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Blobs) >= int(zb0005) {
-			z.Blobs = (z.Blobs)[:zb0005]
-		} else {
-			z.Blobs = make([]BlobID, zb0005)
-		}
-		for za0001 := range z.Blobs {
-			bts, err = msgp.ReadExactBytes(bts, (z.Blobs[za0001])[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Blobs", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Origin.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Origin")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Note) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key.Name) + msgp.ArrayHeaderSize + (len(z.Blobs) * (16 * (msgp.ByteSize))) + z.Origin.Msgsize() + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z NoteState) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *NoteState) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = NoteState(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z NoteState) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Part) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint16(o, z.Number)
-	o = msgp.AppendUint64(o, z.Attempt)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.Blob.ID)[:])
-	o = msgp.AppendInt64(o, z.Blob.Size)
-	o = msgp.AppendString(o, z.Checksum)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Number, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Number")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Attempt, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Attempt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Blob")
-			return
-		}
-		for zb0002 > 0 {
-			bts, err = msgp.ReadExactBytes(bts, (z.Blob.ID)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Blob", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Blob.Size, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Blob", "Size")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Checksum, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Checksum")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Part) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Checksum)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z PieceKind) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PieceKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = PieceKind(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PieceKind) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z PieceKinds) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint32(o, uint32(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PieceKinds) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint32
-		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = PieceKinds(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PieceKinds) Msgsize() (s int) {
-	s = msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1186,9 +690,9 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 14
 	o = append(o, 0x9e)
-	o, err = z.Version.MarshalMsg(o)
+	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Version")
+		err = msgp.WrapError(err, "Ballot")
 		return
 	}
 	o, err = z.Origin.MarshalMsg(o)
@@ -1251,9 +755,9 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Version.UnmarshalMsg(bts)
+		bts, err = z.Ballot.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Ballot")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1280,7 +784,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Lineage) >= int(zb0002) {
 			z.Lineage = (z.Lineage)[:zb0002]
 		} else {
-			z.Lineage = make([]Version, zb0002)
+			z.Lineage = make([]Ballot, zb0002)
 		}
 		for za0001 := range z.Lineage {
 			bts, err = z.Lineage[za0001].UnmarshalMsg(bts)
@@ -1506,7 +1010,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Origin.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Ballot.Msgsize() + z.Origin.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
@@ -1545,166 +1049,6 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Run) Msgsize() (s int) {
 	s = msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z RunEnd) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, uint64(z.Run))
-	o = msgp.AppendUint64(o, uint64(z.End))
-	o = msgp.AppendUint64(o, z.Work)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RunEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Run")
-				return
-			}
-			z.Run = Run(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "End")
-				return
-			}
-			z.End = Seq(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Work, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Work")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RunEnd) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Runs) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendArrayHeader(o, uint32(len(z)))
-	for za0001 := range z {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, uint64(z[za0001].Run))
-		o = msgp.AppendUint64(o, uint64(z[za0001].End))
-		o = msgp.AppendUint64(o, z[za0001].Work)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Runs) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap((*z)) >= int(zb0002) {
-		(*z) = (*z)[:zb0002]
-	} else {
-		(*z) = make(Runs, zb0002)
-	}
-	for zb0001 := range *z {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001)
-			return
-		}
-		for zb0003 > 0 {
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, zb0001, "Run")
-					return
-				}
-				(*z)[zb0001].Run = Run(zb0004)
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, zb0001, "End")
-					return
-				}
-				(*z)[zb0001].End = Seq(zb0005)
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			(*z)[zb0001].Work, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "Work")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Runs) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (14 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -1799,153 +1143,6 @@ func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Span) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Sums) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendArrayHeader(o, uint32(len(z)))
-	for za0001 := range z {
-		o = msgp.AppendUint32(o, z[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Sums) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap((*z)) >= int(zb0002) {
-		(*z) = (*z)[:zb0002]
-	} else {
-		(*z) = make(Sums, zb0002)
-	}
-	for zb0001 := range *z {
-		(*z)[zb0001], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Sums) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (msgp.Uint32Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *UploadID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendBytes(o, (z)[:])
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *UploadID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	bts, err = msgp.ReadExactBytes(bts, (z)[:])
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *UploadID) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Version) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint32(o, uint32(z.Window))
-	o = msgp.AppendUint64(o, z.Counter)
-	o = msgp.AppendUint64(o, uint64(z.Write))
-	o = msgp.AppendUint32(o, z.Attempt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Window")
-				return
-			}
-			z.Window = WindowNum(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Counter, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Counter")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Write")
-				return
-			}
-			z.Write = WriteID(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Attempt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Version) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
