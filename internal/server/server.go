@@ -4,10 +4,8 @@ package server
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -27,10 +25,7 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-const (
-	defaultScanPage = 2048
-	locateTimeout   = 5 * time.Second
-)
+const defaultScanPage = 2048
 
 // Options describe a server.
 type Options struct {
@@ -98,6 +93,7 @@ type running struct {
 	reclaim  *reclaim.Reclaimer
 	audit    *audit.Auditor
 	changed  *handover.Changes
+	mux      wire.Mux
 
 	registered record.Position // where the log stood at this boot
 	stopping   atomic.Bool     // set once it is deposed
@@ -174,6 +170,7 @@ func (s *Server) Boot() error {
 		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
 	})
 	r.audit = audit.New(audit.Options{Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Store: s.Store, Objects: r.objects, Stranded: r.holder.Stranded})
+	r.register()
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
 	s.running.Store(r)
 	s.configChanged(nil)
@@ -214,89 +211,3 @@ func (s *Server) Holder() *holder.Holder { return s.running.Load().holder }
 
 // Stop ends the background work. The caller closes the stores afterwards.
 func (s *Server) Stop() { s.tasks.Stop() }
-
-// Handle answers a message from another process, or from this server to itself.
-func (s *Server) Handle(req *wire.Request) *wire.Reply {
-	if req.Watch != nil && s.loadErr == nil {
-		return s.follower.notes.Answer(req, s.follower.answer)
-	}
-	r := s.running.Load()
-	if r == nil && req.HasPieces != nil {
-		return s.hasPiecesAtStart(req.HasPieces)
-	}
-	if r == nil {
-		return &wire.Reply{Status: wire.NotReady, Problem: "the server is starting"}
-	}
-	if req.To != 0 && req.To != r.peers.Self {
-		return wire.Fail(errors.New("another server now has this address"))
-	}
-	r.peers.Observe(req.From)
-	reply := s.unlessDeposed(func() *wire.Reply {
-		return unlessOlder(r.peers, req.From, func() *wire.Reply { return r.dispatch(req) })
-	})
-	reply.From = r.peers.Sender()
-	return reply
-}
-
-func (r *running) dispatch(req *wire.Request) *wire.Reply {
-	if reply := r.blobs.Front(r.holder.Handle, req); reply != nil {
-		return reply
-	}
-	switch {
-	case req.Query != nil:
-		return r.owner.Query(req.Query)
-	case req.Commit != nil:
-		return r.owner.Commit(req.Commit)
-	case req.Withdraw != nil:
-		return r.owner.Withdraw(req.Withdraw)
-	case req.FetchOld != nil:
-		return r.old.Fetch(req.FetchOld)
-	case req.DropOld != nil:
-		return r.old.Drop(req.DropOld)
-	case req.List != nil:
-		return r.owner.List(req.List)
-	case req.Cover != nil:
-		return r.handover.Cover(req.Cover)
-	case req.Scan != nil:
-		return r.owner.Scan(req.Scan)
-	case req.Collect != nil:
-		return r.owner.Collect(req.Collect)
-	case req.Inspect != nil:
-		return r.owner.Inspect(req.Inspect)
-	case req.Downloads != nil:
-		return r.owner.RenewHolds(req.Downloads)
-	case req.Notes != nil:
-		return r.reclaim.Hear(req.Notes)
-	case req.Audit != nil:
-		return r.audit.Page(req.Audit)
-	case req.Measure != nil:
-		return r.owner.Measure(req.Measure)
-	case req.Claim != nil:
-		return r.objects.KeepClaim(req.Claim)
-	case req.Tally != nil:
-		return r.objects.Tally(req.Tally)
-	case req.Ping != nil:
-		return r.handover.Pinged(req.From.Server, req.Ping)
-	case req.AskTime != nil:
-		now := r.peers.Clock.Read()
-		return &wire.Reply{Time: &now}
-	case req.Witness != nil:
-		seen := r.peers.Furthest(req.Witness.Server)
-		return &wire.Reply{Witness: &seen, Version: r.peers.NewestConfig(req.Witness.Server)}
-	case req.Locate != nil && req.Locate.Resolve:
-		winner, err := r.coord.Confirmed(req.Locate.Key, locateTimeout)
-		if err != nil {
-			return wire.Fail(err)
-		}
-		return &wire.Reply{Entries: []record.Entry{{Key: req.Locate.Key, Record: winner}}}
-	case req.Locate != nil && req.Locate.Replaced:
-		return r.audit.Replaced(req.Locate.Key)
-	case req.Locate != nil:
-		reply := r.owner.Locate(req.Locate)
-		if reply.Locate != nil {
-			reply.Locate.HasBlobs = r.old.Has(req.Locate.Key, req.Locate.Blobs)
-		}
-		return reply
-	}
-	return wire.Fail(errors.New("not a request for a server"))
-}

@@ -56,7 +56,7 @@ func (c *Client) Close() { c.close() }
 func (c *Client) Send(address string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	p := c.peer(address)
 	l := &p.small
-	if req.Bulk() {
+	if req.Kind().Bulk() {
 		l = &p.bulk
 	}
 	now := c.now()

@@ -59,16 +59,3 @@ type GroupLag struct {
 	// Problem is the last failure, if there is one.
 	Problem string `msg:",omitempty"`
 }
-
-// FetchedBytes returns the most file bytes that the answer to a request can carry.
-func (r *Request) FetchedBytes() int64 {
-	switch {
-	case r.FetchPiece != nil:
-		return record.MaxBlobSize
-	case r.GetCopy != nil:
-		return min(max(r.GetCopy.To-r.GetCopy.From, 0), record.MaxBlobSize) + record.BlockSize
-	case r.FetchOld != nil:
-		return record.MaxBlobSize // the whole chunk is read, to check it
-	}
-	return 0
-}

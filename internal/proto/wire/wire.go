@@ -58,7 +58,7 @@ type Sender struct {
 	Last bool
 }
 
-// Request has exactly one of its pointers set.
+// Request has exactly one of its pointers set. Each has a Kind.
 type Request struct {
 	From Sender          `msg:"f"`
 	To   config.ServerID `msg:"t"` // a server refuses what was meant for another; 0 for any
@@ -118,13 +118,6 @@ type Request struct {
 
 	// Payload travels beside the message, uncopied.
 	Payload []byte `msg:"-"`
-}
-
-// Bulk reports whether the request or its answer can be large, so that it must not queue in front of small calls.
-func (r *Request) Bulk() bool {
-	return r.PutCopy != nil || r.GetCopy != nil || r.Compare != nil || r.FetchPiece != nil || r.Inspect != nil || r.Notes != nil ||
-		r.FetchOld != nil || r.Scan != nil || r.Collect != nil || r.Cover != nil || r.Watch != nil || r.Admin != nil ||
-		r.Show != nil || r.PutShard != nil || r.Census != nil || r.Audit != nil
 }
 
 // Status is how a request, or one route of a scan, was taken.

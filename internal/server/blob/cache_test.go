@@ -47,7 +47,12 @@ func TestTheCacheAnswersForAHolderOnlyWithWhatItStored(t *testing.T) {
 	c, id, data := &Client{cache: newCache(1 << 20)}, record.NewBlobID(1, 1, 1), content(100_000)
 	put := &wire.Request{PutCopy: &wire.PutCopy{Blob: id, Key: fileKey(), Sums: record.SumBlob(id, data)}, Payload: data}
 	pass := func(req *wire.Request, holders wire.Status) *wire.Reply {
-		return c.Front(func(*wire.Request) *wire.Reply { return &wire.Reply{Status: holders} }, req)
+		var m wire.Mux
+		for _, kind := range []wire.Kind{wire.KindPutCopy, wire.KindGetCopy, wire.KindDrop} {
+			m.On(kind, func(*wire.Request) *wire.Reply { return &wire.Reply{Status: holders} })
+		}
+		c.Front(&m)
+		return m.Handle(req)
 	}
 	get := func(to int) *wire.Reply {
 		return pass(&wire.Request{GetCopy: &wire.GetCopy{Blob: id, To: int64(to)}}, wire.Absent)

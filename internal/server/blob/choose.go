@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -106,7 +106,7 @@ func (c *Client) choose(cfg *config.Config, preferOwn bool, size int) (best *con
 func (c *Client) judge(g *config.Group, size int) (f fitness) {
 	excused := c.currentChoices(c.Feed.Current()).excused
 	for _, id := range g.Holders[:config.Copies] {
-		h := c.Peers.Health(id, peers.WritingBytes)
+		h := c.Peers.Health(id, wire.WritingBytes)
 		if slices.Contains(excused, id) || h.Named {
 			f.unfit++
 			f.absent++

@@ -101,7 +101,7 @@ func (r *reading) listPlaces() {
 			preferred = slices.DeleteFunc(preferred, func(id config.ServerID) bool { return id == g.Holders[past.Slot] })
 		}
 	}
-	r.Peers.RankFor(peers.ReadingBytes, members, preferred)
+	r.Peers.RankFor(wire.ReadingBytes, members, preferred)
 	for _, member := range members {
 		slots := g.SlotsHeld(member)
 		if slots.HasCopy() {
@@ -131,7 +131,7 @@ func (r *reading) askForParts() bool {
 }
 
 func (r *reading) isSlow(member config.ServerID) bool {
-	health := r.Peers.Health(member, peers.ReadingBytes)
+	health := r.Peers.Health(member, wire.ReadingBytes)
 	return health.Failing || health.Wait > r.Peers.FetchHedge()
 }
 

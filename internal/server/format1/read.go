@@ -127,7 +127,7 @@ func (r Reader) fetchMigrated(wanted oldRange, origin record.Ballot) ([]byte, er
 
 // race asks the quickest of the holders, and one more whenever one fails or is slow. It sorts holders.
 func race(p *peers.Peers, holders []config.ServerID, wanted oldRange) blob.Pending {
-	p.RankFor(peers.ReadingBytes, holders, nil)
+	p.RankFor(wire.ReadingBytes, holders, nil)
 	answers, mayHave, waiting := env.NewMailbox[peers.Answer](p.Runtime), len(holders), 0
 	askNext := func() {
 		if len(holders) > 0 {

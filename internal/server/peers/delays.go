@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -25,7 +27,7 @@ func (p *Peers) Delays(span time.Duration) string {
 	now, cfg := p.Runtime.Elapsed(), p.Newest.Current()
 	p.mu.Lock()
 	for id, k := range p.known {
-		for e := ReadingRecords; e <= WritingBytes; e++ {
+		for e := wire.ReadingRecords; e <= wire.WritingBytes; e++ {
 			d, took := &k.calls[e], k.calls[e].silentFor(now)
 			if d.ended >= now-span {
 				took = max(took, d.took)

@@ -23,43 +23,6 @@ const (
 	pieceOverhead = 4 << 10
 )
 
-// Errand is a kind of call. Health is kept for each, because a server whose disk hangs still answers some.
-type Errand int
-
-// The errands. Every call also counts for anything.
-const (
-	anything Errand = iota
-	ReadingRecords
-	WritingRecords
-	ReadingBytes
-	WritingBytes
-	Reclaiming
-	Coding
-	errands
-)
-
-func (e Errand) String() string {
-	return [...]string{"anything", "reading records", "writing records", "reading bytes", "writing bytes", "reclaiming", "coding"}[e]
-}
-
-func errandOf(req *wire.Request) Errand {
-	switch {
-	case req.Query != nil:
-		return ReadingRecords
-	case req.Commit != nil:
-		return WritingRecords
-	case req.GetCopy != nil:
-		return ReadingBytes
-	case req.PutCopy != nil:
-		return WritingBytes
-	case req.Drop != nil, req.Inspect != nil:
-		return Reclaiming
-	case req.PutShard != nil, req.ShardRoom != nil, req.Show != nil, req.FetchPiece != nil:
-		return Coding
-	}
-	return anything
-}
-
 // calls is how one server has lately answered the calls of one errand.
 type calls struct {
 	waiting int
@@ -107,7 +70,7 @@ func (c *calls) end(began, now time.Duration, failed bool) {
 	}
 }
 
-func (p *Peers) asked(id config.ServerID, e Errand) (began time.Duration, waiting int) {
+func (p *Peers) asked(id config.ServerID, e wire.Errand) (began time.Duration, waiting int) {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -116,23 +79,23 @@ func (p *Peers) asked(id config.ServerID, e Errand) (began time.Duration, waitin
 		p.silence.asked(k, now, len(p.known))
 		k.unansweredSince = cmp.Or(k.unansweredSince, now)
 	}
-	if e != anything {
+	if e != wire.Anything {
 		k.calls[e].begin(now)
 	}
-	k.calls[anything].begin(now)
-	return now, k.calls[anything].waiting
+	k.calls[wire.Anything].begin(now)
+	return now, k.calls[wire.Anything].waiting
 }
 
 // answered takes the outcome of a call. reply is nil if there was no answer.
-func (p *Peers) answered(id config.ServerID, e Errand, began time.Duration, reply *wire.Reply) {
+func (p *Peers) answered(id config.ServerID, e wire.Errand, began time.Duration, reply *wire.Reply) {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := p.peer(id)
-	k.calls[anything].end(began, now, reply == nil)
+	k.calls[wire.Anything].end(began, now, reply == nil)
 	switch {
-	case e == anything:
-	case reply == nil || e != WritingBytes:
+	case e == wire.Anything:
+	case reply == nil || e != wire.WritingBytes:
 		k.calls[e].end(began, now, reply == nil)
 	default:
 		k.calls[e].end(began, now, reply.Status == wire.Failed || reply.Status == wire.NotReady)
@@ -144,7 +107,7 @@ func (p *Peers) answered(id config.ServerID, e Errand, began time.Duration, repl
 		p.silence.end()
 		p.hearsay.note(reply.From)
 		k.unansweredSince = 0
-		if e == ReadingRecords {
+		if e == wire.ReadingRecords {
 			p.queries.observe(now - began)
 		}
 	}
@@ -154,7 +117,7 @@ func (p *Peers) answered(id config.ServerID, e Errand, began time.Duration, repl
 type Health struct {
 	// Wait is how long the next call is likely to take.
 	Wait time.Duration
-	// Failing says that the last call failed, or that none has been answered for a second. For WritingBytes a full server fails too.
+	// Failing says that the last call failed, or that none has been answered for a second. For wire.WritingBytes a full server fails too.
 	Failing bool
 	// Named says that the controller takes it to be down or full.
 	Named bool
@@ -164,13 +127,13 @@ type Health struct {
 
 // Health returns a server's health for one errand. It probes a failing server now and then, so a caller may simply avoid it.
 // It does not block.
-func (p *Peers) Health(id config.ServerID, e Errand) Health {
+func (p *Peers) Health(id config.ServerID, e wire.Errand) Health {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	k := p.peer(id)
 	c := &k.calls[e]
 	h := Health{
-		Wait: c.wait(now), Failing: c.failed || c.silentFor(now) > hungAfter || e == WritingBytes && k.full,
+		Wait: c.wait(now), Failing: c.failed || c.silentFor(now) > hungAfter || e == wire.WritingBytes && k.full,
 		Named: slices.Contains(p.named, id), Room: k.room,
 	}
 	probe := h.Failing && c.waiting == 0 && now-c.probed >= probeEvery
@@ -185,7 +148,7 @@ func (p *Peers) Health(id config.ServerID, e Errand) Health {
 }
 
 // probe sends a Drop of nothing, which changes nothing. Its answer tells the room.
-func (p *Peers) probe(id config.ServerID, e Errand) {
+func (p *Peers) probe(id config.ServerID, e wire.Errand) {
 	p.send(id, e, wire.Request{Drop: &wire.Drop{}}, probeTimeout, func(*wire.Reply, error) {})
 }
 
@@ -198,7 +161,7 @@ func (p *Peers) LacksRoom(id config.ServerID, size int) bool {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	k := p.peer(id)
-	c := &k.calls[WritingBytes]
+	c := &k.calls[wire.WritingBytes]
 	lacks := !c.failed && (k.full || !Health{Room: k.room}.Fits(size))
 	probe := lacks && c.waiting == 0 && now-max(c.probed, c.heard) >= askRoomEvery
 	if probe {
@@ -206,13 +169,13 @@ func (p *Peers) LacksRoom(id config.ServerID, size int) bool {
 	}
 	p.mu.Unlock()
 	if probe {
-		p.probe(id, WritingBytes)
+		p.probe(id, wire.WritingBytes)
 	}
 	return lacks
 }
 
 // Silent reports whether reclaiming should go on without waiting for a server.
-func (p *Peers) Silent(id config.ServerID) bool { return p.Health(id, Reclaiming).Failing }
+func (p *Peers) Silent(id config.ServerID) bool { return p.Health(id, wire.Reclaiming).Failing }
 
 // HearUnfit replaces the servers that the controller takes to be down or full. Finding that out by sending them copies would cost
 // each writer's first blobs their third.
@@ -223,17 +186,17 @@ func (p *Peers) HearUnfit(servers []config.ServerID) {
 }
 
 // Rank sorts servers by how soon they are likely to answer a query. This server is first unless it is clearly slower.
-func (p *Peers) Rank(ids []config.ServerID) { p.RankFor(ReadingRecords, ids, nil) }
+func (p *Peers) Rank(ids []config.ServerID) { p.RankFor(wire.ReadingRecords, ids, nil) }
 
 // RankFor is Rank for any errand. The preferred servers come before others that are about as quick.
-func (p *Peers) RankFor(e Errand, ids, preferred []config.ServerID) {
+func (p *Peers) RankFor(e wire.Errand, ids, preferred []config.ServerID) {
 	const lead = 2 * time.Millisecond
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	cost := func(id config.ServerID) time.Duration {
 		k := p.peer(id)
-		c := max(k.calls[e].wait(now), k.calls[anything].silentFor(now))
+		c := max(k.calls[e].wait(now), k.calls[wire.Anything].silentFor(now))
 		if k.justFailed(now) {
 			c += time.Minute
 		}
@@ -249,5 +212,5 @@ func (p *Peers) RankFor(e Errand, ids, preferred []config.ServerID) {
 
 // justFailed reports whether the last call of any kind went unanswered, within the last second.
 func (k *peer) justFailed(now time.Duration) bool {
-	return k.calls[anything].failed && now-k.calls[anything].heard < forgetAfter
+	return k.calls[wire.Anything].failed && now-k.calls[wire.Anything].heard < forgetAfter
 }

@@ -62,7 +62,7 @@ type peer struct {
 	furthest wire.Sender
 	config   config.Version // the newest that it has been seen to have
 	askedIn  uint64         // the last silence in which it was asked, plus one
-	calls    [errands]calls
+	calls    [wire.ErrandCount]calls
 	// unansweredSince is when the first call since its last answer was sent, or zero.
 	unansweredSince time.Duration
 	// room and full are what it last said to a copy.
@@ -143,10 +143,10 @@ func (p *Peers) NewestConfig(id config.ServerID) config.Version {
 
 // Send is wire.Network's Send, by server id. A call to this server skips the network and has no timeout.
 func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
-	p.send(to, errandOf(&req), req, timeout, done)
+	p.send(to, req.Kind().Errand(), req, timeout, done)
 }
 
-func (p *Peers) send(to config.ServerID, errand Errand, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+func (p *Peers) send(to config.ServerID, errand wire.Errand, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	req.To = to
 	server := p.Newest.Current().Server(to)
 	if server == nil {
@@ -158,7 +158,7 @@ func (p *Peers) send(to config.ServerID, errand Errand, req wire.Request, timeou
 		p.answered(to, errand, began, reply)
 		if err == nil {
 			p.Observe(reply.From)
-			if req.Bulk() {
+			if req.Kind().Bulk() {
 				p.Pacer.Hear(reply.From.Throttle)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -47,12 +48,12 @@ func (p *Peers) stranded() bool {
 			continue
 		}
 		unreached[s.ID] = now-k.unansweredSince >= unreachedAfter
-		if k.calls[anything].waiting == 0 {
+		if k.calls[wire.Anything].waiting == 0 {
 			doubted = append(doubted, s.ID)
 		}
 	}
 	slices.SortStableFunc(doubted, func(a, b config.ServerID) int {
-		return cmp.Compare(p.known[a].calls[anything].heard, p.known[b].calls[anything].heard)
+		return cmp.Compare(p.known[a].calls[wire.Anything].heard, p.known[b].calls[wire.Anything].heard)
 	})
 	p.mu.Unlock()
 

@@ -1,6 +1,10 @@
 package peers
 
-import "time"
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/wire"
+)
 
 // Summary is how all servers, this one included, answer one errand.
 type Summary struct {
@@ -15,7 +19,7 @@ func (p *Peers) Summaries() (all []Summary) {
 	now, cfg := p.Runtime.Elapsed(), p.Newest.Current()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for e := ReadingRecords; e <= WritingBytes; e++ {
+	for e := wire.ReadingRecords; e <= wire.WritingBytes; e++ {
 		s := Summary{Kind: e.String()}
 		for id, k := range p.known {
 			c, server := &k.calls[e], cfg.Server(id)

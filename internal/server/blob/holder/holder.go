@@ -60,6 +60,7 @@ type Holder struct {
 	fetchedPieces, fetchedBytes, codedBlobs, codedBytes atomic.Int64
 	// carefulUntil is for how long its coding asks the holders for room first. It is a time.Duration.
 	carefulUntil atomic.Int64
+	own          wire.Mux // the holder's handlers alone, with no cache in front
 
 	// mu puts dropping a group in one order with the answers that depend on the config.
 	mu sync.Mutex
@@ -93,6 +94,7 @@ func Open(o Options) (*Holder, error) {
 		dropped:   recentDrops{limit: int(o.Memory / memoryPerDrop)},
 		newShards: recent[storedShard]{limit: int(o.Memory / memoryPerDrop / 4)},
 	}
+	h.Register(&h.own)
 	o.Peers.Pacer.LimitTurns(int(o.Memory / record.MaxBlobSize))
 	return h, errors.Join(stripe.SelfTest(), h.loadInventory())
 }
@@ -146,41 +148,4 @@ func (h *Holder) checkDisks() {
 		failures = append(failures, d.Err)
 	}
 	h.Diskless(errors.Join(failures...))
-}
-
-// Handle returns nil for a request that is not a holder's to answer.
-func (h *Holder) Handle(req *wire.Request) *wire.Reply {
-	switch {
-	case req.PutCopy != nil:
-		return h.putCopy(req.PutCopy, req.Payload)
-	case req.GetCopy != nil:
-		return h.getCopy(req.GetCopy)
-	case req.Drop != nil:
-		return h.drop(req.Drop)
-	case req.Compare != nil:
-		return h.compare(req.Compare)
-	case req.FetchPiece != nil:
-		return h.fetchPiece(req.FetchPiece)
-	case req.Show != nil:
-		return h.show(req.Show)
-	case req.PutShard != nil:
-		return h.putShard(req.PutShard, req.Payload)
-	case req.ShardRoom != nil:
-		return h.shardRoom(req.ShardRoom)
-	case req.Coded != nil:
-		return h.dropCoded(req.Coded)
-	case req.Arrived != nil:
-		return h.arrived(req.From.Server, req.Arrived)
-	case req.HasPieces != nil:
-		return h.hasPieces(req.HasPieces)
-	case req.Census != nil:
-		return h.census(req.Census)
-	case req.Mend != nil:
-		return h.mendShort(req.Mend)
-	case req.Retire != nil:
-		return h.retire(req.Retire)
-	case req.CatchUp != nil:
-		return h.catchUp(req.CatchUp)
-	}
-	return nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/env"
 )
@@ -42,12 +41,12 @@ func (h *Holder) isSteady(c *config.Group) bool {
 
 // hasFullHolder also reports one that is down.
 func (h *Holder) hasFullHolder(c *config.Group) bool {
-	return slices.ContainsFunc(c.Holders, func(id config.ServerID) bool { return h.Peers.Health(id, peers.Coding).Named })
+	return slices.ContainsFunc(c.Holders, func(id config.ServerID) bool { return h.Peers.Health(id, wire.Coding).Named })
 }
 
 // takesShards reports whether a holder is likely to store a shard.
 func (h *Holder) takesShards(cfg *config.Config, id config.ServerID) bool {
-	health := h.Peers.Health(id, peers.Coding)
+	health := h.Peers.Health(id, wire.Coding)
 	merelyFull := cfg.Format >= wire.ShardRoomFormat && !slices.Contains(h.Peers.Fleet().Down, id)
 	return !health.Failing && (!health.Named || merelyFull)
 }

@@ -173,7 +173,7 @@ func (h *Holder) call(member config.ServerID, req wire.Request, timeout time.Dur
 		reply := h.Handle(&req)
 		return reply, peers.Answer{From: member, Reply: reply}.Problem()
 	}
-	if h.Peers.Health(member, peers.Coding).Failing {
+	if h.Peers.Health(member, wire.Coding).Failing {
 		return nil, fmt.Errorf("server %d has stopped answering", member)
 	}
 	return h.Peers.Call(member, req, timeout)

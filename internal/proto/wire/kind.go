@@ -1,0 +1,221 @@
+package wire
+
+import "baton.example/baton/internal/proto/record"
+
+//msgp:ignore Kind
+
+// Kind says which of a Request's pointers is set. Its number is never sent or stored: the field's name is the tag.
+type Kind uint8
+
+// The kinds, in the order of Request's fields.
+const (
+	KindUnknown Kind = iota // an empty request, or one that only a newer program knows
+	KindQuery
+	KindCommit
+	KindList
+	KindWithdraw
+	KindPutCopy
+	KindGetCopy
+	KindDrop
+	KindScan
+	KindCollect
+	KindPing
+	KindLocate
+	KindMeasure
+	KindTally
+	KindClaim
+	KindCover
+	KindAskTime
+	KindAudit
+	KindInspect
+	KindDownloads
+	KindNotes
+	KindCompare
+	KindFetchPiece
+	KindArrived
+	KindHasPieces
+	KindCatchUp
+	KindCensus
+	KindMend
+	KindRetire
+	KindShow
+	KindPutShard
+	KindCoded
+	KindShardRoom
+	KindFetchOld
+	KindDropOld
+	KindWatch
+	KindWitness
+	KindRegister
+	KindReport
+	KindBucket
+	KindLatest
+	KindAdmin
+	kindCount
+)
+
+// traits are all that the code which carries a request knows about it.
+type traits struct {
+	name string
+	// bulk means that the request or its answer can be large, so that it must not queue in front of small calls.
+	bulk   bool
+	errand Errand
+	// fetches, if set, returns the most file bytes that a server reads for the answer.
+	fetches func(*Request) int64
+}
+
+var kinds = [kindCount]traits{
+	KindUnknown:    {name: "unknown"},
+	KindQuery:      {name: "Query", errand: ReadingRecords},
+	KindCommit:     {name: "Commit", errand: WritingRecords},
+	KindList:       {name: "List"},
+	KindWithdraw:   {name: "Withdraw"},
+	KindPutCopy:    {name: "PutCopy", bulk: true, errand: WritingBytes},
+	KindGetCopy:    {name: "GetCopy", bulk: true, errand: ReadingBytes, fetches: rangeOfBlob},
+	KindDrop:       {name: "Drop", errand: Reclaiming},
+	KindScan:       {name: "Scan", bulk: true},
+	KindCollect:    {name: "Collect", bulk: true},
+	KindPing:       {name: "Ping"},
+	KindLocate:     {name: "Locate"},
+	KindMeasure:    {name: "Measure"},
+	KindTally:      {name: "Tally"},
+	KindClaim:      {name: "Claim"},
+	KindCover:      {name: "Cover", bulk: true},
+	KindAskTime:    {name: "AskTime"},
+	KindAudit:      {name: "Audit", bulk: true},
+	KindInspect:    {name: "Inspect", bulk: true, errand: Reclaiming},
+	KindDownloads:  {name: "Downloads"},
+	KindNotes:      {name: "Notes", bulk: true},
+	KindCompare:    {name: "Compare", bulk: true},
+	KindFetchPiece: {name: "FetchPiece", bulk: true, errand: Coding, fetches: wholeBlob},
+	KindArrived:    {name: "Arrived"},
+	KindHasPieces:  {name: "HasPieces"},
+	KindCatchUp:    {name: "CatchUp"},
+	KindCensus:     {name: "Census", bulk: true},
+	KindMend:       {name: "Mend"},
+	KindRetire:     {name: "Retire"},
+	KindShow:       {name: "Show", bulk: true, errand: Coding},
+	KindPutShard:   {name: "PutShard", bulk: true, errand: Coding},
+	KindCoded:      {name: "Coded"},
+	KindShardRoom:  {name: "ShardRoom", errand: Coding},
+	KindFetchOld:   {name: "FetchOld", bulk: true, fetches: wholeBlob},
+	KindDropOld:    {name: "DropOld"},
+	KindWatch:      {name: "Watch", bulk: true},
+	KindWitness:    {name: "Witness"},
+	KindRegister:   {name: "Register"},
+	KindReport:     {name: "Report"},
+	KindBucket:     {name: "Bucket"},
+	KindLatest:     {name: "Latest"},
+	KindAdmin:      {name: "Admin", bulk: true},
+}
+
+func wholeBlob(*Request) int64 { return record.MaxBlobSize }
+
+func rangeOfBlob(r *Request) int64 {
+	return min(max(r.GetCopy.To-r.GetCopy.From, 0), record.MaxBlobSize) + record.BlockSize
+}
+
+func (k Kind) String() string { return kinds[k].name }
+
+// Bulk reports whether the kind takes the lane for large messages.
+func (k Kind) Bulk() bool { return kinds[k].bulk }
+
+// Errand returns what an answer to the kind shows a server to be fit for.
+func (k Kind) Errand() Errand { return kinds[k].errand }
+
+// FetchedBytes returns the most file bytes that the answer to a request can carry.
+func (r *Request) FetchedBytes() int64 {
+	if fetches := kinds[r.Kind()].fetches; fetches != nil {
+		return fetches(r)
+	}
+	return 0
+}
+
+// Kind returns the kind of the first pointer that is set.
+func (r *Request) Kind() Kind { //nolint:cyclop,gocyclo,funlen // one case for each field
+	switch {
+	case r.Query != nil:
+		return KindQuery
+	case r.Commit != nil:
+		return KindCommit
+	case r.List != nil:
+		return KindList
+	case r.Withdraw != nil:
+		return KindWithdraw
+	case r.PutCopy != nil:
+		return KindPutCopy
+	case r.GetCopy != nil:
+		return KindGetCopy
+	case r.Drop != nil:
+		return KindDrop
+	case r.Scan != nil:
+		return KindScan
+	case r.Collect != nil:
+		return KindCollect
+	case r.Ping != nil:
+		return KindPing
+	case r.Locate != nil:
+		return KindLocate
+	case r.Measure != nil:
+		return KindMeasure
+	case r.Tally != nil:
+		return KindTally
+	case r.Claim != nil:
+		return KindClaim
+	case r.Cover != nil:
+		return KindCover
+	case r.AskTime != nil:
+		return KindAskTime
+	case r.Audit != nil:
+		return KindAudit
+	case r.Inspect != nil:
+		return KindInspect
+	case r.Downloads != nil:
+		return KindDownloads
+	case r.Notes != nil:
+		return KindNotes
+	case r.Compare != nil:
+		return KindCompare
+	case r.FetchPiece != nil:
+		return KindFetchPiece
+	case r.Arrived != nil:
+		return KindArrived
+	case r.HasPieces != nil:
+		return KindHasPieces
+	case r.CatchUp != nil:
+		return KindCatchUp
+	case r.Census != nil:
+		return KindCensus
+	case r.Mend != nil:
+		return KindMend
+	case r.Retire != nil:
+		return KindRetire
+	case r.Show != nil:
+		return KindShow
+	case r.PutShard != nil:
+		return KindPutShard
+	case r.Coded != nil:
+		return KindCoded
+	case r.ShardRoom != nil:
+		return KindShardRoom
+	case r.FetchOld != nil:
+		return KindFetchOld
+	case r.DropOld != nil:
+		return KindDropOld
+	case r.Watch != nil:
+		return KindWatch
+	case r.Witness != nil:
+		return KindWitness
+	case r.Register != nil:
+		return KindRegister
+	case r.Report != nil:
+		return KindReport
+	case r.Bucket != nil:
+		return KindBucket
+	case r.Latest != nil:
+		return KindLatest
+	case r.Admin != nil:
+		return KindAdmin
+	}
+	return KindUnknown
+}

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+const locateTimeout = 5 * time.Second
+
+// Handle answers a message from another process, or from this server to itself.
+func (s *Server) Handle(req *wire.Request) *wire.Reply {
+	if req.Watch != nil && s.loadErr == nil {
+		return s.follower.notes.Answer(req, s.follower.answer)
+	}
+	r := s.running.Load()
+	if r == nil && req.HasPieces != nil {
+		return s.hasPiecesAtStart(req.HasPieces)
+	}
+	if r == nil {
+		return &wire.Reply{Status: wire.NotReady, Problem: "the server is starting"}
+	}
+	if req.To != 0 && req.To != r.peers.Self {
+		return wire.Fail(errors.New("another server now has this address"))
+	}
+	r.peers.Observe(req.From)
+	reply := s.unlessDeposed(func() *wire.Reply {
+		return unlessOlder(r.peers, req.From, func() *wire.Reply { return r.mux.Handle(req) })
+	})
+	reply.From = r.peers.Sender()
+	return reply
+}
+
+// register has each part add the handlers of its requests.
+func (r *running) register() {
+	m := &r.mux
+	r.peers.Register(m)
+	r.owner.Register(m)
+	r.handover.Register(m)
+	r.holder.Register(m)
+	r.blobs.Front(m)
+	r.old.Register(m)
+	r.reclaim.Register(m)
+	r.objects.Register(m)
+	r.audit.Register(m)
+	m.On(wire.KindLocate, func(req *wire.Request) *wire.Reply { return r.locate(req.Locate) })
+}
+
+// locate answers from several parts.
+func (r *running) locate(l *wire.Locate) *wire.Reply {
+	switch {
+	case l.Resolve:
+		winner, err := r.coord.Confirmed(l.Key, locateTimeout)
+		if err != nil {
+			return wire.Fail(err)
+		}
+		return &wire.Reply{Entries: []record.Entry{{Key: l.Key, Record: winner}}}
+	case l.Replaced:
+		return r.audit.Replaced(l.Key)
+	}
+	reply := r.owner.Locate(l)
+	if reply.Locate != nil {
+		reply.Locate.HasBlobs = r.old.Has(l.Key, l.Blobs)
+	}
+	return reply
+}

@@ -1,0 +1,16 @@
+package owner
+
+import "baton.example/baton/internal/proto/wire"
+
+// Register adds the handlers of the requests about records.
+func (o *Owner) Register(m *wire.Mux) {
+	m.On(wire.KindQuery, func(req *wire.Request) *wire.Reply { return o.Query(req.Query) })
+	m.On(wire.KindCommit, func(req *wire.Request) *wire.Reply { return o.Commit(req.Commit) })
+	m.On(wire.KindWithdraw, func(req *wire.Request) *wire.Reply { return o.Withdraw(req.Withdraw) })
+	m.On(wire.KindList, func(req *wire.Request) *wire.Reply { return o.List(req.List) })
+	m.On(wire.KindScan, func(req *wire.Request) *wire.Reply { return o.Scan(req.Scan) })
+	m.On(wire.KindCollect, func(req *wire.Request) *wire.Reply { return o.Collect(req.Collect) })
+	m.On(wire.KindInspect, func(req *wire.Request) *wire.Reply { return o.Inspect(req.Inspect) })
+	m.On(wire.KindDownloads, func(req *wire.Request) *wire.Reply { return o.RenewHolds(req.Downloads) })
+	m.On(wire.KindMeasure, func(req *wire.Request) *wire.Reply { return o.Measure(req.Measure) })
+}
