@@ -15,77 +15,65 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Ballot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Window"
-	o = append(o, 0x84, 0xa6, 0x57, 0x69, 0x6e, 0x64, 0x6f, 0x77)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Window))
-	// string "Counter"
-	o = append(o, 0xa7, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Counter)
-	// string "Write"
-	o = append(o, 0xa5, 0x57, 0x72, 0x69, 0x74, 0x65)
 	o = msgp.AppendUint64(o, uint64(z.Write))
-	// string "Attempt"
-	o = append(o, 0xa7, 0x41, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 	o = msgp.AppendUint32(o, z.Attempt)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Ballot) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > zf88ce922limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Window")
+				return
+			}
+			z.Window = WindowNum(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Counter, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Counter")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "Window":
-			{
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Window")
-					return
-				}
-				z.Window = WindowNum(zb0002)
-			}
-		case "Counter":
-			z.Counter, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Counter")
+				err = msgp.WrapError(err, "Write")
 				return
 			}
-		case "Write":
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Write")
-					return
-				}
-				z.Write = WriteID(zb0003)
-			}
-		case "Attempt":
-			z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Attempt")
-				return
-			}
-		default:
+			z.Write = WriteID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -99,7 +87,7 @@ func (z *Ballot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ballot) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint32Size + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 8 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

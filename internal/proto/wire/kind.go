@@ -132,7 +132,7 @@ func (r *Request) FetchedBytes() int64 {
 }
 
 // Kind returns the kind of the first pointer that is set.
-func (r *Request) Kind() Kind { //nolint:cyclop,gocyclo,funlen // one case for each field
+func (r *Request) Kind() Kind {
 	switch {
 	case r.Query != nil:
 		return KindQuery
