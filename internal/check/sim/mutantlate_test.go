@@ -1,0 +1,54 @@
+//go:build mutants
+
+package sim_test
+
+// lateMutants break the rules of late writes, L1 to L6.
+func lateMutants() []scriptedMutant {
+	const (
+		sim      = "check/sim"
+		late     = "server/coord/late.go"
+		undone   = "a read finds|history: "
+		heldUp   = "TestAWriteThatWasHeldUpUndoesNoLaterOne"
+		underWay = "TestALateWriteThatHasLookedHidesNoLaterOneThatIsUnderWay"
+		longCopy = "TestAnAbandonedLongCopyUndoesOnlyWhatThePulseAllows"
+	)
+	return []scriptedMutant{
+		{"l1-any-late-answer-counts", sim, heldUp, undone, one(late, " && !Late(waited-t.age)", "")},
+		{"l1-no-late-answer-counts", sim, "TestAPauseRefusesNoWriteThatHasNoRival", "held up",
+			one(late, "!Late(waited-t.age)", "false")},
+		{"l1-commit-leaves-the-age", sim, heldUp, undone, one("server/owner/serve.go", "o.noteChange(c.Key)", "")},
+		{"l1-repair-leaves-the-age", sim, "TestAnOwnerThatMissedALaterSaveDoesNotCallItOld", undone,
+			one("server/owner/merge.go", "o.noteChange(e.Key)", "")},
+		{"l1-floor-leaves-the-age", sim, "TestAWriteThatWasHeldUpPastTwoMovesBringsNoFileBack", undone,
+			one("server/owner/age.go", "a.floorSince", "0")},
+
+		{"l2-announced-ballot-given-up", sim, "TestAWriteThatWaitsForItsBytesKeepsItsBallot", "the slow put",
+			one("server/coord/write.go", "w.placedIn == w.key.Bucket &&", "false &&")},
+
+		{"l3-any-value-replaced", sim, "TestAConditionalWriteThatIsHeldUpInItsTurnUndoesNoLaterOne", undone,
+			one(late, "winner.Origin == s.value ||", "true ||")},
+		{"l3-no-round", sim, underWay, undone, one("server/coord/write.go", "err == nil && w.late()", "false")},
+		{"l3-no-lineage", sim, underWay, undone, one("server/coord/round.go", "w.If != nil || late", "w.If != nil")},
+		{"l3-forgotten-delete-unasked", sim, "TestALateWriteTakesNoForgottenDeleteForWhatItSaw", "ends with <nil>",
+			one(late, "w.floor <= since", "true")},
+
+		{"l4-hidden-by-an-earlier-write", sim, "TestALateWriteIsNotAcknowledgedBeneathOneFromBeforeItsLook", undone,
+			one(late, "return v.Origin.Above(s.ceiling)", "return true")},
+		{"l4-hidden-by-a-late-write", sim, "TestALongCopyGoesOnTopOfAWriteThatWasHeldUpSinceBeforeIt", undone,
+			one(late, "len(v.Lineage) == 0 || v.Blind", "true")},
+		{"l4-hidden-by-an-older-program", sim, "TestALongCopyHidesBeneathNoLateWriteOfAnOlderProgram", undone,
+			one(late, " && v.Began == 0", "")},
+		{"l4-older-program-in-a-lineage", sim, "TestALongCopyHidesBeneathNoLateWriteOfAnOlderProgram", undone,
+			one(late, "!s.mixed && ", "")},
+
+		{"l5-gap-forgotten", sim, longCopy, undone, one("server/coord/pulse.go", "p.broke = now", "")},
+		{"l5-delete-forgotten", sim, longCopy, undone, one("server/coord/pulse.go", "p.hidden || hidden", "hidden")},
+
+		{"l6-later-parts-uncounted", sim, "TestALateCompleteDropsNoLaterPart", "the Complete got <nil>",
+			one("server/upload/multipart.go", "n > seen", "n < 0")},
+		{"l6-late-deletion-ends-uploads", sim, "TestADeletionThatIsLateToCloseItsBucketUndoesNoLaterUpload",
+			"ends with <nil>", one("server/coord/bucket.go", "if late {", "if late && false {")},
+		{"l6-late-call-on-a-bucket", sim, "TestALateCallOnABucketIsRefusedThoughTheTimeHasJumped", "ends with <nil>",
+			one("server/object/bucket.go", "case coord.Late(waited):", "case false:")},
+	}
+}
