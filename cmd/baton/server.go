@@ -24,7 +24,6 @@ import (
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/host"
 	"baton.example/baton/internal/server/identity"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
@@ -250,12 +249,9 @@ func (f *serverFlags) serveS3(
 	defer spooled.Close()
 	front := s3.NewServer(s3.Options{
 		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key),
-		SecretOf: keySecrets(key), Confine: func(c object.Caller) (s3.Backend, s3.Multipart) {
-			confined := node.Objects().For(c)
-			return confined, confined
-		},
+		SecretOf:       keySecrets(key),
 		ReservationKey: reservationKey(key), Now: node.Objects().Records.Peers.ClusterTime, Log: log,
-		Multipart: node.Objects(), LogCrowded: f.logQueue.Crowded,
+		Multipart: node.Uploads(), LogCrowded: f.logQueue.Crowded,
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		Unfit: func() bool {

@@ -38,9 +38,9 @@ func (q *request) listVersions() error {
 // requireTarget fails unless the file or bucket in the request's path exists.
 func (q *request) requireTarget() error {
 	if q.key == "" {
-		return q.Backend.HeadBucket(q.bucket)
+		return q.Backend.HeadBucket(q.caller, q.bucket)
 	}
-	_, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key})
+	_, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key})
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -58,7 +59,7 @@ func (q *request) require(n need, b *config.Bucket) error {
 	case n == needsCreate && right != config.NoRight && b != nil:
 		return object.ErrBucketExists
 	}
-	return object.ErrDenied
+	return access.ErrDenied
 }
 
 // bucketIn finds the request's bucket in a later config. There the name may belong to another team's new bucket.

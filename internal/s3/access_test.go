@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/access"
 )
 
 func (f *fixture) createKey(token uint64, right config.Right, buckets ...string) config.KeyID {
@@ -48,7 +49,7 @@ func (f *fixture) try(op operation, to, from string) reply {
 // The cases come from the table of operations, so they cover any that is added. What is expected does not come from it.
 func TestNoOperationReachesAnotherTeam(t *testing.T) {
 	f := start(t)
-	f.must(f.backend.CreateBucket("mine"))
+	f.must(f.backend.CreateBucket(access.Caller{}, "mine"))
 	f.put("secret", "theirs")
 	writer, reader := f.as(f.createKey(1, config.Write, "mine")), f.as(f.createKey(2, config.Read, bucket))
 	for _, op := range operations() {
@@ -137,8 +138,8 @@ func TestKeysThatAreNotValid(t *testing.T) {
 	refused("a revoked key whose creation was repeated", "InvalidAccessKeyId", f.as(id))
 
 	f.do(http.MethodDelete, "/files/a", "")
-	f.must(f.backend.DeleteBucket(bucket))
-	f.must(f.backend.CreateBucket(bucket))
+	f.must(f.backend.DeleteBucket(access.Caller{}, bucket))
+	f.must(f.backend.CreateBucket(access.Caller{}, bucket))
 	f.put("a", "another team's")
 	refused("a key for an earlier bucket of that name", "AccessDenied", f.as(neighbor))
 }

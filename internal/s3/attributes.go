@@ -29,7 +29,7 @@ func (q *request) getAttributes() error {
 	if err != nil {
 		return err
 	}
-	file, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key})
+	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key})
 	switch {
 	case err != nil:
 		return err

@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/access"
 )
 
 const (
@@ -64,7 +65,7 @@ func (q *request) createBucket() error {
 	case extension.RestoreEnd:
 		act = q.Backend.EndRestore
 	}
-	if err := act(q.bucket); err != nil {
+	if err := act(q.caller, q.bucket); err != nil {
 		return err
 	}
 	q.set("Location", "/"+q.bucket)
@@ -72,7 +73,7 @@ func (q *request) createBucket() error {
 }
 
 // beginRestore brings back no bucket that was deleted here. One that is deleted after this check has passed the request, which is then refused.
-func (q *request) beginRestore(name string) error {
+func (q *request) beginRestore(c access.Caller, name string) error {
 	cfg, err := q.Backend.Latest()
 	if err != nil {
 		return err
@@ -82,15 +83,15 @@ func (q *request) beginRestore(name string) error {
 		return &apiError{http.StatusConflict, extension.BucketWasDeletedCode,
 			"This cluster has deleted a bucket of that name, or does not know all that it has deleted. To restore it all the same, add --accept-revival."}
 	}
-	return q.Backend.BeginRestore(name)
+	return q.Backend.BeginRestore(c, name)
 }
 
 func (q *request) headBucket() error {
-	if err := q.Backend.HeadBucket(q.bucket); err != nil {
+	if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
 		return err
 	}
 	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk && q.Backend.Config().Format >= config.RestoringFormat {
-		restoring, err := q.Backend.Restoring(q.bucket)
+		restoring, err := q.Backend.Restoring(q.caller, q.bucket)
 		if err != nil {
 			return err
 		}
@@ -104,14 +105,14 @@ func (q *request) deleteBucket() error {
 	if err := q.refuseWhileRestoring(); err != nil {
 		return err
 	}
-	if err := q.deleting("", func() error { return q.Backend.DeleteBucket(q.bucket) }); err != nil {
+	if err := q.deleting("", func() error { return q.Backend.DeleteBucket(q.caller, q.bucket) }); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)
 }
 
 func (q *request) getBucketLocation() error {
-	if err := q.Backend.HeadBucket(q.bucket); err != nil {
+	if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
 		return err
 	}
 	location := struct {

@@ -43,9 +43,9 @@ func (q *request) authenticate() (err error) {
 	if err != nil {
 		return err
 	}
-	cfg, err := q.handler.Backend.Recent()
+	cfg, err := q.Backend.Recent()
 	if err == nil && cfg.Version < id.Born && cfg.Key(id) == nil {
-		cfg, err = q.handler.Backend.Latest()
+		cfg, err = q.Backend.Latest()
 	}
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (q *request) authenticate() (err error) {
 	}
 	q.access = key
 	q.useConfig(cfg)
-	q.confine(key)
+	q.identify(key)
 	return nil
 }
 
@@ -72,7 +72,7 @@ func (q *request) authenticateRoot() error {
 	err := q.verify(keyring)
 	if err == nil {
 		q.access = q.root.access
-		q.confine(nil)
+		q.identify(nil)
 	}
 	return err
 }

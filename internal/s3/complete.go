@@ -15,7 +15,7 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 )
 
 const (
@@ -87,8 +87,8 @@ func (q *request) parseCompletion() (*completion, error) {
 }
 
 // match returns the stored part that the request names.
-func (p *namedPart) match(stored []object.Part) (record.Part, error) {
-	i, found := slices.BinarySearchFunc(stored, p.PartNumber, func(s object.Part, n int) int { return cmp.Compare(int(s.Number), n) })
+func (p *namedPart) match(stored []upload.Part) (record.Part, error) {
+	i, found := slices.BinarySearchFunc(stored, p.PartNumber, func(s upload.Part, n int) int { return cmp.Compare(int(s.Number), n) })
 	if !found {
 		return record.Part{}, invalidPart(p.PartNumber, "has not been uploaded")
 	} else if stored[i].Meta.ETag != p.ETag {
@@ -106,7 +106,7 @@ func (p *namedPart) match(stored []object.Part) (record.Part, error) {
 }
 
 // assemble checks the request against what is stored, and returns the file's parts and headers.
-func (c *completion) assemble(headers []record.Header, stored []object.Part) ([]record.Part, []record.Header, error) {
+func (c *completion) assemble(headers []record.Header, stored []upload.Part) ([]record.Part, []record.Header, error) {
 	s, headers := schemeOf(headers)
 	parts, size := make([]record.Part, len(c.Parts)), int64(0)
 	for i := range c.Parts {
@@ -158,9 +158,9 @@ func (c *completion) assemble(headers []record.Header, stored []object.Part) ([]
 
 // lateScheme is for an upload that was created with none. Clients still say FULL_OBJECT, since S3 gives every file such a checksum.
 // One that they give can be checked if it is a CRC that every stored part has too.
-func (c *completion) lateScheme(stored []object.Part) scheme {
+func (c *completion) lateScheme(stored []upload.Part) scheme {
 	a, err := algorithmNamed(strings.TrimPrefix(c.checksum.Name, strings.ToLower(checksumPrefix)))
-	lacks := func(p object.Part) bool { return storedChecksum(p.Meta.Headers).Name != c.checksum.Name }
+	lacks := func(p upload.Part) bool { return storedChecksum(p.Meta.Headers).Name != c.checksum.Name }
 	if err != nil || a.polynomial == 0 || slices.ContainsFunc(stored, lacks) {
 		return scheme{Type: fullObject}
 	}
@@ -197,9 +197,9 @@ func (q *request) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	order := object.Completion{
+	order := upload.Completion{
 		Bucket: q.bucket, Upload: q.upload(), ETag: c.etag, If: condition, Abandoned: q.abandoned,
-		Assemble: func(headers []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
+		Assemble: func(headers []record.Header, stored []upload.Part) ([]record.Part, record.Meta, error) {
 			parts, headers, err := c.assemble(headers, stored)
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err
 		},
@@ -207,8 +207,8 @@ func (q *request) completeUpload() error {
 	if order.Reserved, order.Since, err = q.reservationOfFile(); err != nil {
 		return err
 	}
-	file, err := q.Multipart.Complete(order)
-	if errors.Is(err, object.ErrPartLost) {
+	file, err := q.Multipart.Complete(q.caller, order)
+	if errors.Is(err, upload.ErrPartLost) {
 		return badRequest("InvalidPart", "The bytes of a part have been lost with their servers. Nothing was stored; upload the parts again.")
 	} else if err != nil {
 		return err

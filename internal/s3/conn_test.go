@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -139,7 +140,7 @@ func oneStreamPerBucket(f *fixture) {
 
 func TestWithNoRoomToSpoolUploadsAreAdmittedByBytes(t *testing.T) {
 	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) { f.limits.admission = time.Second })
-	f.must(errors.Join(f.backend.CreateBucket("second"), f.backend.CreateBucket("third")))
+	f.must(errors.Join(f.backend.CreateBucket(access.Caller{}, "second"), f.backend.CreateBucket(access.Caller{}, "third")))
 	large, medium := strings.Repeat("x", 2*streamingBytes), strings.Repeat("x", freeBytes+1)
 	// fill stalls enough uploads to take a bucket's half, and returns once the probe is refused.
 	fill := func(path, probe string) (last *socket) {

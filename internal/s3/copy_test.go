@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -32,7 +33,7 @@ func TestACopyOntoItselfUndoesNoWrite(t *testing.T) {
 							f.do(test.method, "/files/k", test.body)
 						}
 					}
-					return f.backend.Backend.Stage(w)
+					return f.backend.Backend.Stage(access.Caller{}, w)
 				}
 			})
 			f.put("k", "old")
@@ -55,7 +56,7 @@ func TestALargeCopyTestsItsConditionFirst(t *testing.T) {
 			if w.If != nil {
 				t.Error("the copy has begun")
 			}
-			return f.backend.Backend.Stage(w)
+			return f.backend.Backend.Stage(access.Caller{}, w)
 		}
 	})
 	f.put("source", strings.Repeat("x", record.MaxBlobSize+1))

@@ -56,7 +56,7 @@ func (q *request) putBucketCORS() error {
 			ID: r.ID, Origins: r.AllowedOrigin, Methods: r.AllowedMethod, Headers: r.AllowedHeader, ExposedHeaders: r.ExposeHeader, MaxAge: r.MaxAgeSeconds,
 		}
 	}
-	if err := q.Backend.SetCORS(q.bucket, rules); err != nil {
+	if err := q.Backend.SetCORS(q.caller, q.bucket, rules); err != nil {
 		return err
 	}
 	return q.respond(http.StatusOK)
@@ -139,7 +139,7 @@ func (q *request) getBucketCORS() error {
 }
 
 func (q *request) deleteBucketCORS() error {
-	if err := q.Backend.SetCORS(q.bucket, nil); err != nil {
+	if err := q.Backend.SetCORS(q.caller, q.bucket, nil); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)

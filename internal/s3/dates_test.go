@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -13,7 +14,7 @@ func TestAFutureDateIsNeitherShownNorBelieved(t *testing.T) {
 	future := time.Now().Add(10 * time.Minute)
 	f := start(t, func(f *fixture) {
 		f.backend.read = func(r object.Read) (*object.File, error) {
-			file, err := f.backend.Backend.Read(r)
+			file, err := f.backend.Backend.Read(access.Caller{}, r)
 			if err == nil {
 				file.Meta.Modified = future.UnixNano()
 			}
@@ -48,7 +49,7 @@ func TestADateThatTwoVersionsShareVouchesForNeither(t *testing.T) {
 	saved := time.Now().Add(-time.Minute).UTC()
 	f := start(t, func(f *fixture) {
 		f.backend.read = func(r object.Read) (*object.File, error) {
-			file, err := f.backend.Backend.Read(r)
+			file, err := f.backend.Backend.Read(access.Caller{}, r)
 			if err == nil {
 				file.Meta.Modified, file.Meta.SharedSecond = saved.UnixNano(), r.Key == "twice"
 			}

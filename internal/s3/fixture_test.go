@@ -23,6 +23,7 @@ import (
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 )
@@ -39,7 +40,7 @@ type hooked struct {
 // afterCommit returns a hook that lets the backend do a write, and then passes on its result as change says.
 func (h *hooked) afterCommit(change func(record.Version, error) (record.Version, error)) func(object.Write) (object.Staged, error) {
 	return func(w object.Write) (object.Staged, error) {
-		staged, err := h.Backend.Stage(w)
+		staged, err := h.Backend.Stage(access.Caller{}, w)
 		return s3test.Staged(func(meta record.Meta) (record.Version, error) { return change(staged.Commit(meta)) }), err
 	}
 }
@@ -49,11 +50,11 @@ func fileOf(r record.Record, body blob.Stream) *object.File {
 	return &object.File{Record: r, Opener: s3test.Opener(func(_, _ int64) blob.Stream { return body })}
 }
 
-func (h *hooked) Stage(w object.Write) (object.Staged, error) { return h.write(w) }
-func (h *hooked) Write(w object.Write) (record.Version, error) {
+func (h *hooked) Stage(_ access.Caller, w object.Write) (object.Staged, error) { return h.write(w) }
+func (h *hooked) Write(_ access.Caller, w object.Write) (record.Version, error) {
 	return s3test.Write(h.write, w, record.Meta{})
 }
-func (h *hooked) Read(r object.Read) (*object.File, error) { return h.read(r) }
+func (h *hooked) Read(_ access.Caller, r object.Read) (*object.File, error) { return h.read(r) }
 
 // fixture is a front end with one empty bucket.
 type fixture struct {
@@ -77,9 +78,11 @@ type fixture struct {
 
 func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
-	f := &fixture{TB: t, backend: &hooked{backend, backend.Stage, backend.Read}, limits: defaultLimits(), log: slog.New(slog.DiscardHandler)}
+	f := &fixture{TB: t, backend: &hooked{Backend: backend}, limits: defaultLimits(), log: slog.New(slog.DiscardHandler)}
+	f.backend.write = func(w object.Write) (object.Staged, error) { return backend.Stage(access.Caller{}, w) }
+	f.backend.read = func(r object.Read) (*object.File, error) { return backend.Read(access.Caller{}, r) }
 	f.reservationKey = []byte("key")
-	f.must(backend.CreateBucket(bucket))
+	f.must(backend.CreateBucket(access.Caller{}, bucket))
 	var err error
 	f.spool, err = spool.Open(t.TempDir())
 	f.must(err)
@@ -92,7 +95,7 @@ func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: f.reservationKey, Next: f.next, Now: time.Now, Log: f.log,
-		Region: f.region, LogCrowded: f.logCrowded, Spool: f.spool, SecretOf: secrets, Confine: func(object.Caller) (Backend, Multipart) { return f.backend, f.multipart },
+		Region: f.region, LogCrowded: f.logCrowded, Spool: f.spool, SecretOf: secrets,
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {

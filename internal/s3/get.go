@@ -45,7 +45,7 @@ func (q *request) getObject() error {
 			return err
 		}
 	}
-	file, err := q.Backend.Read(object.Read{Bucket: q.bucket, Key: q.key, ToOpen: q.r.Method == http.MethodGet})
+	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key, ToOpen: q.r.Method == http.MethodGet})
 	if err != nil {
 		return err
 	}

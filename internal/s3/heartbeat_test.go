@@ -15,9 +15,11 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 )
 
 // heldUploads stores parts and completes uploads by way of a write to the backend.
@@ -26,17 +28,19 @@ type heldUploads struct {
 	backend *hooked
 }
 
-func (h heldUploads) Resume(string, record.Upload) (object.UploadInProgress, error) { return h, nil }
+func (h heldUploads) Resume(access.Caller, string, record.Upload) (upload.InProgress, error) {
+	return h, nil
+}
 
 func (heldUploads) Headers() []record.Header { return nil }
 
 func (h heldUploads) Stage(_ uint16, w object.Write) (object.Staged, error) {
 	w.Bucket, w.Key = bucket, "part"
-	return h.backend.Stage(w)
+	return h.backend.Stage(access.Caller{}, w)
 }
 
-func (h heldUploads) Complete(c object.Completion) (record.Record, error) {
-	_, err := h.backend.Write(object.Write{Bucket: c.Bucket, Key: c.File, Abandoned: c.Abandoned})
+func (h heldUploads) Complete(_ access.Caller, c upload.Completion) (record.Record, error) {
+	_, err := h.backend.Write(access.Caller{}, object.Write{Bucket: c.Bucket, Key: c.File, Abandoned: c.Abandoned})
 	return record.Record{}, err
 }
 
@@ -143,7 +147,7 @@ func TestAStuckCopyOrCompleteGetsItsOwnStatus(t *testing.T) {
 			f := start(t, func(f *fixture) {
 				f.backend.write = func(w object.Write) (object.Staged, error) {
 					if w.Key == "source" {
-						return f.backend.Backend.Stage(w)
+						return f.backend.Backend.Stage(access.Caller{}, w)
 					}
 					if w.Body != nil {
 						_, _ = io.Copy(io.Discard, w.Body)

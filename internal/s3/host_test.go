@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/access"
 )
 
 // via sends a request with a Host of its own.
@@ -48,7 +49,7 @@ func TestAHostMayNameTheBucket(t *testing.T) {
 func TestAnUnknownHostThatStartsWithABucketIsRefused(t *testing.T) {
 	f := start(t)
 	for _, name := range []string{"designs", "my.team", "127", "node2"} {
-		f.must(f.backend.CreateBucket(name))
+		f.must(f.backend.CreateBucket(access.Caller{}, name))
 	}
 	f.put("today", "kept")
 	designer, other := f.as(f.createKey(1, config.Write, bucket, "designs")), f.as(f.createKey(2, config.Write, bucket))

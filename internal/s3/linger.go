@@ -16,7 +16,7 @@ const (
 // stillSending reports whether a known caller may be in the middle of a large body. One that expects 100 Continue may be, too:
 // SDKs wait for that only for a moment.
 func (q *request) stillSending() bool {
-	return q.Backend != nil && q.announcedBytes()-q.trace.Received > drainedByNetHTTP
+	return q.access != nil && q.announcedBytes()-q.trace.Received > drainedByNetHTTP
 }
 
 // announcedBytes returns the body's length, or -1. Over TLS the SDKs send it in chunks, and give the length in a header of their own.

@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/quota"
 )
 
 func TestARefusedUploadGetsItsErrorWheneverItLooks(t *testing.T) {
 	f := start(t, func(f *fixture) {
-		f.backend.write = func(object.Write) (object.Staged, error) { return nil, object.ErrOverQuota }
+		f.backend.write = func(object.Write) (object.Staged, error) { return nil, quota.ErrOverQuota }
 	})
 	large := strings.Repeat("x", 64<<20) // more than the sockets hold
 	for when, withheld := range map[string]int{"after its last byte": 0, "before its first": len(large)} {

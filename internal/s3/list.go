@@ -124,12 +124,12 @@ func (q *request) listObjects(after, from string, form fileForm) (*objectList, *
 		return nil, nil, err
 	}
 	if w.limit == 0 {
-		err = q.Backend.HeadBucket(q.bucket)
+		err = q.Backend.HeadBucket(q.caller, q.bucket)
 	} else {
 		s := w.selection()
 		s.Abandoned = func() bool { return q.r.Context().Err() != nil }
 		var page coord.Page
-		page, err = q.Backend.List(q.bucket, s)
+		page, err = q.Backend.List(q.caller, q.bucket, s)
 		w.collect(page.Files)
 	}
 	if err != nil {

@@ -48,7 +48,7 @@ func (q *request) listParts() error {
 		return err
 	}
 	u := q.upload()
-	parts, headers, err := q.Multipart.Parts(q.bucket, u, uint16(page.PartNumberMarker+1), page.MaxParts+1)
+	parts, headers, err := q.Multipart.Parts(q.caller, q.bucket, u, uint16(page.PartNumberMarker+1), page.MaxParts+1)
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (q *request) listUploads() error {
 		from = uploadAfter(record.Upload{File: marker, ID: id})
 	}
 	for more := true; more && !l.IsTruncated; {
-		uploads, err := q.Multipart.Uploads(q.bucket, w.prefix, from, w.limit+1)
+		uploads, err := q.Multipart.Uploads(q.caller, q.bucket, w.prefix, from, w.limit+1)
 		if err != nil {
 			return err
 		}

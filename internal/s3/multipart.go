@@ -9,18 +9,20 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 )
 
 // Multipart is what the front end needs of a coordinator for multipart uploads.
 type Multipart interface {
-	CreateUpload(bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error)
-	Resume(bucket string, u record.Upload) (object.UploadInProgress, error)
-	Parts(bucket string, u record.Upload, from uint16, limit int) ([]object.Part, []record.Header, error)
-	Uploads(bucket, prefix string, from record.Upload, limit int) ([]object.OpenUpload, error)
-	Complete(object.Completion) (record.Record, error)
-	Abort(bucket string, u record.Upload) error
+	CreateUpload(c access.Caller, bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error)
+	Resume(c access.Caller, bucket string, u record.Upload) (upload.InProgress, error)
+	Parts(c access.Caller, bucket string, u record.Upload, from uint16, limit int) ([]upload.Part, []record.Header, error)
+	Uploads(c access.Caller, bucket, prefix string, from record.Upload, limit int) ([]upload.Open, error)
+	Complete(access.Caller, upload.Completion) (record.Record, error)
+	Abort(c access.Caller, bucket string, u record.Upload) error
 }
 
 const (
@@ -117,7 +119,7 @@ func (q *request) createUpload() error {
 	if err != nil {
 		return err
 	}
-	id, err := q.Multipart.CreateUpload(q.bucket, q.key, append(headers, chosen...), reserved)
+	id, err := q.Multipart.CreateUpload(q.caller, q.bucket, q.key, append(headers, chosen...), reserved)
 	if err != nil {
 		return err
 	}
@@ -142,7 +144,7 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 	if err != nil {
 		return meta, err
 	}
-	upload, err := q.Multipart.Resume(q.bucket, q.upload())
+	upload, err := q.Multipart.Resume(q.caller, q.bucket, q.upload())
 	if err != nil {
 		return meta, err
 	}
@@ -177,7 +179,7 @@ func (q *request) uploadPart() error {
 }
 
 func (q *request) abortUpload() error {
-	if err := q.Multipart.Abort(q.bucket, q.upload()); err != nil {
+	if err := q.Multipart.Abort(q.caller, q.bucket, q.upload()); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)

@@ -67,7 +67,7 @@ func (q *request) probe() bool {
 	if path != extension.ReadyPath && path != livePath && path != balancerPath || q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
 		return false
 	}
-	if signed := q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil; signed && parseHost(q.r.Host, q.handler.Backend.Config()).bucket != "" {
+	if signed := q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil; signed && parseHost(q.r.Host, q.Backend.Config()).bucket != "" {
 		return false // in a bucket that the host names, the path is a key like any other
 	}
 	status := http.StatusOK

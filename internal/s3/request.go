@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/sys/connlimit"
 )
 
@@ -49,10 +50,8 @@ type request struct {
 	moved       chan struct{} // by which a copy tells keepWaiting that it is not stuck
 	date        time.Time     // the answer's, once something has needed it
 
-	// These hide the handler's. They are nil until the request is authenticated, and then confined to its key.
-	Backend   Backend
-	Multipart Multipart
-
+	// caller is what the backends are told of the request. Like access, it is set once the request is authenticated.
+	caller access.Caller
 	access *config.Key
 	config *config.Config
 	found  *config.Bucket // the bucket in that config, or nil
@@ -114,7 +113,7 @@ func (q *request) serve() (err error) {
 	if err := q.parsePath(); err != nil {
 		return err
 	}
-	q.useConfig(q.handler.Backend.Config())
+	q.useConfig(q.Backend.Config())
 	if q.r.Method == http.MethodOptions {
 		return q.preflight()
 	}
@@ -140,7 +139,7 @@ func (q *request) serve() (err error) {
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.
 func (q *request) parsePath() error {
 	path, rooted := strings.CutPrefix(q.r.URL.Path, "/")
-	q.host = parseHost(q.r.Host, q.handler.Backend.Config())
+	q.host = parseHost(q.r.Host, q.Backend.Config())
 	q.bucket, q.key = q.host.bucket, path
 	if q.bucket == "" {
 		q.bucket, q.key, _ = strings.Cut(path, "/")

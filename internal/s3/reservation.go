@@ -58,7 +58,7 @@ func (q *request) reserve() error {
 		return err
 	}
 	if q.source != nil {
-		file, err := q.Backend.Read(object.Read{Bucket: q.source.bucket, Key: q.source.key})
+		file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.source.bucket, Key: q.source.key})
 		if err != nil {
 			return err
 		}
@@ -94,19 +94,19 @@ func (q *request) reserveWrite() (none coord.Reservation, _ error) {
 		if err != nil {
 			return none, err
 		}
-		return q.Backend.Reserve(q.bucket, q.upload().PartName(record.Part{Number: number}))
+		return q.Backend.Reserve(q.caller, q.bucket, q.upload().PartName(record.Part{Number: number}))
 	}
 	switch condition, err := q.writeCondition(); {
 	case err != nil:
 		return none, err
 	case q.query.Has(uploadsParam):
-		return q.Backend.Reserve(q.bucket, record.Upload{File: q.key}.Name()) // the upload takes its id from the reservation
+		return q.Backend.Reserve(q.caller, q.bucket, record.Upload{File: q.key}.Name()) // the upload takes its id from the reservation
 	case q.query.Has(uploadIDParam):
-		return q.Backend.ReserveSwap(q.bucket, q.key, nil) // one that is repeated succeeds, though its condition no longer holds
+		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, nil) // one that is repeated succeeds, though its condition no longer holds
 	case condition != nil, q.source != nil && q.copiesOntoItself():
-		return q.Backend.ReserveSwap(q.bucket, q.key, condition)
+		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, condition)
 	}
-	return q.Backend.Reserve(q.bucket, q.key)
+	return q.Backend.Reserve(q.caller, q.bucket, q.key)
 }
 
 func (q *request) tokenMAC(key, fields []byte, scope string) []byte {

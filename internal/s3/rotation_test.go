@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/server/access"
 )
 
 func (f *fixture) addKey(k config.Key) config.KeyID {
@@ -55,7 +56,7 @@ func TestAKeyDerivesFromItsOwnSecretAlone(t *testing.T) {
 func TestAKeyThatReadsAllChangesNothing(t *testing.T) {
 	f := start(t)
 	reader := f.as(f.addKey(config.Key{ID: config.KeyID{Token: 1}, ReadsAll: true}))
-	f.must(f.backend.CreateBucket("later"))
+	f.must(f.backend.CreateBucket(access.Caller{}, "later"))
 	f.put("secret", "text")
 	reader.holds("secret", "text")
 	if r := reader.do(http.MethodGet, "/", ""); !strings.Contains(r.body, "<Name>later</Name>") {

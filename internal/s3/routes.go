@@ -18,7 +18,7 @@ func (q *request) setStamp() {
 func (q *request) getRoutes() error {
 	if q.found == nil {
 		// This server's config may be behind. Asking for the bucket brings it up to date.
-		if err := q.Backend.HeadBucket(q.bucket); err != nil {
+		if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
 			return err
 		}
 	}

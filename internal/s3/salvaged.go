@@ -9,7 +9,7 @@ import (
 
 // tellSalvages must follow the read that it speaks for, so that it knows of every salvage which that has met.
 func (q *request) tellSalvages() {
-	if mark := q.handler.Backend.Config().SalvageMark(); mark != 0 {
+	if mark := q.Backend.Config().SalvageMark(); mark != 0 {
 		q.set(extension.SalvagedHeader, strconv.FormatUint(mark, 10))
 	}
 }

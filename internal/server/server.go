@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/audit"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/blob/holder"
@@ -21,7 +22,9 @@ import (
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/server/quota"
 	"baton.example/baton/internal/server/reclaim"
+	"baton.example/baton/internal/server/upload"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
@@ -91,6 +94,7 @@ type running struct {
 	owner    *owner.Owner
 	handover *handover.Handover
 	objects  *object.Service
+	uploads  *upload.Service
 	blobs    *blob.Client
 	holder   *holder.Holder
 	coord    *coord.Coordinator
@@ -148,7 +152,11 @@ func (s *Server) Boot() error {
 	if format1.WasUsed(newest.Current()) {
 		layout = format1.Reader{Coord: r.coord, Blobs: r.blobs}.AppendExtents
 	}
-	r.objects = object.New(r.coord, r.blobs, layout)
+	r.objects = object.New(object.Options{
+		Records: r.coord, Blobs: r.blobs, Layout: layout, Gate: access.New(r.coord), Quotas: quota.New(r.coord),
+		FreeParts: func(bucket record.BucketID, u record.Upload) { r.uploads.TidySoon(bucket, u) },
+	})
+	r.uploads = upload.New(r.objects)
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
 		Displace: r.coord.Displace, MarkBodyLost: r.coord.MarkBodyLost, Log: s.Log,
@@ -171,7 +179,7 @@ func (s *Server) Boot() error {
 	r.reclaim = reclaim.New(reclaim.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Feed: feed, Owner: r.owner, Self: self.ID,
 		Confirmed: r.coord.Confirmed, Log: s.Log,
-		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
+		Expired: r.uploads.Expired, Tidy: r.uploads.Tidy,
 	})
 	r.audit = audit.New(audit.Options{Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Store: s.Store, Objects: r.objects, Stranded: r.holder.Stranded})
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
@@ -208,6 +216,9 @@ func (s *Server) configChanged(routes []config.RouteID) {
 
 // Objects may be called once Boot has succeeded.
 func (s *Server) Objects() *object.Service { return s.running.Load().objects }
+
+// Uploads may be called once Boot has succeeded.
+func (s *Server) Uploads() *upload.Service { return s.running.Load().uploads }
 
 // Holder may be called once Boot has succeeded.
 func (s *Server) Holder() *holder.Holder { return s.running.Load().holder }
@@ -272,9 +283,9 @@ func (r *running) dispatch(req *wire.Request) *wire.Reply {
 	case req.Measure != nil:
 		return r.owner.Measure(req.Measure)
 	case req.Claim != nil:
-		return r.objects.KeepClaim(req.Claim)
+		return r.objects.Quotas.KeepClaim(req.Claim)
 	case req.Tally != nil:
-		return r.objects.Tally(req.Tally)
+		return r.objects.Quotas.Tally(req.Tally)
 	case req.Ping != nil:
 		return r.handover.Pinged(req.From.Server, req.Ping)
 	case req.AskTime != nil:

@@ -22,6 +22,7 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/s3test"
 	frontend "baton.example/baton/internal/s3"
+	"baton.example/baton/internal/server/access"
 )
 
 const bucket = "files"
@@ -82,7 +83,7 @@ func startOn(t *testing.T, options client.Options, listen func() net.Listener) *
 		c.servers, endpoints = append(c.servers, s), append(endpoints, "http://"+s.Listener.Addr().String())
 	}
 	c.backend = s3test.NewBackend(endpoints...)
-	c.must(c.backend.CreateBucket(bucket))
+	c.must(c.backend.CreateBucket(access.Caller{}, bucket))
 	for i, s := range c.servers {
 		s.Config = frontend.NewServer(frontend.Options{
 			Backend: c.backend, Credentials: sigv4.Credentials{AccessKey: "access", SecretKey: "secret"},

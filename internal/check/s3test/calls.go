@@ -39,10 +39,10 @@ func Write(stage func(object.Write) (object.Staged, error), w object.Write, meta
 }
 
 // WritePart is Write for a part of an upload.
-func WritePart(files *object.Service, bucket string, u record.Upload, number uint16, w object.Write, meta record.Meta) error {
-	upload, err := files.Resume(bucket, u)
+func WritePart(files *Session, bucket string, u record.Upload, number uint16, w object.Write, meta record.Meta) error {
+	resumed, err := files.Resume(bucket, u)
 	if err == nil {
-		_, err = Write(func(w object.Write) (object.Staged, error) { return upload.Stage(number, w) }, w, meta)
+		_, err = Write(func(w object.Write) (object.Staged, error) { return resumed.Stage(number, w) }, w, meta)
 	}
 	return err
 }
@@ -57,7 +57,7 @@ type File struct {
 func Whole(r *record.Record) (offset, length int64) { return 0, r.Size }
 
 // Read reads a record and opens the range that pick chooses, as the front end does. Without pick it reads only the record.
-func Read(files *object.Service, bucket, key string, pick func(*record.Record) (offset, length int64)) (*File, error) {
+func Read(files *Session, bucket, key string, pick func(*record.Record) (offset, length int64)) (*File, error) {
 	file, err := files.Read(object.Read{Bucket: bucket, Key: key, ToOpen: pick != nil})
 	var body blob.Stream
 	for again := err == nil && pick != nil; again; again = errors.Is(err, object.ErrReread) {

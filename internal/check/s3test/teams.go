@@ -4,6 +4,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/access"
 )
 
 // Change applies the delta that build makes for the present config.
@@ -17,7 +18,7 @@ func (b *Backend) Change(build func(*config.Config) config.Delta) {
 func (b *Backend) Recent() (*config.Config, error) { return b.Config(), nil }
 
 // SetCORS replaces a bucket's rules.
-func (b *Backend) SetCORS(bucket string, rules []config.CORSRule) error {
+func (b *Backend) SetCORS(_ access.Caller, bucket string, rules []config.CORSRule) error {
 	return b.in(bucket, func(id record.BucketID, _ map[string]record.Record) error {
 		b.apply(config.Delta{CORS: []config.CORSChange{{Bucket: id, Rules: rules}}})
 		return nil
@@ -25,7 +26,7 @@ func (b *Backend) SetCORS(bucket string, rules []config.CORSRule) error {
 }
 
 // Usage counts a bucket's live records.
-func (b *Backend) Usage(bucket string) (wire.BucketUsage, error) {
+func (b *Backend) Usage(_ access.Caller, bucket string) (wire.BucketUsage, error) {
 	usage := wire.BucketUsage{Name: bucket, Certainty: wire.Counted}
 	err := b.in(bucket, func(_ record.BucketID, records map[string]record.Record) error {
 		for _, r := range records {

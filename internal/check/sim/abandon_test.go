@@ -7,7 +7,6 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
 )
 
 // withClocksAhead runs f while every coordinator takes the time to be an hour later.
@@ -56,7 +55,7 @@ func TestAWriteCountsPastAnEarlierReservation(t *testing.T) {
 	n := s.outsider()
 	var reservation coord.Reservation
 	s.withClocksAhead(func() {
-		s.do(t, n, func(c *object.Service) (err error) {
+		s.do(t, n, func(c *session) (err error) {
 			reservation, err = c.Reserve(filesBucket, s.key.Name)
 			return err
 		})

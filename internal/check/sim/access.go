@@ -11,7 +11,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/access"
 )
 
 // catchUpLimit is how long one server may honor a key that all the others know to be revoked.
@@ -118,9 +118,9 @@ func (s *sim) requestAs(t *team, n *node) {
 
 // serve runs a call on a server, under its team's key if it has one. The request returns the coordinator's answer.
 // Unlike the S3 front end it lets in a key with no right on the bucket, so that the coordinator alone must refuse it.
-func (s *sim) serve(n *node, c *call, request func(*object.Service) error) {
+func (s *sim) serve(n *node, c *call, request func(*session) error) {
 	t := c.team
-	s.on(n, func(co *object.Service) {
+	s.on(n, func(co *session) {
 		if t == nil {
 			_ = request(co) // it has told the history
 			return
@@ -140,7 +140,7 @@ func (s *sim) serve(n *node, c *call, request func(*object.Service) error) {
 }
 
 // authenticate does as the S3 front end does with a request whose signature holds.
-func authenticate(co *object.Service, id config.KeyID) (*config.Key, error) {
+func authenticate(co *session, id config.KeyID) (*config.Key, error) {
 	cfg, err := co.Recent()
 	if err == nil && cfg.Version < id.Born {
 		cfg, err = co.Latest()
@@ -149,7 +149,7 @@ func authenticate(co *object.Service, id config.KeyID) (*config.Key, error) {
 		return nil, err
 	}
 	if cfg.Key(id) == nil {
-		return nil, object.ErrDenied
+		return nil, access.ErrDenied
 	}
 	return cfg.Key(id), nil
 }
@@ -181,7 +181,7 @@ func (s *sim) checkAccess(n *node, c *call, barred Mark, err error) {
 		s.reach(barred)
 	case served && c.Kind == history.Get && source != nil && source.bucket != granted:
 		s.failf(Access, "%s gave %v a file of bucket %d, and its right is to bucket %d", n.name, t.id, source.bucket, granted)
-	case errors.Is(err, object.ErrDenied) && !t.revoking && s.config.Bucket(granted) != nil:
+	case errors.Is(err, access.ErrDenied) && !t.revoking && s.config.Bucket(granted) != nil:
 		s.failf(Access, "%s refused %v its own %v", n.name, t.id, c.Key)
 	}
 }

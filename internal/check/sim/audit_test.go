@@ -58,7 +58,7 @@ func (s *script) audit() (found *api.Audited) {
 func (s *script) beginWholeRead(pause func(env.Runtime)) (outcome func() error) {
 	n, ended := s.outsider(), false
 	var err error
-	s.on(n, func(files *object.Service) {
+	s.on(n, func(files *session) {
 		var file *s3test.File
 		file, err = s3test.Read(files, s.key.Bucket, s.key.Name, func(r *record.Record) (int64, int64) {
 			pause(n.process)

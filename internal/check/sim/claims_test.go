@@ -9,7 +9,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/quota"
 )
 
 func (s *script) limit(bytes int64) {
@@ -30,10 +30,10 @@ func (s *script) race(servers []*node, name func(*node) string) (stored int) {
 	s.t.Helper()
 	ended := 0
 	for _, n := range servers {
-		s.on(n, func(c *object.Service) {
+		s.on(n, func(c *session) {
 			if err := putOf(filesBucket, name(n), 1000)(c); err == nil {
 				stored++
-			} else if !errors.Is(err, object.ErrOverQuota) {
+			} else if !errors.Is(err, quota.ErrOverQuota) {
 				s.t.Error(err)
 			}
 			ended++
@@ -77,7 +77,7 @@ func (s *script) holdUp(n *node) (lift func()) {
 			p.Reset, reached = true, true
 		}
 	}
-	s.on(n, func(c *object.Service) { _ = putOf(filesBucket, n.name, 1000)(c) })
+	s.on(n, func(c *session) { _ = putOf(filesBucket, n.name, 1000)(c) })
 	s.until("taking the room", func() bool { return reached })
 	return func() { held = false }
 }

@@ -12,7 +12,6 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/object"
 )
 
 // clockFault sets some of the cluster's wall clocks wrong.
@@ -171,7 +170,7 @@ func TestAControllerWithAWrongClockDatesNothingByIt(t *testing.T) {
 	s.killMember(m)
 	s.Run(100 * ms)
 	s.startMember(m)
-	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("new") })
+	s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket("new") })
 	s.asOperator(t, func(operator *admin.Client) error {
 		_, err := operator.Move(api.Move{Bucket: "b", Replace: 1, In: time.Minute})
 		return err

@@ -16,11 +16,12 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 )
 
-func (s *script) sendUpload() (u *upload) {
+func (s *script) sendUpload() (u *multipart) {
 	s.t.Helper()
-	s.beginUpload(s.key, func(sent *upload) { u = sent })
+	s.beginUpload(s.key, func(sent *multipart) { u = sent })
 	s.until("sending parts", func() bool { return u != nil })
 	return u
 }
@@ -39,7 +40,7 @@ func (s *script) holdWrite(n *node) (held func() bool, lift func()) {
 }
 
 // dieInComplete runs a Complete whose server dies once it has claimed the upload, or once it has written the file too.
-func (s *script) dieInComplete(u *upload, withFile bool) {
+func (s *script) dieInComplete(u *multipart, withFile bool) {
 	s.t.Helper()
 	n := s.outsider()
 	held, lift := s.holdWrite(n)
@@ -56,7 +57,7 @@ func (s *script) dieInComplete(u *upload, withFile bool) {
 	s.kill(n)
 }
 
-func (s *script) repeatComplete(u *upload) *call {
+func (s *script) repeatComplete(u *multipart) *call {
 	s.t.Helper()
 	s.complete(s.outsider(), u)
 	c := u.completes[len(u.completes)-1]
@@ -64,12 +65,12 @@ func (s *script) repeatComplete(u *upload) *call {
 	return c
 }
 
-func (s *script) tryAbort(u *upload) error {
-	return s.try(s.outsider(), func(c *object.Service) error { return c.Abort(filesBucket, u.Upload) })
+func (s *script) tryAbort(u *multipart) error {
+	return s.try(s.outsider(), func(c *session) error { return c.Abort(filesBucket, u.Upload) })
 }
 
-func sendPartOf(u *upload, text string, r *coord.Reservation) func(*object.Service) error {
-	return func(c *object.Service) error {
+func sendPartOf(u *multipart, text string, r *coord.Reservation) func(*session) error {
+	return func(c *session) error {
 		w := object.Write{Body: blob.From(strings.NewReader(text)), Size: int64(len(text)), Reserved: r}
 		return s3test.WritePart(c, filesBucket, u.Upload, 99, w, record.Meta{ETag: text})
 	}
@@ -135,13 +136,13 @@ func TestThePartsOfADeletedFileGoThoughItsCompleteDied(t *testing.T) {
 }
 
 func TestAnUploadOutlivesTheDeathOfItsComplete(t *testing.T) {
-	for name, next := range map[string]func(*script, *upload) error{
-		"a repeat": func(s *script, u *upload) error {
+	for name, next := range map[string]func(*script, *multipart) error{
+		"a repeat": func(s *script, u *multipart) error {
 			s.mustRead(s.repeatComplete(u))
 			return nil
 		},
 		"an Abort": (*script).tryAbort,
-		"a part":   func(s *script, u *upload) error { return s.try(s.outsider(), sendPartOf(u, "more", nil)) },
+		"a part":   func(s *script, u *multipart) error { return s.try(s.outsider(), sendPartOf(u, "more", nil)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t)
@@ -158,7 +159,7 @@ func TestAnAbortFindsTheFileOfACompleteThatDied(t *testing.T) {
 	s := newScript(t)
 	u := s.sendUpload()
 	s.dieInComplete(u, true)
-	if err := s.tryAbort(u); !errors.Is(err, object.ErrNoSuchUpload) || errors.Is(err, coord.ErrIndeterminate) {
+	if err := s.tryAbort(u); !errors.Is(err, upload.ErrNoSuchUpload) || errors.Is(err, coord.ErrIndeterminate) {
 		t.Errorf("got %v", err)
 	}
 	s.mustRead(u.completes[0])
@@ -186,8 +187,8 @@ func TestARepeatedCompleteKnowsItsFileBehindConditionalWrites(t *testing.T) {
 	s.mustRead(first)
 	s.key.lastSeen = first.Value
 	s.awaitOK("a conditional put", s.beginPut(s.outsider(), true))
-	s.do(t, s.outsider(), func(c *object.Service) error {
-		_, err := c.Complete(object.Completion{Bucket: filesBucket, Upload: u.Upload, ETag: "assembled"})
+	s.do(t, s.outsider(), func(c *session) error {
+		_, err := c.Complete(upload.Completion{Bucket: filesBucket, Upload: u.Upload, ETag: "assembled"})
 		return err
 	})
 }
@@ -212,7 +213,7 @@ func TestAFailedCompleteLeavesItsRivalsClaim(t *testing.T) {
 	s.wait(100 * ms)
 	s.kill(first)
 	s.until("the second Complete", func() bool { return u.completes[1].Outcome != history.Unknown })
-	if err := s.tryAbort(u); !errors.Is(err, object.ErrNoSuchUpload) {
+	if err := s.tryAbort(u); !errors.Is(err, upload.ErrNoSuchUpload) {
 		t.Errorf("the upload was both completed and aborted: %v", err)
 	}
 }
@@ -221,7 +222,7 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 	s := newScript(t)
 	u, n := s.sendUpload(), s.outsider()
 	reserve := func() (r *coord.Reservation) {
-		s.do(t, n, func(c *object.Service) error {
+		s.do(t, n, func(c *session) error {
 			reserved, err := c.Reserve(filesBucket, u.PartName(record.Part{Number: 99}))
 			r = &reserved
 			return err
@@ -230,7 +231,7 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 	}
 	counts := func(want string) {
 		t.Helper()
-		s.do(t, n, func(c *object.Service) error {
+		s.do(t, n, func(c *session) error {
 			parts, _, err := c.Parts(filesBucket, u.Upload, 99, 1)
 			if err == nil && parts[0].Meta.ETag != want {
 				t.Errorf("%q counts, want %q", parts[0].Meta.ETag, want)
@@ -240,7 +241,7 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 	}
 	stray, slow := reserve(), reserve()
 	var staged object.Staged
-	s.do(t, n, func(c *object.Service) error {
+	s.do(t, n, func(c *session) error {
 		upload, err := c.Resume(filesBucket, u.Upload)
 		if err == nil {
 			staged, err = upload.Stage(99, object.Write{Body: blob.From(strings.NewReader("slow")), Size: 4, Since: slow})
@@ -249,7 +250,7 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 	})
 	s.do(t, n, sendPartOf(u, "quick", reserve()))
 	*slow = *reserve() // the tail of its body
-	s.do(t, n, func(*object.Service) error {
+	s.do(t, n, func(*session) error {
 		defer staged.Close()
 		_, err := staged.Commit(record.Meta{ETag: "slow"})
 		return err
@@ -269,7 +270,7 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 	}
 
 	// A body that can be sent again is refused, and counts when it has been.
-	s.do(t, n, func(c *object.Service) error {
+	s.do(t, n, func(c *session) error {
 		reserved, err := c.Reserve(filesBucket, u.PartName(record.Part{Number: 99}))
 		if err != nil {
 			return err
@@ -281,7 +282,7 @@ func TestTheSendingOfAPartThatEndsLastCounts(t *testing.T) {
 		return err
 	})
 	s.do(t, n, sendPartOf(u, "quick", reserve()))
-	if err := s.try(n, func(*object.Service) error {
+	if err := s.try(n, func(*session) error {
 		defer staged.Close()
 		_, err := staged.Commit(record.Meta{ETag: "again"})
 		return err

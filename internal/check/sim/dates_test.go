@@ -60,10 +60,10 @@ func TestAFileSaysWhetherItsSecondIsShared(t *testing.T) {
 
 func TestPartsOfOtherKeysShareNoFilesSecond(t *testing.T) {
 	s, u := scripted(t, 4, time.Hour, "b"), record.Upload{File: "other"}
-	s.do(t, s.nodes[0], func(c *object.Service) (err error) { u.ID, err = c.CreateUpload("b", u.File, nil, nil); return err })
+	s.do(t, s.nodes[0], func(c *session) (err error) { u.ID, err = c.CreateUpload("b", u.File, nil, nil); return err })
 	s.Run(2*time.Second - time.Duration(s.Now().Nanosecond()) + 50*ms)
 	for number := range uint16(300) {
-		s.on(s.nodes[1], func(c *object.Service) {
+		s.on(s.nodes[1], func(c *session) {
 			if err := s3test.WritePart(c, "b", u, number+1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"}); err != nil {
 				s.Fail(err)
 			}
@@ -77,16 +77,16 @@ func TestPartsOfOtherKeysShareNoFilesSecond(t *testing.T) {
 
 // There are more parts than the owners' lists of proposals hold.
 func TestPartsOfOtherKeysShareNoReservedFilesSecond(t *testing.T) {
-	s, u := newSlowWriter(t), &upload{Upload: record.Upload{File: "other"}}
+	s, u := newSlowWriter(t), &multipart{Upload: record.Upload{File: "other"}}
 	var reserved coord.Reservation
-	s.do(t, s.n, func(c *object.Service) (err error) {
+	s.do(t, s.n, func(c *session) (err error) {
 		if u.ID, err = c.CreateUpload("b", u.File, nil, nil); err == nil {
 			reserved, err = c.Reserve("b", "k")
 		}
 		return err
 	})
 	for number := range uint16(1200) {
-		s.do(t, s.n, func(c *object.Service) error {
+		s.do(t, s.n, func(c *session) error {
 			return s3test.WritePart(c, "b", u.Upload, number+1, object.Write{Body: blob.From(strings.NewReader("x")), Size: 1}, record.Meta{ETag: "x"})
 		})
 	}
@@ -104,7 +104,7 @@ func TestAHedgedReservationSharesNoSecond(t *testing.T) {
 	for _, n := range s.nodes[:2] {
 		caller := s.arrive(n, nil)
 		caller.Call = "one call"
-		succeeds(t, s.tryFor(n, caller, func(c *object.Service) (err error) { reserved, err = c.Reserve("b", "k"); return err }))
+		succeeds(t, s.tryFor(n, caller, func(c *session) (err error) { reserved, err = c.Reserve("b", "k"); return err }))
 	}
 	s.do(t, s.n, writeK(object.Write{Reserved: &reserved}))
 	if s.metaOfK().SharedSecond {
@@ -136,7 +136,7 @@ func TestAFileInABucketThatWasMadeAgainSaysWhetherItsSecondIsShared(t *testing.T
 // datedK saves the key "k", and returns what its record says of its date.
 func (s *sim) datedK(t *testing.T) (meta record.Meta) {
 	s.do(t, s.nodes[0], putOf("b", "k", 1))
-	s.do(t, s.nodes[0], func(c *object.Service) error {
+	s.do(t, s.nodes[0], func(c *session) error {
 		file, err := c.Read(object.Read{Bucket: "b", Key: "k"})
 		if err == nil {
 			meta = file.Meta

@@ -8,22 +8,22 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
-	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 )
 
 // After a move, the notes on the file's blobs are with former owners, whom the download has stopped telling.
 func TestAMovingDownloadOutlastsItsBucket(t *testing.T) {
 	const size = 4 * (2*record.MaxBlobSize + 1)
-	inParts := func(co *object.Service) error {
+	inParts := func(co *session) error {
 		var u record.Upload
 		if err := uploadOf("b", 4, &u)(co); err != nil {
 			return err
 		}
-		_, err := co.Complete(object.Completion{Bucket: "b", Upload: u, ETag: "e", Assemble: allParts})
+		_, err := co.Complete(upload.Completion{Bucket: "b", Upload: u, ETag: "e", Assemble: allParts})
 		return err
 	}
 	for name, test := range map[string]struct {
-		store func(*object.Service) error
+		store func(*session) error
 		moved bool
 	}{"whole": {putOf("b", "k", size), false}, "parts": {inParts, false}, "after a move": {putOf("b", "k", size), true}} {
 		t.Run(name, func(t *testing.T) {
@@ -33,7 +33,7 @@ func TestAMovingDownloadOutlastsItsBucket(t *testing.T) {
 			var got int64
 			var err error
 			began, ended := false, false
-			s.on(reader, func(co *object.Service) {
+			s.on(reader, func(co *session) {
 				var file *s3test.File
 				file, err = s3test.Read(co, "b", "k", s3test.Whole)
 				if err == nil {
@@ -51,7 +51,7 @@ func TestAMovingDownloadOutlastsItsBucket(t *testing.T) {
 				})
 				s.Run(3 * aWhile)
 			}
-			s.do(t, s.nodes[1], func(co *object.Service) error { return co.DeleteBucket("b") })
+			s.do(t, s.nodes[1], func(co *session) error { return co.DeleteBucket("b") })
 			s.RunUntil(3*time.Minute, func() bool { return ended })
 			if err != nil || got != size {
 				t.Fatalf("the download was cut after %d of %d bytes: %v", got, size, err)

@@ -6,7 +6,6 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
 )
 
 // closeDelay holds back the request to close a bucket, so that a file can be saved after the deleter's first look.
@@ -75,7 +74,7 @@ func (s *sim) deleteWithoutControl() {
 }
 
 // deleteScratch tells the history that the bucket was empty, if it could be deleted.
-func (s *sim) deleteScratch(co *object.Service) {
+func (s *sim) deleteScratch(co *session) {
 	began := s.clock()
 	err := co.DeleteBucket(scratchBucket)
 	s.Logf("delete bucket %s: %v", scratchBucket, err)

@@ -16,7 +16,7 @@ import (
 func (s *sim) beginDeleting(n *node) (result *error) {
 	s.net.Meddle = delayClosing
 	result = new(errors.New("the deletion has not returned"))
-	s.on(n, func(c *object.Service) { *result = c.DeleteBucket(scratchBucket) })
+	s.on(n, func(c *session) { *result = c.DeleteBucket(scratchBucket) })
 	s.Run(closeDelay / 2)
 	return result
 }
@@ -38,14 +38,14 @@ func TestAClosedBucketIsServedWithoutTheControlPlane(t *testing.T) {
 	for _, n := range s.nodes {
 		s.do(t, n, getOf(scratchBucket, "saved"))
 		s.do(t, n, putOf(scratchBucket, n.name, 50<<10))
-		s.do(t, n, func(c *object.Service) error {
+		s.do(t, n, func(c *session) error {
 			page, err := c.List(scratchBucket, coord.Selection{Prefix: n.name, Limit: 10})
 			if err == nil && len(page.Files) != 1 {
 				t.Errorf("%s lists %v", n.name, page.Files)
 			}
 			return err
 		})
-		if err := s.try(n, func(c *object.Service) error { return c.CreateBucket(scratchBucket) }); !errors.Is(err, object.ErrBucketExists) {
+		if err := s.try(n, func(c *session) error { return c.CreateBucket(scratchBucket) }); !errors.Is(err, object.ErrBucketExists) {
 			t.Errorf("creating the bucket again: %v", err)
 		}
 	}

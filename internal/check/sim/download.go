@@ -12,7 +12,6 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -118,7 +117,7 @@ func (d *downloader) begin(n *node, pause func()) *slowDownload {
 	k, process := d.keys[0], n.process
 	c, download := d.newCall(k, history.Get), &slowDownload{pause: pause, asked: map[fetchID]bool{}}
 	d.active[process] = download
-	d.on(n, func(co *object.Service) {
+	d.on(n, func(co *session) {
 		file, err := s3test.Read(co, k.Bucket, k.Name, s3test.Whole)
 		if err == nil && file.Body != nil {
 			c.Value = d.valueOf(&file.Record)

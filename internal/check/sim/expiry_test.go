@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 )
 
 // Under the old expiry the upload's record needed no new date, and no server remembers that expiry.
@@ -18,7 +19,7 @@ func TestAnUploadOutlastsARestartJustAfterItsExpiryIsLowered(t *testing.T) {
 	const expiry = 40 * time.Second
 	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: 2 * time.Second, ReplaceAfter: time.Hour, UploadExpiry: 168 * time.Hour}, "b")
 	var u record.Upload
-	part := func(co *object.Service) error {
+	part := func(co *session) error {
 		return s3test.WritePart(co, "b", u, 1, object.Write{Body: blob.From(bytes.NewReader([]byte{1})), Size: 1}, record.Meta{})
 	}
 	s.do(t, s.nodes[0], uploadOf("b", 0, &u))
@@ -37,7 +38,7 @@ func TestAnUploadOutlastsARestartJustAfterItsExpiryIsLowered(t *testing.T) {
 	s.Run(expiry / 2)
 	s.do(t, s.nodes[0], part)
 	s.Run(2 * expiry)
-	if err := s.try(s.nodes[0], part); !errors.Is(err, object.ErrNoSuchUpload) {
+	if err := s.try(s.nodes[0], part); !errors.Is(err, upload.ErrNoSuchUpload) {
 		t.Errorf("a part of an idle upload got the error %v", err)
 	}
 }

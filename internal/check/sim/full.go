@@ -7,7 +7,6 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
 )
 
 // The marks of RunFull.
@@ -73,7 +72,7 @@ func (s *sim) fullDrill() {
 func (p *prober) listAll() {
 	for _, bucket := range p.buckets() {
 		p.insist(fmt.Sprint("a listing of ", bucket), func(n *node, done then) {
-			p.on(n, func(co *object.Service) {
+			p.on(n, func(co *session) {
 				which, began := coord.Selection{Limit: 100}, p.clock()
 				page, err := co.List(bucket, which)
 				if err == nil {

@@ -31,7 +31,7 @@ func smallBody(i int) []byte { return bytes.Repeat([]byte{byte(i)}, smallSize) }
 func (s *sim) putSmallFiles(t *testing.T, n *node) {
 	t.Helper()
 	for i := range smallFiles {
-		s.do(t, n, func(c *object.Service) error {
+		s.do(t, n, func(c *session) error {
 			_, err := c.Write(object.Write{Bucket: "b", Key: smallName(i), Body: blob.From(bytes.NewReader(smallBody(i))), Size: smallSize})
 			return err
 		})
@@ -42,7 +42,7 @@ func (s *sim) putSmallFiles(t *testing.T, n *node) {
 func (s *sim) expectSmallFiles(t *testing.T, through ...*node) {
 	t.Helper()
 	for _, n := range through {
-		s.do(t, n, func(c *object.Service) error {
+		s.do(t, n, func(c *session) error {
 			page, err := c.List("b", coord.Selection{Prefix: "small", Limit: 1000})
 			if err != nil || len(page.Files) != smallFiles {
 				return fmt.Errorf("a listing through %s: %d files, error %w", n.name, len(page.Files), err)
@@ -63,7 +63,7 @@ func (s *sim) expectSmallFiles(t *testing.T, through ...*node) {
 }
 
 // readK asks for the bytes of the file "k" too, so that a record without its body does not pass.
-func readK(c *object.Service) error {
+func readK(c *session) error {
 	_, err := s3test.Read(c, "b", "k", s3test.Whole)
 	return err
 }

@@ -15,7 +15,6 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/identity"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/records"
 )
@@ -38,7 +37,7 @@ func newLabelled(t *testing.T, seed uint64, level format.Level) labelled {
 		s.must(s.ledger.BeginAt(level))
 	}
 	s.startNodes()
-	s.must(s.try(s.nodes[0], func(c *object.Service) error { return c.CreateBucket("b") }))
+	s.must(s.try(s.nodes[0], func(c *session) error { return c.CreateBucket("b") }))
 	for i := range 20 {
 		s.do(t, s.nodes[0], putOf("b", fmt.Sprint(i), 20<<10))
 	}
@@ -199,7 +198,7 @@ func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
 	s.expectRefusal(s.asOfFormat2(s.adopt(theirs), "s1"), "holds the config of another cluster")
 
 	for i := range 50 { // the other cluster gets far ahead in its eras
-		other.do(t, theirs, func(c *object.Service) error { return c.CreateBucket(fmt.Sprint("more", i)) })
+		other.do(t, theirs, func(c *session) error { return c.CreateBucket(fmt.Sprint("more", i)) })
 		other.do(t, theirs, putOf("b", fmt.Sprint(i), 20<<10))
 	}
 	other.Run(time.Second)
@@ -231,7 +230,7 @@ func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
 // The two clusters have the same groups and eras, so only the other members can tell whose the blobs are.
 func TestAnOldDiskIsTakenOnlyIfAnotherMemberHasItsBlobs(t *testing.T) {
 	s, other := newLabelled(t, 1, 2), newLabelled(t, 2, 2)
-	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("ahead") })
+	s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket("ahead") })
 	for _, n := range s.nodes {
 		s.kill(n)
 		s.asOfFormat2(n, n.name)

@@ -113,7 +113,7 @@ func TestAnUploadOutlastsALongPauseOfItsServer(t *testing.T) {
 	s := scripted(t, 4, 3*time.Second, "b")
 	writer, ended := s.bystander(), false
 	var err error
-	s.on(writer, func(co *object.Service) {
+	s.on(writer, func(co *session) {
 		body := trickle{bytes.NewReader(make([]byte, size)), writer.process}
 		_, err = co.Write(object.Write{Bucket: "b", Key: "k", Body: blob.From(body), Size: size})
 		ended = true

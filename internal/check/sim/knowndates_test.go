@@ -14,9 +14,9 @@ import (
 func TestWritesOfOtherKeysShareNoFilesSecond(t *testing.T) {
 	s := newSlowWriter(t)
 	var reserved coord.Reservation
-	s.do(t, s.n, func(c *object.Service) (err error) { reserved, err = c.Reserve("b", "k"); return err })
+	s.do(t, s.n, func(c *session) (err error) { reserved, err = c.Reserve("b", "k"); return err })
 	for i := range 600 {
-		s.do(t, s.n, func(c *object.Service) error { _, err := c.Reserve("b", fmt.Sprint("other", i)); return err })
+		s.do(t, s.n, func(c *session) error { _, err := c.Reserve("b", fmt.Sprint("other", i)); return err })
 	}
 	s.do(t, s.n, writeK(object.Write{Reserved: &reserved}))
 	var broken error

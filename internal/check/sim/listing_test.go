@@ -11,7 +11,6 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -96,7 +95,7 @@ func (f *bigFolder) store(from, to int, live bool) {
 		}
 	}
 	for _, n := range f.nodes {
-		f.do(f.t, n, func(*object.Service) error { return n.store.Submit(records.Batch{Merge: batches[n.id]}).Wait() })
+		f.do(f.t, n, func(*session) error { return n.store.Submit(records.Batch{Merge: batches[n.id]}).Wait() })
 	}
 }
 
@@ -104,7 +103,7 @@ func (f *bigFolder) store(from, to int, live bool) {
 func (f *bigFolder) page(n *node, s coord.Selection, first int) {
 	f.t.Helper()
 	f.requests, f.entries = 0, 0
-	f.do(f.t, n, func(c *object.Service) error {
+	f.do(f.t, n, func(c *session) error {
 		page, err := c.List("b", s)
 		for i, file := range page.Files {
 			if file.Name != folderName(first+i) {
@@ -174,7 +173,7 @@ func TestAListingPassesDeletedFilesWithAnOwnerPaused(t *testing.T) {
 func TestAListingStopsWhenItsClientHasGone(t *testing.T) {
 	f := newBigFolder(t, 4)
 	f.store(0, 30_000, false)
-	err := f.try(f.outsider(), func(c *object.Service) error {
+	err := f.try(f.outsider(), func(c *session) error {
 		_, err := c.List("b", coord.Selection{Limit: 1, Abandoned: func() bool { return f.requests > 0 }})
 		return err
 	})

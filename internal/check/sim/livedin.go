@@ -88,7 +88,7 @@ func (f *fleet) fillUp() {
 	for f.Err() == nil && f.usedShare() < fullness {
 		w := object.Write{Bucket: oldBucket, Key: fmt.Sprint(f.oldFiles), Size: oldFileSize}
 		w.Body = &body{value: firstOldValue + history.Value(f.oldFiles), size: oldFileSize}
-		f.succeed(fmt.Sprintf("a write at %.0f%% full", 100*f.usedShare()), func(co *object.Service) error {
+		f.succeed(fmt.Sprintf("a write at %.0f%% full", 100*f.usedShare()), func(co *session) error {
 			_, err := co.Write(w)
 			return err
 		})
@@ -97,7 +97,7 @@ func (f *fleet) fillUp() {
 }
 
 // succeed runs a request of a calm cluster, and waits for it.
-func (f *fleet) succeed(what string, request func(*object.Service) error) {
+func (f *fleet) succeed(what string, request func(*session) error) {
 	n, err := f.coordinator(nil), error(Stuck)
 	n.process.Do(settleLimit, func() { err = request(n.coord) })
 	if err != nil {
@@ -134,7 +134,7 @@ func (f *fleet) checkOldFiles() {
 	for i := 0; i < f.oldFiles && f.Err() == nil; i++ {
 		got := &verifier{value: firstOldValue + history.Value(i)}
 		var blobs []record.Blob
-		f.succeed("a read of old file "+fmt.Sprint(i), func(co *object.Service) error {
+		f.succeed("a read of old file "+fmt.Sprint(i), func(co *session) error {
 			file, err := s3test.Read(co, oldBucket, fmt.Sprint(i), s3test.Whole)
 			if err == nil {
 				blobs = file.Blobs

@@ -15,10 +15,11 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 )
 
-// upload is a multipart upload. Its parts, in order, hold the bytes of one put.
-type upload struct {
+// multipart is a multipart upload. Its parts, in order, hold the bytes of one put.
+type multipart struct {
 	record.Upload
 	key     *key
 	content history.Value
@@ -38,28 +39,28 @@ const draftETag = "draft"
 
 var errDraft = errors.New("a draft is the latest part")
 
-func (u *upload) String() string { return fmt.Sprintf("upload %v to %v", u.content, u.key.Key) }
+func (u *multipart) String() string { return fmt.Sprintf("upload %v to %v", u.content, u.key.Key) }
 
 // step makes one request of an upload on any server, and again if it fails. An upload whose server dies is abandoned.
-func (s *sim) step(u *upload, what string, request func(*node, *object.Service) error, next func()) {
+func (s *sim) step(u *multipart, what string, request func(*node, *session) error, next func()) {
 	n := s.coordinator(nil)
 	if n == nil {
 		return
 	}
-	s.on(n, func(co *object.Service) {
+	s.on(n, func(co *session) {
 		err := request(n, co)
 		s.Logf("%s: %v: %s: %v", n.name, u, what, err)
 		if err == nil {
 			next()
-		} else if !errors.Is(err, object.ErrNoSuchUpload) {
+		} else if !errors.Is(err, upload.ErrNoSuchUpload) {
 			s.during(retryAfter, func() { s.step(u, what, request, next) })
 		}
 	})
 }
 
 // beginUpload creates an upload and sends its parts, all at once and some after a draft. Then it calls sent.
-func (s *sim) beginUpload(k *key, sent func(*upload)) {
-	u := &upload{key: k, content: history.Value(1<<20 + len(s.uploads)), Upload: record.Upload{File: k.Name}}
+func (s *sim) beginUpload(k *key, sent func(*multipart)) {
+	u := &multipart{key: k, content: history.Value(1<<20 + len(s.uploads)), Upload: record.Upload{File: k.Name}}
 	s.uploads = append(s.uploads, u)
 	for offset := int64(0); len(u.parts) == 0 || s.Chance(0.5); offset += u.parts[len(u.parts)-1].size {
 		p := &part{offset: offset, size: s.Int64N(world.Pick[int64](s.World, 1, 100, 100, 100, 2*record.InlineLimit))}
@@ -69,7 +70,7 @@ func (s *sim) beginUpload(k *key, sent func(*upload)) {
 		u.parts = append(u.parts, p)
 	}
 	left := len(u.parts)
-	s.step(u, "create", func(_ *node, co *object.Service) (err error) {
+	s.step(u, "create", func(_ *node, co *session) (err error) {
 		u.ID, err = co.CreateUpload(k.Bucket, k.Name, nil, nil)
 		return err
 	}, func() {
@@ -91,9 +92,9 @@ func (s *sim) beginUpload(k *key, sent func(*upload)) {
 	})
 }
 
-func (s *sim) sendPart(u *upload, i int, draft bool, next func()) {
+func (s *sim) sendPart(u *multipart, i int, draft bool, next func()) {
 	p := u.parts[i]
-	s.step(u, fmt.Sprintf("part %d, draft %v", i+1, draft), func(n *node, co *object.Service) error {
+	s.step(u, fmt.Sprintf("part %d, draft %v", i+1, draft), func(n *node, co *session) error {
 		b, meta := &body{value: u.content, offset: p.offset, size: p.offset + p.size, rt: n.process}, record.Meta{}
 		if draft {
 			b.value, meta.ETag = history.Garbled, draftETag
@@ -108,9 +109,9 @@ func (s *sim) sendPart(u *upload, i int, draft bool, next func()) {
 }
 
 // endUpload sends Completes and Aborts that race with each other, or none, which leaves the upload to expire.
-func (s *sim) endUpload(u *upload, within time.Duration) {
+func (s *sim) endUpload(u *multipart, within time.Duration) {
 	at := s.Between(0, within)
-	later := func(request func(*node, *upload)) {
+	later := func(request func(*node, *multipart)) {
 		s.during(at+world.Pick(s.World, 0, s.UpTo(20*s.syncTime), s.UpTo(s.long)), func() {
 			if n := s.coordinator(nil); n != nil {
 				request(n, u)
@@ -126,7 +127,7 @@ func (s *sim) endUpload(u *upload, within time.Duration) {
 }
 
 // assemble checks that the store still has every part that it acknowledged, and of each number the one that was sent last.
-func (s *sim) assemble(u *upload, stored []object.Part) (parts []record.Part, err error) {
+func (s *sim) assemble(u *multipart, stored []upload.Part) (parts []record.Part, err error) {
 	if len(stored) != len(u.parts) {
 		s.failf(Uploads, "%v has %d of its %d parts", u, len(stored), len(u.parts))
 		return nil, errDraft
@@ -143,16 +144,16 @@ func (s *sim) assemble(u *upload, stored []object.Part) (parts []record.Part, er
 	return parts, err
 }
 
-func (s *sim) complete(n *node, u *upload) {
+func (s *sim) complete(n *node, u *multipart) {
 	if !s.mayWrite(u.key) {
 		return
 	}
 	c, process, last := s.newWrite(u.key, false, s.Chance(s.pConditional)), n.process, u.parts[len(u.parts)-1]
 	c.content, c.size, c.writers = u.content, last.offset+last.size, []*node{n}
 	u.completes = append(u.completes, c)
-	req := object.Completion{
+	req := upload.Completion{
 		Bucket: u.key.Bucket, Upload: u.Upload, ETag: "assembled", If: s.condition(c),
-		Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
+		Assemble: func(_ []record.Header, stored []upload.Part) ([]record.Part, record.Meta, error) {
 			parts, err := s.assemble(u, stored)
 			return parts, record.Meta{ETag: "assembled", Headers: []record.Header{{Value: etag(c.Value)}}}, err
 		},
@@ -161,7 +162,7 @@ func (s *sim) complete(n *node, u *upload) {
 			return s.storming && s.Chance(0.15) // so that claims are given back, some while a rival is at work
 		},
 	}
-	s.on(n, func(co *object.Service) {
+	s.on(n, func(co *session) {
 		s.Logf("%s: complete %v as %v", n.name, u, writeText{c})
 		bucket, began := s.bucketID(u.key), s.Steps()
 		file, err := co.Complete(req)
@@ -192,13 +193,13 @@ func (s *sim) complete(n *node, u *upload) {
 	})
 }
 
-func (s *sim) abort(n *node, u *upload) {
-	s.on(n, func(co *object.Service) {
+func (s *sim) abort(n *node, u *multipart) {
+	s.on(n, func(co *session) {
 		s.Logf("%s: abort %v", n.name, u)
 		err := co.Abort(u.key.Bucket, u.Upload)
 		s.Logf("%s: abort %v: %v", n.name, u, err)
 		s.reachIf(uploadAborted, err == nil)
-		s.reachIf(abortLost, errors.Is(err, object.ErrNoSuchUpload) && u.completed)
+		s.reachIf(abortLost, errors.Is(err, upload.ErrNoSuchUpload) && u.completed)
 		u.aborted = u.aborted || err == nil
 	})
 }
@@ -223,15 +224,15 @@ func (s *sim) checkUploads() error {
 func (p *prober) sweepUploads() {
 	for _, bucket := range p.buckets() {
 		p.insist("a listing of uploads", func(n *node, done then) {
-			p.on(n, func(co *object.Service) {
+			p.on(n, func(co *session) {
 				// One that is aborted while the listing runs may be in it.
-				aborted := slices.DeleteFunc(slices.Clone(p.uploads), func(u *upload) bool { return !u.aborted })
+				aborted := slices.DeleteFunc(slices.Clone(p.uploads), func(u *multipart) bool { return !u.aborted })
 				open, err := co.Uploads(bucket, "", record.Upload{}, math.MaxUint16)
 				for _, o := range open {
-					if slices.ContainsFunc(aborted, func(u *upload) bool { return u.Upload == o.Upload }) {
+					if slices.ContainsFunc(aborted, func(u *multipart) bool { return u.Upload == o.Upload }) {
 						p.failf(Uploads, "an aborted upload to %s is listed", o.File)
 					} else if o.ID.Created().After(p.Now()) || p.renewedAhead(bucket, o.Upload) {
-						p.on(n, func(co *object.Service) { _ = co.Abort(bucket, o.Upload) }) // if it fails, tidy does
+						p.on(n, func(co *session) { _ = co.Abort(bucket, o.Upload) }) // if it fails, tidy does
 					}
 				}
 				p.reachIf(uploadLeft, len(open) > 0)
@@ -257,7 +258,7 @@ func (s *sim) renewedAhead(bucket string, u record.Upload) bool {
 // copy writes one key's bytes to another, as the S3 front end does: a read, and then a write of what it brought.
 func (s *sim) copy(n *node, from, to *key) {
 	read, process := s.newCall(from, history.Get), n.process
-	s.on(n, func(co *object.Service) {
+	s.on(n, func(co *session) {
 		file, err := s3test.Read(co, from.Bucket, from.Name, s3test.Whole)
 		if err != nil {
 			return

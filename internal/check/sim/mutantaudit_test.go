@@ -7,7 +7,7 @@ func auditMutants() []scriptedMutant {
 	const census, wrong = "server/blob/census.go", "verdict: "
 	return []scriptedMutant{
 		{"lost-without-a-second-read", "check/sim", "TestAFileThatIsReplacedUnderAReaderIsNotLost", wrong,
-			one("server/object/lost.go", "s.unchanged(file); !same {", "s.unchanged(file); !same && false {")},
+			one("server/object/lost.go", "l.Unchanged(file); !same {", "l.Unchanged(file); !same && false {")},
 		{"lost-by-two-holders", "check/sim", "TestAFileIsNotLostWhileAHolderIsSilent", wrong,
 			one(census, "!count.unsure &&", "len(count.lacking) >= config.Quorum &&")},
 		{"lost-under-an-incomplete-epoch", "check/sim", "TestAFileIsNotLostWhileAFormerHolderIsSilent", wrong, one(census, "cfg.Group(extents[i].Blob.ID.Group()).IsComplete() && ", "")},

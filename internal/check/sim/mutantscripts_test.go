@@ -60,7 +60,7 @@ func scriptedMutants() []scriptedMutant {
 		{"list-trusts-the-new-owners", "check/sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",
 			one("server/coord/candidates.go", " && config.Covered(r.windows, t.holders)", "")},
 		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
-		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/object/claims.go", "_, _ = c.renew()", "")},
+		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/quota/claims.go", "_, _ = c.renew()", "")},
 
 		{"complete-without-bodies", "check/sim", "TestAMoveToTwoFullServersSettlesAndServes", "the floor rose although",
 			one("server/handover/finish.go", "if !h.hasBytes(a) {", "if false {")},
@@ -94,7 +94,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/handover/heal.go", "return h.Displace(e.Key, e.Record.Version, scanTimeout)", "return nil")},
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
-			one("server/object/uploadclaim.go", "case held.alone && !inDoubt:", "case true:")},
+			one("server/upload/claim.go", "case held.alone && !inDoubt:", "case true:")},
 		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.* 1048577 bytes in all, <nil>`,
 			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
 	})

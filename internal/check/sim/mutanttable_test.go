@@ -122,9 +122,9 @@ func restartMutants() []mutant {
 func multipartMutants() []mutant {
 	return []mutant{
 		{"abort-ignores-the-claim", safety, usual, one("proto/record/multipart.go", `return state.Meta.ETag != ""`, "return false")},
-		{"complete-outlives-its-upload", safety, usual, one("server/object/complete.go", "return m.stillHolds(held)", "return nil")},
-		{"tidy-ignores-the-manifest", safety, usual, one("server/object/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
-		{"tidy-before-the-upload-ends", safety, usual, one("server/object/tidy.go", "if state.Live {\n\t\tif !s.Expired(", "if false {\n\t\tif !s.Expired(")},
+		{"complete-outlives-its-upload", safety, usual, one("server/upload/complete.go", "return m.stillHolds(held)", "return nil")},
+		{"tidy-ignores-the-manifest", safety, usual, one("server/upload/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Version.IsZero()")},
+		{"tidy-before-the-upload-ends", safety, usual, one("server/upload/tidy.go", "if state.Live {\n\t\tif !s.Expired(", "if false {\n\t\tif !s.Expired(")},
 		{"internal-names-listed", safety, usual, one("server/owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
 		{"uploads-never-tidied", liveness, usual, one("server/reclaim/records.go", "if needed || w.done {", "if needed || true {")},
 	}
@@ -133,12 +133,12 @@ func multipartMutants() []mutant {
 // teamMutants break the promises of docs/operate/teams.md.
 func teamMutants() []mutant {
 	return []mutant{
-		{"teams-right-goes-by-name", teams, usual, one("server/object/access.go", "key.RightOn(b) < needed",
+		{"teams-right-goes-by-name", teams, usual, one("server/access/access.go", "key.RightOn(b) < needed",
 			"key.RightOn(b) < needed && (b == nil || b.ID <= 2)")},
-		{"teams-key-checked-only-at-the-door", teams, usual, one("server/object/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
-		{"teams-configs-never-compared", teams, usual, one("server/object/recency.go", "case left > recentFor/2:", "case true:")},
+		{"teams-key-checked-only-at-the-door", teams, usual, one("server/access/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
+		{"teams-configs-never-compared", teams, usual, one("server/access/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1, Records:", "sizeRow{Files: 1, Bytes: r.Size, Records:")},
-		{"teams-writes-under-way-ignored", teams, usual, one("server/object/quota.go", ".minus(rivals)", ".minus(rivals.minus(rivals))")},
-		{"teams-replacement-counts-in-full", teams, usual, one("server/object/quota.go", "if present.Live {", "if present.Live && false {")},
+		{"teams-writes-under-way-ignored", teams, usual, one("server/quota/quota.go", ".minus(rivals)", ".minus(rivals.minus(rivals))")},
+		{"teams-replacement-counts-in-full", teams, usual, one("server/quota/quota.go", "if present.Live {", "if present.Live && false {")},
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/identity"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
@@ -46,7 +45,7 @@ type node struct {
 	process *world.Process
 	store   *records.Store
 	pieces  *pieces.Store
-	coord   *object.Service
+	coord   *session
 	leave   func()
 	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
 	seen map[config.ServerID]wire.Sender
@@ -145,7 +144,7 @@ func (s *sim) boot(n *node) {
 		if err := srv.Boot(); err != nil {
 			s.exit(n, err)
 		}
-		n.coord, n.leave = srv.Objects(), srv.Leave
+		n.coord, n.leave = &session{Service: srv.Objects(), Multipart: srv.Uploads()}, srv.Leave
 		if s.ownClocks {
 			n.coord.Records.Now = p.Now
 		}

@@ -25,7 +25,7 @@ func TestWithNoStallAConditionalWriteLearnsItsOutcome(t *testing.T) {
 	s.net.Meddle = func(p *world.Packet) { p.Delay += s.Between(0, world.Pick(s.World, 0, 0, 2*ms, 15*ms)) }
 	outcomes := map[string]int{}
 	for _, n := range s.nodes[:4] {
-		s.on(n, func(service *object.Service) {
+		s.on(n, func(service *session) {
 			for {
 				env.Sleep(n.process, s.Between(0, 20*ms))
 				outcomes[s.swapOrDelete(service, world.Pick(s.World, 100, record.InlineLimit+1), s.Chance(0.5))]++
@@ -68,7 +68,7 @@ func TestAConditionalWriteKeepsItsBallotAtABoundary(t *testing.T) {
 }
 
 // swapOrDelete reads the key, replaces what it found or deletes it, and returns the outcome.
-func (s *sim) swapOrDelete(service *object.Service, size int, reserve bool) string {
+func (s *sim) swapOrDelete(service *session, size int, reserve bool) string {
 	found, err := service.Records.Get(coord.Named("b", "k"), false)
 	if err != nil {
 		return err.Error()

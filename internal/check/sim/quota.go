@@ -11,7 +11,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/quota"
 )
 
 const (
@@ -51,7 +51,7 @@ func (s *sim) setQuota(q config.Quota) {
 func (p *prober) checkUsage() {
 	for _, bucket := range p.buckets() {
 		p.insist("an exact count of "+bucket, func(n *node, done then) {
-			p.on(n, func(co *object.Service) {
+			p.on(n, func(co *session) {
 				u, err := co.Usage(bucket)
 				p.Logf("%s: usage of %s: %+v, error %v", n.name, bucket, u, err)
 				counted := err == nil && u.Certainty == wire.Counted
@@ -213,11 +213,11 @@ func (s *sim) drawChange(k *key, room int64) *change {
 }
 
 // checkQuota checks a round against docs/operate/teams.md. The history checks that a refused write changed nothing.
-func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, servers int) {
+func (s *sim) checkQuota(set, base, before config.Quota, changes []*change, servers int) {
 	after, fits := s.held(filesBucket), make([]int, len(changes))
 	limits := []func(config.Quota) int64{func(q config.Quota) int64 { return q.Files }, func(q config.Quota) int64 { return q.Bytes }}
 	for _, of := range limits {
-		limit, most := of(quota), of(before)
+		limit, most := of(set), of(before)
 		for _, c := range changes {
 			most += max(of(c.needs())+of(config.Quota{Bytes: c.lingers}), 0)
 		}
@@ -231,16 +231,16 @@ func (s *sim) checkQuota(quota, base, before config.Quota, changes []*change, se
 			continue
 		}
 		if margin := max(limit, min(of(base), of(before))) + limit/100; of(after) > margin {
-			s.failf(Quota, "writes through %d servers took a bucket from %+v to %+v, under a quota of %+v", servers, before, after, quota)
+			s.failf(Quota, "writes through %d servers took a bucket from %+v to %+v, under a quota of %+v", servers, before, after, set)
 		}
 		s.reachIf(withinMargin, of(after) > max(limit, of(before)))
 		s.reachIf(shrunkOverQuota, of(before) > limit && of(after) < of(before))
 	}
-	s.checkSomeoneWon(quota, before, changes, servers)
+	s.checkSomeoneWon(set, before, changes, servers)
 	for i, c := range changes {
-		s.reachIf(refusedWhenCalm, errors.Is(c.err, object.ErrOverQuota))
-		if c.err != nil && !c.outwaited && (fits[i] == len(limits) || !errors.Is(c.err, object.ErrOverQuota)) {
-			s.failf(Quota, "%v adds %+v to %+v, under a quota of %+v, and got: %v", writeText{c.call}, c.adds, before, quota, c.err)
+		s.reachIf(refusedWhenCalm, errors.Is(c.err, quota.ErrOverQuota))
+		if c.err != nil && !c.outwaited && (fits[i] == len(limits) || !errors.Is(c.err, quota.ErrOverQuota)) {
+			s.failf(Quota, "%v adds %+v to %+v, under a quota of %+v, and got: %v", writeText{c.call}, c.adds, before, set, c.err)
 		}
 	}
 }

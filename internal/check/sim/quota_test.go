@@ -13,7 +13,7 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/quota"
 )
 
 // commandAndRun gives an operator's command, and lets some time pass.
@@ -45,7 +45,7 @@ func (s *sim) nonOwners() []*node {
 
 func (s *sim) usageThrough(t *testing.T, n *node) (u wire.BucketUsage) {
 	t.Helper()
-	s.do(t, n, func(c *object.Service) (err error) { u, err = c.Usage("b"); return err })
+	s.do(t, n, func(c *session) (err error) { u, err = c.Usage("b"); return err })
 	return u
 }
 
@@ -73,7 +73,7 @@ func TestASplitBucketKeepsToItsQuotaWhileItMoves(t *testing.T) {
 	put := func() {
 		if err := s.try(s.nodes[0], putOf("b", fmt.Sprint(stored), 10)); err == nil {
 			stored++
-		} else if !errors.Is(err, object.ErrOverQuota) {
+		} else if !errors.Is(err, quota.ErrOverQuota) {
 			t.Fatal(err)
 		}
 	}
@@ -100,7 +100,7 @@ func TestAFullBucketTakesNoWriteWhileItsCountIsSlow(t *testing.T) {
 	n := s.nonOwners()[0]
 	slowUntil := s.Now().Add(5 * time.Second)
 	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Request.Measure != nil && s.Now().Before(slowUntil) }
-	if err := s.try(n, putOf("b", "more", 10)); !errors.Is(err, object.ErrOverQuota) {
+	if err := s.try(n, putOf("b", "more", 10)); !errors.Is(err, quota.ErrOverQuota) {
 		t.Errorf("a second file got the error %v", err)
 	}
 }
@@ -119,9 +119,9 @@ func TestRacingOverwritesKeepToTheQuota(t *testing.T) {
 		}
 	}
 	// Any of these may be refused.
-	s.on(shrinker, func(c *object.Service) { _ = putOf("b", "a", 1)(c) })
+	s.on(shrinker, func(c *session) { _ = putOf("b", "a", 1)(c) })
 	s.Run(15 * ms)
-	s.on(replacer, func(c *object.Service) { _ = putOf("b", "a", size)(c) })
+	s.on(replacer, func(c *session) { _ = putOf("b", "a", size)(c) })
 	s.Run(50 * ms)
 	_ = s.try(quick, putOf("b", "b", size))
 	s.Run(5 * time.Second)
@@ -140,7 +140,7 @@ func TestAWriteThatStallsKeepsToTheQuota(t *testing.T) {
 			p.Delay, sent = p.Delay+5*time.Second, true
 		}
 	}
-	s.on(stalled, func(c *object.Service) { _ = putOf("b", "first", 10)(c) }) // either may be refused
+	s.on(stalled, func(c *session) { _ = putOf("b", "first", 10)(c) }) // either may be refused
 	s.awaitOrFail(t, "the commit", func() bool { return sent })
 	stalled.process.Pause()
 	s.Run(4 * time.Second)
@@ -162,7 +162,7 @@ func TestAWriteThatResumesTakesItsRoomAgain(t *testing.T) {
 				p.Reset, sent = true, true
 			}
 		}
-		s.on(stalled, func(c *object.Service) { outcome = putOf("b", "first", 10)(c) })
+		s.on(stalled, func(c *session) { outcome = putOf("b", "first", 10)(c) })
 		s.awaitOrFail(t, "the commit", func() bool { return sent })
 		stalled.process.Pause()
 		s.Run(5 * time.Second)
@@ -189,7 +189,7 @@ func TestAWriteWhoseServerDiesKeepsToTheQuota(t *testing.T) {
 		}
 		p.Lost = p.Lost || p.Request.Scan != nil
 	}
-	s.on(dying, func(c *object.Service) { _ = putOf("b", "first", 10)(c) })
+	s.on(dying, func(c *session) { _ = putOf("b", "first", 10)(c) })
 	s.awaitOrFail(t, "the commit", func() bool { return sent })
 	s.Run(10 * ms)
 	s.kill(dying)
@@ -213,7 +213,7 @@ func TestAClaimOutlastsARestartOfItsKeepers(t *testing.T) {
 		}
 		p.Reset = p.Reset || sent && p.Request.Claim != nil && p.From == slow.name
 	}
-	s.on(slow, func(c *object.Service) { _ = putOf("b", "first", 10)(c) }) // either may be refused
+	s.on(slow, func(c *session) { _ = putOf("b", "first", 10)(c) }) // either may be refused
 	s.awaitOrFail(t, "the commit", func() bool { return sent })
 	for _, id := range keepers {
 		s.kill(s.node(id))
@@ -232,7 +232,7 @@ func TestSteadyReplacementsKeepOutNoFileThatFits(t *testing.T) {
 	s.do(t, s.nodes[0], putOf("b", "a", 10_000))
 	saving := true
 	for _, n := range slices.Concat(s.nodes, s.nodes) {
-		s.on(n, func(c *object.Service) {
+		s.on(n, func(c *session) {
 			for saving {
 				if err := putOf("b", "a", 10_000)(c); err != nil {
 					t.Error(err)
@@ -264,7 +264,7 @@ func TestAClaimOutlastsAHandoverOfItsKeepers(t *testing.T) {
 		}
 		p.Lost = sent && p.Request.Claim != nil && p.From == stalled.name && s.Now().Before(heldUntil)
 	}
-	s.on(stalled, func(c *object.Service) { _ = putOf("b", name, 10)(c) }) // either may be refused
+	s.on(stalled, func(c *session) { _ = putOf("b", name, 10)(c) }) // either may be refused
 	s.awaitOrFail(t, "the commit", func() bool { return sent })
 	s.commandAndRun(t, 0, func(c *admin.Client) error {
 		_, err := c.Move(api.Move{From: s.node(keepers.Last().Owners[0]).name, Replace: 3})
@@ -320,7 +320,7 @@ func TestAStalledRecordKeepsToTheQuotaThoughItsKeepersRestart(t *testing.T) {
 			p.Delay, sent = p.Delay+8*time.Second, true
 		}
 	}
-	s.on(stalled, func(c *object.Service) { _ = putOf("b", name, 10)(c) }) // either may be refused
+	s.on(stalled, func(c *session) { _ = putOf("b", name, 10)(c) }) // either may be refused
 	s.awaitOrFail(t, "the commit", func() bool { return sent })
 	stalled.process.Pause()
 	for _, id := range keepers.Last().Owners {

@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 )
@@ -172,8 +173,8 @@ func TestAReleaseIsRepeatedUntilEveryMemberHasAnswered(t *testing.T) {
 }
 
 // uploadOf returns a call that begins an upload of "k" and sends parts of three blobs each.
-func uploadOf(bucket string, parts uint16, u *record.Upload) func(*object.Service) error {
-	return func(co *object.Service) (err error) {
+func uploadOf(bucket string, parts uint16, u *record.Upload) func(*session) error {
+	return func(co *session) (err error) {
 		const size = 2*record.MaxBlobSize + 1
 		u.File = "k"
 		u.ID, err = co.CreateUpload(bucket, u.File, nil, nil)
@@ -196,7 +197,7 @@ func (s *sim) mustComeClean(t *testing.T) {
 func TestTheUnfinishedUploadsOfADeletedBucketGo(t *testing.T) {
 	s := scripted(t, 5, time.Hour, "other", "b")
 	s.do(t, s.nodes[0], uploadOf("b", 1, new(record.Upload)))
-	s.do(t, s.nodes[0], func(co *object.Service) error { return co.DeleteBucket("b") })
+	s.do(t, s.nodes[0], func(co *session) error { return co.DeleteBucket("b") })
 	if s.noGarbage() == nil {
 		t.Fatal("the test needs the bucket to leave blobs behind")
 	}
@@ -221,14 +222,14 @@ func (c *slowClient) Write(p []byte) (int, error) {
 // The file is replaced as the download begins. Its route moves, and a new owner restarts.
 func TestAMovingDownloadOutlastsItsFile(t *testing.T) {
 	const size = 4 * (2*record.MaxBlobSize + 1)
-	for name, store := range map[string]func(*object.Service) error{
+	for name, store := range map[string]func(*session) error{
 		"whole": putOf("b", "k", size),
-		"parts": func(co *object.Service) error {
+		"parts": func(co *session) error {
 			var u record.Upload
 			if err := uploadOf("b", 4, &u)(co); err != nil {
 				return err
 			}
-			_, err := co.Complete(object.Completion{Bucket: "b", Upload: u, ETag: "e", Assemble: allParts})
+			_, err := co.Complete(upload.Completion{Bucket: "b", Upload: u, ETag: "e", Assemble: allParts})
 			return err
 		},
 	} {
@@ -239,7 +240,7 @@ func TestAMovingDownloadOutlastsItsFile(t *testing.T) {
 			var got int64
 			var err error
 			began, ended := false, false
-			s.on(reader, func(co *object.Service) {
+			s.on(reader, func(co *session) {
 				var file *s3test.File
 				file, err = s3test.Read(co, "b", "k", s3test.Whole)
 				if err == nil {
@@ -269,7 +270,7 @@ func TestAMovingDownloadOutlastsItsFile(t *testing.T) {
 	}
 }
 
-func allParts(_ []record.Header, stored []object.Part) (parts []record.Part, _ record.Meta, _ error) {
+func allParts(_ []record.Header, stored []upload.Part) (parts []record.Part, _ record.Meta, _ error) {
 	for _, p := range stored {
 		parts = append(parts, p.Part)
 	}

@@ -9,7 +9,6 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
@@ -31,7 +30,7 @@ func newSwept(t *testing.T, files int, settings config.Settings) swept {
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}}), t}
 	s.startControlPlane()
 	s.startNodes()
-	s.do(t, s.nodes[0], func(co *object.Service) error { return co.CreateBucket("b") })
+	s.do(t, s.nodes[0], func(co *session) error { return co.CreateBucket("b") })
 	s.each(files, smallestBlob)
 	return s
 }
@@ -151,7 +150,7 @@ func TestASweepThatIsHeldUpIsReportedAsLate(t *testing.T) {
 // Floors rise and the stores keep up. Only the walk that ends expired uploads gets no answers, as under overload.
 func TestALoopThatLagsIsReportedAsLate(t *testing.T) {
 	s := newSwept(t, 0, config.Settings{RenewEvery: time.Hour, EraseWithin: 20 * time.Second, UploadExpiry: time.Second})
-	s.do(t, s.nodes[0], func(co *object.Service) error { return co.CreateBucket("parts") })
+	s.do(t, s.nodes[0], func(co *session) error { return co.CreateBucket("parts") })
 	s.do(t, s.nodes[0], uploadOf("parts", 1, new(record.Upload)))
 	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Request.Query != nil }
 	s.Run(15 * time.Second)

@@ -12,7 +12,6 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -69,7 +68,7 @@ func inZones(t *testing.T, servers, zones int) *sim {
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
 	s.startControlPlane()
 	s.startNodes()
-	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("b") })
+	s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket("b") })
 	return s
 }
 

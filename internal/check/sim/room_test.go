@@ -8,7 +8,6 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
 )
 
 const roomFile = 100 << 10
@@ -37,7 +36,7 @@ func TestOverwritesNeverFailForRoom(t *testing.T) {
 			}
 			running := writers
 			for w := range writers {
-				s.on(s.nodes[w%len(s.nodes)], func(co *object.Service) {
+				s.on(s.nodes[w%len(s.nodes)], func(co *session) {
 					for i := range rounds * filesEach {
 						if err := putOf("b", fmt.Sprint(w, "-", i%filesEach), roomFile)(co); err != nil {
 							t.Errorf("put %d of writer %d: %v", i, w, err)

@@ -6,7 +6,6 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
-	"baton.example/baton/internal/server/object"
 )
 
 // Each test here is the proof that one rule is needed: mutantscripts_test.go breaks the rule, and the test must fail.
@@ -188,7 +187,7 @@ func TestAnOldValueUnderAHighVersionReleasesNoBlob(t *testing.T) {
 
 	rival := s.outsider()
 	s.block(queries().from(rival).to(a))
-	s.do(t, rival, func(co *object.Service) error { return co.Records.Displace(s.storedKey(), lone, aWhile) })
+	s.do(t, rival, func(co *session) error { return co.Records.Displace(s.storedKey(), lone, aWhile) })
 	s.until("displacing the lone record", func() bool { return s.valueOf(s.shows(a)) == old.Value })
 
 	slowRound := s.block(queries().from(writer))

@@ -10,13 +10,13 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 	"baton.example/baton/internal/store/records"
 )
 
-func (s restorable) partsOf(u record.Upload) (parts []object.Part) {
+func (s restorable) partsOf(u record.Upload) (parts []upload.Part) {
 	s.t.Helper()
-	s.do(s.t, s.nodes[0], func(c *object.Service) (err error) {
+	s.do(s.t, s.nodes[0], func(c *session) (err error) {
 		parts, _, err = c.Parts("b", u, 0, 10)
 		return err
 	})
@@ -44,9 +44,9 @@ func TestNoPartIsTidiedAwayWhileItsRouteIsRestored(t *testing.T) {
 	u.ID = record.NewUploadID(s.Now(), 1)
 	part.Key.Name = u.PartName(stored)
 	for _, n := range s.nodes {
-		s.do(t, n, func(*object.Service) error { return n.store.Submit(records.Batch{Merge: []record.Entry{part}}).Wait() })
+		s.do(t, n, func(*session) error { return n.store.Submit(records.Batch{Merge: []record.Entry{part}}).Wait() })
 	}
-	tidy := func(c *object.Service) error { return c.Tidy(1, u) }
+	tidy := func(c *session) error { return c.Multipart.Tidy(1, u) }
 	err := s.try(s.nodes[1], tidy)
 	if !s.recordOf(s.nodes[1].store, part.Key).Live {
 		t.Fatalf("the part is gone; tidying said %v", err)
@@ -76,11 +76,11 @@ func TestACompleteRefusesAPartThatASalvageHasLost(t *testing.T) {
 	}
 	s.restore(lost...)
 	s.salvage()
-	err := s.try(s.nodes[0], func(c *object.Service) error {
-		_, err := c.Complete(object.Completion{Bucket: "b", Upload: u, ETag: "e", Assemble: allParts})
+	err := s.try(s.nodes[0], func(c *session) error {
+		_, err := c.Complete(upload.Completion{Bucket: "b", Upload: u, ETag: "e", Assemble: allParts})
 		return err
 	})
-	if !errors.Is(err, object.ErrPartLost) {
+	if !errors.Is(err, upload.ErrPartLost) {
 		t.Errorf("the Complete: %v", err)
 	}
 	s.do(t, s.nodes[0], getOf("b", "k"))

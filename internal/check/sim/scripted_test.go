@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/upload"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -40,26 +41,26 @@ func scriptedAt(t *testing.T, level format.Level, servers int, settings config.S
 	}
 	s.startNodes()
 	for _, b := range buckets {
-		s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket(b) })
+		s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket(b) })
 	}
 	return s
 }
 
-func (s *sim) try(n *node, f func(*object.Service) error) error {
+func (s *sim) try(n *node, f func(*session) error) error {
 	err := errors.New("stuck")
 	n.process.Do(time.Minute, func() { err = f(n.coord) })
 	return errors.Join(err, s.Err())
 }
 
-func (s *sim) do(t *testing.T, n *node, f func(*object.Service) error) {
+func (s *sim) do(t *testing.T, n *node, f func(*session) error) {
 	t.Helper()
 	if err := s.try(n, f); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func putOf(bucket, name string, size int) func(*object.Service) error {
-	return func(c *object.Service) error {
+func putOf(bucket, name string, size int) func(*session) error {
+	return func(c *session) error {
 		w := object.Write{Bucket: bucket, Key: name}
 		if size >= 0 {
 			w.Body, w.Size = blob.From(bytes.NewReader(make([]byte, size))), int64(size)
@@ -69,8 +70,8 @@ func putOf(bucket, name string, size int) func(*object.Service) error {
 	}
 }
 
-func getOf(bucket, name string) func(*object.Service) error {
-	return func(c *object.Service) error { _, err := c.Read(object.Read{Bucket: bucket, Key: name}); return err }
+func getOf(bucket, name string) func(*session) error {
+	return func(c *session) error { _, err := c.Read(object.Read{Bucket: bucket, Key: name}); return err }
 }
 
 // planMove plans to replace one owner of bucket "b" much later. It returns an owner that stays, and the planned one.
@@ -209,8 +210,8 @@ func TestBusyHoldersAreNotFloodedWithTheSameBlob(t *testing.T) {
 }
 
 // With so long a grace, package reclaim cannot be what frees them.
-func putInParts(name string) func(*object.Service) error {
-	return func(c *object.Service) (err error) {
+func putInParts(name string) func(*session) error {
+	return func(c *session) (err error) {
 		u := record.Upload{File: name}
 		if u.ID, err = c.CreateUpload(filesBucket, u.File, nil, nil); err != nil {
 			return err
@@ -218,8 +219,8 @@ func putInParts(name string) func(*object.Service) error {
 		if err := s3test.WritePart(c, filesBucket, u, 1, object.Write{Body: blob.From(bytes.NewReader([]byte("part"))), Size: 4}, record.Meta{}); err != nil {
 			return err
 		}
-		_, err = c.Complete(object.Completion{Bucket: filesBucket, Upload: u, ETag: "whole",
-			Assemble: func(_ []record.Header, stored []object.Part) ([]record.Part, record.Meta, error) {
+		_, err = c.Complete(upload.Completion{Bucket: filesBucket, Upload: u, ETag: "whole",
+			Assemble: func(_ []record.Header, stored []upload.Part) ([]record.Part, record.Meta, error) {
 				return []record.Part{stored[0].Part}, record.Meta{ETag: "whole"}, nil
 			}})
 		return err

@@ -9,7 +9,6 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -35,7 +34,7 @@ func startWith(t *testing.T, p profile) *sim {
 	s := newSim(w, p)
 	s.startControlPlane()
 	s.startNodes()
-	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("b") })
+	s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket("b") })
 	return s
 }
 
@@ -75,12 +74,12 @@ func TestThePartsOfFilesThatAreDeletedInBulkAreFreedAtOnce(t *testing.T) {
 	const files = 200
 	s := startWith(t, profile{servers: 3})
 	n := s.nodes[0]
-	s.do(t, n, func(c *object.Service) error { return c.CreateBucket(filesBucket) })
+	s.do(t, n, func(c *session) error { return c.CreateBucket(filesBucket) })
 	for i := range files {
 		s.do(t, n, putInParts(fmt.Sprint(i)))
 	}
 	for i := range files {
-		s.on(n, func(c *object.Service) {
+		s.on(n, func(c *session) {
 			if err := putOf(filesBucket, fmt.Sprint(i), -1)(c); err != nil {
 				t.Error(err)
 			}

@@ -57,8 +57,8 @@ type sim struct {
 	teams    []*team
 	orders   int // the commands on keys and quotas that have not returned
 	calls    []*call
-	uploads  []*upload
-	prepared []*upload // before the storm
+	uploads  []*multipart
+	prepared []*multipart // before the storm
 	drained  *node
 	requests int
 	puts     map[string]*call // by ETag
@@ -124,7 +124,7 @@ func (s *sim) begin() {
 	}
 	if s.pMultipart > 0 && !s.isDrill { // in a storm, few uploads get as far as their last part
 		for range 4 {
-			s.beginUpload(world.Pick(s.World, s.keys...), func(u *upload) { s.prepared = append(s.prepared, u) })
+			s.beginUpload(world.Pick(s.World, s.keys...), func(u *multipart) { s.prepared = append(s.prepared, u) })
 		}
 		s.await("sending parts", refusalLimit, func() bool { return len(s.prepared) == len(s.uploads) })
 	}

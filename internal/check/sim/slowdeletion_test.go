@@ -10,7 +10,6 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -30,14 +29,14 @@ func emptiedWithAnOwnerDown(t *testing.T) *bigFolder {
 
 func TestABucketThatTakesLongToListIsDeleted(t *testing.T) {
 	f := emptiedWithAnOwnerDown(t)
-	f.do(t, f.outsider(), func(c *object.Service) error { return c.DeleteBucket("b") })
+	f.do(t, f.outsider(), func(c *session) error { return c.DeleteBucket("b") })
 }
 
 func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
-	for name, read := range map[string]func(*object.Service) error{
-		"HeadBucket": func(c *object.Service) error { return c.HeadBucket("b") },
-		"read":       func(c *object.Service) error { _, err := c.Records.Get(coord.Named("b", "k"), true); return err },
-		"listing": func(c *object.Service) error {
+	for name, read := range map[string]func(*session) error{
+		"HeadBucket": func(c *session) error { return c.HeadBucket("b") },
+		"read":       func(c *session) error { _, err := c.Records.Get(coord.Named("b", "k"), true); return err },
+		"listing": func(c *session) error {
 			_, err := c.List("b", coord.Selection{Prefix: "none", Limit: 1})
 			return err
 		},
@@ -45,7 +44,7 @@ func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := emptiedWithAnOwnerDown(t)
 			n, reading := f.outsider(), true
-			f.on(n, func(c *object.Service) {
+			f.on(n, func(c *session) {
 				for reading {
 					if err := read(c); err != nil && !errors.Is(err, coord.ErrNoSuchBucket) {
 						t.Errorf("the reader: %v", err)
@@ -61,7 +60,7 @@ func TestABucketThatTakesLongToListIsDeletedBesideAReader(t *testing.T) {
 
 func TestAPageCostsLittleWithAnOwnerDown(t *testing.T) {
 	f := emptiedWithAnOwnerDown(t)
-	f.do(t, f.outsider(), func(c *object.Service) error {
+	f.do(t, f.outsider(), func(c *session) error {
 		_, err := c.List("b", coord.Selection{Limit: 1})
 		return err
 	})
@@ -79,7 +78,7 @@ func TestACondemnedBucketAnswersWithoutTheControlPlane(t *testing.T) {
 		p.Lost = p.Request.Bucket != nil && p.Request.Bucket.Action == wire.DeleteBucket
 		condemned = condemned || p.Lost
 	}
-	s.on(s.nodes[0], func(c *object.Service) { _ = c.DeleteBucket(scratchBucket) })
+	s.on(s.nodes[0], func(c *session) { _ = c.DeleteBucket(scratchBucket) })
 	if !s.RunUntil(time.Minute, func() bool { return condemned }) {
 		t.Fatal("the bucket was not condemned")
 	}

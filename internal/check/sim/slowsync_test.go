@@ -28,9 +28,9 @@ type swapRace struct {
 var errTimedOut = errors.New("timed out")
 
 // ask makes one request as a client with a timeout does.
-func (r *swapRace) ask(request func(co *object.Service, abandoned func() bool) error) error {
+func (r *swapRace) ask(request func(co *session, abandoned func() bool) error) error {
 	box, gone := env.NewMailbox[error](r.outside), false
-	r.on(r.coordinator(nil), func(co *object.Service) { box.Put(request(co, func() bool { return gone })) })
+	r.on(r.coordinator(nil), func(co *session) { box.Put(request(co, func() bool { return gone })) })
 	err, ok := box.Take(r.timeout)
 	gone = true
 	if !ok {
@@ -42,7 +42,7 @@ func (r *swapRace) ask(request func(co *object.Service, abandoned func() bool) e
 func (r *swapRace) swap() {
 	env.Sleep(r.outside, 50*ms)
 	var found record.Entry
-	if r.ask(func(co *object.Service, _ func() bool) (err error) {
+	if r.ask(func(co *session, _ func() bool) (err error) {
 		found, err = co.Records.Get(coord.Named("b", "k"), false)
 		return err
 	}) != nil {
@@ -50,7 +50,7 @@ func (r *swapRace) swap() {
 		return
 	}
 	if r.Chance(0.1) {
-		_ = r.ask(func(co *object.Service, _ func() bool) error { return putOf("b", "k", -1)(co) })
+		_ = r.ask(func(co *session, _ func() bool) error { return putOf("b", "k", -1)(co) })
 		return
 	}
 	w := object.Write{Bucket: "b", Key: "k", Body: blob.From(bytes.NewReader(make([]byte, r.size))), Size: int64(r.size)}
@@ -60,7 +60,7 @@ func (r *swapRace) swap() {
 		}
 		return nil
 	}
-	err := r.ask(func(co *object.Service, abandoned func() bool) error {
+	err := r.ask(func(co *session, abandoned func() bool) error {
 		w.Abandoned = abandoned
 		_, err := s3test.Write(co.Stage, w, record.Meta{ETag: fmt.Sprint(r.Steps())})
 		return err

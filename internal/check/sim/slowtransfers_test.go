@@ -21,7 +21,7 @@ func (s *sim) downloadSlowly(t *testing.T, reader *node, size int64) (finish fun
 	var got int64
 	var err error
 	began, ended := false, false
-	s.on(reader, func(co *object.Service) {
+	s.on(reader, func(co *session) {
 		var file *s3test.File
 		file, err = s3test.Read(co, "b", "k", s3test.Whole)
 		if err == nil {
@@ -53,7 +53,7 @@ func TestAPausedOwnerFreesNoDownloadOfADeletedBucket(t *testing.T) {
 	s.do(t, reader, putOf("b", "k", size))
 	finish := s.downloadSlowly(t, reader, size)
 	s.do(t, reader, putOf("b", "k", -1))
-	s.do(t, reader, func(co *object.Service) error { return co.DeleteBucket("b") })
+	s.do(t, reader, func(co *session) error { return co.DeleteBucket("b") })
 	s.Run(6 * time.Second)
 	mend := s.net.Cut(reader.name, paused.name) // it wakes before it has read what was sent meanwhile
 	paused.process.Pause()
@@ -97,7 +97,7 @@ func TestTheSweepTakesNoBlobOfAnUploadWhoseServerPauses(t *testing.T) {
 	s := scripted(t, 4, 3*time.Second, "b")
 	writer, ended := s.bystander(), false
 	var err error
-	s.on(writer, func(co *object.Service) {
+	s.on(writer, func(co *session) {
 		body := trickle{bytes.NewReader(make([]byte, size)), writer.process}
 		_, err = co.Write(object.Write{Bucket: "b", Key: "k", Body: blob.From(body), Size: size})
 		ended = true
@@ -117,7 +117,7 @@ func TestADownloadOfADeletedBucketOutlastsAPartition(t *testing.T) {
 	reader, began, ended := s.bystander(), false, false
 	s.do(t, reader, putOf("b", "k", size))
 	var err error
-	s.on(reader, func(co *object.Service) {
+	s.on(reader, func(co *session) {
 		var file *s3test.File
 		file, err = s3test.Read(co, "b", "k", s3test.Whole)
 		if err == nil {

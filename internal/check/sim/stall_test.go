@@ -9,7 +9,6 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/object"
 )
 
 // raiseMarks has the owners refuse what began below the floor, as the sweep does at once if there is no grace.
@@ -19,7 +18,7 @@ func (s *script) raiseMarks() {
 	for _, id := range s.chain().Last().Owners {
 		n := s.node(id)
 		sweep := &wire.Inspect{Sweep: true, Routes: []wire.Under{wire.NewUnder(s.chain(), &s.chain().Windows[0])}}
-		s.do(s.t, n, func(co *object.Service) error {
+		s.do(s.t, n, func(co *session) error {
 			_, err := co.Records.Peers.Call(id, wire.Request{Inspect: sweep}, time.Second)
 			return err
 		})

@@ -9,7 +9,6 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/object"
 )
 
 // Each test here shows that one clause of rule B5 is needed: mutantreclaim_test.go breaks it, and the test must fail.
@@ -132,7 +131,7 @@ func TestTheSweepWaitsForARoundThatHasItsPromise(t *testing.T) {
 	s.block(queries().from(rival).to(c))
 	round := s.intercept(rival, func() {
 		above := s.shows(c).Version
-		s.on(rival, func(co *object.Service) { _ = co.Records.Displace(s.storedKey(), above, aWhile) })
+		s.on(rival, func(co *session) { _ = co.Records.Displace(s.storedKey(), above, aWhile) })
 	})
 	repair()
 	s.until("repair", func() bool { return s.valueOf(s.shows(a)) == lone.Value && s.valueOf(s.shows(b)) == lone.Value })
@@ -259,7 +258,7 @@ func TestTheSweepGoesByTheErasThatItsFloorKnew(t *testing.T) {
 	n := s.outsider()
 	for _, bucket := range []string{"first", "second", "third"} {
 		s.wait(2 * aWhile)
-		s.do(t, n, func(co *object.Service) error { return co.CreateBucket(bucket) })
+		s.do(t, n, func(co *session) error { return co.CreateBucket(bucket) })
 	}
 	s.outside.Do(time.Minute, func() {
 		if _, err := s.operator().Move(api.Move{Bucket: "first"}); err != nil {

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/quota"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -22,7 +23,7 @@ func (s *sim) putNew(t *testing.T, n *node, prefix string, tries int) (stored in
 	for i := range tries {
 		if err := s.try(n, putOf("b", fmt.Sprint(prefix, i), 10)); err == nil {
 			stored++
-		} else if !errors.Is(err, object.ErrOverQuota) {
+		} else if !errors.Is(err, quota.ErrOverQuota) {
 			t.Fatal(err)
 		}
 	}
@@ -139,7 +140,7 @@ func TestADeleteInAHandoverMakesRoom(t *testing.T) {
 	s.Run(5 * time.Second)
 	s.putNew(t, s.nodes[0], "before", 3)
 	s.moveAndHoldPulls(t, 3, 5*time.Second)
-	s.do(t, s.nodes[0], func(c *object.Service) error {
+	s.do(t, s.nodes[0], func(c *session) error {
 		_, err := c.Write(object.Write{Bucket: "b", Key: "before0"})
 		return err
 	})
@@ -170,7 +171,7 @@ func TestOverwritesBesideACutLinkHoldUpNoFileThatFits(t *testing.T) {
 	third, owners := s.cutBetweenOwners(t, func(*world.Packet, *node) {}), s.config.Route(1).Last().Owners
 	for i, key := range []string{"a0", "c0"} {
 		n := s.node(owners[2*i])
-		s.on(n, func(c *object.Service) {
+		s.on(n, func(c *session) {
 			for {
 				_ = putOf("b", key, 10)(c) // only a load
 				env.Sleep(n.process, 200*ms)
@@ -194,7 +195,7 @@ func TestAWriteThatMayFitIsNotRefusedForTheQuota(t *testing.T) {
 	}
 	s.do(t, a, putOf("b", "f0", -1))
 	s.kill(c)
-	if err := s.try(s.nonOwners()[0], putOf("b", "new", 10)); errors.Is(err, object.ErrOverQuota) {
+	if err := s.try(s.nonOwners()[0], putOf("b", "new", 10)); errors.Is(err, quota.ErrOverQuota) {
 		t.Error(err)
 	}
 }
@@ -240,5 +241,5 @@ func TestAWriteThatFitsOutlastsThreeCountsThatEachLackADelete(t *testing.T) {
 		s.do(t, n, putOf("b", fmt.Sprint("f", i), -1))
 	}
 	mended = s.Elapsed() + 300*ms
-	known.Bug(t, only(t, object.ErrOverQuota, s.try(s.node(owners[0]), putOf("b", "new", 3000))))
+	known.Bug(t, only(t, quota.ErrOverQuota, s.try(s.node(owners[0]), putOf("b", "new", 3000))))
 }

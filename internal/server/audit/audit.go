@@ -1,5 +1,5 @@
 // Package audit is what a server tells operators about files as a whole: it runs the pages of an audit, counts the
-// files that are marked as lost, and finds the garbage that its notes name. It decides nothing. Rule D6 is in package object.
+// files that are marked as lost, and finds the garbage that its notes name. Rule D6 is in package object.
 package audit
 
 import (
@@ -106,7 +106,7 @@ func (a *Auditor) find(q *wire.Audit) *page {
 
 func (a *Auditor) work(p *page, q *wire.Audit) {
 	defer p.done.Open()
-	result, err := a.Objects.Audit(q, func() bool { return a.abandoned(p) })
+	result, err := checkPage(a.Objects, q, func() bool { return a.abandoned(p) })
 	if err != nil {
 		p.reply = *wire.Fail(err)
 		return

@@ -65,7 +65,7 @@ type node struct {
 
 	process *world.Process
 	store   *records.Store
-	objects *object.Service // nil until it serves
+	objects *s3test.Session // nil until it serves
 }
 
 func newCluster(t *testing.T, seed uint64) *cluster {
@@ -255,7 +255,7 @@ func (c *cluster) boot(n *node) {
 			c.Fail(err)
 			return
 		}
-		n.objects = srv.Objects()
+		n.objects = &s3test.Session{Service: srv.Objects(), Multipart: srv.Uploads()}
 	})
 }
 
@@ -307,7 +307,7 @@ func (c *cluster) awaitMigration() {
 }
 
 // read runs in a task of the server. The record of a key with no file is zero.
-func read(objects *object.Service, name string, into blob.Sink) (record.Record, error) {
+func read(objects *s3test.Session, name string, into blob.Sink) (record.Record, error) {
 	file, err := s3test.Read(objects, bucket, name, s3test.Whole)
 	if errors.Is(err, object.ErrNoSuchKey) {
 		return record.Record{}, nil
@@ -321,7 +321,7 @@ func read(objects *object.Service, name string, into blob.Sink) (record.Record, 
 }
 
 // write runs in a task of the server. With no data it deletes.
-func write(objects *object.Service, name string, data []byte) (record.Version, error) {
+func write(objects *s3test.Session, name string, data []byte) (record.Version, error) {
 	var meta record.Meta
 	w := object.Write{Bucket: bucket, Key: name}
 	if data != nil {

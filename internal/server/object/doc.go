@@ -1,25 +1,4 @@
-package object
-
-// # Multipart uploads
-//
-// Multipart uploads and their parts are ordinary records, under internal names that hash as their file does. Complete
-// claims the upload by a conditional write, and writes a record that points at the parts. Parts are deleted once the
-// upload has ended and a confirmed read of the file does not name them. Any call on the upload settles a claim that is
-// 5 s old, and so does Tidy: it fences the claim, reads the file, and opens the upload again only if no file can have been made.
-//
-// # Quotas
-//
-// Quotas go by the owners' counts. A write that its server's share of 1% of the quota does not cover leaves a claim with
-// two owners, and learns the others' claims. A record is sent only while its claim holds. A claim lapses after 3 s unless
-// renewed, and keeps its room until a keeper has committed its key again, which shuts out a record that is still on its way.
-// A count is raised by the recent commits that other owners have taken and its own server has not.
-// A split bucket is counted route by route, or from shares of its owners' totals until they have scanned it.
-//
-// # Revoked keys
-//
-// A server honours a key only if it has compared its config with another server's in the last 2 s. So one that was paused
-// or cut off learns of a revocation before it answers. Servers that are cut off together would confirm each other, so it must
-// also have heard from the controller, or from most servers, in the last 20 s. Every change checks this again at the gate.
+// Package object has buckets, and files as users see them: their bytes and their record together.
 //
 // # Lost files
 //
@@ -35,3 +14,4 @@ package object
 // An audit gives each route to one of its owners. That server lists its routes 512 files at a time, and asks each member
 // about all the page's blobs in one message. A holder that lacks a piece which the others can supply is told to get it.
 // Pages keep no state, so another server takes over from one that fails. They rest as background work does.
+package object

@@ -8,21 +8,21 @@ import (
 
 // openHeld is open for a download, which cannot turn to a newer file once it has begun. So it holds the file's blobs
 // against being released. A file of one blob needs no hold: all of it is in hand before anything is sent.
-func (s *Service) openHeld(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
+func (l Locator) openHeld(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
 	k, r := file.Key, &file.Record
-	held := heldBody{holds: s.holds}
+	held := heldBody{holds: l.files.holds}
 	switch {
 	case r.Manifest != nil:
 		held.file.Key = record.Key{Bucket: k.Bucket, Name: record.Upload{File: k.Name, ID: r.Manifest.Upload}.Name()}
 	case len(r.Blobs) > 1:
 		held.file = wire.FileHold{Key: k, First: r.Blobs[0].ID}
 	default:
-		return s.open(file, offset, length, oneBlob)
+		return l.open(file, offset, length, oneBlob)
 	}
-	release := s.holds.Hold(held.file)
+	release := l.files.holds.Hold(held.file)
 	defer release()
 	var err error
-	held.body, err = s.open(file, offset, length, oneBlob)
+	held.body, err = l.open(file, offset, length, oneBlob)
 	return held, err
 }
 

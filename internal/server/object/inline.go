@@ -16,7 +16,7 @@ func (s *Service) keepsInline(k record.Key, size int64) bool {
 	if size > record.InlineLimit || record.IsPart(k.Name) {
 		return size == 0
 	}
-	cramped := s.peers.Fleet().Cramped
+	cramped := s.Records.Peers.Fleet().Cramped
 	if size <= alwaysInline || len(cramped) == 0 {
 		return true
 	}

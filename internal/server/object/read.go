@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/peers"
@@ -14,12 +15,10 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// errPartGone means that a part of a file has been deleted, so the file has been replaced.
-var errPartGone = errors.New("a part of the file is gone")
-
 // opener reads a File's record, and opens its bytes.
 type opener struct {
-	*Service
+	Locator
+	rt            env.Runtime
 	req           Read
 	file          *File
 	key           record.Key
@@ -28,8 +27,8 @@ type opener struct {
 }
 
 // Read returns a file's record.
-func (s *Service) Read(req Read) (*File, error) {
-	r := &opener{Service: s, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
+func (s *Service) Read(c access.Caller, req Read) (*File, error) {
+	r := &opener{Locator: s.Locator(s.Gate.Pass(c).Records), rt: s.rt, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
 	r.file = &File{Opener: r}
 	if err := r.readRecord(); err != nil {
 		return nil, err
@@ -39,7 +38,7 @@ func (s *Service) Read(req Read) (*File, error) {
 
 func (r *opener) readRecord() error {
 	r.began = r.rt.Elapsed()
-	found, err := r.Records.Get(coord.Named(r.req.Bucket, r.req.Key), r.req.ToOpen)
+	found, err := r.records.Get(coord.Named(r.req.Bucket, r.req.Key), r.req.ToOpen)
 	if err == nil && !found.Record.Live {
 		return ErrNoSuchKey
 	}
@@ -60,7 +59,7 @@ func (r *opener) Open(offset, length int64, oneBlob bool) (blob.Stream, error) {
 		return body, nil
 	}
 	switch err = r.verdict(found, err); {
-	case !errors.Is(err, peers.ErrNoHolder) && !errors.Is(err, errPartGone):
+	case !errors.Is(err, peers.ErrNoHolder) && !errors.Is(err, ErrPartGone):
 		return nil, err
 	case r.rt.Elapsed() >= r.giveUp:
 		return nil, fmt.Errorf("%w: %s", coord.ErrUnavailable, err.Error())
@@ -70,7 +69,7 @@ func (r *opener) Open(offset, length int64, oneBlob bool) (blob.Stream, error) {
 }
 
 // open returns a range of a file's bytes, whether they are its own or its parts'.
-func (s *Service) open(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
+func (l Locator) open(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
 	r := &file.Record
 	switch {
 	case offset < 0 || length > r.Size-offset:
@@ -80,63 +79,19 @@ func (s *Service) open(file *record.Entry, offset, length int64, oneBlob bool) (
 	case r.IsInline():
 		return blob.Bytes(r.Inline[offset : offset+length]), nil
 	}
-	extents, err := s.extentsOf(file, offset, length)
+	extents, err := l.Extents(file, offset, length)
 	if err == nil && r.Lost {
-		err = s.askOnce(file, extents, length == r.Size)
+		err = l.askOnce(file, extents, length == r.Size)
 	}
 	if err != nil {
 		return nil, err
 	}
-	download, err := s.blobs.Open(extents, oneBlob)
+	download, err := l.files.Blobs.Open(extents, oneBlob)
 	download.Verdict = func(failure error) error {
-		if err := s.verdict(file, failure); errors.Is(err, ErrLost) {
+		if err := l.verdict(file, failure); errors.Is(err, ErrLost) {
 			return err
 		}
 		return nil
 	}
 	return download, err
-}
-
-// extentsOf returns a range of a file that is not inline.
-func (s *Service) extentsOf(file *record.Entry, offset, length int64) ([]blob.Extent, error) {
-	k, r := file.Key, &file.Record
-	if r.Manifest == nil {
-		return s.layout(nil, k, r, offset, length), nil
-	}
-	m := &multipart{s, k.Bucket, record.Upload{File: k.Name, ID: r.Manifest.Upload}}
-	return m.extents(r.Manifest.Parts, offset, length)
-}
-
-// extents reads the records of all the parts in a range before the download begins, since replacing the file deletes them at once.
-func (m *multipart) extents(parts []record.Part, offset, length int64) (extents []blob.Extent, err error) {
-	skipBehind := func() {
-		for len(parts) > 0 && offset >= parts[0].Blob.Size {
-			offset, parts = offset-parts[0].Blob.Size, parts[1:]
-		}
-	}
-	take := func(f coord.Listed) bool {
-		if f.Name != m.PartName(parts[0]) {
-			return f.Name < m.PartName(parts[0]) // an attempt that the file does not use, unless the part is missing
-		}
-		n := min(length, f.Record.Size-offset)
-		extents = m.layout(extents, m.key(f.Name), &f.Record, offset, n)
-		offset, length = offset+n, length-n
-		skipBehind()
-		return length > 0
-	}
-
-	skipBehind()
-	first := m.PartName(parts[0])
-	if offset+length > parts[0].Blob.Size {
-		err = m.Records.Each(m.ref(m.Name()), m.PartsPrefix(), first, partsPage, take)
-	} else {
-		var part record.Record
-		if part, err = m.read(first); err == nil && part.Live {
-			take(coord.Listed{Name: first, Record: part})
-		}
-	}
-	if err == nil && length > 0 {
-		err = errPartGone
-	}
-	return extents, err
 }

@@ -1,4 +1,4 @@
-package object
+package upload
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -38,13 +39,14 @@ var (
 // Complete claims the upload, writes the file and ends the upload. It moves no bytes, and returns the file's record.
 // It takes effect once. It may be repeated until a write with no condition has replaced the file. If others have,
 // the record has only its Origin and ETag. As with a Write, it has no Origin if a concurrent write has replaced it unseen.
-func (s *Service) Complete(req Completion) (file record.Record, err error) {
-	waited := s.waited()
-	m, _, err := s.findUpload(req.Bucket, req.Upload)
+func (s *Service) Complete(c access.Caller, req Completion) (file record.Record, err error) {
+	pass := s.files.Gate.Pass(c)
+	waited := pass.Waited()
+	m, _, err := s.findUpload(pass, req.Bucket, req.Upload)
 	var sight *coord.Sight
 	reserved, seen := cmp.Or(req.Reserved, req.Since) != nil, 0
 	if err == nil {
-		sight, err = s.Records.Look(m.ref(m.File), func() bool { return reserved || !coord.Late(waited()) })
+		sight, err = m.Records.Look(m.ref(m.File), func() bool { return reserved || !coord.Late(waited()) })
 	}
 	if err == nil && !reserved {
 		seen, err = m.countInTime(m.PartsPrefix(), waited)
@@ -125,7 +127,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 		// So whoever ends the claim and then reads the file has either made it fail, or meets the promise and settles the round.
 		return m.stillHolds(held)
 	}
-	written, err := m.put(m.ref(m.File), m.gated(w))
+	written, err := m.files.Put(m.Pass, m.ref(m.File), m.Gated(w))
 	if err == nil || errors.Is(err, errCompleted) && !errors.Is(err, coord.ErrIndeterminate) {
 		m.end()
 		return written.Record, err
@@ -135,7 +137,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 	}
 	// While the claim is this call's alone, no other attempt has made the file, and none can once the upload has ended.
 	if w.Blind && held.alone && lostToRival(err) && m.Records.Replaced(sight) {
-		switch _, err := m.swap(held.origin, m.gated(held.spent())); {
+		switch _, err := m.swap(held.origin, m.Gated(held.spent())); {
 		case err == nil:
 			m.tidySoon()
 			return record.Record{Meta: file.Meta}, nil
@@ -225,9 +227,10 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 }
 
 // Abort ends an upload. If it returns nil, no file was or will be made of the upload.
-func (s *Service) Abort(bucket string, u record.Upload) error {
-	waited := s.waited()
-	m, _, err := s.findUpload(bucket, u)
+func (s *Service) Abort(c access.Caller, bucket string, u record.Upload) error {
+	pass := s.files.Gate.Pass(c)
+	waited := pass.Waited()
+	m, _, err := s.findUpload(pass, bucket, u)
 	if err != nil {
 		return err
 	}
@@ -246,7 +249,7 @@ func (s *Service) Abort(bucket string, u record.Upload) error {
 			}
 		}
 		// A condition is asked after each round's promise, which confirmPart needs. The gate is not asked again once the write is in doubt.
-		end := m.gated(coord.Write{If: func(*record.Record) error { return m.yieldToParts(m.PartsPrefix(), seen, waited) }})
+		end := m.Gated(coord.Write{If: func(*record.Record) error { return m.yieldToParts(m.PartsPrefix(), seen, waited) }})
 		if _, err := m.swap(state.Origin, end); err != nil {
 			return err
 		}

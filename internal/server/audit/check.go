@@ -1,4 +1,4 @@
-package object
+package audit
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -43,22 +44,24 @@ const (
 
 // auditPage is the work on one page.
 type auditPage struct {
-	*Service
+	*object.Service
+	locator object.Locator
+	rt      env.Runtime
 	wire.AuditPage
 	census    *blob.Census
 	abandoned func() bool
 }
 
-// Audit checks a page of files against what their holders have. It has short ones repaired, and marks those that are lost.
+// checkPage checks a page of files against what their holders have. It has short ones repaired, and marks those that are lost.
 // The files come from a listing, so handovers and missing owners hide none.
-func (s *Service) Audit(q *wire.Audit, abandoned func() bool) (*wire.AuditPage, error) {
-	a := &auditPage{Service: s, abandoned: abandoned}
-	a.census = &blob.Census{Client: s.blobs, Read: q.Read, Silent: slices.Clone(q.Down), Rest: a.rest}
-	began := s.rt.Elapsed()
+func checkPage(s *object.Service, q *wire.Audit, abandoned func() bool) (*wire.AuditPage, error) {
+	a := &auditPage{Service: s, locator: s.Locator(s.Records), rt: s.Records.Runtime, abandoned: abandoned}
+	a.census = &blob.Census{Client: s.Blobs, Read: q.Read, Silent: slices.Clone(q.Down), Rest: a.rest}
+	began := a.rt.Elapsed()
 	page, err := s.Records.ListBlobs(q.Bucket, coord.Selection{From: q.From, Limit: auditPageFiles, Spans: q.Spans, Abandoned: abandoned})
 	if err == nil {
 		a.Next, a.Last = page.Next, page.Last
-		a.rest(s.rt.Elapsed() - began)
+		a.rest(a.rt.Elapsed() - began)
 		err = a.checkAll(q.Bucket, page.Files)
 	}
 	if errors.Is(err, coord.ErrNoSuchBucket) {
@@ -68,7 +71,7 @@ func (s *Service) Audit(q *wire.Audit, abandoned func() bool) (*wire.AuditPage, 
 }
 
 func (a *auditPage) rest(worked time.Duration) bool {
-	if pause := a.peers.Pacer.Rest(worked); pause > 0 {
+	if pause := a.Records.Peers.Pacer.Rest(worked); pause > 0 {
 		env.Sleep(a.rt, pause)
 	}
 	return !a.abandoned()
@@ -134,7 +137,7 @@ func (a *auditPage) each(files []*auditedFile, step func(*auditedFile) error) (e
 
 func (a *auditPage) findBlobs(f *auditedFile) (err error) {
 	if f.Record.Manifest != nil { // a listing leaves out its parts
-		if f.Record, err = a.Records.Confirmed(f.Key, recordTimeout); err != nil {
+		if f.Record, err = a.Records.Confirmed(f.Key, object.RecordTimeout); err != nil {
 			return err
 		}
 	}
@@ -144,8 +147,8 @@ func (a *auditPage) findBlobs(f *auditedFile) (err error) {
 	if f.Record.IsInline() {
 		return a.checkInline(f)
 	}
-	f.extents, err = a.extentsOf(&f.Entry, 0, f.Record.Size)
-	if errors.Is(err, errPartGone) {
+	f.extents, err = a.locator.Extents(&f.Entry, 0, f.Record.Size)
+	if errors.Is(err, object.ErrPartGone) {
 		f.extents, f.nowhere = nil, true
 		return nil
 	}
@@ -156,7 +159,7 @@ func (a *auditPage) findBlobs(f *auditedFile) (err error) {
 func (a *auditPage) checkInline(f *auditedFile) error {
 	now, err := f.Record, error(nil)
 	if a.census.Read && !now.Lost {
-		now, err = a.Records.ConfirmedWithBody(f.Key, recordTimeout)
+		now, err = a.Records.ConfirmedWithBody(f.Key, object.RecordTimeout)
 	}
 	switch {
 	case errors.Is(err, coord.ErrUnavailable):
@@ -209,16 +212,16 @@ func (a *auditPage) judge(f *auditedFile) error {
 		return nil
 	}
 	if f.nowhere {
-		isLost, err := a.concludeLost(&f.Entry)
+		isLost, err := a.locator.ConcludeLost(&f.Entry)
 		if isLost {
 			f.finding = foundLost
 		}
 		return err
 	}
-	unreachable := slices.ContainsFunc(f.counts, unreadable)
+	unreachable := slices.ContainsFunc(f.counts, func(c blob.Count) bool { return !c.Readable() })
 	// The blobs of a file that has just been replaced are being dropped. A server that is down needs no such second look.
 	if unreachable || slices.ContainsFunc(f.counts, blob.Count.Mendable) {
-		if same, err := a.unchanged(&f.Entry); !same {
+		if same, err := a.locator.Unchanged(&f.Entry); !same {
 			return err
 		}
 	}
@@ -232,5 +235,5 @@ func (a *auditPage) judge(f *auditedFile) error {
 	case slices.ContainsFunc(f.counts, blob.Count.Short):
 		f.finding = foundShort
 	}
-	return a.mark(&f.Entry, false)
+	return a.locator.Mark(&f.Entry, false)
 }

@@ -1,4 +1,4 @@
-package object
+package quota
 
 import (
 	"slices"
@@ -74,7 +74,7 @@ func (c *roomClaim) renew() (rivals demand, err error) {
 	if len(c.told) > len(config.Owners{}) {
 		c.tellKeepers(c.sent) // some are not asked until their window starts
 	}
-	replies, err := c.Records.AskOwners(keepersKey(c.sent.Bucket), wire.Request{Claim: c.sent}, claimTimeout)
+	replies, err := c.records.AskOwners(keepersKey(c.sent.Bucket), wire.Request{Claim: c.sent}, claimTimeout)
 	for _, r := range replies {
 		// Two keepers may know different claims, so their sums are added. Counting one twice only delays a write.
 		rivals = rivals.plus(demandOf(r.Claimed))
@@ -104,7 +104,7 @@ func (c *roomClaim) leave() { c.ended.Open() }
 func keepersKey(bucket record.BucketID) record.Key { return record.Key{Bucket: bucket} }
 
 func (s *Service) keepers(bucket record.BucketID) []config.ServerID {
-	r := s.Config().RouteOf(keepersKey(bucket))
+	r := s.records.Config().RouteOf(keepersKey(bucket))
 	if r == nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package object
+package upload
 
 import (
 	"cmp"
@@ -43,7 +43,7 @@ func (m *multipart) keepAlive(state record.Record) (stop func()) {
 	m.renewIfDue(&state)
 	var stopped env.Latch
 	pause := func() time.Duration {
-		return min(max(cmp.Or(m.Config().Settings.UploadExpiry, time.Hour)/looksPerExpiry, time.Millisecond), expiryNotice)
+		return min(max(cmp.Or(m.files.Config().Settings.UploadExpiry, time.Hour)/looksPerExpiry, time.Millisecond), expiryNotice)
 	}
 	m.rt.Go(func() {
 		for !stopped.Wait(m.rt, pause()) {
@@ -56,7 +56,7 @@ func (m *multipart) keepAlive(state record.Record) (stop func()) {
 // renewIfDue takes the upload's record as last seen. It costs nothing in an upload that ends well within the expiry.
 // A failure does not fail the part: there are several more renewals to come before the expiry.
 func (m *multipart) renewIfDue(seen *record.Record) {
-	now, expiry := m.peers.ClusterTime(), m.Config().Settings.UploadExpiry
+	now, expiry := m.peers.ClusterTime(), m.files.Config().Settings.UploadExpiry
 	if !m.ID.NeedsRenewal(seen, now, expiry) {
 		return
 	}

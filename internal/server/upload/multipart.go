@@ -1,4 +1,4 @@
-package object
+package upload
 
 import (
 	"cmp"
@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // A multipart upload is a set of ordinary records on its file's route, so the rules carry it through every handover.
@@ -26,8 +28,8 @@ type Part struct {
 	Origin record.Version // of the parts that share a number, the highest counts
 }
 
-// OpenUpload is an upload that has not ended, with what was given at its creation.
-type OpenUpload struct {
+// Open is an upload that has not ended, with what was given at its creation.
+type Open struct {
 	record.Upload
 	Headers []record.Header
 }
@@ -35,17 +37,18 @@ type OpenUpload struct {
 // multipart is one call's handle on an upload. It names the bucket by id, so all its steps meet the same bucket.
 type multipart struct {
 	*Service
+	*access.Pass
 	bucket record.BucketID
 	record.Upload
 }
 
 // findUpload returns the upload's record. With ErrNoSuchUpload the handle is still good.
-func (s *Service) findUpload(bucket string, u record.Upload) (*multipart, record.Record, error) {
-	found, err := s.Records.Get(coord.Named(bucket, u.Name()), false)
+func (s *Service) findUpload(p *access.Pass, bucket string, u record.Upload) (*multipart, record.Record, error) {
+	found, err := p.Records.Get(coord.Named(bucket, u.Name()), false)
 	if err == nil && !found.Record.Live {
 		err = ErrNoSuchUpload
 	}
-	return &multipart{s, found.Key.Bucket, u}, found.Record, err
+	return &multipart{s, p, found.Key.Bucket, u}, found.Record, err
 }
 
 func (m *multipart) key(name string) record.Key { return record.Key{Bucket: m.bucket, Name: name} }
@@ -95,32 +98,32 @@ func (m *multipart) swap(from record.Version, w coord.Write) (record.Version, er
 
 // CreateUpload begins a multipart upload, and keeps the headers for its Complete.
 // Attempts that share a reservation all create the same upload. It may be nil.
-func (s *Service) CreateUpload(bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error) {
+func (s *Service) CreateUpload(c access.Caller, bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error) {
 	u := record.Upload{File: key}
 	if r != nil {
 		u.ID = record.NewUploadID(r.At.Std(), uint64(r.Version.Write))
 	} else {
 		u.ID = record.NewUploadID(s.peers.ClusterTime(), s.rt.Uint64())
 	}
-	staged, err := s.Stage(Write{Bucket: bucket, Key: u.Name(), Body: blob.From(strings.NewReader("")), Reserved: r})
+	staged, err := s.files.Stage(c, object.Write{Bucket: bucket, Key: u.Name(), Body: blob.From(strings.NewReader("")), Reserved: r})
 	if err == nil {
 		_, err = staged.Commit(record.Meta{Headers: headers})
 	}
 	return u.ID, err
 }
 
-// UploadInProgress is an upload that takes parts.
-type UploadInProgress interface {
+// InProgress is an upload that takes parts.
+type InProgress interface {
 	// Headers returns those that it was created with.
 	Headers() []record.Header
-	// Stage is Service.Stage for a part, and goes by the write's Body, Size, Digest, Abandoned, Reserved and Since.
+	// Stage is object.Service.Stage for a part, and goes by the write's Body, Size, Digest, Abandoned, Reserved and Since.
 	// An attempt whose reservation another sending has passed stores nothing.
-	Stage(number uint16, req Write) (Staged, error)
+	Stage(number uint16, req object.Write) (object.Staged, error)
 }
 
 // Resume finds an open upload. It waits for the outcome of a Complete that has claimed it.
-func (s *Service) Resume(bucket string, u record.Upload) (UploadInProgress, error) {
-	m, state, err := s.findUpload(bucket, u)
+func (s *Service) Resume(c access.Caller, bucket string, u record.Upload) (InProgress, error) {
+	m, state, err := s.findUpload(s.files.Gate.Pass(c), bucket, u)
 	if err == nil && record.Claimed(&state) {
 		state, err = m.awaitOpen()
 	}
@@ -145,17 +148,15 @@ type resumed struct {
 
 func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
 
-func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
+func (u *resumed) Stage(number uint16, req object.Write) (object.Staged, error) {
 	p := &stagedPart{of: u.multipart, part: record.Part{Number: number, Attempt: u.rt.Uint64()}}
 	var err error
-	if p.seen, err = u.countInTime(u.NumberPrefix(number), u.waited()); err != nil {
+	if p.seen, err = u.countInTime(u.NumberPrefix(number), u.Waited()); err != nil {
 		return nil, err
 	}
 	p.stopRenewing = u.keepAlive(u.found)
 	// A part keeps its reserved version, so it loses to a later sending that is still committing. twin finds those that have ended.
-	key := u.key(u.PartName(p.part))
-	p.content = content{Service: u.Service, req: req, ref: coord.ByID(key), key: key}
-	if err := p.store(); err != nil {
+	if p.Content, err = u.files.StagePart(u.Pass, u.key(u.PartName(p.part)), req); err != nil {
 		p.stopRenewing()
 		return nil, err
 	}
@@ -164,7 +165,7 @@ func (u *resumed) Stage(number uint16, req Write) (Staged, error) {
 
 // stagedPart keeps its upload from expiring until it is closed.
 type stagedPart struct {
-	content
+	*object.Content
 	of           *multipart
 	part         record.Part
 	stopRenewing func()
@@ -174,18 +175,18 @@ type stagedPart struct {
 
 // Commit looks first whether the upload has ended, since the body may have taken hours.
 func (p *stagedPart) Commit(meta record.Meta) (origin record.Version, err error) {
-	waited := p.waited()
+	waited := p.of.Waited()
 	if _, err := p.of.state(); err != nil {
 		return origin, err
 	}
 	stored, err := p.twin(meta.ETag)
 	if err == nil && stored.Origin.IsZero() {
-		p.checks = append(p.checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.part.Number), p.seen, waited) })
+		p.Checks = append(p.Checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.part.Number), p.seen, waited) })
 		if p.outlastedWindow() {
-			p.req.Since = nil // or a long copy might never succeed
+			p.Request.Since = nil // or a long copy might never succeed
 		}
 		stored.Part = p.part
-		stored.Origin, err = p.content.Commit(meta)
+		stored.Origin, err = p.Content.Commit(meta)
 	}
 	if err != nil {
 		return origin, err
@@ -195,15 +196,15 @@ func (p *stagedPart) Commit(meta record.Meta) (origin record.Version, err error)
 
 // outlastedWindow reports whether the part is sent only once, and its route has a later window than its reservation's.
 func (p *stagedPart) outlastedWindow() bool {
-	route := p.Config().RouteOf(p.key)
-	return p.req.Since != nil && route != nil && route.Last().Num > p.req.Since.Version.Window
+	route := p.of.files.Config().RouteOf(p.of.key(p.of.File))
+	return p.Request.Since != nil && route != nil && route.Last().Num > p.Request.Since.Version.Window
 }
 
 // twin returns a sending of the same bytes since the part's reservation, if it is the call's own or the latest. The call has then
 // taken effect, and its client may have sent the part anew. After any other sending, the client may have given up on this call:
 // it must say by a new reservation that it has not.
 func (p *stagedPart) twin(etag string) (twin Part, err error) {
-	reserved := cmp.Or(p.req.Reserved, p.req.Since)
+	reserved := cmp.Or(p.Request.Reserved, p.Request.Since)
 	if reserved == nil {
 		return twin, nil
 	}
@@ -274,15 +275,13 @@ func (m *multipart) count(prefix string, match func(Part) bool) (n int, err erro
 }
 
 func (p *stagedPart) Close() {
-	p.content.Close()
+	p.Content.Close()
 	p.stopRenewing()
 }
 
-const partsPage = 1024
-
 // eachPart yields the parts whose names have a prefix, superseded ones included.
 func (m *multipart) eachPart(prefix, from string, yield func(Part) bool) error {
-	return m.Records.Each(m.ref(m.Name()), prefix, from, partsPage, func(f coord.Listed) bool {
+	return m.Records.Each(m.ref(m.Name()), prefix, from, object.PartsPage, func(f coord.Listed) bool {
 		p := Part{Meta: f.Record.Meta, Origin: f.Record.Origin}
 		_, p.Part = record.ParseInternal(f.Name)
 		p.Blob.Size = f.Record.Size
@@ -313,8 +312,8 @@ func (m *multipart) parts(from uint16, limit int) (parts []Part, state record.Re
 }
 
 // Parts returns up to limit parts from a number on, and the upload's headers.
-func (s *Service) Parts(bucket string, u record.Upload, from uint16, limit int) ([]Part, []record.Header, error) {
-	m, _, err := s.findUpload(bucket, u)
+func (s *Service) Parts(c access.Caller, bucket string, u record.Upload, from uint16, limit int) ([]Part, []record.Header, error) {
+	m, _, err := s.findUpload(s.files.Gate.Pass(c), bucket, u)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -323,10 +322,11 @@ func (s *Service) Parts(bucket string, u record.Upload, from uint16, limit int) 
 }
 
 // Uploads returns the first uploads, up to a limit above 0, whose files have a prefix, in order of file and then of id from one on.
-func (s *Service) Uploads(bucket, prefix string, from record.Upload, limit int) (uploads []OpenUpload, err error) {
-	err = s.Records.Each(coord.Named(bucket, ""), record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f coord.Listed) bool {
+func (s *Service) Uploads(c access.Caller, bucket, prefix string, from record.Upload, limit int) (uploads []Open, err error) {
+	records := s.files.Gate.Pass(c).Records
+	err = records.Each(coord.Named(bucket, ""), record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f coord.Listed) bool {
 		u, _ := record.ParseInternal(f.Name)
-		uploads = append(uploads, OpenUpload{u, f.Record.Meta.Headers})
+		uploads = append(uploads, Open{u, f.Record.Meta.Headers})
 		return len(uploads) < limit
 	})
 	return uploads, err

@@ -1,18 +1,19 @@
-package object
+package quota
 
 import (
 	"errors"
 	"fmt"
 	"time"
 
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
 
 var errNoRoomYet = fmt.Errorf("%w: other writes hold the rest of the quota, or the bucket has yet to be counted", coord.ErrUnavailable)
 
-// charge is the room that a write holds until it ends: out of the allowance, by a claim, or none if there is no quota.
-type charge struct {
+// Charge is the room that a write holds until it ends: out of the allowance, by a claim, or none if there is no quota.
+type Charge struct {
 	quota
 	meter *meter
 	spent growth
@@ -21,9 +22,13 @@ type charge struct {
 	used bool
 }
 
-// take holds the write to its bucket's quota. It goes by the owners' counts, which move with the records,
+// Charge returns a Charge that holds nothing yet. It is for a write of a file or a part: neither a delete, nor a Complete,
+// nor a change to an upload's record adds anything.
+func (s *Service) Charge(k record.Key, size int64) *Charge { return &Charge{quota: quota{s, k, size}} }
+
+// Take holds the write to its bucket's quota. It goes by the owners' counts, which move with the records,
 // so it depends on no control plane. It calls beforeClaim each time that the write has to ask for room.
-func (c *charge) take(beforeClaim func() error) (err error) {
+func (c *Charge) Take(beforeClaim func() error) (err error) {
 	began := c.rt.Elapsed()
 	var backoff env.Backoff
 	for first := true; c.rt.Elapsed()-began < coord.Patience; first = false {
@@ -51,8 +56,8 @@ func (c *charge) take(beforeClaim func() error) (err error) {
 	return errNoRoomYet
 }
 
-// confirm comes before each sending of the record, and takes the room again if the claim has lapsed.
-func (c *charge) confirm() error {
+// Confirm comes before each sending of the record, and takes the room again if the claim has lapsed.
+func (c *Charge) Confirm() error {
 	if c.claim != nil && !c.claim.holds() {
 		if c.used {
 			c.claim.leave()
@@ -60,7 +65,7 @@ func (c *charge) confirm() error {
 			c.claim.release()
 		}
 		c.claim = nil
-		if err := c.take(func() error { return nil }); err != nil {
+		if err := c.Take(func() error { return nil }); err != nil {
 			return err
 		}
 	}
@@ -68,9 +73,9 @@ func (c *charge) confirm() error {
 	return nil
 }
 
-// end takes the write's outcome.
-func (c *charge) end(outcome error) {
-	b := c.Config().Bucket(c.key.Bucket)
+// End takes the write's outcome.
+func (c *Charge) End(outcome error) {
+	b := c.records.Config().Bucket(c.key.Bucket)
 	switch {
 	case c.spent != growth{}:
 		c.meter.end(c.spent)

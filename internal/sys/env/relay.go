@@ -1,14 +1,10 @@
-package object
+package env
 
-import (
-	"sync"
+import "sync"
 
-	"baton.example/baton/internal/sys/env"
-)
-
-// relay runs an inquiry for any number of tasks, one lap at a time. A task gets the outcome of a lap that began after
+// Relay runs an inquiry for any number of tasks, one lap at a time. A task gets the outcome of a lap that began after
 // it asked, so the outcome is fresh, and however many ask, the inquiry costs no more than if one did.
-type relay[T any] struct {
+type Relay[T any] struct {
 	mu      sync.Mutex
 	next    *lap[T]
 	running bool
@@ -16,12 +12,14 @@ type relay[T any] struct {
 
 type lap[T any] struct {
 	inquire func() T
-	ended   env.Latch
+	ended   Latch
 	outcome T
 }
 
-// join does not block. Any of the joiners' inquiries may be the one that runs, and it must end by itself.
-func (r *relay[T]) join(rt env.Runtime, inquire func() T) *lap[T] {
+// Start has a lap run, and does not block. Any of the askers' inquiries may be the one that runs, and it must end by itself.
+func (r *Relay[T]) Start(rt Runtime, inquire func() T) { r.join(rt, inquire) }
+
+func (r *Relay[T]) join(rt Runtime, inquire func() T) *lap[T] {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.next == nil {
@@ -39,7 +37,7 @@ func (r *relay[T]) join(rt env.Runtime, inquire func() T) *lap[T] {
 	return r.next
 }
 
-func (r *relay[T]) take() *lap[T] {
+func (r *Relay[T]) take() *lap[T] {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l := r.next
@@ -47,8 +45,9 @@ func (r *relay[T]) take() *lap[T] {
 	return l
 }
 
-func (r *relay[T]) await(rt env.Runtime, inquire func() T) T {
+// Await is Start, and returns the lap's outcome.
+func (r *Relay[T]) Await(rt Runtime, inquire func() T) T {
 	l := r.join(rt, inquire)
-	l.ended.Wait(rt, env.Forever)
+	l.ended.Wait(rt, Forever)
 	return l.outcome
 }

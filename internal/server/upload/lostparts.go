@@ -1,4 +1,4 @@
-package object
+package upload
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // ErrPartLost fails a Complete that names a part whose bytes are lost (rule D6). The parts can be sent again.
@@ -17,12 +18,12 @@ var ErrPartLost = errors.New("the bytes of a part are lost")
 // checkParts returns nil unless some of a file's parts cannot be read. Only a salvage does without a blob's holders,
 // so only the blobs of groups that one has touched are asked for. No audit looks at the parts of an open upload.
 func (m *multipart) checkParts(file *record.Record) error {
-	cfg := m.Config()
+	cfg := m.files.Config()
 	if file.Size == 0 || !everSalvaged(cfg) {
 		return nil
 	}
-	extents, err := m.extents(file.Manifest.Parts, 0, file.Size)
-	if errors.Is(err, errPartGone) {
+	extents, err := m.files.Locator(m.Records).Extents(&record.Entry{Key: m.key(m.File), Record: *file}, 0, file.Size)
+	if errors.Is(err, object.ErrPartGone) {
 		return errChanged // the upload has ended
 	} else if err != nil {
 		return err
@@ -31,9 +32,9 @@ func (m *multipart) checkParts(file *record.Record) error {
 		g := cfg.Group(e.Blob.ID.Group())
 		return g != nil && !g.Salvaged
 	})
-	census := &blob.Census{Client: m.blobs}
+	census := &blob.Census{Client: m.files.Blobs}
 	for i, count := range census.Take(extents) {
-		if !unreadable(count) {
+		if count.Readable() {
 			continue
 		}
 		if _, err := m.state(); err != nil {

@@ -1,4 +1,4 @@
-package object
+package upload
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
@@ -23,14 +24,14 @@ const (
 // Expired reports whether an open upload with this record has been sent nothing for upload-expiry.
 // Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided.
 func (s *Service) Expired(id record.UploadID, state *record.Record) bool {
-	now, expiry := s.peers.Clock.Read(), s.Config().Settings.UploadExpiry
+	now, expiry := s.peers.Clock.Read(), s.files.Config().Settings.UploadExpiry
 	return s.expiry.steady(expiry, s.rt.Elapsed()) && now.Generation != 0 && id.Abandoned(state, now.Now.Std(), expiry)
 }
 
 // Tidy ends an upload that has expired, and settles a claim that its Complete has left. If the upload has ended, it deletes the parts that its file does not name.
 // Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
 func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
-	m := &multipart{s, bucket, u}
+	m := &multipart{s, s.files.Gate.Pass(access.Caller{}), bucket, u}
 	state, err := m.readWhole(m.Name())
 	if err != nil {
 		return err
@@ -87,7 +88,7 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 // hasRecentPart reports whether a part has arrived within upload-expiry. The upload's own date cannot show that if the expiry
 // has been lowered since, and a server that has restarted does not know whether it has.
 func (m *multipart) hasRecentPart() (recent bool, _ error) {
-	expiry := m.Config().Settings.UploadExpiry
+	expiry := m.files.Config().Settings.UploadExpiry
 	err := m.eachPart(m.PartsPrefix(), "", func(p Part) bool {
 		recent = m.Records.Within(expiry, config.Time(p.Meta.Modified))
 		return !recent
@@ -99,7 +100,7 @@ func (m *multipart) hasRecentPart() (recent bool, _ error) {
 // to be missing until the route is complete again.
 func (m *multipart) readWhole(name string) (record.Record, error) {
 	restoring := func() bool {
-		route := m.Config().RouteOf(record.Key{Bucket: m.bucket, Name: name})
+		route := m.files.Config().RouteOf(record.Key{Bucket: m.bucket, Name: name})
 		return route != nil && route.IsRestoring()
 	}
 	was := restoring()
@@ -130,22 +131,24 @@ type tidyQueue struct {
 	workers int
 }
 
-// tidySoon frees an upload's parts without holding up the request that made them garbage.
-func (m *multipart) tidySoon() {
-	q, root := m.tidying, m.root
+func (m *multipart) tidySoon() { m.TidySoon(m.bucket, m.Upload) }
+
+// TidySoon frees an upload's parts without holding up the request that made them garbage.
+func (s *Service) TidySoon(bucket record.BucketID, u record.Upload) {
+	q := &s.tidying
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting) == maxUntidied {
 		return
 	}
-	q.waiting = append(q.waiting, &multipart{root, m.bucket, m.Upload})
+	q.waiting = append(q.waiting, &multipart{bucket: bucket, Upload: u})
 	if q.workers == maxTidying {
 		return
 	}
 	q.workers++
-	root.rt.Go(func() {
+	s.rt.Go(func() {
 		for next := q.take(); next != nil; next = q.take() {
-			_ = root.Tidy(next.bucket, next.Upload) // package reclaim tries again
+			_ = s.Tidy(next.bucket, next.Upload) // package reclaim tries again
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package object
+package quota
 
 import (
 	"maps"
@@ -19,17 +19,13 @@ const (
 )
 
 // Usage measures one bucket.
-func (s *Service) Usage(bucket string) (wire.BucketUsage, error) {
-	cfg, b, err := s.Records.FindBucket(bucket)
-	if err != nil {
-		return wire.BucketUsage{}, err
-	}
-	return s.measure(cfg, []*config.Bucket{b}, measureTimeout)[0].BucketUsage, nil
+func (s *Service) Usage(cfg *config.Config, b *config.Bucket) wire.BucketUsage {
+	return s.measure(cfg, []*config.Bucket{b}, measureTimeout)[0].BucketUsage
 }
 
 // Tally answers an operator.
 func (s *Service) Tally(t *wire.Tally) *wire.Reply {
-	cfg, err := s.Records.Latest()
+	cfg, err := s.records.Latest()
 	if err != nil {
 		return wire.Fail(err)
 	}

@@ -1,4 +1,4 @@
-package object
+package quota
 
 import (
 	"cmp"
@@ -33,7 +33,7 @@ func (s *Service) KeepClaim(claim *wire.Claim) *wire.Reply {
 	if first {
 		s.rt.Go(s.watchClaims)
 	}
-	if b := s.Config().Bucket(claim.Bucket); up < claimLife && (b == nil || !s.Records.Within(up, b.Created)) {
+	if b := s.records.Config().Bucket(claim.Bucket); up < claimLife && (b == nil || !s.records.Within(up, b.Created)) {
 		return wire.Fail(errClaimsForgotten)
 	}
 	return &wire.Reply{Claimed: others.claimOn(record.Key{}, 0)}
@@ -55,7 +55,7 @@ func (s *Service) watchClaims() {
 
 // handover returns the keepers to which a bucket's claims are moving, or none. A claim's own server may be too slow to tell them.
 func (s *Service) handover(bucket record.BucketID) config.Owners {
-	r := s.Config().RouteOf(keepersKey(bucket))
+	r := s.records.Config().RouteOf(keepersKey(bucket))
 	if r == nil || r.Last().Owners.Has(s.peers.Self) && r.Last().Owners == r.Window(r.Settled).Owners {
 		return config.Owners{}
 	}
@@ -63,7 +63,7 @@ func (s *Service) handover(bucket record.BucketID) config.Owners {
 }
 
 func (s *Service) settleClaim(c keptClaim) {
-	err := s.Records.Displace(c.key, record.Version{}, claimTimeout)
+	err := s.records.Displace(c.key, record.Version{}, claimTimeout)
 	s.meters.claims.tried(c, err == nil || errors.Is(err, coord.ErrNoSuchBucket), s.rt.Elapsed())
 }
 

@@ -1,4 +1,4 @@
-package object
+package access
 
 import (
 	"fmt"
@@ -31,87 +31,87 @@ const (
 // recency is when this server last made sure that its config was not behind other servers'.
 type recency struct {
 	until   atomic.Int64 // a Runtime.Elapsed
-	compare relay[bool]
+	compare env.Relay[bool]
 	// The same for the anchor.
 	anchoredUntil atomic.Int64
-	anchor        relay[bool]
+	anchor        env.Relay[bool]
 }
 
 // Recent returns a config that has all that some other servers knew at most recentFor ago, and all that the controller
 // or most servers knew at most anchoredFor ago. So it needs no control plane. It waits only in a server that has been idle,
 // paused or cut off.
-func (s *Service) Recent() (*config.Config, error) {
-	now := s.rt.Elapsed()
-	switch left := time.Duration(s.recency.until.Load()) - now; {
+func (g *Gate) Recent() (*config.Config, error) {
+	now := g.rt.Elapsed()
+	switch left := time.Duration(g.recency.until.Load()) - now; {
 	case left > recentFor/2:
 	case left > 0:
-		s.recency.compare.join(s.rt, s.compareConfigs)
+		g.recency.compare.Start(g.rt, g.compareConfigs)
 	default:
-		for !s.recency.compare.await(s.rt, s.compareConfigs) {
-			if s.rt.Elapsed()-now >= coord.Patience {
+		for !g.recency.compare.Await(g.rt, g.compareConfigs) {
+			if g.rt.Elapsed()-now >= coord.Patience {
 				return nil, fmt.Errorf("%w: too few servers can confirm that this one knows the access keys", coord.ErrUnavailable)
 			}
-			env.Sleep(s.rt, 100*time.Millisecond)
+			env.Sleep(g.rt, 100*time.Millisecond)
 		}
 	}
-	return s.Records.Config(), nil
+	return g.records.Config(), nil
 }
 
 // compareConfigs asks servers at random, so that a few which hear only each other are soon set right.
-func (s *Service) compareConfigs() bool {
-	began := s.rt.Elapsed()
+func (g *Gate) compareConfigs() bool {
+	began := g.rt.Elapsed()
 	var others []config.ServerID
-	for server := range s.Config().Servers() {
-		if server.ID != s.peers.Self {
+	for server := range g.records.Config().Servers() {
+		if server.ID != g.peers.Self {
 			others = append(others, server.ID)
-			last, i := len(others)-1, s.rt.Uint64()%uint64(len(others))
+			last, i := len(others)-1, g.rt.Uint64()%uint64(len(others))
 			others[last], others[i] = others[i], others[last]
 		}
 	}
 	few := min(compareWith, len(others))
-	newest := s.newestConfigAmong(others[:few])
+	newest := g.newestConfigAmong(others[:few])
 	if newest == 0 {
-		newest = s.newestConfigAmong(others[few:])
+		newest = g.newestConfigAmong(others[few:])
 	}
-	if _, ok := s.Records.Feed.Await(newest, coord.ControlPatience); !ok || newest == 0 {
+	if _, ok := g.records.Feed.Await(newest, coord.ControlPatience); !ok || newest == 0 {
 		return false
 	}
-	switch left := time.Duration(s.recency.anchoredUntil.Load()) - s.rt.Elapsed(); {
+	switch left := time.Duration(g.recency.anchoredUntil.Load()) - g.rt.Elapsed(); {
 	case left > anchoredFor/2:
 	case left > recentFor:
-		s.recency.anchor.join(s.rt, s.anchorConfig)
-	case !s.recency.anchor.await(s.rt, s.anchorConfig):
+		g.recency.anchor.Start(g.rt, g.anchorConfig)
+	case !g.recency.anchor.Await(g.rt, g.anchorConfig):
 		return false
 	}
-	s.recency.until.Store(int64(began + recentFor))
+	g.recency.until.Store(int64(began + recentFor))
 	return true
 }
 
 // anchorConfig catches up with the controller or, if that is slow, with most of the config's Voters.
-func (s *Service) anchorConfig() bool {
-	began, caughtUp := s.rt.Elapsed(), env.NewMailbox[bool](s.rt)
-	s.rt.Go(func() {
-		_, err := s.Records.Latest()
+func (g *Gate) anchorConfig() bool {
+	began, caughtUp := g.rt.Elapsed(), env.NewMailbox[bool](g.rt)
+	g.rt.Go(func() {
+		_, err := g.records.Latest()
 		caughtUp.Put(err == nil)
 	})
 	ok, _ := caughtUp.Take(controllerLead)
 	if !ok {
-		ok = s.catchUpWithMost()
+		ok = g.catchUpWithMost()
 	}
 	if !ok {
 		ok, _ = caughtUp.Take(compareTimeout)
 	}
 	if ok {
-		s.recency.anchoredUntil.Store(int64(began + anchoredFor))
+		g.recency.anchoredUntil.Store(int64(began + anchoredFor))
 	}
 	return ok
 }
 
-func (s *Service) catchUpWithMost() bool {
-	cfg, answers := s.Config(), env.NewMailbox[peers.Answer](s.rt)
+func (g *Gate) catchUpWithMost() bool {
+	cfg, answers := g.records.Config(), env.NewMailbox[peers.Answer](g.rt)
 	voters := cfg.Voters()
 	for _, server := range voters {
-		s.peers.Post(answers, server.ID, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
+		g.peers.Post(answers, server.ID, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
 	}
 	newest, heard := cfg.Version, map[config.ServerID]bool{}
 	isHeard := func(server *config.Server) bool { return heard[server.ID] }
@@ -128,15 +128,15 @@ func (s *Service) catchUpWithMost() bool {
 		}
 	}
 	// Servers that have moved on to other Voters must lend no weight to the old ones: a revocation counts on that.
-	cfg, ok := s.Records.Feed.Await(newest, coord.ControlPatience)
+	cfg, ok := g.records.Feed.Await(newest, coord.ControlPatience)
 	return ok && config.Weigh(cfg.Voters(), isHeard) > 0
 }
 
 // newestConfigAmong returns 0 if none of the servers answers.
-func (s *Service) newestConfigAmong(servers []config.ServerID) (newest config.Version) {
-	answers := env.NewMailbox[peers.Answer](s.rt)
+func (g *Gate) newestConfigAmong(servers []config.ServerID) (newest config.Version) {
+	answers := env.NewMailbox[peers.Answer](g.rt)
 	for _, id := range servers {
-		s.peers.Post(answers, id, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
+		g.peers.Post(answers, id, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
 	}
 	for wait, left := compareTimeout, len(servers); left > 0; left-- {
 		a, ok := answers.Take(wait)

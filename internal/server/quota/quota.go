@@ -1,7 +1,8 @@
-package object
+package quota
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -11,6 +12,8 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (
@@ -28,6 +31,22 @@ const (
 	bytesPerRecord = 256
 	leastRecords   = 100
 )
+
+// ErrOverQuota means that a write would take its bucket past its quota. The text around it is for the bucket's users.
+var ErrOverQuota = errors.New("the bucket is at its quota")
+
+// Service is one server's part in quotas. Its methods block, and are safe for concurrent use.
+type Service struct {
+	records *coord.Coordinator
+	rt      env.Runtime
+	peers   *peers.Peers
+	meters  meters
+}
+
+// New returns a Service.
+func New(records *coord.Coordinator) *Service {
+	return &Service{records: records, rt: records.Runtime, peers: records.Peers}
+}
 
 // growth is what a write adds to a bucket, or the room for that. Files and parts both count as records.
 type growth struct{ files, bytes, records int64 }
@@ -84,7 +103,7 @@ func (m *meters) of(b *config.Bucket) *meter {
 // meter is this server's account of one bucket under one quota.
 type meter struct {
 	quota   config.Quota
-	measure relay[measurement]
+	measure env.Relay[measurement]
 
 	mu sync.Mutex
 	// allowance is what this server may admit without a claim or a count. It is part of lastRoom.
@@ -177,8 +196,8 @@ func (m *meter) refusal(g growth, seen measurement) error {
 }
 
 func (s *Service) measureFor(m *meter, id record.BucketID) measurement {
-	return m.measure.await(s.rt, func() measurement {
-		cfg := s.Config()
+	return m.measure.Await(s.rt, func() measurement {
+		cfg := s.records.Config()
 		m.mu.Lock()
 		seen := measurement{ended: m.ended, servers: int64(cfg.ServerCount())}
 		m.mu.Unlock()
@@ -200,13 +219,10 @@ type quota struct {
 	size int64
 }
 
-// quotaOf is for a write of a file or a part. Neither a delete, nor a Complete, nor a change to an upload's record adds anything.
-func (s *Service) quotaOf(k record.Key, size int64) quota { return quota{s, k, size} }
-
 // metered returns the meter of the write's bucket, or nil if that has no quota, and the most that the write adds.
 func (w quota) metered() (*meter, growth) {
-	b := w.Config().Bucket(w.key.Bucket)
-	if b == nil || b.Quota == (config.Quota{}) || w.caller.Unmetered {
+	b := w.records.Config().Bucket(w.key.Bucket)
+	if b == nil || b.Quota == (config.Quota{}) {
 		return nil, growth{}
 	}
 	g := growth{files: 1, bytes: max(w.size, 1), records: 1} // a full bucket takes no empty file either
@@ -216,8 +232,9 @@ func (w quota) metered() (*meter, growth) {
 	return w.meters.of(b), g
 }
 
-// checkRoom fails if the write could not fit now. It takes no room.
-func (w quota) checkRoom() error {
+// Check fails if a file or a part could not fit now. It takes no room.
+func (s *Service) Check(k record.Key, size int64) error {
+	w := quota{s, k, size}
 	m, g := w.metered()
 	if m == nil || m.allows(g) {
 		return nil
@@ -237,7 +254,7 @@ func (w quota) addition(m *meter, most growth, seen measurement) (growth, error)
 
 func (w quota) beyondPresent(most growth) (growth, error) {
 	// If no owner has answered, this read also waits for them, as the write would.
-	present, err := w.Records.Confirmed(w.key, coord.Patience)
+	present, err := w.records.Confirmed(w.key, coord.Patience)
 	if present.Live {
 		return growth{bytes: max(w.size-present.Size, 0)}, err
 	}

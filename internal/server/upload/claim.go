@@ -1,4 +1,4 @@
-package object
+package upload
 
 import (
 	"errors"
@@ -71,7 +71,7 @@ func (c *claim) spent() coord.Write {
 	return coord.Write{Value: record.Record{Meta: record.Meta{ETag: c.etag}}}
 }
 
-func (m *multipart) settles() bool { return m.Config().Format >= 4 }
+func (m *multipart) settles() bool { return m.files.Config().Format >= 4 }
 
 // writeID is that of every attempt at making one file of the upload.
 func (m *multipart) writeID(etag string) record.WriteID {
@@ -108,7 +108,7 @@ func (m *multipart) takeClaim(found claim, req *Completion, value record.Version
 	}
 	w.Abandoned, w.Above = req.Abandoned, value
 	var err error
-	held.origin, err = m.swap(found.origin, m.gated(w))
+	held.origin, err = m.swap(found.origin, m.Gated(w))
 	if !joins {
 		held.first = held.origin
 	}

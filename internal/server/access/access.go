@@ -1,0 +1,162 @@
+package access
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
+)
+
+// With each of these errors, the request has changed nothing.
+var (
+	// ErrDenied means that the access key has been revoked, or has no right on the bucket that now has the name.
+	ErrDenied = errors.New("the access key does not allow this")
+	// ErrRevoked is the ErrDenied of a key that has been revoked.
+	ErrRevoked = fmt.Errorf("%w: it has been revoked", ErrDenied)
+	// ErrRestoreEnded refuses a restore's write to a bucket that takes deletes, one of which it could undo.
+	ErrRestoreEnded = errors.New("the bucket is not being restored")
+)
+
+// Caller is what a front end knows of one request. The zero Caller is the root, who has just called and is waiting.
+type Caller struct {
+	Key *config.Key // nil for the root
+	// Bucket is the name that the request was let in for, and Found is the bucket that had it then, or zero.
+	Bucket string
+	Found  record.BucketID
+	// Age says how long ago the request's first bytes reached this machine, and Waited how long ago its last did.
+	Age, Waited func() time.Duration
+	// Unmetered exempts the request from quotas. It is for the root's restore, of files that have had their room before.
+	Unmetered bool
+	// Fills is set for a restore's write, which only a bucket that is being restored takes.
+	Fills bool
+	// Born, when set, is when the bucket that a restore means was created, in milliseconds since 1970.
+	Born int64
+	// Abandoned is as in a coord.Write.
+	Abandoned func() bool
+	// Call, when set, is the same in all requests that reserve one write.
+	Call string
+}
+
+// Gate lets requests in. Its methods block, and are safe for concurrent use.
+type Gate struct {
+	records *coord.Coordinator
+	rt      env.Runtime
+	peers   *peers.Peers
+	recency recency
+}
+
+// New returns a Gate.
+func New(records *coord.Coordinator) *Gate {
+	return &Gate{records: records, rt: records.Runtime, peers: records.Peers}
+}
+
+// Pass is one request's way to the records.
+type Pass struct {
+	Caller Caller
+	// Records reaches only the buckets of the caller's key, only while the key exists, and no bucket that has taken
+	// its bucket's name since.
+	Records *coord.Coordinator
+	gate    *Gate
+}
+
+// Pass returns the Pass of one request.
+func (g *Gate) Pass(c Caller) *Pass {
+	p := &Pass{Caller: c, gate: g}
+	p.Records = g.records.Guarded(func(cfg *config.Config, b *config.Bucket) error { return p.check(cfg, b, config.Read) })
+	return p
+}
+
+// check says why the caller may not use a bucket, which is nil if it does not exist.
+func (p *Pass) check(cfg *config.Config, b *config.Bucket, needed config.Right) error {
+	switch key := p.Caller.Key; {
+	case key == nil:
+	case cfg.Key(key.ID) == nil:
+		return ErrRevoked
+	case key.RightOn(b) < needed:
+		return ErrDenied
+	}
+	return p.checkSame(b)
+}
+
+// checkSame refuses a bucket that was made while the request was under way. To a prompt request that is only a race.
+func (p *Pass) checkSame(b *config.Bucket) error {
+	c := &p.Caller
+	if b == nil || b.Name != c.Bucket {
+		return nil
+	}
+	age := c.Age()
+	if !coord.Late(age) {
+		return nil
+	}
+	switch remade, younger := c.Found != 0 && c.Found != b.ID, p.Records.Within(age-coord.ClockError, b.Created); {
+	case remade && younger:
+		return coord.ErrNoSuchBucket
+	case remade, younger:
+		// This server's config may have been behind, or its clock.
+		return fmt.Errorf("%w: the bucket has been made meanwhile", coord.ErrLate)
+	}
+	return nil
+}
+
+// Allows is the last check before a change to a bucket or its files. The bucket is zero if it has yet to be made.
+// The request may have begun hours ago, and this server may have been paused or cut off since.
+func (p *Pass) Allows(bucket record.BucketID, needed config.Right) (err error) {
+	cfg := p.Records.Config()
+	if p.Caller.Key != nil {
+		if cfg, err = p.gate.Recent(); err != nil {
+			return err
+		}
+	}
+	return p.check(cfg, cfg.Bucket(bucket), needed)
+}
+
+// Gated makes a write one of the caller's, which has to pass any checks of its own, and then the gate.
+// The clearing up after a call does not.
+func (p *Pass) Gated(w coord.Write, checks ...func() error) coord.Write {
+	w.Allowed = func(bucket record.BucketID) error {
+		for _, check := range checks {
+			if err := check(); err != nil {
+				return err
+			}
+		}
+		if err := p.checkFill(bucket); err != nil {
+			return err
+		}
+		return p.Allows(bucket, config.Write)
+	}
+	if w.Abandoned == nil {
+		w.Abandoned = p.Caller.Abandoned
+	}
+	return w
+}
+
+// Waited returns the caller's Waited. If there is none, the call arrives now.
+func (p *Pass) Waited() func() time.Duration {
+	if p.Caller.Waited != nil {
+		return p.Caller.Waited
+	}
+	arrived := p.gate.rt.Elapsed()
+	return func() time.Duration { return p.gate.rt.Elapsed() - arrived }
+}
+
+// Fills reports whether b is being restored, and is the bucket that the caller means.
+func (p *Pass) Fills(b *config.Bucket) bool {
+	return b != nil && b.Restoring && (p.Caller.Born == 0 || p.Caller.Born == b.Created.Std().UnixMilli())
+}
+
+// checkFill goes by the latest config, since other servers may already take deletes.
+func (p *Pass) checkFill(bucket record.BucketID) error {
+	if !p.Caller.Fills {
+		return nil
+	}
+	cfg, err := p.Records.Latest()
+	if err == nil && !p.Fills(cfg.Bucket(bucket)) {
+		return ErrRestoreEnded
+	}
+	return err
+}
