@@ -38,10 +38,10 @@ type hooked struct {
 }
 
 // afterCommit returns a hook that lets the backend do a write, and then passes on its result as change says.
-func (h *hooked) afterCommit(change func(record.Version, error) (record.Version, error)) func(object.Write) (object.Staged, error) {
+func (h *hooked) afterCommit(change func(record.Ballot, error) (record.Ballot, error)) func(object.Write) (object.Staged, error) {
 	return func(w object.Write) (object.Staged, error) {
 		staged, err := h.Backend.Stage(access.Caller{}, w)
-		return s3test.Staged(func(meta record.Meta) (record.Version, error) { return change(staged.Commit(meta)) }), err
+		return s3test.Staged(func(meta record.Meta) (record.Ballot, error) { return change(staged.Commit(meta)) }), err
 	}
 }
 
@@ -51,7 +51,7 @@ func fileOf(r record.Record, body blob.Stream) *object.File {
 }
 
 func (h *hooked) Stage(_ access.Caller, w object.Write) (object.Staged, error) { return h.write(w) }
-func (h *hooked) Write(_ access.Caller, w object.Write) (record.Version, error) {
+func (h *hooked) Write(_ access.Caller, w object.Write) (record.Ballot, error) {
 	return s3test.Write(h.write, w, record.Meta{})
 }
 func (h *hooked) Read(_ access.Caller, r object.Read) (*object.File, error) { return h.read(r) }

@@ -74,7 +74,7 @@ func (s *Session) Restoring(name string) (bool, error) {
 }
 
 // Write is as in package object.
-func (s *Session) Write(req object.Write) (record.Version, error) {
+func (s *Session) Write(req object.Write) (record.Ballot, error) {
 	return s.Service.Write(s.caller, req)
 }
 
