@@ -3,12 +3,14 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"crypto/md5"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,4 +78,28 @@ func (c *cluster) dialTLS(address string) net.Conn {
 	c.t.Cleanup(func() { _ = conn.Close() }) // the server may have gone
 	must(c.t, conn.SetDeadline(time.Now().Add(patience)))
 	return conn
+}
+
+// A limit of the guarantees, and its remedy. The test is the proxy: it keeps signed requests back. To a server each
+// is the new request of a client whose clock is slow, so the date in a signature must order nothing.
+func TestOnlyAConditionGuardsAWriteThatAProxyHoldsBack(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	u := c.user("s1")
+	must(t, u.createBucket("designs"))
+	plain := c.signed("s1", http.MethodPut, "designs/k", strings.NewReader("old"))
+	guarded := c.signed("s1", http.MethodPut, "designs/k", strings.NewReader("old"))
+	must(t, u.put("designs", "k", []byte("first")))
+	guarded.Header.Set("If-Match", fmt.Sprintf(`"%x"`, md5.Sum([]byte("first"))))
+	time.Sleep(2 * coord.Prompt) // so that the dates differ by more than the bound
+	must(t, u.put("designs", "k", []byte("new")))
+
+	if status, answer := send(guarded); status != http.StatusPreconditionFailed {
+		t.Errorf("the conditional write got %d: %s", status, answer)
+	}
+	must(t, u.expect("designs", "k", []byte("new")))
+	if status, answer := send(plain); status != http.StatusOK {
+		t.Errorf("the plain write got %d: %s", status, answer)
+	}
+	must(t, u.expect("designs", "k", []byte("old")))
 }

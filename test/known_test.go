@@ -5,32 +5,12 @@ package test
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"os/exec"
-	"strings"
 	"testing"
-	"time"
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 )
-
-// The test is the proxy: it keeps a signed request back.
-func TestAWriteThatAProxyHeldBackUndoesNoLaterOne(t *testing.T) {
-	share(t)
-	c := startCluster(t, local.Options{Servers: 3})
-	u := c.user("s1")
-	must(t, u.createBucket("designs"))
-	held := c.signed("s1", http.MethodPut, "designs/k", strings.NewReader("old"))
-	time.Sleep(3 * time.Second)
-	must(t, u.put("designs", "k", []byte("new")))
-	var broken error
-	if status, _ := send(held); status == http.StatusOK {
-		must(t, u.expect("designs", "k", []byte("old")))
-		broken = errors.New("a write has undone one that began 3 s after it")
-	}
-	known.Bug(t, broken)
-}
 
 // mirrorError runs the mirror, and returns all that it printed if it fails.
 func mirrorError(t *testing.T, from, to string, flags ...string) error {

@@ -15,7 +15,6 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
-	"baton.example/baton/internal/store/disk"
 )
 
 // only returns an outcome that is nil or the bug's own error. Any other fails the test.
@@ -25,20 +24,6 @@ func only(t *testing.T, bug, outcome error) error {
 		t.Fatal(outcome)
 	}
 	return outcome
-}
-
-func TestBackupsFromJustBeforeAWriteAreRefusedThoughEverythingHasRestarted(t *testing.T) {
-	s := restorable{scripted(t, 3, time.Hour, "b"), t, map[*node]*disk.Mem{}, time.Second}
-	s.do(t, s.nodes[0], putOf("b", "kept", 10))
-	s.Run(10 * time.Second)
-	s.backUp(s.nodes...)
-	s.do(t, s.nodes[0], putOf("b", "later", 10))
-	s.restoreAfterAPowerCut(s.nodes...)
-	err := s.try(s.nodes[0], getOf("b", "later"))
-	if errors.Is(err, coord.ErrUnavailable) {
-		err = nil
-	}
-	known.Bug(t, only(t, object.ErrNoSuchKey, err))
 }
 
 func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {

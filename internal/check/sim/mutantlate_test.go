@@ -42,7 +42,8 @@ func lateMutants() []scriptedMutant {
 			one(late, "!s.mixed && ", "")},
 
 		{"l5-gap-forgotten", sim, longCopy, undone, one("server/coord/pulse.go", "p.broke = now", "")},
-		{"l5-delete-forgotten", sim, longCopy, undone, one("server/coord/pulse.go", "p.hidden || hidden", "hidden")},
+		{"l5-delete-forgotten", sim, "TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile", undone,
+			one("server/coord/pulse.go", "p.hidden || hidden", "hidden")},
 
 		{"l6-later-parts-uncounted", sim, "TestALateCompleteDropsNoLaterPart", "the Complete got <nil>",
 			one("server/upload/multipart.go", "n > seen", "n < 0")},

@@ -235,3 +235,30 @@ func TestTheAuditAfterASalvageCallsNoFileLostThatARestoredServerHas(t *testing.T
 		t.Errorf("verdict: the audit says %+v", *found)
 	}
 }
+
+// A limit of the guarantees. Once every disk and memory that knew of a write has lost it, the cluster is as if the
+// write had never been sent. The remedy is to roll back one server at a time.
+func TestOnlyARollbackOfEveryServerAtOnceLosesAWriteUnnoticed(t *testing.T) {
+	for name, want := range map[string]error{"together": object.ErrNoSuchKey, "one at a time": nil} {
+		t.Run(name, func(t *testing.T) {
+			s := restorable{scripted(t, 3, time.Hour, "b"), t, map[*node]*disk.Mem{}, time.Second}
+			s.do(t, s.nodes[0], putOf("b", "kept", 10))
+			s.Run(10 * time.Second)
+			s.backUp(s.nodes...)
+			s.do(t, s.nodes[0], putOf("b", "later", 10))
+			if want != nil {
+				s.restoreAfterAPowerCut(s.nodes...)
+			} else {
+				for _, n := range s.nodes {
+					s.cutPower(n)
+					s.restore(n)
+					s.Run(time.Minute)
+				}
+			}
+			s.do(t, s.nodes[0], getOf("b", "kept"))
+			if err := s.try(s.nodes[0], getOf("b", "later")); !errors.Is(err, want) {
+				t.Errorf("a read of the later file ends with %v, want %v", err, want)
+			}
+		})
+	}
+}
