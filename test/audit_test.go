@@ -331,12 +331,6 @@ func TestAnAuditChecksBytesInFormat1(t *testing.T) {
 	rotOld(t, dir, "s4", "resting/early-replaced at 0\n")
 	rotOld(t, dir, "s6", "resting/early-replaced at 0\n")
 	c := startSpecimen(t, dir, midwayServers, m.Addresses)
-	c.eventually(func() error {
-		if status := c.status(); status.Format < wire.AuditFormat {
-			return fmt.Errorf("the cluster has format %d", status.Format)
-		}
-		return nil
-	})
 	for _, flag := range []string{"--read", "--read=false"} {
 		if found := c.audit(flag); found.Checked != len(m.Files) || keysOf(found.Lost) != "resting/early-replaced" || found.Unreachable > 0 {
 			t.Fatalf("with %s and %d files: %+v", flag, len(m.Files), found)

@@ -37,17 +37,27 @@ const (
 
 func (c *cluster) startLoad() *load {
 	c.t.Helper()
+	return c.startWorkload(collidingWorkload())
+}
+
+func collidingWorkload() bench.Workload {
 	w := bench.DefaultWorkload()
 	w.Buckets, w.Keys, w.Preload, w.Zipf = loadBuckets, 30, 20, 1
 	w.Size, w.Tail, w.Puts, w.Deletes, w.Heads, w.Lists = 20<<10, 1.2, 0.3, 0.08, 0.05, 0.02
-	return c.startWorkload(w)
+	return w
 }
 
 func (c *cluster) startWorkload(w bench.Workload) *load {
 	c.t.Helper()
-	w.Tricklers, w.TrickleFor, w.Swappers = tricklers, trickleFor, swappers
 	grace, err := time.ParseDuration(c.status().Settings["grace"])
 	must(c.t, err)
+	return c.startWorkloadUnder(grace, w)
+}
+
+// startWorkloadUnder asks the control plane nothing, so it also works on a cluster of an earlier release.
+func (c *cluster) startWorkloadUnder(grace time.Duration, w bench.Workload) *load {
+	c.t.Helper()
+	w.Tricklers, w.TrickleFor, w.Swappers = tricklers, trickleFor, swappers
 	target := storm.Target(c.Running, bench.Both)
 	target.Timeout = 2 * time.Second // a plain client leaves a silent server well within singleFaultLimit
 	target.Killed = func(endpoint string) bool {

@@ -25,10 +25,15 @@ import (
 )
 
 // ask runs an operator's command with --json.
-func ask[Result any](c *cluster, args ...string) (result Result) {
+func ask[Result any](c *cluster, args ...string) Result {
+	c.t.Helper()
+	return askWith[Result](c, binary, args...)
+}
+
+func askWith[Result any](c *cluster, program string, args ...string) (result Result) {
 	c.t.Helper()
 	var problem bytes.Buffer
-	cmd := exec.CommandContext(c.t.Context(), binary, append(args, "--cluster", c.File, "--json")...)
+	cmd := exec.CommandContext(c.t.Context(), program, append(args, "--cluster", c.File, "--json")...)
 	cmd.Stderr = &problem
 	out, err := cmd.Output()
 	if err != nil {

@@ -134,7 +134,7 @@ func (c *connection) replaceSecret(next secret.Secret) error {
 	return local.ReplaceSecret(c.file, next)
 }
 
-// processes returns the control members and the servers of a cluster whose secret can be rotated.
+// processes returns the control members and the servers that may be running.
 func (c *connection) processes() ([]local.Process, error) {
 	if err := c.needSecret(); err != nil {
 		return nil, err
@@ -142,9 +142,6 @@ func (c *connection) processes() ([]local.Process, error) {
 	status, err := c.operator.Status()
 	if err != nil {
 		return nil, err
-	}
-	if status.Format < 3 {
-		return nil, errors.New("the secret can be rotated once every process has been upgraded")
 	}
 	all := slices.Clone(c.cluster.Controls)
 	for _, s := range status.Servers {

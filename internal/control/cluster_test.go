@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -128,6 +129,7 @@ func (c *cluster) failAppends(faults ...appendFault) {
 func (c *cluster) registration(id config.ServerID, intact bool) *wire.Request {
 	req := &wire.Register{Boot: config.Boot{
 		Name: fmt.Sprint("s", id), Zone: fmt.Sprint("z", id%3), Intact: intact, Log: record.Position{Run: record.Run(c.rt.Uint64())},
+		Formats: format.Spoken(),
 	}}
 	if s := c.config().Server(id); s != nil {
 		req.Previous = s.Boot
@@ -203,6 +205,7 @@ func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wi
 	report := &wire.Report{Term: 1, Progress: progress, Usage: c.diskOf(id), Clock: config.TimeOf(time.Now())}
 	c.addGroups(cfg, id, report)
 	report.Old = c.oldBytesOf(id)
+	c.answerRollCall(id, &report.Standing)
 	reply := c.call(&wire.Request{From: from, Report: report})
 	c.hearTerm(id, reply)
 	return reply

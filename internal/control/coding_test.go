@@ -13,7 +13,6 @@ import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 // coding returns the options of a cluster that codes blobs after two seconds, and replaces a dead server after a minute.
@@ -409,50 +408,6 @@ func TestARedeployWaitsRatherThanTakeTheLastSpareShard(t *testing.T) {
 			return nil
 		}, "no shard to spare")
 	})
-}
-
-func TestAnUpgradedClusterHasNoCodeButOneThatIsChosenAndOnlyFromFormat3(t *testing.T) {
-	old := config.DefaultSettings().At(2)
-	for want, chosen := range map[string]config.Overrides{"none": nil, "3+3": {"code": int64(config.AutoCode)}} {
-		history := [][]byte{(&config.Delta{Format: 2, Settings: &old, Boots: []config.Boot{{Name: "s1", Zone: "z1"}}}).Encode()}
-		withClusterAfter(t, history, 6, Options{Overrides: chosen}, func(c *cluster) {
-			quiesce()
-			equal(c, "the settings in format 2", c.config().Settings, old)
-			for _, id := range c.serverIDs() {
-				upgraded := c.registration(id, true)
-				upgraded.Register.Boot.Formats = format.Spoken()
-				c.call(upgraded)
-			}
-			quiesce()
-			equal(c, "the format", c.config().Format, format.Newest)
-			equal(c, "the code", c.storage().Code, want)
-		})
-	}
-}
-
-func TestACodeChosenInFormat2OutlastsAFailedWriteAsTheFormatRises(t *testing.T) {
-	old := config.DefaultSettings().At(2)
-	history := [][]byte{(&config.Delta{Format: 2, Settings: &old, Boots: []config.Boot{{Name: "s1", Zone: "z1"}}}).Encode()}
-	// The format and the settings are among the first few writes after the last server's boot.
-	for n := range 8 {
-		faults := append(make([]appendFault, 1+n/2), []appendFault{lostReply, lostWrite}[n%2])
-		withClusterAfter(t, history, 6, Options{Overrides: config.Overrides{"code": int64(config.AutoCode)}}, func(c *cluster) {
-			for _, id := range c.serverIDs() {
-				quiesce()
-				if id == 6 {
-					c.ledgers[0].set(func() { c.ledgers[0].faults = faults })
-				}
-				upgraded := c.registration(id, true)
-				upgraded.Register.Boot.Formats = format.Spoken()
-				c.call(upgraded)
-			}
-			time.Sleep(time.Minute)
-			equal(c, "the format", c.config().Format, format.Newest)
-			if got := c.config().Settings.Code; got != config.AutoCode {
-				c.Errorf("after the faults %v the code is %v", faults, got)
-			}
-		})
-	}
 }
 
 // chooseCode gives the setting to a new controller, as an operator does.

@@ -12,7 +12,6 @@ import (
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/control/status"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -28,7 +27,6 @@ type controller struct {
 	polled   time.Duration
 	reached  time.Duration   // when it last noted the servers' logs in the config
 	settings config.Settings // that the timers were drawn up under
-	adopted  format.Level    // the format for which this member's settings have been written
 }
 
 func newController(m *Member) *controller {
@@ -38,7 +36,7 @@ func newController(m *Member) *controller {
 			Term: term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c), Electorates: &m.electorates,
 			Audits: m.opts.Audit != nil, Audited: &m.audited,
 		},
-		member: m, requests: &queue{rt: m.rt, wake: m.wake}, settings: c.Settings, adopted: c.Format,
+		member: m, requests: &queue{rt: m.rt, wake: m.wake}, settings: c.Settings,
 	}
 	var all []config.RouteID
 	for r := range c.Routes() {

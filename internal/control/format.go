@@ -21,29 +21,18 @@ func (t *controller) raiseFormat() {
 			return
 		}
 	}
-	if err := m.write((&config.Delta{Format: next, Cluster: m.newClusterID(next)}).Encode()); err != nil {
+	if err := m.write(m.riseTo(next).Encode()); err != nil {
 		m.note(err)
 		return
 	}
 	m.opts.Log.Info("every process speaks a newer format, so the cluster now uses it", "format", next)
 }
 
-// adoptSettings writes those that an older format could not hold. It goes by the config, since a write that failed may have raised the format.
-func (t *controller) adoptSettings() {
-	if t.adopted == t.Config.Format || !t.current() {
-		return
+// riseTo returns the change that takes the cluster to a level. A cluster that has no id yet gets one with it.
+func (m *Member) riseTo(level format.Level) *config.Delta {
+	delta := &config.Delta{Format: level}
+	if c := m.Config(); c.Cluster.IsZero() {
+		delta.Cluster = config.ClusterID{Random: m.rt.Uint64() | 1, Upgraded: c.Version > 0}
 	}
-	if err := t.member.adoptConfig(); err != nil {
-		t.member.note(err)
-		return
-	}
-	t.adopted = t.Config.Format
-}
-
-// newClusterID returns the id that the cluster takes as it reaches a level, or zero if it takes none.
-func (m *Member) newClusterID(level format.Level) config.ClusterID {
-	if level < 3 || !m.Config().Cluster.IsZero() {
-		return config.ClusterID{}
-	}
-	return config.ClusterID{Random: m.rt.Uint64() | 1, Upgraded: m.Config().Version > 0}
+	return delta
 }

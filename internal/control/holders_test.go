@@ -12,6 +12,7 @@ import (
 
 // holder is a server's part in the groups. The cluster's mutex guards it.
 type holder struct {
+	called   wire.RollCall
 	capacity int64
 	shares   []int64        // of its capacity, for each disk; nil if it has one disk for pieces and another for records
 	stalled  bool           // it finishes no epoch
@@ -145,6 +146,16 @@ func (c *cluster) hearTerm(id config.ServerID, reply *wire.Reply) {
 		h.term, h.idleAt = reply.Report.Term, 0
 		clear(h.sent)
 	}
+	if reply.Report != nil {
+		c.holder(id).called = wire.RollCall{Term: reply.Report.Term, Number: reply.Report.RollCall}
+	}
+}
+
+// answerRollCall plays a server that compares itself with its peers in no time.
+func (c *cluster) answerRollCall(id config.ServerID, standing *wire.Standing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	standing.Heard, standing.Compared = c.holder(id).called, c.holder(id).called
 }
 
 // quiesce gives the controller and the holders time to act.

@@ -200,7 +200,6 @@ func (m *Member) lead() error {
 	for !m.tasks.Stopped() && m.opts.Ledger.Leads() && t.current() {
 		t.round()
 		t.raiseFormat()
-		t.adoptSettings()
 		m.compact()
 		m.wake.Wait(core.Tick)
 	}
@@ -212,22 +211,20 @@ func (m *Member) lead() error {
 
 // adoptConfig writes what a new controller finds missing: its settings, the list of members, and a format level.
 func (m *Member) adoptConfig() error {
-	var delta config.Delta
-	level := m.Config().Format
-	if m.Config().Version == 0 {
-		delta.Format, delta.Cluster = format.Newest, m.newClusterID(format.Newest)
-	} else if level == 0 {
-		// Format 1 wrote the config. No process of format 1 can connect to this one, so none is waited for.
-		delta.Format = format.Oldest
-	} else if err := format.Check("the cluster", level); err != nil {
-		return err
+	delta := new(config.Delta)
+	switch c := m.Config(); {
+	case c.Version == 0:
+		delta = m.riseTo(format.Newest)
+	case c.Format < format.OldestPeer:
+		// No program that speaks less can connect to this one, so none is waited for.
+		delta = m.riseTo(format.OldestPeer)
 	}
 	stored := m.Config().Settings
-	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)).At(max(level, delta.Format)); wanted != stored {
+	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)); wanted != stored {
 		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
 	}
 	members := slices.Sorted(slices.Values(m.opts.Members))
-	if max(level, delta.Format) >= config.ControlsFormat && !slices.Equal(members, m.Config().Controls.Members) {
+	if !slices.Equal(members, m.Config().Controls.Members) {
 		delta.Controls = members
 	}
 	if delta.Format == 0 && delta.Settings == nil && delta.Controls == nil {

@@ -18,7 +18,7 @@ const (
 // even once every process that saw the log go further has ended.
 func (t *controller) noteReaches(d *core.Draft) {
 	every := max(reachEvery, reachPerServer*time.Duration(d.Config.ServerCount()))
-	if d.Config.Format < config.DoubtFormat || d.Elapsed-t.reached < every {
+	if d.Elapsed-t.reached < every {
 		return
 	}
 	for s := range d.Config.Servers() {

@@ -77,7 +77,7 @@ func (q *request) beginRestore(name string) error {
 	if err != nil {
 		return err
 	}
-	mayBeDeleted := cfg.HasRemoved(config.WholeBucket, name) || cfg.Format >= config.RestoringFormat && !cfg.KnowsEveryRemoval()
+	mayBeDeleted := cfg.HasRemoved(config.WholeBucket, name) || !cfg.KnowsEveryRemoval()
 	if mayBeDeleted && cfg.BucketNamed(name) == nil {
 		return &apiError{http.StatusConflict, extension.BucketWasDeletedCode,
 			"This cluster has deleted a bucket of that name, or does not know all that it has deleted. To restore it all the same, add --accept-revival."}
@@ -89,7 +89,7 @@ func (q *request) headBucket() error {
 	if err := q.Backend.HeadBucket(q.bucket); err != nil {
 		return err
 	}
-	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk && q.Backend.Config().Format >= config.RestoringFormat {
+	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk {
 		restoring, err := q.Backend.Restoring(q.bucket)
 		if err != nil {
 			return err

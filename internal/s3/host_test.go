@@ -90,7 +90,6 @@ func TestABucketCannotBeNamedAfterTheUnknownHostThatCreatesIt(t *testing.T) {
 
 func TestAnUpgradedClusterRefusesAMisspeltBucketInTheHost(t *testing.T) {
 	f := start(t)
-	f.backend.RaiseFormat()
 	f.put("today", "kept")
 	var broken error
 	if got := f.via(http.MethodPut, "misspelt.s3.corp.test", "/files/today", "misplaced"); got.status == http.StatusOK {

@@ -19,7 +19,7 @@ import (
 
 // token is what a client is given for a reservation. It is sent in base64: its format (1 byte), its fields in order
 // (big-endian), and an HMAC-SHA256 of those bytes and of the write that it is for, under each reservation key.
-// From the cluster's format 4 on, a tag of each of those keys follows.
+// A tag of each of those keys follows.
 // A change to the fields needs a new format.
 type token struct {
 	coord.Reservation
@@ -30,7 +30,7 @@ type token struct {
 const (
 	// A plain PUT or DELETE has a token of plainFormat, which ends before the reservation's Swap.
 	plainFormat, plainTokenFields = 1, 52
-	// Every other write has one of fullFormat, which servers read from the cluster's format 3 on.
+	// Every other write has one of fullFormat.
 	fullFormat = 2
 
 	keyTagBytes = 8
@@ -49,9 +49,6 @@ func (q *request) tokenScope() string {
 
 func (q *request) reserve() error {
 	scope := q.tokenScope()
-	if scope != "" && q.config.Format < 3 {
-		return notImplemented("this reservation until every server has been upgraded")
-	}
 	var t token
 	var err error
 	if t.Reservation, err = q.reserveWrite(); err != nil {
@@ -76,12 +73,10 @@ func (q *request) reserve() error {
 	for _, key := range q.reservationKeys {
 		signed = append(signed, q.tokenMAC(key, fields, scope)...)
 	}
-	if q.config.Format >= 4 {
-		for _, key := range q.reservationKeys {
-			signed = append(signed, keyTag(key)...)
-		}
-		q.set(extension.TailHeader, "true")
+	for _, key := range q.reservationKeys {
+		signed = append(signed, keyTag(key)...)
 	}
+	q.set(extension.TailHeader, "true")
 	q.tellTime()
 	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(signed))
 	return q.respond(http.StatusOK)

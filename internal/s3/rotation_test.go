@@ -80,9 +80,6 @@ func TestReservationsPassBetweenTheStagesOfARotation(t *testing.T) {
 		start(t, func(f *fixture) { f.next = next }),
 		start(t, func(f *fixture) { f.reservationKey = next.ReservationKey }),
 	}
-	for _, f := range stages {
-		f.backend.RaiseFormat()
-	}
 	for i, giver := range stages {
 		token := giver.do(http.MethodPost, "/files/a?baton-reserve", "").header.Get(extension.ReservationHeader)
 		for j, taker := range stages {

@@ -26,9 +26,7 @@ func (q *request) markHistory() error {
 // latest must be no older than the request.
 func (q *request) tellHistory(latest *config.Config) {
 	q.set(extension.HistoryHeader, latest.Point().String())
-	if latest.Format >= 4 {
-		q.set(extension.LastingHeader, "true")
-	}
+	q.set(extension.LastingHeader, "true")
 	since, ok := config.ParsePoint(q.query.Get(extension.SinceParam))
 	if ok && since.Cluster == latest.Cluster.Random && !latest.HasMarksOf(since) {
 		q.set(extension.WentBackHeader, "true")

@@ -92,7 +92,7 @@ func (s *Server) join(stored *config.Config) (*config.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := format.Check("the cluster", cfg.Format); err != nil {
+	if err := format.CheckCluster(cfg.Format); err != nil {
 		return nil, err
 	}
 	return cfg, s.takeFolders(cfg)

@@ -66,7 +66,7 @@ func (s *Server) checkDisk(cfg *config.Config, before *config.Server, boot *conf
 	}
 	forgot, err := owner.ForgotAFloor(s.Store, cfg, before)
 	boot.Intact = !forgot && !slices.ContainsFunc(seen, func(p record.Position) bool { return !s.Store.Continues(p) })
-	boot.InDoubt = boot.Intact && !known && !left && cfg.Format >= config.DoubtFormat
+	boot.InDoubt = boot.Intact && !known && !left
 	return err
 }
 

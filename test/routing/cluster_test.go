@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ type arrival struct {
 type cluster struct {
 	*testing.T
 	backend *s3test.Backend
+	old     atomic.Bool // see startOld
 	servers []*httptest.Server
 	client  *client.Client
 	sdk     *s3.Client
@@ -63,15 +65,21 @@ func start(t *testing.T) *cluster { return startWith(t, client.Options{}) }
 func startWithoutHedges(t *testing.T) *cluster { return startWith(t, client.Options{NoHedges: true}) }
 
 func startWith(t *testing.T, options client.Options) *cluster {
-	c := startUpgrading(t, options)
-	c.backend.RaiseFormat()
+	t.Parallel()
+	return startOn(t, options, func() net.Listener { return httptest.NewUnstartedServer(nil).Listener })
+}
+
+// startOld starts a cluster that reserves only plain PUTs and DELETEs, as 0.2.0 does. No greeting keeps a client from one.
+func startOld(t *testing.T, options client.Options) *cluster {
+	c := startWith(t, options)
+	c.old.Store(true)
 	return c
 }
 
-// startUpgrading starts a cluster that reserves only plain PUTs and DELETEs, as it does until all its servers are new.
-func startUpgrading(t *testing.T, options client.Options) *cluster {
-	t.Parallel()
-	return startOn(t, options, func() net.Listener { return httptest.NewUnstartedServer(nil).Listener })
+// reservesMoreThanAPlainWrite reports whether 0.2.0 answers a request with 501.
+func reservesMoreThanAPlainWrite(r *http.Request) bool {
+	return r.URL.Query().Has(extension.ReserveParam) &&
+		(r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil || r.Header["X-Amz-Copy-Source"] != nil)
 }
 
 func startOn(t *testing.T, options client.Options, listen func() net.Listener) *cluster {
@@ -130,9 +138,12 @@ func (c *cluster) intercept(id int, front http.Handler) http.Handler {
 		}
 		fault := c.fault
 		c.mu.Unlock()
-		if fault == nil {
+		switch {
+		case c.old.Load() && reservesMoreThanAPlainWrite(r):
+			w.WriteHeader(http.StatusNotImplemented)
+		case fault == nil:
 			front.ServeHTTP(w, r)
-		} else {
+		default:
 			fault(id, w, r, front)
 		}
 	})

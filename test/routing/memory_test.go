@@ -71,7 +71,6 @@ func inFakeTime(t *testing.T, test func(*cluster)) {
 			listeners[p.address.String()] = p
 			return p
 		})
-		c.backend.RaiseFormat()
 		test(c)
 	})
 }

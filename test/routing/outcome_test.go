@@ -42,7 +42,7 @@ func TestOnlyTheFinalBodyAcknowledgesACopy(t *testing.T) {
 		"half a document": {"<CopyObjectResult><ETag>", 0, true, true, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startUpgrading(t, client.Options{})
+			c := startOld(t, client.Options{})
 			c.injectFirst(1, http.MethodPut, answerLate(test.ending))
 			_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
 			if sent := len(c.arrived(http.MethodPut)); (err != nil) != test.failed || errors.Is(err, client.ErrIndeterminate) != test.doubt || sent != test.sent {
@@ -79,7 +79,7 @@ func TestAReservedCopyOutlastsAnAnswerWithNoResult(t *testing.T) {
 }
 
 func TestAConditionalWriteIsSentAgainAfterAConflict(t *testing.T) {
-	t.Run("unreserved", func(t *testing.T) { startUpgrading(t, client.Options{}).outlastConflicts() })
+	t.Run("unreserved", func(t *testing.T) { startOld(t, client.Options{}).outlastConflicts() })
 	t.Run("reserved", func(t *testing.T) { startWithoutHedges(t).outlastConflicts() })
 }
 

@@ -61,8 +61,8 @@ func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
 		fault fault
 		start func(*testing.T, client.Options) *cluster
 	}{
-		"conditional, unanswered": {conditional, loseTheAnswer, startUpgrading},
-		"conditional, 500":        {conditional, answer(500), startUpgrading},
+		"conditional, unanswered": {conditional, loseTheAnswer, startOld},
+		"conditional, 500":        {conditional, answer(500), startOld},
 		"stream":                  {stream, loseTheAnswer, startWith},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,7 +75,7 @@ func TestUnreservedWritesAreNeverSentTwice(t *testing.T) {
 		})
 	}
 	t.Run("but they may be if the first was refused", func(t *testing.T) {
-		c := startUpgrading(t, client.Options{})
+		c := startOld(t, client.Options{})
 		c.injectFirst(1, http.MethodPut, answer(http.StatusServiceUnavailable))
 		c.must(conditional(c))
 	})
@@ -196,7 +196,7 @@ func TestDefiniteFailuresSaySo(t *testing.T) {
 }
 
 func TestACopyIsSentWithoutAReservation(t *testing.T) {
-	c := startUpgrading(t, client.Options{})
+	c := startOld(t, client.Options{})
 	c.must(c.put("k", strings.NewReader("first")))
 	_, err := c.sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
 	c.must(err)
@@ -205,7 +205,7 @@ func TestACopyIsSentWithoutAReservation(t *testing.T) {
 
 // The copy has been made when its answer breaks off. A second one would undo whatever was written in between.
 func TestAWriteWhoseAnswerBreaksOffIsIndeterminate(t *testing.T) {
-	c := startUpgrading(t, client.Options{})
+	c := startOld(t, client.Options{})
 	c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 		front.ServeHTTP(interrupted{w, func() {
 			_ = c.put("copy", strings.NewReader("later"))

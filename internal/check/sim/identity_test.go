@@ -26,7 +26,8 @@ type labelled struct {
 	t *testing.T
 }
 
-// newLabelled starts a cluster at a format. Clusters of different seeds share their servers' names and their secret.
+// newLabelled starts a cluster at a format. Below the newest it has no id, so its disks are like those of format 2.
+// Clusters of different seeds share their servers' names and their secret.
 func newLabelled(t *testing.T, seed uint64, level format.Level) labelled {
 	w := world.New(seed)
 	t.Cleanup(w.Close)
@@ -189,7 +190,7 @@ func TestAServerRefusesAnotherClustersDisks(t *testing.T) {
 }
 
 func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
-	s, other := newLabelled(t, 1, 2), newLabelled(t, 2, 2)
+	s, other := newLabelled(t, 1, format.OldestPeer), newLabelled(t, 2, format.OldestPeer)
 	s1, theirs := s.nodes[0], other.nodes[0]
 	s.kill(s1)
 	wrong := s.asOfFormat2(s.renamed(s1, "s1.example.com"), "s1")
@@ -230,7 +231,7 @@ func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
 
 // The two clusters have the same groups and eras, so only the other members can tell whose the blobs are.
 func TestAnOldDiskIsTakenOnlyIfAnotherMemberHasItsBlobs(t *testing.T) {
-	s, other := newLabelled(t, 1, 2), newLabelled(t, 2, 2)
+	s, other := newLabelled(t, 1, format.OldestPeer), newLabelled(t, 2, format.OldestPeer)
 	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("ahead") })
 	for _, n := range s.nodes {
 		s.kill(n)

@@ -71,7 +71,7 @@ func observeBoots(t *testing.T, later ...config.Boot) *Electorates {
 }
 
 func bootAt(id int, host string, speaks format.Level) config.Boot {
-	return config.Boot{Name: fmt.Sprint("s", id), Address: fmt.Sprintf("%s%d:1", host, id), Formats: format.Range{Oldest: format.Oldest, Newest: speaks}}
+	return config.Boot{Name: fmt.Sprint("s", id), Address: fmt.Sprintf("%s%d:1", host, id), Formats: format.Range{Oldest: format.OldestPeer, Newest: speaks}}
 }
 
 func TestServersThatMayGoOnTakingKeys(t *testing.T) {

@@ -3,7 +3,6 @@ package core
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
@@ -13,10 +12,7 @@ import (
 const maxCallers = 1024
 
 // RollCall is one that this term has made. The zero RollCall is none, and every server has answered it.
-type RollCall struct {
-	wire.RollCall
-	at time.Duration
-}
+type RollCall = wire.RollCall
 
 // rollCalls makes up for what a heartbeat cannot show. It may be from a process that has since ended, and its sender does not
 // know what it has missed. So a command on whose word servers are stopped or destroyed has the roll called, and so has
@@ -36,7 +32,7 @@ type caller struct {
 // newRollCall needs the lock of rolls.
 func (t *Term) newRollCall() RollCall {
 	t.rolls.last++
-	return RollCall{wire.RollCall{Term: t.ID, Number: t.rolls.last}, t.Rt.Elapsed()}
+	return RollCall{Term: t.ID, Number: t.rolls.last}
 }
 
 // CallRoll returns the call to all servers that was made when this term first saw a command's token. Token 0 has none.
@@ -77,14 +73,9 @@ func (t *Term) LastRollCall(id config.ServerID) uint64 {
 }
 
 // Answered reports whether a server's present boot has heard a call, and whether it has since caught up with its peers.
-// Of an older program there is no more to be had than a later heartbeat.
 func (t *Term) Answered(s *config.Server, call RollCall) (heard, compared bool) {
 	b, _ := t.Heartbeats.Last(s)
-	if s.Formats.Newest < wire.RollCallFormat {
-		heard = call.Number == 0 || b.at > call.at
-		return heard, heard
-	}
-	return b.Standing.Heard.Covers(call.RollCall), b.Standing.Compared.Covers(call.RollCall)
+	return b.Standing.Heard.Covers(call), b.Standing.Compared.Covers(call)
 }
 
 // Lags reports whether a server may lack what was acknowledged while it was away or out of its peers' reach.
@@ -93,5 +84,5 @@ func (t *Term) Lags(s *config.Server) bool {
 	call := t.rolls.returned[s.ID]
 	t.rolls.mu.Unlock()
 	b, _ := t.Heartbeats.Last(s)
-	return b.Standing.Lags || s.Formats.Newest >= wire.RollCallFormat && !b.Standing.Compared.Covers(call.RollCall)
+	return b.Standing.Lags || !b.Standing.Compared.Covers(call)
 }

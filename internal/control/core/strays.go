@@ -16,9 +16,6 @@ func (t *Term) HasStrays(c *config.Config, s *config.Server) bool {
 
 // NoteStrays keeps in the config what salvaged servers report of theirs, since only the config outlasts a crash and this controller.
 func (d *Draft) NoteStrays() {
-	if d.Config.Format < config.StraysFormat {
-		return
-	}
 	for s := range d.Config.Servers() {
 		if b, reported := d.Term.Heartbeats.Last(s); reported {
 			if has := b.showsStrays() && d.Config.LeavesAfterSalvage(s); has != s.HasStrays {

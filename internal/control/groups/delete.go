@@ -10,9 +10,6 @@ import (
 // deleteEmptyGroups is the controller's part of rule D5. It seals a closed group that has been empty for grace,
 // and deletes it once the sealed epoch has shown that it still is. One that has gained a blob stays until that is dead.
 func (d *survey) deleteEmptyGroups() {
-	if d.Config.Format < 3 {
-		return
-	}
 	for _, g := range d.groups {
 		if !d.isIdle(g) {
 			continue

@@ -20,9 +20,7 @@ const drainDirKind config.Kind = "drain-dir"
 // PlanDrainDir moves slots off a server until its other disks can take all that it has, with a tenth to spare if it can.
 func (d *Draft) PlanDrainDir(plan *config.Plan, s *config.Server, dir string) error {
 	plan.Kind = drainDirKind
-	if d.Config.Format >= config.DirDrainFormat {
-		plan.Disk = &config.DirDrain{Server: s.ID, Dir: filepath.Clean(dir)}
-	}
+	plan.Disk = &config.DirDrain{Server: s.ID, Dir: filepath.Clean(dir)}
 	m, err := d.planningSlots(plan)
 	if err != nil {
 		return err

@@ -37,7 +37,7 @@ func (d *Draft) Review() {
 }
 
 func (d *Draft) mayComplete(g Group) bool {
-	return !g.IsComplete() && g.countFinished() == len(g.Holders) && !d.isBlocked(g)
+	return !g.IsComplete() && g.countFinished() == len(g.Holders) && !g.isBlocked()
 }
 
 // countFinished counts the slots whose holders have finished the latest epoch.

@@ -10,9 +10,6 @@ import (
 
 // This file counts a group's faults: its members that are given up or have lost its disk (rules D2 to D4).
 
-// faultsFormat is the first format whose config can heal, recall and salvage.
-const faultsFormat = 3
-
 // reviewFaults changes what the config shows of one member, if that is due, and reports whether it did.
 // Each such change begins an epoch, so no comparison that came before it completes the group.
 func (d *Draft) reviewFaults(g Group) bool {
@@ -21,8 +18,6 @@ func (d *Draft) reviewFaults(g Group) bool {
 		switch r := g.On(id); {
 		case g.hasUnrecordedLoss(id):
 			d.Delta.LostDisks = append(d.Delta.LostDisks, member)
-		case d.Config.Format < faultsFormat:
-			continue
 		case slices.Contains(g.GivenUp, id) && d.Health[id] == place.Up:
 			d.Delta.RecallMembers = append(d.Delta.RecallMembers, member)
 		case slices.Contains(g.Wiped, id) && r.Whole && r.boot == d.Config.Server(id).Boot && !d.mayComplete(g):
@@ -36,13 +31,7 @@ func (d *Draft) reviewFaults(g Group) bool {
 }
 
 // isBlocked reports whether a group has more faults than it survives, so that no epoch of it may complete (rule D3).
-func (d *Draft) isBlocked(g Group) bool {
-	if d.Config.Format < faultsFormat {
-		// Nothing could release a group from the faults in this config. Losses that members report end with the upgrade at the latest.
-		return len(g.GivenUp) == 0 && core.CountFunc(g.Members(), g.reportsLoss) > 1
-	}
-	return !g.Survives(g.Faults()) && !g.Waived
-}
+func (g Group) isBlocked() bool { return !g.Survives(g.Faults()) && !g.Waived }
 
 // reportsLoss reports whether a member has said that it lost a disk since the last complete epoch began, and has not healed.
 func (g Group) reportsLoss(id config.ServerID) bool { return g.On(id).Lost >= g.Complete }

@@ -26,20 +26,6 @@ func TestAGroupThatHasLostItsDisksIsNotTakenForEmpty(t *testing.T) {
 	}
 }
 
-// The config of format 2 can neither heal nor waive a fault, and a dead server keeps the format from rising.
-func TestInARollingUpgradeOnlyReportedLossesHoldUpAGroup(t *testing.T) {
-	d := &Draft{Draft: &core.Draft{Config: &config.Config{Format: 2}}}
-	g := Group{Group: &config.Group{ID: 1, Epoch: 7, Complete: 5, Holders: []config.ServerID{1, 2, 3}, Wiped: []config.ServerID{1, 2}}}
-	g.holdings = []Holding{{server: 1, GroupProgress: wire.GroupProgress{Lost: 5}}, {server: 2, GroupProgress: wire.GroupProgress{Lost: 6}}}
-	if !d.isBlocked(g) {
-		t.Error("a group may complete while two disks are away")
-	}
-	g.holdings[0].GroupProgress = wire.GroupProgress{Whole: true}
-	if d.isBlocked(g) {
-		t.Error("a group still waits once one of them is back")
-	}
-}
-
 func TestASlotLeavesAHolderThatIsNotFullAndHasNoRoomForItsPieces(t *testing.T) {
 	cfg := &config.Config{Settings: config.Settings{ReplaceAfter: time.Minute, ReplaceRoutes: 1}}
 	small := core.SpaceOf([]wire.DiskState{{Capacity: 20 << 20, Room: record.MaxBlobSize / 2}, {Capacity: 20 << 20, Room: record.MaxBlobSize / 2}})

@@ -54,7 +54,7 @@ func (h *holdings) add(c *config.Config, from wire.Sender, reported []wire.Group
 		for _, old := range h.byGroup[g.ID] {
 			if old.server == from.Server {
 				news.Finished = max(news.Finished, old.Finished)
-				if !news.Whole { // a server of format 2 forgets a loss
+				if !news.Whole { // a loss stands until its server is whole again
 					news.Lost = max(news.Lost, old.Lost)
 				}
 				if old.Missing > 0 && news.Pieces <= old.Pieces {

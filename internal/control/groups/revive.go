@@ -47,7 +47,7 @@ func (m *slotMover) reviveGroups() {
 		_, claimed := m.claimedGroups[id]
 		switch g, code := m.Config.Group(id), codes[id]; {
 		case claimed:
-		case m.Config.GroupDeleted(id) && m.Config.Format >= config.RevivalFormat:
+		case m.Config.GroupDeleted(id):
 			m.revive(id, code)
 		case g == nil:
 		case g.Sealed:

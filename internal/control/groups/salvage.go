@@ -23,7 +23,7 @@ func (m *slotMover) toSalvage(named []config.ServerID) (salvaged []salvagedGroup
 		faulty := func(id config.ServerID) bool {
 			return slices.Contains(lost, id) || slices.Contains(g.GivenUp, id) || g.isWiped(id)
 		}
-		if g.sparesUnasked(faulty) || len(lost) == 0 && (!m.isBlocked(g) || m.Config.Format < faultsFormat) {
+		if g.sparesUnasked(faulty) || len(lost) == 0 && !g.isBlocked() {
 			continue
 		}
 		stripe := g.stripe(nil)
@@ -77,9 +77,7 @@ func (d *Draft) PlanSalvage(givenUp []config.ServerID) (groups []api.LostGroup, 
 			for _, id := range s.lost {
 				d.giveUp(s.of, id)
 			}
-			if d.Config.Format >= faultsFormat {
-				d.Delta.SalvageGroups, d.claimedGroups[s.of.ID] = append(d.Delta.SalvageGroups, s.of.ID), struct{}{}
-			}
+			d.Delta.SalvageGroups, d.claimedGroups[s.of.ID] = append(d.Delta.SalvageGroups, s.of.ID), struct{}{}
 		}
 	}, err
 }

@@ -76,7 +76,7 @@ func DescribeDisks(disks []wire.DiskState) []api.Disk {
 	for i, d := range disks {
 		described[i] = api.Disk{
 			Dir: d.Dir, Capacity: d.Capacity, Used: d.Used, Room: d.Room, Problem: d.Problem, Retiring: d.Retiring,
-			Free: max(d.Free, d.Room), // format 2 reports only the room
+			Free: d.Free,
 			Full: d.Problem == "" && !d.Retiring && core.SpaceOf(disks[i:i+1]).Full(),
 		}
 	}

@@ -33,7 +33,7 @@ type chosenCode struct {
 // chooseCode needs a place for each shard on the servers that are left. The defaults can spare a shard for each row, which is a zone's,
 // and one more. A dead server counts toward the cluster's size until it is drained, or each death among twelve would change the code.
 func chooseCode(c *config.Config, sets *place.Copysets, left []config.ServerID) chosenCode {
-	if c.Settings.Code == config.NoCode || c.Format < config.CodingFormat {
+	if c.Settings.Code == config.NoCode {
 		return chosenCode{}
 	}
 	code := c.Settings.Code.Code()

@@ -25,9 +25,6 @@ func (d *Draft) CreateKey(order *api.CreateKey) (*api.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.Config.Format < 3 {
-		k.Secret = 0 // there is only one until then
-	}
 	return new(describeKey(d.Config, &k)), d.addKey(k)
 }
 
@@ -66,8 +63,6 @@ func (d *Draft) draftKey(order *api.CreateKey) (config.Key, error) {
 
 func (d *Draft) addKey(k config.Key) error {
 	switch {
-	case d.Config.Format < 3 && (k.ReadsAll || k.Imported || k.Role != config.NoRole):
-		return errors.New("this works once every process has been upgraded, and baton status shows format 3")
 	case d.Config.KeyCount()+len(d.Delta.CreateKeys) >= config.MaxKeys:
 		return fmt.Errorf("the cluster has %d keys, the most that it can have", config.MaxKeys)
 	case d.keyWithToken(k.ID.Token) != nil:

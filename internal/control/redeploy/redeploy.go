@@ -56,9 +56,7 @@ func Step(onRoutes *routes.Draft, onGroups *groups.Draft, step *api.RedeployStep
 		}
 	}
 	r.Driver, r.Operator = step.Driver, step.Operator
-	if d.Config.Format >= config.MachineFormat {
-		r.machine = step.Machine
-	}
+	r.machine = step.Machine
 	d.Term.Driver = core.DriverState{Seen: d.Elapsed, Steps: d.Term.Driver.Steps + 1}
 	// From here on the draft's other decisions see who is resting. A placer that it has already does not.
 	d.Delta.Redeploy = r.Redeploy

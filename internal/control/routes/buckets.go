@@ -21,9 +21,6 @@ const promptCall = 100 * time.Millisecond
 // ChangeBucket carries out a server's request. It returns nil if that must wait for a later draft.
 func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	token := req.Token
-	if d.Config.Format < 3 {
-		token = 0
-	}
 	if req.Action == wire.CreateBucket || req.Action == wire.BeginRestore {
 		return d.createBucket(req, token)
 	}
@@ -96,9 +93,7 @@ func (d *Draft) refusePassed(name string, began config.Time) *wire.Reply {
 
 // noteCall records a call that takes effect, for refusePassed.
 func (d *Draft) noteCall(name string, began config.Time) {
-	if d.Config.Format >= config.CallsFormat {
-		d.Delta.Calls = append(d.Delta.Calls, config.CallOn(name, began))
-	}
+	d.Delta.Calls = append(d.Delta.Calls, config.CallOn(name, began))
 }
 
 // keepClosed hears that a bucket's deleter is still at work. If its closing stands, ClosedFor begins again.
@@ -145,10 +140,7 @@ func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.
 	if d.claimsAny(OfBucket(d.Config, b)) {
 		return nil // this very draft may close it
 	}
-	switch err := d.Config.CheckBulk(&d.Delta, config.BulkOf(rules)-config.BulkOf(b.CORS)); {
-	case err != nil && d.Config.Format < 4: // an older server would take Full for success
-		return wire.Fail(err)
-	case err != nil:
+	if d.Config.CheckBulk(&d.Delta, config.BulkOf(rules)-config.BulkOf(b.CORS)) != nil {
 		return &wire.Reply{Status: wire.Full}
 	}
 	d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: rules})

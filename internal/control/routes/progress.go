@@ -105,9 +105,7 @@ func (d *Draft) advance(r *config.Route, windows []windowProgress) record.Window
 	}
 	if settled > r.Settled {
 		d.Delta.Settle = append(d.Delta.Settle, config.Progress{Route: r.ID, Window: settled})
-		if d.Config.Format >= config.SettledAtFormat {
-			d.Delta.SettledAt = d.Now
-		}
+		d.Delta.SettledAt = d.Now
 	}
 	// An owner that no longer counts may have lost what it reported, and the renewal that it needs completes instead.
 	if last.Loan || slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool { return !last.Counts(id, d.Config.Since(r, id)) }) {

@@ -71,9 +71,6 @@ func (c *Client) Audit(order Audit) (*api.Audited, error) {
 	if err != nil {
 		return nil, err
 	}
-	if status.Format < wire.AuditFormat {
-		return nil, fmt.Errorf("an audit needs format %d, and the cluster has format %d: upgrade every process first", wire.AuditFormat, status.Format)
-	}
 	r := &auditRun{Client: c, Audit: order, version: status.Version, servers: status.Servers, statusAt: c.rt.Elapsed()}
 	r.result = api.Audited{Lost: []api.File{}, ShortFiles: []api.File{}, UnreachableFiles: []api.File{}}
 	shares := shareOut(routes, status.Servers)

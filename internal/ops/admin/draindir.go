@@ -15,11 +15,7 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-const (
-	dirPoll = 250 * time.Millisecond
-	// lossHeardAfter is how long the controller may take to hear of the groups on a disk that has failed.
-	lossHeardAfter = 2 * time.Second
-)
+const dirPoll = 250 * time.Millisecond
 
 // DrainDir plans to move as many slots to other servers as it takes for the server's other disks to have room, which may be
 // none. EmptyDir comes once Follow has returned.
@@ -114,15 +110,17 @@ func hasEmptied(status *api.Status, plan string) (bool, error) {
 }
 
 // EmptyDir returns once a plan's disk may be destroyed, and fails if its drain is called off. show sees the bytes that are left.
-// The server goes on without the caller, also after a restart. Before config.DirDrainFormat it begins only when EmptyDir asks.
+// The server goes on without the caller, also after a restart.
 //
 // A disk that has failed may be destroyed once its groups have all their copies again.
 func (c *Client) EmptyDir(ctx context.Context, d api.DrainDir, plan *api.Moved, show func(left int64)) error {
+	if plan.Disk == nil {
+		return Refusal(fmt.Sprintf("plan %s empties no disk", plan.Plan))
+	}
 	holdUp := errors.New("nothing has been moved yet")
-	planned, begun := plan.Disk != nil, false
-	for worked := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, dirPoll) {
+	for ; ctx.Err() == nil; env.Sleep(c.rt, dirPoll) {
 		status, err := c.pollStatus()
-		if err == nil && planned {
+		if err == nil {
 			var emptied bool
 			if emptied, err = hasEmptied(status, plan.Plan); emptied {
 				return nil
@@ -133,28 +131,17 @@ func (c *Client) EmptyDir(ctx context.Context, d api.DrainDir, plan *api.Moved, 
 		}
 		var reply *wire.Reply
 		if err == nil {
-			reply, err = c.retire(status, d.Server, wire.Retire{Dir: d.Dir, Begin: !planned && !begun})
-			begun = begun || err == nil
-		}
-		if err != nil || reply.Disk != nil && reply.Disk.Problem == "" {
-			worked = c.rt.Elapsed()
+			reply, err = c.retire(status, d.Server, wire.Retire{Dir: d.Dir})
 		}
 		switch {
 		case errors.As(err, new(Refusal)):
 			return err
 		case err != nil:
 			holdUp = err
-		case reply.Disk == nil && !planned:
-			return nil
 		case reply.Disk == nil:
 			holdUp = errors.New("the controller has yet to record that the disk is empty")
 		case reply.Disk.Problem != "":
-			if g := status.Groups; !planned && c.rt.Elapsed()-worked >= lossHeardAfter && g.Incomplete+g.Short == 0 {
-				return nil
-			}
 			holdUp = fmt.Errorf("the disk is out of use, and its groups are being repaired (%s)", strings.Join(status.Causes(), "; "))
-		case !reply.Disk.Retiring && !planned:
-			return errors.New("the drain was called off")
 		case reply.Room < min(reply.Disk.Used, record.MaxBlobSize):
 			holdUp = errors.New("the server's other disks have filled up: run the command again to move slots off it, or with --undo")
 		default:

@@ -3,14 +3,10 @@ package config
 import (
 	"slices"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
 //msgp:vartuple Reach
-
-// DoubtFormat is the format from which the config has Server.Doubted and Server.Reached.
-const DoubtFormat format.Level = 4
 
 // Reach says how far a server's change log has come. It is durable evidence for the disk check.
 type Reach struct {

@@ -1,10 +1,5 @@
 package config
 
-import "baton.example/baton/internal/proto/format"
-
-// DirDrainFormat is the format from which the emptying of a disk is part of its plan. Before, the command orders it.
-const DirDrainFormat format.Level = 4
-
 // DirDrain is the disk that a plan empties onto its server's other disks.
 type DirDrain struct {
 	Server ServerID

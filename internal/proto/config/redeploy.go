@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -33,9 +32,6 @@ type Turn struct {
 	// Machine is where the command that stops the boot Stopped was begun. Only a driver there can see whether it still runs.
 	Machine string `msg:",omitempty"`
 }
-
-// MachineFormat is the format from which a Turn has a Machine.
-const MachineFormat format.Level = 4
 
 // Stage is how far a turn has come.
 type Stage uint8

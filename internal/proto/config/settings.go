@@ -11,7 +11,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -111,14 +110,6 @@ func (s Settings) check() error { return s.spelledOut().checkRanges() }
 // spelledOut puts the defaults where zero stands for them.
 func (s Settings) spelledOut() Settings {
 	s.EraseWithin, s.CodeAfter = s.EraseDeadline(), s.CodingAge()
-	return s
-}
-
-// At returns the settings that a config of that format can hold.
-func (s Settings) At(level format.Level) Settings {
-	if level < CodingFormat {
-		s.Code, s.CodeAfter = NoCode, 0
-	}
 	return s
 }
 

@@ -10,7 +10,7 @@
 //		rec.NewField = value
 //	}
 //
-// A later release may remove that condition, and must then raise Oldest to the same level.
+// A later release may remove that condition, and must then raise OldestPeer to the same level.
 package format
 
 import (
@@ -25,8 +25,12 @@ import (
 type Level uint32
 
 const (
-	// Oldest is the lowest level to which this program can confine what it writes. It still reads what format 1 stored.
-	Oldest Level = 2
+	// OldestData is the lowest level of stored data that this program opens.
+	OldestData Level = 1
+	// OldestPeer is the lowest level to which this program can confine what it sends and writes. A controller raises
+	// a cluster to it with its first write, and no server boots before that. So no other code meets a lower level,
+	// except that which replays stored changes of the config.
+	OldestPeer Level = 4
 	// Newest is the highest level that this program understands.
 	Newest Level = 5
 )
@@ -34,17 +38,14 @@ const (
 // Five is the level from which no process runs 0.4.0. Whatever that release would misread or drop waits for it.
 const Five Level = 5
 
-// ErrUnsupported means that data or a peer is sound, but of a level that this program does not speak.
+// ErrUnsupported means that data or a cluster is sound, but of a level that this program does not speak.
 var ErrUnsupported = errors.New("unsupported format")
 
 // Range is the levels that a program speaks.
 type Range struct{ Oldest, Newest Level }
 
 // Spoken returns this program's range.
-func Spoken() Range { return Range{Oldest, Newest} }
-
-// Meets reports whether two programs have a level in common.
-func (r Range) Meets(other Range) bool { return r.Oldest <= other.Newest && other.Oldest <= r.Newest }
+func Spoken() Range { return Range{OldestPeer, Newest} }
 
 func (r Range) String() string {
 	if r.Oldest == r.Newest {
@@ -53,14 +54,44 @@ func (r Range) String() string {
 	return fmt.Sprintf("formats %d to %d", r.Oldest, r.Newest)
 }
 
-// Check returns ErrUnsupported, with what an operator can do, unless this program speaks the level that what has.
+// The remedies that refusals name.
+const (
+	runNewer = "run a newer Baton"
+	bridge   = "either stop every process and start them all with this program, " +
+		"or first roll out 0.4.0 (commit f375ef6) until baton status shows format 4"
+)
+
+// Check returns ErrUnsupported, with what an operator can do, unless this program opens stored data of that level.
 func Check(what string, level Level) error {
-	if Oldest <= level && level <= Newest {
-		return nil
+	switch {
+	case level > Newest:
+		return refusal(fmt.Sprint(what, " has format ", level), runNewer)
+	case level < OldestData:
+		return refusal(fmt.Sprint(what, " has format ", level), "upgrade through the releases in between")
 	}
-	remedy := "run a newer Baton"
-	if level < Oldest {
-		remedy = "upgrade through the releases in between"
+	return nil
+}
+
+// CheckCluster is Check for the level at which a running controller keeps its cluster.
+func CheckCluster(level Level) error {
+	if level < OldestPeer {
+		return refusal(fmt.Sprint("the cluster has format ", level), bridge)
 	}
-	return fmt.Errorf("%w: %s has format %d, and this program speaks %v: %s", ErrUnsupported, what, level, Spoken(), remedy)
+	return Check("the cluster", level)
+}
+
+// CheckPeer refuses a program that has no level in common with this one. Its error is not ErrUnsupported, which ends
+// a process: one stray peer must not do that.
+func CheckPeer(theirs Range) error {
+	switch {
+	case theirs.Oldest > Newest:
+		return fmt.Errorf("it speaks %v, and this program %v: %s", theirs, Spoken(), runNewer)
+	case theirs.Newest < OldestPeer:
+		return fmt.Errorf("it speaks %v, and this program %v: %s", theirs, Spoken(), bridge)
+	}
+	return nil
+}
+
+func refusal(problem, remedy string) error {
+	return fmt.Errorf("%w: %s, and this program speaks %v: %s", ErrUnsupported, problem, Spoken(), remedy)
 }

@@ -51,8 +51,7 @@ func (l *link) greet() error {
 		}
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	ours := format.Spoken()
-	greeting := hello(ours)
+	greeting := hello(format.Spoken())
 	if _, err := l.stream.Write(greeting); err != nil {
 		return err
 	}
@@ -64,8 +63,8 @@ func (l *link) greet() error {
 		return errors.New("it is not the peer port of a Baton process")
 	}
 	theirs := format.Range{Oldest: format.Level(binary.BigEndian.Uint32(rest)), Newest: format.Level(binary.BigEndian.Uint32(rest[4:]))}
-	if !ours.Meets(theirs) {
-		return fmt.Errorf("it speaks %v, and this program %v: upgrade the older one, as the release notes say", theirs, ours)
+	if err := format.CheckPeer(theirs); err != nil {
+		return err
 	}
 	return l.socket.SetDeadline(time.Time{})
 }

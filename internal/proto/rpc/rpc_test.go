@@ -244,8 +244,9 @@ func TestOtherClusterIsRefused(t *testing.T) {
 func TestFormatRangesMustMeet(t *testing.T) {
 	for theirs, compatible := range map[format.Range]bool{
 		{Oldest: format.Newest, Newest: format.Newest + 1}:     true,
-		{Oldest: 1, Newest: format.Oldest}:                     true,
+		{Oldest: 1, Newest: format.OldestPeer}:                 true,
 		{Oldest: format.Newest + 1, Newest: format.Newest + 2}: false,
+		{Oldest: 2, Newest: 3}:                                 false,
 		{Oldest: 1, Newest: 1}:                                 false,
 	} {
 		r, l := newRig(t, echo), listen()

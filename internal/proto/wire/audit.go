@@ -2,14 +2,10 @@ package wire
 
 import (
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
 //msgp:vartuple RouteLoss
-
-// AuditFormat is the first in which servers answer these requests, and records keep their Lost mark.
-const AuditFormat format.Level = 3
 
 // Census asks a member which of some blobs it has (rule D6). The answer is in Presence, in the same order.
 type Census struct {

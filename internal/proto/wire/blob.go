@@ -43,7 +43,6 @@ type GroupProgress struct {
 	// Serial orders the reports of one boot.
 	Serial uint64
 	// Whole says that it has made good any loss: its disks are back, or it has finished an epoch with no other fault (rule D3).
-	// Format 2 never says so.
 	Whole bool
 	// Shards and ShardBytes are the part of Pieces and Bytes that is in shards.
 	Shards, ShardBytes int64

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -78,9 +77,6 @@ type Backup struct {
 	Files    int64            // of the route's whole bucket
 }
 
-// StrainFormat is the format from which servers report a route's Strain.
-const StrainFormat format.Level = 3
-
 // RouteLoad is what one server holds and serves of a route.
 type RouteLoad struct {
 	Route config.RouteID
@@ -90,7 +86,7 @@ type RouteLoad struct {
 	Ops float64
 	// Records is about what those records take on disk, with their inline bodies. It is all that a handover copies.
 	Records int64
-	// Strain is about the share of the server's cores that the route takes. It is zero below StrainFormat.
+	// Strain is about the share of the server's cores that the route takes.
 	Strain float32
 }
 
@@ -179,7 +175,7 @@ const (
 	ControllerBusy = "the controller is busy"
 	// CallPassed comes with Conflict: the change was held up, and would undo one that began after it.
 	CallPassed = "a later call has changed the bucket"
-	// WriteInDoubt comes with NotLeader: the change may be in the ledger all the same. Format 2 does not say so.
+	// WriteInDoubt comes with NotLeader: the change may be in the ledger all the same.
 	WriteInDoubt = "the ledger did not confirm the change"
 )
 

@@ -41,7 +41,7 @@ const (
 	Look    Intent = iota // a read
 	Propose               // a write, which announces its Ballot if it has one yet
 	Promise               // a round under the Ballot: the owner syncs a promise first
-	Turn                  // a round that has yet to ask for promises: the owner answers once lower proposals are over. From format 3.
+	Turn                  // a round that has yet to ask for promises: the owner answers once lower proposals are over.
 )
 
 // Withdraw tells an owner that a round has given up its ballot.

@@ -2,11 +2,10 @@ package wire
 
 import (
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
-// Fleet is what the controller tells every server about the others. It is only advice, and a controller of format 3 gives none.
+// Fleet is what the controller tells every server about the others. It is only advice.
 type Fleet struct {
 	// Down are the servers that it does not hear, but for those that have left.
 	Down []config.ServerID `msg:",omitempty"`
@@ -15,9 +14,6 @@ type Fleet struct {
 	// Cramped are those whose records are filling the first disk while other disks have room, so that small files should be blobs.
 	Cramped []config.ServerID `msg:",omitempty"`
 }
-
-// ShardRoomFormat is the format from which holders answer ShardRoom, and keep room for a coder's shards.
-const ShardRoomFormat format.Level = 4
 
 // ShardRoom asks a holder whether a coder may send it a shard of this Size now. The answer is OK or Full.
 type ShardRoom struct {

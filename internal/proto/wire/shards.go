@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// These requests are only for wide groups, so no server of format 2 gets one. Those that name a piece, such as GetCopy
+// These requests are only for wide groups. Those that name a piece, such as GetCopy
 // and FetchPiece, take the id of a shard as well as that of a blob.
 
 // Show asks a member which synced pieces it has of some blobs of a group (rule B6). It answers OK only under the Epoch.

@@ -4,13 +4,9 @@ import (
 	"path/filepath"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 //msgp:vartuple RollCall
-
-// RollCallFormat is the format from which a server's program answers roll calls.
-const RollCallFormat format.Level = 4
 
 // RollCall asks a server to show that it runs, and to compare what it holds with its peers.
 // A controller numbers its calls from 1, and an answer to one is an answer to all its earlier ones.

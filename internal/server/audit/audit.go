@@ -62,12 +62,8 @@ func New(o Options) *Auditor {
 
 // Page answers an Audit.
 func (a *Auditor) Page(q *wire.Audit) *wire.Reply {
-	cfg, ok := a.Feed.Await(q.Config, answerWithin)
-	if !ok {
+	if _, ok := a.Feed.Await(q.Config, answerWithin); !ok {
 		return wire.Fail(fmt.Errorf("config %d has not arrived", q.Config))
-	}
-	if cfg.Format < wire.AuditFormat {
-		return wire.Fail(fmt.Errorf("an audit needs format %d", wire.AuditFormat))
 	}
 	p := a.find(q)
 	if p == nil {

@@ -40,7 +40,7 @@ func (a *Auditor) Start() {
 // Only one task may call Report and HearAudited.
 func (a *Auditor) Report(suspect bool) wire.FileReport {
 	now := config.TimeOf(a.Objects.Records.Now())
-	if suspect && a.Feed.Current().Format >= wire.AuditFormat || a.wanted > now { // the cluster's time may have been put back
+	if suspect || a.wanted > now { // the cluster's time may have been put back
 		a.wanted = now
 	}
 	return wire.FileReport{Lost: *a.lost.Load(), Garbage: a.garbage.Load(), WantsAudit: a.wanted, Stranded: a.Stranded()}

@@ -43,9 +43,8 @@ func (c *Coordinator) awaitAnswer(req *wire.Request, gate func() error) (reply *
 			}
 		}
 		var doubt bool
-		silentOnDoubt := c.Feed.Current().Format < 3
 		reply, doubt, err = c.Control.Order(req, attempt, ControlPatience)
-		unsure = unsure || doubt || silentOnDoubt
+		unsure = unsure || doubt
 		patience := Patience
 		switch {
 		case err != nil:

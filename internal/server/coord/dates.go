@@ -4,13 +4,9 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
-
-// sharedSecondFormat is the format from which a file says whether its date tells it from the key's earlier values.
-const sharedSecondFormat format.Level = 4
 
 // rivalDates is what a write's queries have shown of the dates of the key's other values, stored or on their way.
 // Of any two writes, the higher hears of the lower before it commits, on an owner that both have asked.
@@ -34,7 +30,7 @@ func (w *writer) markDate() {
 	meta := &w.Value.Meta
 	w.dates.marked = w.Value.Origin
 	second := meta.Modified - meta.Modified%int64(time.Second)
-	meta.SharedSecond = w.Value.Live && w.config.Format >= sharedSecondFormat && (w.dates.latest >= second || w.remadeSince(config.Time(second)))
+	meta.SharedSecond = w.Value.Live && (w.dates.latest >= second || w.remadeSince(config.Time(second)))
 }
 
 // remadeSince reports whether the bucket may follow one of its name that was deleted at or after a time.

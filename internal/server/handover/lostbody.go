@@ -4,14 +4,10 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
 // This is rule D6 for a small file. Once its record is marked as lost it needs no body, and so holds up no read and no handover.
-
-// lostBodyFormat is the format from which an inline record may be marked as lost.
-const lostBodyFormat format.Level = 4
 
 // mostSuspects bounds the entries that wait for a verdict. A source shows the others again.
 const mostSuspects = 256
@@ -39,7 +35,7 @@ func (h *Handover) takeSuspects() (entries []record.Entry) {
 // It asks twice, since a body may have moved between two servers' answers.
 func (h *Handover) concludeLost(e *record.Entry) (lost bool, err error) {
 	for range 2 {
-		if cfg := h.Feed.Current(); cfg.Format < lostBodyFormat || !h.isNowhere(cfg, e) {
+		if !h.isNowhere(h.Feed.Current(), e) {
 			return false, nil
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 )
@@ -20,7 +19,7 @@ const recordTimeout = 5 * time.Second
 // verdict returns ErrLost if a read has failed because the file is lost, and otherwise the failure.
 func (s *Service) verdict(file *record.Entry, failure error) error {
 	absent, isAbsent := errors.AsType[*blob.AbsentError](failure)
-	if !isAbsent && !errors.Is(failure, errPartGone) || s.Config().Format < wire.AuditFormat {
+	if !isAbsent && !errors.Is(failure, errPartGone) {
 		return failure
 	}
 	if isAbsent {

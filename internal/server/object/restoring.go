@@ -12,11 +12,7 @@ import (
 var ErrRestoreEnded = errors.New("the bucket is not being restored")
 
 // BeginRestore creates a bucket that refuses deletes. It is marked from its birth, so no server knows it without the mark.
-// Below config.RestoringFormat it is CreateBucket.
 func (s *Service) BeginRestore(name string) error {
-	if s.Config().Format < config.RestoringFormat {
-		return s.CreateBucket(name)
-	}
 	return s.createBucket(name, wire.BeginRestore)
 }
 

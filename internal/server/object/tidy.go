@@ -35,7 +35,7 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 	if err != nil {
 		return err
 	}
-	if state.Live && record.Claimed(&state) && m.settles() {
+	if state.Live && record.Claimed(&state) {
 		state.Live, err = m.settleIfDue(claimOf(&state))
 		if state.Live {
 			return err

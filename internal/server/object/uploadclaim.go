@@ -31,9 +31,6 @@ const (
 	fenceMark = record.FirstInternal
 )
 
-// errUnsettled is the answer about a claim before format 4, while some servers' Completes heed no fence.
-var errUnsettled = fmt.Errorf("%w: a Complete has claimed it", ErrNoSuchUpload)
-
 // claim is what an upload's record says. The upload is open if there is no etag.
 type claim struct {
 	origin, first record.Ballot
@@ -71,8 +68,6 @@ func (c *claim) spent() coord.Write {
 	return coord.Write{Value: record.Record{Meta: record.Meta{ETag: c.etag}}}
 }
 
-func (m *multipart) settles() bool { return m.Config().Format >= 4 }
-
 // writeID is that of every attempt at making one file of the upload.
 func (m *multipart) writeID(etag string) record.WriteID {
 	return record.WriteID(xxhash.Sum64String(string(m.ID[:]) + etag))
@@ -100,7 +95,7 @@ func (m *multipart) mayBeMade(present *record.Record, c *claim) bool {
 
 // takeClaim claims an upload that was found open, or joins the claim of another attempt. The key's value has the given ballot.
 func (m *multipart) takeClaim(found claim, req *Completion, value record.Ballot) (claim, error) {
-	held, joins := found, found.etag != "" && m.settles()
+	held, joins := found, found.etag != ""
 	held.etag, held.alone = req.ETag, found.etag == ""
 	w := bodiless(record.Meta{ETag: req.ETag, Headers: held.headers})
 	if joins {
@@ -126,7 +121,7 @@ func lookAgain(err error) error {
 // stillHolds returns nil if the file may still be written under a claim.
 func (m *multipart) stillHolds(held claim) error {
 	state, err := m.state()
-	if now := claimOf(&state); err == nil && (now.fenced || m.settles() && now.first != held.first) {
+	if now := claimOf(&state); err == nil && (now.fenced || now.first != held.first) {
 		return errChanged
 	}
 	return err
@@ -135,13 +130,10 @@ func (m *multipart) stillHolds(held claim) error {
 // giveBack ends the claim of a Complete that has failed, and reports whether the upload has had to end with it.
 // If it fails, the upload stays claimed until the next call on it.
 func (m *multipart) giveBack(held claim, inDoubt bool) (ended bool) {
-	switch {
-	case held.alone && !inDoubt:
+	if held.alone && !inDoubt {
 		if _, err := m.swap(held.origin, held.open()); !errors.Is(err, errChanged) {
 			return false
 		}
-	case !m.settles():
-		return false
 	}
 	_ = m.untilSteady(func() error {
 		state, err := m.state()
@@ -149,7 +141,7 @@ func (m *multipart) giveBack(held claim, inDoubt bool) (ended bool) {
 		if err != nil {
 			return err
 		}
-		if now := claimOf(&state); now.first == held.first && m.settles() {
+		if now := claimOf(&state); now.first == held.first {
 			return m.settleAndLookAgain(now)
 		}
 		return nil
@@ -203,9 +195,6 @@ func (m *multipart) awaitClaim(state *record.Record) error {
 		} else if now.Origin != c.origin {
 			return errChanged
 		}
-	}
-	if !m.settles() {
-		return errUnsettled
 	}
 	return m.settleAndLookAgain(c)
 }

@@ -14,7 +14,7 @@ import (
 func (o *Owner) Loads(period time.Duration, all bool, busy func() float64) []wire.RouteLoad {
 	var loads []wire.RouteLoad
 	var strainEach float64
-	if served := o.served.Swap(0); served > 0 && busy != nil && o.Feed.Current().Format >= wire.StrainFormat {
+	if served := o.served.Swap(0); served > 0 && busy != nil {
 		strainEach = busy() / float64(served)
 	}
 	for _, id := range o.Held() {

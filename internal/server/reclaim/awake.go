@@ -54,7 +54,7 @@ func (r *Reclaimer) askHoldersOfDeleted(cfg *config.Config, all []*inquiry) {
 	}
 	for id, reply := range r.gather(requests) {
 		if reply.Inspect == nil || len(reply.Inspect.Findings) != len(about[id]) {
-			continue // it is of an earlier release
+			continue
 		}
 		for i, q := range about[id] {
 			q.unread = q.unread && !reply.Inspect.Findings[i].Held

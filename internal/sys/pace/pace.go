@@ -15,8 +15,7 @@ import (
 type Throttle uint8
 
 const (
-	// busyThrottle is what a server of format 2 takes for a moderate load.
-	busyThrottle Throttle = 13
+	busyThrottle Throttle = 1
 
 	// On a busy server, all the tasks that Rest together work for one part in restShare of the time.
 	restShare = 2

@@ -72,7 +72,7 @@ func (h *Holder) age(stored time.Time) time.Duration { return h.Runtime.Now().Su
 func (h *Holder) mayCode(c *config.Group) bool {
 	cfg := h.Peers.Feed.Current()
 	return cfg.Codes(c) && h.isSteady(c) && !slices.ContainsFunc(c.Holders, func(id config.ServerID) bool {
-		return !h.takesShards(cfg, id) || slices.Contains(cfg.Excused(), id)
+		return !h.takesShards(id) || slices.Contains(cfg.Excused(), id)
 	})
 }
 

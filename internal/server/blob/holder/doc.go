@@ -44,8 +44,7 @@ package holder
 //
 // The inventory (rule D2) is kept with the records, and has each disk's groups and how far its log has come. Until the
 // epoch that shows a loss completes, the group is never taken for empty. A group's first piece on a server waits for the
-// inventory to be synced. Otherwise the inventory lags by up to a second. Below format 3 only losses that members report
-// hold a group up.
+// inventory to be synced. Otherwise the inventory lags by up to a second.
 //
 // No group moves between the disks until this boot has stored its inventory.
 //

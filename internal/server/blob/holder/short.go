@@ -46,9 +46,9 @@ func (h *Holder) hasFullHolder(c *config.Group) bool {
 }
 
 // takesShards reports whether a holder is likely to store a shard.
-func (h *Holder) takesShards(cfg *config.Config, id config.ServerID) bool {
+func (h *Holder) takesShards(id config.ServerID) bool {
 	health := h.Peers.Health(id, peers.Coding)
-	merelyFull := cfg.Format >= wire.ShardRoomFormat && !slices.Contains(h.Peers.Fleet().Down, id)
+	merelyFull := !slices.Contains(h.Peers.Fleet().Down, id)
 	return !health.Failing && (!health.Named || merelyFull)
 }
 
@@ -59,7 +59,7 @@ func (h *Holder) awaitShardRoom(c *config.Group, size int) (end func(), _ error)
 	if h.hasFullHolder(c) {
 		h.noteFullHolder()
 	}
-	if h.Runtime.Elapsed() >= time.Duration(h.carefulUntil.Load()) || h.Peers.Feed.Current().Format < wire.ShardRoomFormat {
+	if h.Runtime.Elapsed() >= time.Duration(h.carefulUntil.Load()) {
 		return func() {}, nil
 	}
 	end = lock(h, h.codingCarefully, struct{}{})

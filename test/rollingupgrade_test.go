@@ -1,0 +1,80 @@
+//go:build faults
+
+package test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/format"
+)
+
+// The load has conditional writes and slow uploads, and its whole history is checked.
+func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
+	t.Parallel()
+	old := buildRelease(t, release4)
+	for name, upgrade := range map[string]func(c *upgrading, mixed func(stage string)){
+		"servers first": func(c *upgrading, mixed func(string)) {
+			c.switchInOrder(slices.Concat(c.serversBut(), c.controls()), mixed)
+		},
+		"control members first": func(c *upgrading, mixed func(string)) {
+			c.switchInOrder(slices.Concat(c.controls(), c.serversBut()), mixed)
+		},
+		"by redeploy": (*upgrading).switchByRedeploy,
+	} {
+		t.Run(name, func(t *testing.T) {
+			share(t)
+			c := startRelease(t, old, "code=auto", "code-after=1s")
+			c.addStage(old, "before")
+			c.awaitShards()
+			l := c.startLoad()
+			must(t, c.user("s1").createBucket("films"))
+			verifyUploads := c.keepUploading("films", c.serversBut())
+
+			upgrade(c, func(stage string) {
+				c.addStage(binary, stage)
+				stopMoving := c.keepMoving(append(l.bench.Buckets(), "films", "before"))
+				c.awaitFloorRise(l.hot)
+				stopMoving()
+				c.awaitComplete()
+				same(t, "the format while a process is older", c.status().Format, format.OldestPeer)
+				c.expectEverything()
+			})
+			c.awaitFormat(format.Newest)
+			c.addStage(binary, "after")
+			c.awaitFloorRise(l.hot)
+			c.completeUploads()
+			c.expectEverything()
+			verifyUploads()
+			c.prints("drain s1 --in 0s", "may be destroyed")
+			l.verify(singleFaultLimit)
+			c.expectFiles()
+			c.expectCleanAudit()
+		})
+	}
+}
+
+// switchInOrder stops to call mixed when half of the servers are new, and again when only one process is old.
+func (c *upgrading) switchInOrder(order []string, mixed func(stage string)) {
+	half, last := slices.Index(order, "s4"), len(order)-1
+	c.switchTo(binary, order[:half]...)
+	mixed("halfway")
+	c.switchTo(binary, order[half:last]...)
+	mixed("nearly")
+	c.switchTo(binary, order[last])
+}
+
+// switchByRedeploy takes the steps of the manual.
+func (c *upgrading) switchByRedeploy(mixed func(stage string)) {
+	c.switchTo(binary, c.controls()...)
+	mixed("halfway")
+	restart := func(turn api.Turn) error {
+		c.Process(turn.Name).Command[0] = binary
+		return errors.Join(c.Terminate(turn.Name), c.Restart(turn.Name))
+	}
+	_, err := c.operator.Redeploy(c.t.Context(), admin.Redeploy{Timeout: patience, Batch: 1, Restart: restart})
+	must(c.t, err)
+}
