@@ -75,7 +75,7 @@ if bytes.Contains(log, []byte("disk_intact=false")) {
 		}
 	}
 	c.awaitFormat(format.Newest)
-	if c.status().Cluster == "" {
+	if c.status().Cluster == 0 {
 		t.Error("the cluster has no id")
 	}
 	c.awaitComplete()
