@@ -22,7 +22,7 @@ func TestAGroupIsDeletedOnlyAfterASealedEpochHasCompleted(t *testing.T) {
 	complete := func() { change("completing", true, Delta{CompleteGroups: []GroupEpoch{{1, c.Group(1).Epoch}}}) }
 	create := []NewGroup{{Holders: []ServerID{1, 2, 3}}}
 	change("creating", true, Delta{
-		Format: format.OldestPeer, Boots: []Boot{{Name: "s1", Formats: format.Spoken()}, {Name: "s2", Formats: format.Spoken()}, {Name: "s3", Formats: format.Spoken()}},
+		Format: 2, Boots: []Boot{{Name: "s1", Formats: format.Spoken()}, {Name: "s2", Formats: format.Spoken()}, {Name: "s3", Formats: format.Spoken()}},
 		CreateGroups: create, PutPlans: []Plan{{ID: 1, Groups: []GroupHandover{{Group: 1, From: Owners{1, 2, 3}, To: Owners{3, 2, 1}}}}},
 	})
 	change("sealing in format 2", false, Delta{SealGroups: first})
