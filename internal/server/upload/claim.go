@@ -1,4 +1,4 @@
-package object
+package upload
 
 import (
 	"errors"
@@ -103,7 +103,7 @@ func (m *multipart) takeClaim(found claim, req *Completion, value record.Ballot)
 	}
 	w.Abandoned, w.Above = req.Abandoned, value
 	var err error
-	held.origin, err = m.swap(found.origin, m.gated(w))
+	held.origin, err = m.swap(found.origin, m.Gated(w))
 	if !joins {
 		held.first = held.origin
 	}
