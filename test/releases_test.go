@@ -121,10 +121,10 @@ func (c *upgrading) expectEverything() {
 
 // completeUploads ends those that the stages began.
 func (c *upgrading) completeUploads() {
-	u := c.user("s2")
+	u, last := c.user("s2"), content(2, 300_000)
 	for _, s := range c.stages {
-		must(c.t, errors.Join(u.sendPart(s.open, []byte("end")), u.complete(s.open)))
-		c.files[s.bucket] = append(content(1, minPart), "end"...)
+		must(c.t, errors.Join(u.sendPart(s.open, last), u.complete(s.open)))
+		c.files[s.bucket] = append(content(1, minPart), last...)
 	}
 }
 

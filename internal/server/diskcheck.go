@@ -25,6 +25,9 @@ const (
 	// In a cluster of more than askAllUpTo servers, it asks only those that share a route with this one.
 	// Asking all would take a million connections to restart a thousand servers.
 	askAllUpTo = 100
+	// leavesProof is the format of the first program that could prove its disk whole. The disk that an older one has
+	// left is taken as that program would have taken it, so that a cluster with a dead server serves after its upgrade.
+	leavesProof = 4
 )
 
 // Tip is how far the log has come, kept where it outlasts the process and cannot go back with the disk.
@@ -66,7 +69,7 @@ func (s *Server) checkDisk(cfg *config.Config, before *config.Server, boot *conf
 	}
 	forgot, err := owner.ForgotAFloor(s.Store, cfg, before)
 	boot.Intact = !forgot && !slices.ContainsFunc(seen, func(p record.Position) bool { return !s.Store.Continues(p) })
-	boot.InDoubt = boot.Intact && !known && !left
+	boot.InDoubt = boot.Intact && !known && !left && before.Formats.Newest >= leavesProof
 	return err
 }
 
