@@ -42,11 +42,12 @@ func (s *sim) checkKey(name *key) {
 		return
 	}
 	held := s.holdings(k, r)
-	s.checkQuorums(k, r, held, nil)
+	whole := s.degraded() == nil && !s.salvaged && s.overdrawn == nil
+	s.checkQuorums(k, r, held, nil, whole)
 	s.checkFloor(k, r, held)
-	if s.degraded() == nil && !s.salvaged && s.overdrawn == nil {
+	if whole {
 		for _, n := range s.nodes {
-			s.checkQuorums(k, r, held, n)
+			s.checkQuorums(k, r, held, n, false)
 		}
 	}
 }
@@ -144,7 +145,8 @@ func (s *sim) keysUnder(n *node, u wire.Under) (keys []record.Key) {
 	return keys
 }
 
-func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destroyed *node) {
+// checkQuorums also checks the stripes if the cluster is whole, which means that no loss is outstanding.
+func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destroyed *node, whole bool) {
 	// least is the lowest winner over all choices of two owners from each window.
 	var least record.Ballot
 	var readable []*holding
@@ -186,7 +188,7 @@ func (s *sim) checkQuorums(k record.Key, r *config.Route, held []holding, destro
 			fail(Value, fmt.Sprintf("a read could bring back %v from %s", ballotText(h.Ballot), h.name))
 		case !h.copies.survive(destroyed):
 			fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and nobody has its bytes", ballotText(h.Ballot), h.name))
-		case destroyed == nil && s.degraded() == nil && !s.salvaged && s.overdrawn == nil:
+		case whole:
 			if problem := s.weakStripe(h.copies); problem != "" {
 				fail(Bytes, fmt.Sprintf("a read could pick %v from %s, and %s", ballotText(h.Ballot), h.name, problem))
 			}

@@ -55,6 +55,9 @@ func (s *sim) hasLost(n *node) bool {
 	if n.rotten || n.unregistered != nil {
 		return true
 	}
+	if n.lostAt == 0 && n.pieceLoss.process == nil && n.pieceLoss.at == 0 {
+		return false // most servers never lose anything, and every check of the invariants asks
+	}
 	for g := range s.config.Groups() {
 		if g.HasMember(n.id) && config.Epoch(n.lostAt) > g.Complete || s.lostPiecesOf(n, g) {
 			return true
@@ -64,6 +67,9 @@ func (s *sim) hasLost(n *node) bool {
 }
 
 func (s *sim) lacksRecords(n *node) bool {
+	if n.unregistered == nil && n.lostAt == 0 {
+		return false
+	}
 	for r := range s.config.Routes() {
 		if slices.ContainsFunc(r.Windows, func(w config.Window) bool { return n.lacks(&w) }) {
 			return true
