@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"baton.example/baton/internal/check/harness"
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
@@ -20,6 +21,11 @@ import (
 )
 
 const reportEvery = 250 * time.Millisecond
+
+func TestMain(m *testing.M) {
+	harness.Yield()
+	m.Run()
+}
 
 // cluster is two control members on a fake ledger and a fake clock, with servers that only register and report.
 type cluster struct {
@@ -49,6 +55,7 @@ func withCluster(t *testing.T, servers int, opts Options, test func(*cluster)) {
 
 // withClusterAfter is withCluster on a ledger that already holds some deltas.
 func withClusterAfter(t *testing.T, deltas [][]byte, servers int, opts Options, test func(*cluster)) {
+	harness.Parallel(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, rt: env.Real(0), log: &fakeLog{grown: make(chan struct{})}, silent: map[config.ServerID]bool{}, disks: map[config.ServerID]wire.Usage{}}
 		c.holders, c.stored = map[config.ServerID]*holder{}, map[record.GroupID]int64{}

@@ -28,8 +28,7 @@ type labelled struct {
 
 // newLabelled starts a cluster at a format. Clusters of different seeds share their servers' names and their secret.
 func newLabelled(t *testing.T, seed uint64, level format.Level) labelled {
-	w := world.New(seed)
-	t.Cleanup(w.Close)
+	w := newWorld(t, seed)
 	s := labelled{newSim(w, profile{servers: 3, zones: 3, controls: 1, syncTime: ms, furtherDisks: 1,
 		settings: config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour},
 		tuning:   records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}}), t}

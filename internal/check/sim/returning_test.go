@@ -25,8 +25,7 @@ type swept struct {
 
 func newSwept(t *testing.T, files int, settings config.Settings) swept {
 	settings.ReplaceAfter = 100 * time.Hour
-	w := world.New(1)
-	t.Cleanup(w.Close)
+	w := newWorld(t, 1)
 	s := swept{newSim(w, profile{servers: 3, furtherDisks: 1, zones: 3, controls: 1, syncTime: ms, settings: settings,
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}}), t}
 	s.startControlPlane()

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -63,8 +62,7 @@ func TestAServerThatWasReplacedDoesNotCountAmongMostServers(t *testing.T) {
 
 // inZones has a bucket, and servers that take turns among some zones.
 func inZones(t *testing.T, servers, zones int) *sim {
-	w := world.New(1)
-	t.Cleanup(w.Close)
+	w := newWorld(t, 1)
 	s := newSim(w, profile{servers: servers, zones: zones, controls: 1, syncTime: ms, settings: config.DefaultSettings(),
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
 	s.startControlPlane()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/harness"
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
@@ -29,9 +30,16 @@ func scriptedWith(t *testing.T, servers int, settings config.Settings, buckets .
 	return scriptedAt(t, format.Newest, servers, settings, buckets...)
 }
 
-func scriptedAt(t *testing.T, level format.Level, servers int, settings config.Settings, buckets ...string) *sim {
-	w := world.New(1)
+// newWorld returns a world that is closed with the test. Worlds share nothing, so the test runs beside others.
+func newWorld(t *testing.T, seed uint64) *world.World {
+	harness.Parallel(t)
+	w := world.New(seed)
 	t.Cleanup(w.Close)
+	return w
+}
+
+func scriptedAt(t *testing.T, level format.Level, servers int, settings config.Settings, buckets ...string) *sim {
+	w := newWorld(t, 1)
 	s := newSim(w, profile{servers: servers, zones: 7, controls: 1, syncTime: ms, settings: settings,
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
 	s.startControlPlane()

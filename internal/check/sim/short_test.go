@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -28,8 +27,7 @@ func (s *sim) putUntilFull(t *testing.T, prefix string, size, most int) (files i
 }
 
 func startWith(t *testing.T, p profile) *sim {
-	w := world.New(1)
-	t.Cleanup(w.Close)
+	w := newWorld(t, 1)
 	p.zones, p.controls, p.syncTime, p.settings = 3, 1, ms, config.DefaultSettings()
 	p.tuning = records.Tuning{SegmentSize: 64 << 10, Reserve: 512 << 10}
 	s := newSim(w, p)

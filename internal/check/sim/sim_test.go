@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/harness"
 	"baton.example/baton/internal/check/sim"
 )
 
@@ -49,6 +50,7 @@ func TestMain(m *testing.M) {
 	// A run allocates fast and keeps little, so by default most of the time goes on collecting a tiny heap.
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(1<<30 + int64(runtime.GOMAXPROCS(0))<<27)
+	harness.Yield()
 	os.Exit(m.Run())
 }
 

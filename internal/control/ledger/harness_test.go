@@ -63,7 +63,7 @@ func must[T any](v T, err error) T {
 
 // newPlane starts the servers, and no member.
 func newPlane(t *testing.T, members int) *plane {
-	t.Parallel()
+	share(t)
 	const servers = 4
 	port, release, err := local.FreePorts(2*members + servers)
 	if err != nil {
