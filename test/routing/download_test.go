@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/client"
 )
 
 // These two are as docs/reference/client.md states them.
@@ -63,26 +65,29 @@ func (c *cluster) awaitResume() {
 }
 
 func TestADownloadFromAServerThatSeemsSilentEndsWhole(t *testing.T) {
-	c, content := startWithoutHedges(t), strings.Repeat("x", smallDownload+1)
-	c.must(c.put("k", strings.NewReader(content)))
-	c.stallADownload(c.awaitResume)
-	c.holds("k", content)
+	inFakeTimeWith(t, client.Options{NoHedges: true}, func(c *cluster) {
+		content := strings.Repeat("x", smallDownload+1)
+		c.must(c.put("k", strings.NewReader(content)))
+		c.stallADownload(c.awaitResume)
+		c.holds("k", content)
+	})
 }
 
 func TestADownloadThatOnlyASilentServerCanEndFailsInTime(t *testing.T) {
-	c := startWithoutHedges(t)
-	c.must(c.put("k", strings.NewReader(strings.Repeat("x", smallDownload+1))))
-	c.stallADownload(func() {
-		c.awaitResume()
-		c.skip(maxSilence)
-		c.pause()
+	inFakeTimeWith(t, client.Options{NoHedges: true}, func(c *cluster) {
+		c.must(c.put("k", strings.NewReader(strings.Repeat("x", smallDownload+1))))
+		c.stallADownload(func() {
+			c.awaitResume()
+			c.skip(maxSilence)
+			c.pause()
+		})
+		out, err := c.sdk.GetObject(c.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("k")})
+		c.must(err)
+		defer func() { _ = out.Body.Close() }()
+		if got, err := io.ReadAll(out.Body); err == nil || len(got) != smallDownload/2 {
+			c.Errorf("got %d bytes, %v", len(got), err)
+		}
 	})
-	out, err := c.sdk.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("k")})
-	c.must(err)
-	defer func() { _ = out.Body.Close() }()
-	if got, err := io.ReadAll(out.Body); err == nil || len(got) != smallDownload/2 {
-		t.Errorf("got %d bytes, %v", len(got), err)
-	}
 }
 
 func TestASmallDownloadStartsAgainIfItsFileIsReplaced(t *testing.T) {

@@ -25,24 +25,25 @@ func TestNoCallFailsWhileEveryOwnerIsDead(t *testing.T) {
 }
 
 func TestAPausedServerIsAvoidedUntilItWakes(t *testing.T) {
-	c := start(t)
-	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
-		if id == 1 {
-			c.pause()
+	inFakeTime(t, func(c *cluster) {
+		c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			if id == 1 {
+				c.pause()
+			}
+			front.ServeHTTP(w, r)
+		})
+		onFirst := func() int {
+			return len(slices.DeleteFunc(c.arrived(http.MethodGet), func(a arrival) bool { return a.id != 1 }))
 		}
-		front.ServeHTTP(w, r)
+		for range 200 {
+			c.holds("k", "old")
+		}
+		if n := onFirst(); n > 3 || c.client.Stats().Hedges == 0 {
+			c.Errorf("%d requests went to the paused server: %+v", n, c.client.Stats())
+		}
+		c.inject(nil)
+		c.eventually("it is used again", func() bool { c.holds("k", "old"); return onFirst() > 0 })
 	})
-	onFirst := func() int {
-		return len(slices.DeleteFunc(c.arrived(http.MethodGet), func(a arrival) bool { return a.id != 1 }))
-	}
-	for range 200 {
-		c.holds("k", "old")
-	}
-	if n := onFirst(); n > 3 || c.client.Stats().Hedges == 0 {
-		t.Errorf("%d requests went to the paused server: %+v", n, c.client.Stats())
-	}
-	c.inject(nil)
-	c.eventually("it is used again", func() bool { c.holds("k", "old"); return onFirst() > 0 })
 }
 
 func TestSlowUploadsAreNotHedged(t *testing.T) {

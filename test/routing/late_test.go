@@ -155,17 +155,18 @@ func TestADownloadOutlastsAnyNumberOfBreaksWhileItMoves(t *testing.T) {
 
 // Overload makes probes late as well as calls, so the servers look unhealthy by turns.
 func TestNoHedgesHoldsForServersThatLookUnhealthy(t *testing.T) {
-	c := startWithoutHedges(t)
-	c.inject(func(_ int, _ http.ResponseWriter, _ *http.Request, _ http.Handler) { panic(http.ErrAbortHandler) })
-	if c.put("k", strings.NewReader("new")) == nil {
-		t.Fatal("a put succeeded with every server failing")
-	}
-	c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
-		time.Sleep(4 * quietSpan)
-		front.ServeHTTP(w, r)
+	inFakeTimeWith(t, client.Options{NoHedges: true}, func(c *cluster) {
+		c.inject(func(_ int, _ http.ResponseWriter, _ *http.Request, _ http.Handler) { panic(http.ErrAbortHandler) })
+		if c.put("k", strings.NewReader("new")) == nil {
+			c.Fatal("a put succeeded with every server failing")
+		}
+		c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			time.Sleep(4 * quietSpan)
+			front.ServeHTTP(w, r)
+		})
+		c.holds("k", "old")
+		if stats := c.client.Stats(); stats.Hedges > 0 {
+			c.Errorf("%+v", stats)
+		}
 	})
-	c.holds("k", "old")
-	if stats := c.client.Stats(); stats.Hedges > 0 {
-		t.Errorf("%+v", stats)
-	}
 }

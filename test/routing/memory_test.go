@@ -57,7 +57,9 @@ func (p *pipes) dial() (net.Conn, error) {
 }
 
 // inFakeTime is for a test that needs every probe to be answered promptly, which no busy machine ensures.
-func inFakeTime(t *testing.T, test func(*cluster)) {
+func inFakeTime(t *testing.T, test func(*cluster)) { inFakeTimeWith(t, client.Options{}, test) }
+
+func inFakeTimeWith(t *testing.T, options client.Options, test func(*cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		listeners := map[string]*pipes{}
@@ -66,7 +68,8 @@ func inFakeTime(t *testing.T, test func(*cluster)) {
 			DisableCompression: true,
 		}
 		t.Cleanup(transport.CloseIdleConnections)
-		c := startOn(t, client.Options{Transport: transport}, func() net.Listener {
+		options.Transport = transport
+		c := startOn(t, options, func() net.Listener {
 			p := &pipes{address: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1 + len(listeners)}, dialed: make(chan net.Conn), closed: make(chan struct{})}
 			listeners[p.address.String()] = p
 			return p
