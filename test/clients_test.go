@@ -173,12 +173,14 @@ func sameTree(root string, want map[string][]byte) error {
 // Six clients work at once while their buckets keep moving. The server that they all talk to, which also owns some
 // of the buckets, is killed in the middle of their uploads and stays down.
 func TestClients(t *testing.T) {
+	t.Parallel()
 	for name, secure := range map[string]bool{"http": false, "https": true} {
 		t.Run(name, func(t *testing.T) { testClients(t, secure) })
 	}
 }
 
 func testClients(t *testing.T, secure bool) {
+	share(t)
 	c := startCluster(t, local.Options{Servers: 7, Skew: forgetful().Skew, Settings: forgetful().Settings, TLS: secure})
 	tree, files := writeTree(t)
 	var buckets []string

@@ -43,6 +43,7 @@ func wantDuring(t *testing.T, what string, date, start time.Time) {
 
 // The wrong clock is more than upload-expiry off, and its server is in charge of a third of the uploads.
 func TestOneWrongClockEndsNoUploadAndDatesNothing(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []string{"192h", "-192h"} {
 		t.Run(offset, func(t *testing.T) {
 			share(t)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -20,17 +19,6 @@ import (
 
 // patience bounds waits that have no promised limit. It only turns a hang into a failure.
 const patience = 2 * time.Minute
-
-// room bounds the clusters that run at once, so that an overloaded machine is not mistaken for a stalled store.
-var room = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/3))
-
-// share lets a test run beside others.
-func share(t *testing.T) {
-	skipUnlessWanted(t)
-	t.Parallel()
-	room <- struct{}{}
-	t.Cleanup(func() { <-room })
-}
 
 // cluster is a running cluster. Its methods fail the test when something goes wrong.
 type cluster struct {
@@ -60,6 +48,7 @@ func startCluster(t *testing.T, o local.Options) *cluster {
 func placeCluster(t *testing.T, o local.Options) local.Options {
 	t.Helper()
 	skipUnlessWanted(t)
+	reportStalls(t)
 	port, release, err := local.FreePorts(local.PortsFor(o.Servers + 3)) // each zone may get one more
 	must(t, err)
 	t.Cleanup(release)

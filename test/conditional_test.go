@@ -15,6 +15,7 @@ import (
 
 // Eight clients, each on a server of its own, race to create a file and then to add one to a counter.
 func TestConditionalWritesHaveOneWinnerAtABoundary(t *testing.T) {
+	t.Parallel()
 	for name, secure := range map[string]bool{"http": false, "https": true} {
 		t.Run(name, func(t *testing.T) {
 			share(t)

@@ -111,8 +111,7 @@ func TestSurplusConnectionsEndNothingAndLockNobodyOut(t *testing.T) {
 
 func TestAnIdleServerWithAFrozenDiskIsNotReady(t *testing.T) {
 	share(t)
-	freezable := filepath.Join(t.TempDir(), "baton")
-	must(t, build(freezable, "-tags", "inject"))
+	freezable := variant(t, "-tags", "inject")
 	c := startCluster(t, local.Options{Servers: 3, Adjust: func(p *local.Process) { p.Command[0] = freezable }})
 	s1 := c.Process("s1")
 	for _, want := range []int{http.StatusServiceUnavailable, http.StatusOK} {

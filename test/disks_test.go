@@ -17,10 +17,12 @@ import (
 	"baton.example/baton/internal/sys/inject"
 )
 
-// gauge returns a series from the monitoring port of s1, or -1 if it has none.
-func (c *severalDisks) gauge(series string) int64 {
+func (c *severalDisks) gauge(series string) int64 { return c.serverGauge("s1", series) }
+
+// serverGauge returns a series from a server's monitoring port, or -1 if it has none.
+func (c *cluster) serverGauge(server, series string) int64 {
 	c.t.Helper()
-	req, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Process("s1").Monitor+"/metrics", nil)
+	req, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.Process(server).Monitor+"/metrics", nil)
 	must(c.t, err)
 	resp, err := http.DefaultClient.Do(req)
 	must(c.t, err)
@@ -60,8 +62,7 @@ func startWithSeveralDisks(t *testing.T, faulty bool) *severalDisks {
 	c.wipe("s1")
 	c.Process("s1").Command = append(c.Process("s1").Command, "--dir", c.dirs[1], "--dir", c.dirs[2])
 	if faulty {
-		program := filepath.Join(t.TempDir(), "baton")
-		must(t, build(program, "-tags", "inject"))
+		program := variant(t, "-tags", "inject")
 		c.Process("s1").Command = append([]string{"env", inject.OnlyDir + "=" + c.dirs[1], program}, c.Process("s1").Command[1:]...)
 	}
 	c.restart("s1")
@@ -194,6 +195,7 @@ func TestAnIdleDiskThatIsEmptiedIsNoticedAndMayBeDestroyedOnceRepaired(t *testin
 }
 
 func TestADataFileThatIsCutShortIsNotCountedAsCopies(t *testing.T) {
+	t.Parallel()
 	for _, when := range []string{"stopped", "running"} {
 		t.Run(when, func(t *testing.T) {
 			c := startWithSeveralDisks(t, false)

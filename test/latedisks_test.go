@@ -121,8 +121,7 @@ func TestHalfOfTheServersRestartWithLateDisks(t *testing.T) {
 
 func TestAGivenUpServerThatReturnsIsComparedWith(t *testing.T) {
 	c := startWithFurtherDisks(t, local.Options{Servers: 3, Settings: []string{"replace-after=2s"}})
-	faulty := filepath.Join(t.TempDir(), "baton")
-	must(t, build(faulty, "-tags", "inject"))
+	faulty := variant(t, "-tags", "inject")
 	c.kill("s2")
 	c.Process("s2").Command = append([]string{"env", inject.OnlyDir + "=" + c.dirs["s2"][0], faulty}, c.Process("s2").Command[1:]...)
 	c.restart("s2")
@@ -189,6 +188,7 @@ func TestASalvagedGroupTakesBackThePiecesOfADiskThatReturns(t *testing.T) {
 
 // An operator who has seen "complete" stops the next server.
 func TestCompleteMeansThatADamagedDiskHasBeenMadeGood(t *testing.T) {
+	t.Parallel()
 	cut := func(dir string) error { return os.Truncate(filepath.Join(dir, "pieces", "data-0"), 64<<10) }
 	empty := func(dir string) error { return os.RemoveAll(filepath.Join(dir, "pieces")) }
 	for name, trial := range map[string]struct {

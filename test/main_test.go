@@ -1,11 +1,13 @@
 package test
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -33,8 +35,31 @@ func buildAndRun(m *testing.M) error {
 	if err := os.Setenv("BATON_CACHE", "0"); err != nil {
 		return err
 	}
+	// The room decides which tests run next, so all of them must reach its queue.
+	if err := flag.Set("test.parallel", "10000"); err != nil {
+		return err
+	}
 	m.Run()
 	return nil
+}
+
+// variants has, for each list of flags, a function that builds the program once and returns its path.
+var variants sync.Map
+
+// variant returns the program as it is built with some flags. All tests share the file.
+func variant(t *testing.T, flags ...string) string {
+	t.Helper()
+	once, _ := variants.LoadOrStore(fmt.Sprintf("%q", flags), sync.OnceValues(func() (string, error) {
+		dir, err := os.MkdirTemp(filepath.Dir(binary), "variant")
+		if err != nil {
+			return "", err
+		}
+		path := filepath.Join(dir, "baton")
+		return path, build(path, flags...)
+	}))
+	path, err := once.(func() (string, error))()
+	must(t, err)
+	return path
 }
 
 func build(path string, flags ...string) error {

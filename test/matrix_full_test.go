@@ -3,7 +3,6 @@
 package test
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,8 +15,7 @@ func TestStormAtSeventyPercent(t *testing.T) { runStorm(t, 0.7) }
 
 // A process that meets a race exits, which fails the test. Such a build is ten times as slow, so it is held to the promised minute.
 func TestHandoversAndACrashOnARaceBuildWithTheCache(t *testing.T) {
-	raced, options := filepath.Join(t.TempDir(), "baton"), forgetful()
-	must(t, build(raced, "-race"))
+	raced, options := variant(t, "-race"), forgetful()
 	options.Servers, options.Adjust = 6, func(p *local.Process) {
 		p.Command = append([]string{"env", "-u", "BATON_CACHE", "GORACE=halt_on_error=1", raced}, p.Command[1:]...)
 	}

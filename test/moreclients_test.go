@@ -66,12 +66,14 @@ func toolJobs() map[string]func(*workplace) error {
 }
 
 func TestMoreClients(t *testing.T) {
+	t.Parallel()
 	for name, secure := range map[string]bool{"http": false, "https": true} {
 		t.Run(name, func(t *testing.T) { testMoreClients(t, secure) })
 	}
 }
 
 func testMoreClients(t *testing.T, secure bool) {
+	share(t)
 	c := startCluster(t, local.Options{Servers: 3, TLS: secure})
 	tree, files := writeTree(t)
 	run := func(bucket string, job func(*testing.T, *workplace)) {

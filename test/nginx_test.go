@@ -74,6 +74,7 @@ func withServers(site string, endpoints []string) string {
 }
 
 func TestNginxStartsInFrontOfAThousandServers(t *testing.T) {
+	share(t)
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
 	behindNginx(t, slices.Repeat([]string{server.URL}, 1000)...)
@@ -140,6 +141,7 @@ func resendsReadsAndNoWrite(t *testing.T, brokenOff int32, through func(t *testi
 }
 
 func TestNginxResendsReadsAndNoWrite(t *testing.T) {
+	share(t)
 	resendsReadsAndNoWrite(t, http.StatusBadGateway, func(t *testing.T, method, body string, serve http.HandlerFunc) int {
 		response := throughNginx(t, method, body, serve)
 		must(t, response.Body.Close())
@@ -148,6 +150,7 @@ func TestNginxResendsReadsAndNoWrite(t *testing.T) {
 }
 
 func TestNginxKeepsETagsStrong(t *testing.T) {
+	share(t)
 	response := throughNginx(t, http.MethodGet, "", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("ETag", `"tag"`)
 		_, _ = io.WriteString(w, strings.Repeat("text ", 1000))
@@ -159,6 +162,7 @@ func TestNginxKeepsETagsStrong(t *testing.T) {
 }
 
 func TestNginxPassesTheLargestHeaderOfAnAnswer(t *testing.T) {
+	share(t)
 	response := throughNginx(t, http.MethodGet, "", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Disposition", strings.Repeat("x", 41<<10))
 		w.Header().Set("Location", r.Header.Get("X-Forwarded-Proto"))
@@ -170,6 +174,7 @@ func TestNginxPassesTheLargestHeaderOfAnAnswer(t *testing.T) {
 
 // nginx avoids a server for 10 s after one failure. A redeploy can pass all of them in less.
 func TestNginxServesOnceEveryServerHasFailedAndIsBack(t *testing.T) {
+	share(t)
 	var failing atomic.Bool
 	var endpoints []string
 	for range 3 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,8 +40,7 @@ type oldFleet struct {
 }
 
 func startOldFleet(t *testing.T) oldFleet {
-	cappable, joined := filepath.Join(t.TempDir(), "baton"), 0
-	must(t, build(cappable, "-tags", "inject"))
+	cappable, joined := variant(t, "-tags", "inject"), 0
 	c := startCluster(t, local.Options{
 		Servers: oldServers, Settings: []string{"code-after=1s", "grace=8s", "replace-after=" + oldReplacing.String()},
 		Adjust: func(p *local.Process) {
@@ -128,29 +128,47 @@ func (f oldFleet) loseAZone() {
 	f.awaitComplete()
 }
 
-// redeployDuringARebalance adds a server to each zone, and restarts every server while those are being filled.
-func (f oldFleet) redeployDuringARebalance() {
-	for range newServers {
-		_, err := f.AddServer(f.t.Context())
-		must(f.t, err)
-	}
-	var plan *api.Moved
-	f.eventually(func() (err error) { // it is refused until the new servers have reported
-		plan, err = f.operator.Rebalance(api.Rebalance{})
+// orderRebalance tries again, since a rebalance is refused until the new servers have reported.
+func (f oldFleet) orderRebalance(o api.Order) (plan *api.Moved) {
+	f.eventually(func() (err error) {
+		plan, err = f.operator.Rebalance(api.Rebalance{Order: o})
 		return err
 	})
+	return plan
+}
+
+// redeployDuringARebalance adds a server to each zone, and restarts every server while those are being filled.
+func (f oldFleet) redeployDuringARebalance() {
+	var slow string
+	for range newServers {
+		var err error
+		slow, err = f.AddServer(f.t.Context())
+		must(f.t, err)
+	}
+	f.orderRebalance(api.Order{DryRun: true})
+	// However fast repair is, no rebalance ends while a server that it fills can sync nothing.
+	must(f.t, f.Signal(slow, inject.FrozenDisk))
+	plan := f.orderRebalance(api.Order{})
 	f.logf("ordered a rebalance of %d slots and %d MB", plan.Slots, plan.Bytes/1e6)
 	rebalancing := func() bool {
 		status, err := f.operator.Status()
 		return err == nil && slices.ContainsFunc(status.Plans, func(p api.Plan) bool { return p.Plan == plan.Plan && !p.Complete })
 	}
-	if !rebalancing() {
-		f.t.Fatal("the rebalance has ended before the redeploy")
-	}
-	done, err := f.operator.Redeploy(f.t.Context(), admin.Redeploy{Timeout: patience, Batch: 10, Restart: func(turn api.Turn) error {
-		f.logf("restarting %s; the rebalance still runs: %v", turn.Name, rebalancing())
-		return errors.Join(f.Terminate(turn.Name), f.Restart(turn.Name))
-	}})
+	begun := sync.OnceFunc(func() {
+		if !rebalancing() {
+			f.t.Error("the rebalance has ended before the redeploy")
+		}
+		if err := f.Signal(slow, inject.FrozenDisk); err != nil {
+			f.t.Error(err)
+		}
+	})
+	done, err := f.operator.Redeploy(f.t.Context(), admin.Redeploy{
+		Timeout: patience, Batch: 10, Progress: func(*api.RedeployState) { begun() },
+		Restart: func(turn api.Turn) error {
+			f.logf("restarting %s; the rebalance still runs: %v", turn.Name, rebalancing())
+			return errors.Join(f.Terminate(turn.Name), f.Restart(turn.Name))
+		},
+	})
 	must(f.t, err)
 	if len(done.Restarted) != len(f.Servers) {
 		f.t.Errorf("the redeploy restarted only %v", done.Restarted)

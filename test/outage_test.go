@@ -142,7 +142,15 @@ func TestAFixedWindowOpensWithTheWholeControlPlaneDown(t *testing.T) {
 		}
 		return nil
 	})
-	time.Sleep(200 * time.Millisecond) // for the servers to hear of it
+	fixedBy := int64(c.status().Version)
+	for _, name := range c.serversBut() {
+		c.eventually(func() error {
+			if has := c.serverGauge(name, "baton_config_version"); has < fixedBy {
+				return fmt.Errorf("%s has config %d, and not %d", name, has, fixedBy)
+			}
+			return nil
+		})
+	}
 	c.kill(c.controls()...)
 	if late := time.Since(boundary); late > 0 {
 		t.Fatalf("the window was still not fixed and known %v after its start", late)

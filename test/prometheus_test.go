@@ -28,6 +28,7 @@ func promtool(t *testing.T, input string, args ...string) {
 }
 
 func TestPrometheusAlertsFireWhenTheyShould(t *testing.T) {
+	share(t)
 	promtool(t, "", "check", "rules", "../deploy/alerts.yml")
 	promtool(t, "", "test", "rules", "testdata/alerts_test.yml")
 }

@@ -112,8 +112,7 @@ func (r *rollout) upgrade(name string) {
 
 func TestRedeployToAnotherBuildUnderLoad(t *testing.T) {
 	share(t)
-	next := filepath.Join(t.TempDir(), "baton")
-	must(t, build(next, "-ldflags", "-X main.version=next"))
+	next := variant(t, "-ldflags", "-X main.version=next")
 	options := forgetful()
 	options.Servers = 6
 	r := &rollout{cluster: startCluster(t, options), asks: t.TempDir(), next: next, restarts: map[string]int{}}

@@ -4,7 +4,6 @@ package test
 
 import (
 	"fmt"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,8 +16,7 @@ import (
 // The fault outlasts singleFaultLimit, so a call that waits for the victim passes that limit.
 func stormWithSickServer(t *testing.T, o storm.Options) *storm.Figures {
 	share(t)
-	program := filepath.Join(t.TempDir(), "baton")
-	must(t, build(program, "-tags", "inject"))
+	program := variant(t, "-tags", "inject")
 	c := startCluster(t, local.Options{Servers: 6, Skew: storm.Skew, Adjust: func(p *local.Process) { p.Command[0] = program }})
 	o.Say = func(line string) { t.Log(line) }
 	figures, err := storm.Run(t.Context(), c.Running, o)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -28,19 +27,18 @@ const replaceAfter = 15 * time.Second
 // An operator's day, under checked load with routes moving all the time: a redeploy to another build, a server added,
 // one drained and destroyed, one lost for good, a long stretch in which nothing may grow, and a redeploy back.
 func TestSoak(t *testing.T) {
-	share(t)
+	shareEarly(t)
 	soak(t, startCluster, 1)
 }
 
 func TestSoakWhileCoding(t *testing.T) {
-	share(t)
+	shareEarly(t)
 	whileCoding(t, "code-after=5s", func(start func(*testing.T, local.Options) *cluster) { soak(t, start, 1) })
 }
 
 // soak adds that many servers before it takes two away.
 func soak(t *testing.T, start func(*testing.T, local.Options) *cluster, additions int) {
-	next := filepath.Join(t.TempDir(), "baton")
-	must(t, build(next, "-ldflags", "-X main.version=next"))
+	next := variant(t, "-ldflags", "-X main.version=next")
 	c := start(t, local.Options{Servers: 12, Skew: storm.Skew,
 		Settings: []string{"renew-every=10s", "grace=10s", "replace-after=" + replaceAfter.String()}})
 	first := c.status().Servers[0].Build

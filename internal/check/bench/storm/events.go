@@ -24,10 +24,15 @@ func (s *storm) runEvents(ctx context.Context, load *bench.Load) error {
 		}
 	}
 	events, eventsCtx := errgroup.WithContext(ctx)
-	events.Go(func() error { return s.fail(eventsCtx) })
-	if s.SecondMove && s.Replace > 0 {
-		events.Go(func() error { return s.orderAgain(eventsCtx) })
-	}
+	events.Go(func() error {
+		// No route that moves to the victim completes without it. So the second move, which waits for the fault,
+		// meets an incomplete first one however fast handovers are.
+		return s.fail(eventsCtx, func() {
+			if s.SecondMove && s.Replace > 0 {
+				events.Go(func() error { return s.orderAgain(eventsCtx) })
+			}
+		})
+	})
 	over := make(chan error, 1)
 	go func() { over <- events.Wait() }()
 	return s.watch(ctx, load, over)
@@ -87,9 +92,14 @@ func (s *storm) toggle(fault syscall.Signal) func(server string) error {
 	return func(server string) error { return s.cluster.Signal(server, fault) }
 }
 
-func (s *storm) fail(ctx context.Context) error {
-	if err := s.until(ctx, 0); err != nil || s.Fault == NoFault {
+// fail makes the victim suffer the fault for the outage. It calls begun once the fault, if there is one, is in force.
+func (s *storm) fail(ctx context.Context, begun func()) error {
+	if err := s.until(ctx, 0); err != nil {
 		return err
+	}
+	if s.Fault == NoFault {
+		begun()
+		return nil
 	}
 	begin, end, down, up := s.cluster.Kill, s.cluster.Restart, "is killed", "is serving again"
 	switch s.Fault {
@@ -106,6 +116,7 @@ func (s *storm) fail(ctx context.Context) error {
 		return err
 	}
 	s.say("Server %s %s.", victim, down)
+	begun()
 	if err := errors.Join(s.until(ctx, s.Outage), end(victim)); err != nil {
 		return err
 	}
