@@ -70,7 +70,7 @@ func upgradeAfterAStop(t *testing.T, commit string, settings ...string) (*upgrad
 	for _, name := range c.serversBut() {
 		log, err := os.ReadFile(c.Process(name).Log)
 		must(t, err)
-if bytes.Contains(log, []byte("disk_intact=false")) {
+		if bytes.Contains(log, []byte("disk_intact=false")) {
 			t.Errorf("%s did not take its disk as it was:\n%s", name, log)
 		}
 	}

@@ -6,7 +6,7 @@ package sim_test
 func diskMutants() []mutant {
 	const holder = "server/blob/holder/"
 	return []mutant{
-		{"disks-complete-on-two-faults", safety, 3000, one("control/groups/epochs.go", " && !d.isBlocked(g)", "")},
+		{"disks-complete-on-two-faults", safety, 3000, one("control/groups/epochs.go", " && !g.isBlocked()", "")},
 		{"disks-loss-while-stopped-unnoticed", safety, 3000, one(holder+"loss.go", "h.stock.Wiped = wiped", "h.stock.Wiped, h.stock.Shelves = wiped, nil")},
 		{"disks-never-healed", liveness, 3000, one(holder+"loss.go", "l.Awaited, isBack)", "l.Awaited, func(record.Position) bool { return false })")},
 	}

@@ -20,7 +20,7 @@ func groupMutants() []scriptedMutant {
 			one("proto/config/group.go", "without(g.GivenUp, m.To)", "g.GivenUp"),
 			one("proto/config/group.go", `require(slices.Contains(g.Former, id), "only a former holder is given up")`, "nil"))},
 		{"complete-on-two-lost-disks", "control", "TestAGroupWithTwoLostDisksWaitsForOneOfThem", "wait with two faults",
-			one("control/groups/epochs.go", " && !d.isBlocked(g)", "")},
+			one("control/groups/epochs.go", " && !g.isBlocked()", "")},
 		{"given-up-is-no-fault", "control", "TestAGivenUpMemberBesideALostDiskIsWaitedForAndComparedWith", "wait with two faults",
 			one("proto/config/group.go", "!slices.Contains(g.GivenUp, id) && ", "")},
 		{"recall-without-an-epoch", "control", "TestAGivenUpMemberBesideALostDiskIsWaitedForAndComparedWith", "yet to compare with s1",

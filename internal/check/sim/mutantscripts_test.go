@@ -95,7 +95,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/handover/heal.go", "return h.Displace(e.Key, e.Record.Ballot, scanTimeout)", "return nil")},
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
-			one("server/upload/claim.go", "case held.alone && !inDoubt:", "case true:")},
+			one("server/upload/claim.go", "if held.alone && !inDoubt {", "if true {")},
 		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.* 1048577 bytes in all, <nil>`,
 			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
 	})
