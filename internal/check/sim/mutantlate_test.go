@@ -50,6 +50,6 @@ func lateMutants() []scriptedMutant {
 		{"l6-late-deletion-ends-uploads", sim, "TestADeletionThatIsLateToCloseItsBucketUndoesNoLaterUpload",
 			"ends with <nil>", one("server/coord/bucket.go", "if late {", "if late && false {")},
 		{"l6-late-call-on-a-bucket", sim, "TestALateCallOnABucketIsRefusedThoughTheTimeHasJumped", "ends with <nil>",
-			one("server/object/bucket.go", "case coord.Late(waited):", "case false:")},
+			one("server/object/bucket.go", "coord.Late(waited)", "false")},
 	}
 }
