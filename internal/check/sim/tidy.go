@@ -93,7 +93,8 @@ func (s *sim) onlyFiles(n *node) (extra error) {
 }
 
 func (s *sim) isNamed(st *records.Store, k record.Key) bool {
-	u, p := record.ParseInternal(k.Name)
+	name := record.ParseName(k.Name)
+	u, p := name.Upload, name.Part
 	return s.recordOf(st, record.Key{Bucket: k.Bucket, Name: u.File}).Manifest.Names(u.ID, p)
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -47,74 +46,4 @@ func (m *Manifest) Names(id UploadID, p Part) bool {
 	}
 	i, found := slices.BinarySearchFunc(m.Parts, p.Number, func(p Part, n uint16) int { return cmp.Compare(p.Number, n) })
 	return found && m.Parts[i].Attempt == p.Attempt
-}
-
-// Uploads and parts are records under internal names. A file's name is UTF-8, which never has the byte 0xFF:
-//
-//	upload:  0xFF 'u'  FILE  0x00 0x01  id
-//	part:    0xFF 'p'  FILE  0x00 0x01  id  number  attempt
-//
-// FILE is the file's name with each 0x00 written as 0x00 0xFF, so that internal names sort as their files' do.
-const (
-	// FirstInternal is above the name of every file, and below every internal name.
-	FirstInternal = "\xff"
-
-	uploadMark  = FirstInternal + "u"
-	partMark    = FirstInternal + "p"
-	escapedZero = "\x00\xff"
-	endOfFile   = "\x00\x01"
-)
-
-// Internal reports whether a name is not a file's.
-func Internal(name string) bool { return strings.HasPrefix(name, FirstInternal) }
-
-// IsPart reports whether a name is that of a part.
-func IsPart(name string) bool { return strings.HasPrefix(name, partMark) }
-
-// Upload names a multipart upload within its bucket.
-//
-//msgp:ignore Upload
-type Upload struct {
-	File string
-	ID   UploadID
-}
-
-// AllParts starts the names of all parts.
-const AllParts = partMark
-
-// UploadsPrefix starts the names of the uploads whose files have a prefix.
-func UploadsPrefix(prefix string) string { return uploadMark + escape(prefix) }
-
-// UploadsOf starts the names of one file's uploads.
-func UploadsOf(file string) string { return UploadsPrefix(file) + endOfFile }
-
-// Claimed reports whether an upload's record says that a Complete has claimed it.
-func Claimed(state *Record) bool { return state.Meta.ETag != "" }
-
-func escape(file string) string { return strings.ReplaceAll(file, "\x00", escapedZero) }
-
-// Name returns the name of the upload's record.
-func (u Upload) Name() string { return UploadsOf(u.File) + string(u.ID[:]) }
-
-// PartsPrefix starts the names of all the upload's parts.
-func (u Upload) PartsPrefix() string { return partMark + escape(u.File) + endOfFile + string(u.ID[:]) }
-
-// NumberPrefix starts the names of the upload's parts that have one number.
-func (u Upload) NumberPrefix(number uint16) string {
-	return string(binary.BigEndian.AppendUint16([]byte(u.PartsPrefix()), number))
-}
-
-// PartName returns the name of a part's record, under which its bytes are stored too.
-func (u Upload) PartName(p Part) string {
-	return string(binary.BigEndian.AppendUint64([]byte(u.NumberPrefix(p.Number)), p.Attempt))
-}
-
-// ParseInternal returns the upload that an internal name belongs to. The part's Number is 0 for the upload's own record.
-func ParseInternal(name string) (u Upload, p Part) {
-	file, rest, _ := strings.Cut(name[min(len(uploadMark), len(name)):], endOfFile)
-	u.File = strings.ReplaceAll(file, escapedZero, "\x00")
-	if part := []byte(rest[copy(u.ID[:], rest):]); len(part) == 2+8 {
-		p = Part{Number: binary.BigEndian.Uint16(part), Attempt: binary.BigEndian.Uint64(part[2:])}
-	}
-	return u, p
 }

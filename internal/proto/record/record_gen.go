@@ -676,8 +676,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -731,6 +731,19 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Lost)
 	o = msgp.AppendUint64(o, z.Began)
 	o = msgp.AppendBool(o, z.Blind)
+	if z.Claim == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Claim.ETag)
+		o, err = z.Claim.First.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claim", "First")
+			return
+		}
+		o = msgp.AppendBool(o, z.Claim.Fenced)
+	}
 	return
 }
 
@@ -984,6 +997,59 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Claim = nil
+		} else {
+			if z.Claim == nil {
+				z.Claim = new(Claim)
+			}
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claim")
+				return
+			}
+			for zb0009 > 0 {
+				z.Claim.ETag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claim", "ETag")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.Claim.First.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claim", "First")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Claim.Fenced, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claim", "Fenced")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1009,6 +1075,11 @@ func (z *Record) Msgsize() (s int) {
 		s += z.Manifest.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Blobs) * (9 + (16 * (msgp.ByteSize)) + msgp.Int64Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	if z.Claim == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Claim.ETag) + z.Claim.First.Msgsize() + msgp.BoolSize
+	}
 	return
 }
 

@@ -88,12 +88,7 @@ func (a *Auditor) countGarbage() error {
 func (a *Auditor) Replaced(file record.Key) *wire.Reply {
 	var blobs []record.BlobID
 	err := a.eachNote(func(n *record.Note) {
-		k := n.Key
-		if k.Bucket == file.Bucket && record.Internal(k.Name) {
-			upload, _ := record.ParseInternal(k.Name)
-			k.Name = upload.File
-		}
-		if k == file && len(blobs) < maxReplaced {
+		if n.Key.Bucket == file.Bucket && record.ParseName(n.Key.Name).File == file.Name && len(blobs) < maxReplaced {
 			blobs = append(blobs, n.Blobs...)
 		}
 	})

@@ -106,10 +106,7 @@ func (h *Holder) Drop(d *wire.DropOld) *wire.Reply {
 }
 
 func fileOf(k record.Key) record.Key {
-	if record.Internal(k.Name) {
-		upload, _ := record.ParseInternal(k.Name)
-		k.Name = upload.File
-	}
+	k.Name = record.ParseName(k.Name).File
 	return k
 }
 

@@ -18,7 +18,7 @@ func (o *Owner) hasClaim(k record.Key) (found bool) {
 	prefix := record.UploadsOf(k.Name)
 	err := o.Store.Entries(record.Key{Bucket: k.Bucket, Name: prefix}, func(e *record.Entry) bool {
 		ours := strings.HasPrefix(e.Key.Name, prefix)
-		found = ours && e.Record.Live && record.Claimed(&e.Record)
+		found = ours && record.UploadStateOf(&e.Record).Claimed()
 		return ours && !found
 	})
 	return found || err != nil

@@ -103,9 +103,8 @@ func (h *holds) purge(now time.Duration) {
 func (h *holds) covers(q *wire.Question, present *record.Record, now time.Duration) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if record.IsPart(q.Key.Name) {
-		upload, _ := record.ParseInternal(q.Key.Name)
-		return h.files[record.Key{Bucket: q.Key.Bucket, Name: upload.Name()}][record.BlobID{}] > now
+	if name := record.ParseName(q.Key.Name); name.Kind == record.PartName {
+		return h.files[record.Key{Bucket: q.Key.Bucket, Name: name.Upload.Name()}][record.BlobID{}] > now
 	}
 	if q.Whole {
 		return h.files[q.Key][q.Blobs[0]] > now

@@ -283,6 +283,6 @@ func subjectOf(k record.Key) uint64 {
 	if !record.IsPart(k.Name) {
 		return xxhash.Sum64String(k.Name)
 	}
-	upload, part := record.ParseInternal(k.Name)
-	return xxhash.Sum64String(upload.NumberPrefix(part.Number))
+	name := record.ParseName(k.Name)
+	return xxhash.Sum64String(name.Upload.NumberPrefix(name.Part.Number))
 }

@@ -121,7 +121,8 @@ func inCharge(cfg *config.Config, k record.Key) config.ServerID {
 }
 
 func (w *uploadWalk) visit(k record.Key) (err error) {
-	u, part := record.ParseInternal(k.Name)
+	name := record.ParseName(k.Name)
+	u, part := name.Upload, name.Part
 	if u != w.upload {
 		if w.state, err = w.Owner.LocalEntry(record.Key{Bucket: k.Bucket, Name: u.Name()}, false); err != nil {
 			return err

@@ -2,9 +2,7 @@ package upload
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,49 +21,26 @@ const (
 	// claimWait is how long a claim is left to its Complete.
 	claimWait = 5 * time.Second
 	claimPoll = 20 * time.Millisecond
-
-	// From format 4, a claim that has been written again has its first version in a last header.
-	firstHeader = record.FirstInternal + "claimed"
-	firstLayout = "%x.%x.%x.%x"
-	// fenceMark starts the ETag of a claim that is being settled.
-	fenceMark = record.FirstInternal
 )
 
-// claim is what an upload's record says. The upload is open if there is no etag.
+// claim is an upload's state, as one call has read or written it.
 type claim struct {
-	origin, first record.Ballot
-	etag          string
-	headers       []record.Header
-	// fenced means that no attempt may join the claim, or write under it.
-	fenced bool
+	record.UploadState
+	origin record.Ballot // of the upload's record
 	// alone is set for the Complete that found the upload open. Until the record changes, no other can write the file.
 	alone bool
 }
 
-func claimOf(state *record.Record) claim {
-	c := claim{origin: state.Origin, first: state.Origin, headers: state.Meta.Headers}
-	c.etag, c.fenced = strings.CutPrefix(state.Meta.ETag, fenceMark)
-	if last := len(c.headers) - 1; last >= 0 && c.headers[last].Name == firstHeader {
-		v := &c.first
-		_, _ = fmt.Sscanf(c.headers[last].Value, firstLayout, &v.Window, &v.Counter, &v.Write, &v.Attempt) // again wrote it
-		c.headers = c.headers[:last:last]
-	}
-	return c
+func claimOf(r *record.Record) claim {
+	return claim{UploadState: record.UploadStateOf(r), origin: r.Origin}
 }
 
-// again returns a write of the same claim, with a mark before its ETag.
-func (c *claim) again(mark string) coord.Write {
-	v := c.first
-	first := record.Header{Name: firstHeader, Value: fmt.Sprintf(firstLayout, v.Window, v.Counter, v.Write, v.Attempt)}
-	return bodiless(record.Meta{ETag: mark + c.etag, Headers: append(slices.Clip(c.headers), first)})
-}
+// open returns the state after the claim has been given back.
+func (c *claim) open() record.UploadState { return record.UploadState{Headers: c.Headers} }
 
-// open returns a write that gives the claim back.
-func (c *claim) open() coord.Write { return bodiless(record.Meta{Headers: c.headers}) }
-
-// spent returns a write that ends the upload under the claim. It keeps the ETag, which tells it from an Abort's.
-func (c *claim) spent() coord.Write {
-	return coord.Write{Value: record.Record{Meta: record.Meta{ETag: c.etag}}}
+// spent returns the state of an upload that has ended under the claim. The ETag tells it from an Abort's.
+func (c *claim) spent() record.UploadState {
+	return record.UploadState{Ended: true, Claim: record.Claim{ETag: c.ETag}}
 }
 
 // writeID is that of every attempt at making one file of the upload.
@@ -90,22 +65,19 @@ func (m *multipart) mayBeMade(present *record.Record, c *claim) bool {
 	if n := len(present.Lineage); n > 0 {
 		oldest = present.Lineage[n-1]
 	}
-	return present.Manifest.Of(m.ID) || oldest.Above(c.first) || !m.madeAs(present, c.etag).IsZero()
+	return present.Manifest.Of(m.ID) || oldest.Above(c.First) || !m.madeAs(present, c.ETag).IsZero()
 }
 
 // takeClaim claims an upload that was found open, or joins the claim of another attempt. The key's value has the given ballot.
 func (m *multipart) takeClaim(found claim, req *Completion, value record.Ballot) (claim, error) {
-	held, joins := found, found.etag != ""
-	held.etag, held.alone = req.ETag, found.etag == ""
-	w := bodiless(record.Meta{ETag: req.ETag, Headers: held.headers})
-	if joins {
-		w = held.again("")
-	}
+	held := found
+	held.ETag, held.alone = req.ETag, !found.Claimed()
+	w := m.become(held.UploadState)
 	w.Abandoned, w.Above = req.Abandoned, value
 	var err error
 	held.origin, err = m.swap(found.origin, m.Gated(w))
-	if !joins {
-		held.first = held.origin
+	if held.alone {
+		held.First = held.origin
 	}
 	return held, lookAgain(err)
 }
@@ -121,7 +93,7 @@ func lookAgain(err error) error {
 // stillHolds returns nil if the file may still be written under a claim.
 func (m *multipart) stillHolds(held claim) error {
 	state, err := m.state()
-	if now := claimOf(&state); err == nil && (now.fenced || now.first != held.first) {
+	if now := claimOf(&state); err == nil && (now.Fenced || now.First != held.First) {
 		return errChanged
 	}
 	return err
@@ -131,7 +103,7 @@ func (m *multipart) stillHolds(held claim) error {
 // If it fails, the upload stays claimed until the next call on it.
 func (m *multipart) giveBack(held claim, inDoubt bool) (ended bool) {
 	if held.alone && !inDoubt {
-		if _, err := m.swap(held.origin, held.open()); !errors.Is(err, errChanged) {
+		if _, err := m.swap(held.origin, m.become(held.open())); !errors.Is(err, errChanged) {
 			return false
 		}
 	}
@@ -141,7 +113,7 @@ func (m *multipart) giveBack(held claim, inDoubt bool) (ended bool) {
 		if err != nil {
 			return err
 		}
-		if now := claimOf(&state); now.first == held.first {
+		if now := claimOf(&state); now.First == held.First {
 			return m.settleAndLookAgain(now)
 		}
 		return nil
@@ -151,8 +123,9 @@ func (m *multipart) giveBack(held claim, inDoubt bool) (ended bool) {
 
 // settle ends a claim, whoever holds it. The upload ends too if its file may have been made. Otherwise it is open again.
 func (m *multipart) settle(c claim) (ended bool, err error) {
-	if !c.fenced {
-		if c.origin, err = m.swap(c.origin, c.again(fenceMark)); err != nil {
+	if !c.Fenced {
+		c.Fenced = true
+		if c.origin, err = m.swap(c.origin, m.become(c.UploadState)); err != nil {
 			return false, lookAgain(err)
 		}
 	}
@@ -164,8 +137,8 @@ func (m *multipart) settle(c claim) (ended bool, err error) {
 	if m.mayBeMade(&present, &c) {
 		next = c.spent()
 	}
-	_, err = m.swap(c.origin, next)
-	return err == nil && !next.Value.Live, lookAgain(err)
+	_, err = m.swap(c.origin, m.become(next))
+	return err == nil && next.Ended, lookAgain(err)
 }
 
 // settleAndLookAgain returns errChanged unless it fails.
@@ -182,7 +155,7 @@ func (m *multipart) settleAndLookAgain(c claim) error {
 
 // fresh reports whether a claim is still left to its Complete.
 func (m *multipart) fresh(c *claim) bool {
-	return !c.fenced && m.Records.Within(claimWait, config.Time(c.origin.Counter))
+	return !c.Fenced && m.Records.Within(claimWait, config.Time(c.origin.Counter))
 }
 
 // awaitClaim waits for a Complete that is under way, and settles a claim that is overdue. It returns errChanged unless it fails.

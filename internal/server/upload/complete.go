@@ -87,8 +87,9 @@ func (m *multipart) wasReplaced(req *Completion, sight *coord.Sight) bool {
 	if req.If != nil || sight == nil {
 		return false
 	}
-	state, err := m.read(m.Name())
-	return err == nil && !state.Live && state.Meta.ETag == req.ETag && m.Records.Replaced(sight)
+	found, err := m.read(m.Name())
+	state := record.UploadStateOf(&found)
+	return err == nil && state.Ended && state.ETag == req.ETag && m.Records.Replaced(sight)
 }
 
 // untilSteady repeats a step for as long as it fails because the upload's record has changed.
@@ -113,7 +114,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 		}
 		return record.Record{}, err
 	}
-	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.first, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
+	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.First, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
 	w.Sight, w.Blind = sight, req.If == nil
 	w.Call.First = true // whether another attempt has made the file is for the condition to say
 	w.If = func(present *record.Record) error {
@@ -125,7 +126,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 				return err
 			}
 		}
-		if present.Origin.Above(held.first) {
+		if present.Origin.Above(held.First) {
 			return errPassed
 		}
 		// Tidy must not delete a part that a late Complete then names. This check runs after the round has left its promise.
@@ -142,7 +143,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 	}
 	// While the claim is this call's alone, no other attempt has made the file, and none can once the upload has ended.
 	if w.Blind && held.alone && lostToRival(err) && m.Records.Replaced(sight) {
-		switch _, err := m.swap(held.origin, m.Gated(held.spent())); {
+		switch _, err := m.swap(held.origin, m.Gated(m.become(held.spent()))); {
 		case err == nil:
 			m.tidySoon()
 			return record.Record{Meta: file.Meta}, nil
@@ -200,11 +201,11 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 		return file, held, err
 	}
 	held = claimOf(&state)
-	if record.Claimed(&state) && (held.etag != req.ETag || held.fenced) {
+	if held.Claimed() && (held.ETag != req.ETag || held.Fenced) {
 		return file, held, m.awaitClaim(&state)
 	}
 	file = record.Record{Live: true, Manifest: &record.Manifest{Upload: m.ID}}
-	if file.Manifest.Parts, file.Meta, err = req.Assemble(held.headers, stored); err != nil {
+	if file.Manifest.Parts, file.Meta, err = req.Assemble(held.Headers, stored); err != nil {
 		return file, held, err
 	}
 	for _, p := range file.Manifest.Parts {
@@ -217,7 +218,7 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 	case present.Manifest.Of(m.ID), !m.madeAs(&present, req.ETag).IsZero():
 		m.end()
 		return file, held, errCompleted
-	case record.Claimed(&state) && present.Origin.Above(held.first):
+	case held.Claimed() && present.Origin.Above(held.First):
 		return file, held, m.settleAndLookAgain(held)
 	case req.If != nil && req.Reserved == nil: // a reserved write must learn whether its refusal holds for every attempt
 		if err := req.If(&present); err != nil {
@@ -248,7 +249,7 @@ func (s *Service) Abort(c access.Caller, bucket string, u record.Upload) error {
 		if err != nil {
 			return err
 		}
-		if record.Claimed(&state) {
+		if claimOf(&state).Claimed() {
 			return m.awaitClaim(&state)
 		}
 		// A condition is asked after each round's promise, which confirmPart needs. The gate is not asked again once the write is in doubt.
@@ -257,9 +258,6 @@ func (s *Service) Abort(c access.Caller, bucket string, u record.Upload) error {
 			return err
 		}
 		m.tidySoon()
-		if record.Claimed(&state) {
-			return fmt.Errorf("%w: the upload has ended, but a stalled Complete may have written its file", coord.ErrIndeterminate)
-		}
 		return nil
 	})
 }

@@ -15,8 +15,8 @@ import (
 )
 
 // A multipart upload is a set of ordinary records on its file's route, so the rules carry it through every handover.
-// Its own record is live until the upload ends. That record's ETag is empty while the upload is open, and is
-// the file's once a Complete has claimed it. Parts are deleted only after the upload has ended: see Tidy.
+// Its own record is live until the upload ends. It holds a record.UploadState.
+// Parts are deleted only after the upload has ended: see Tidy.
 
 // errChanged fails a swap.
 var errChanged = errors.New("the upload's record has changed")
@@ -74,9 +74,9 @@ func (m *multipart) state() (record.Record, error) {
 	return r, err
 }
 
-// bodiless is a write of a live record with no bytes.
-func bodiless(meta record.Meta) coord.Write {
-	return coord.Write{Value: record.Record{Live: true, Meta: meta}}
+// become returns a write that gives the upload a state.
+func (m *multipart) become(s record.UploadState) coord.Write {
+	return coord.Write{Value: s.Record(m.files.Config().Format)}
 }
 
 // swap makes a write to the upload's record, if that is still the one that was written as from.
@@ -124,7 +124,7 @@ type InProgress interface {
 // Resume finds an open upload. It waits for the outcome of a Complete that has claimed it.
 func (s *Service) Resume(c access.Caller, bucket string, u record.Upload) (InProgress, error) {
 	m, state, err := s.findUpload(s.files.Gate.Pass(c), bucket, u)
-	if err == nil && record.Claimed(&state) {
+	if err == nil && claimOf(&state).Claimed() {
 		state, err = m.awaitOpen()
 	}
 	return &resumed{m, state}, err
@@ -133,7 +133,7 @@ func (s *Service) Resume(c access.Caller, bucket string, u record.Upload) (InPro
 // awaitOpen returns the upload's record once no Complete has a claim on it, unless the upload has ended.
 func (m *multipart) awaitOpen() (state record.Record, err error) {
 	err = m.untilSteady(func() (err error) {
-		if state, err = m.state(); err == nil && record.Claimed(&state) {
+		if state, err = m.state(); err == nil && claimOf(&state).Claimed() {
 			err = m.awaitClaim(&state)
 		}
 		return err
@@ -282,8 +282,7 @@ func (p *stagedPart) Close() {
 // eachPart yields the parts whose names have a prefix, superseded ones included.
 func (m *multipart) eachPart(prefix, from string, yield func(Part) bool) error {
 	return m.Records.Each(m.ref(m.Name()), prefix, from, object.PartsPage, func(f coord.Listed) bool {
-		p := Part{Meta: f.Record.Meta, Origin: f.Record.Origin}
-		_, p.Part = record.ParseInternal(f.Name)
+		p := Part{Part: record.ParseName(f.Name).Part, Meta: f.Record.Meta, Origin: f.Record.Origin}
 		p.Blob.Size = f.Record.Size
 		return yield(p)
 	})
@@ -318,15 +317,14 @@ func (s *Service) Parts(c access.Caller, bucket string, u record.Upload, from ui
 		return nil, nil, err
 	}
 	parts, state, err := m.parts(from, limit)
-	return parts, state.Meta.Headers, err
+	return parts, record.UploadStateOf(&state).Headers, err
 }
 
 // Uploads returns the first uploads, up to a limit above 0, whose files have a prefix, in order of file and then of id from one on.
 func (s *Service) Uploads(c access.Caller, bucket, prefix string, from record.Upload, limit int) (uploads []Open, err error) {
 	records := s.files.Gate.Pass(c).Records
 	err = records.Each(coord.Named(bucket, ""), record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f coord.Listed) bool {
-		u, _ := record.ParseInternal(f.Name)
-		uploads = append(uploads, Open{u, f.Record.Meta.Headers})
+		uploads = append(uploads, Open{record.ParseName(f.Name).Upload, record.UploadStateOf(&f.Record).Headers})
 		return len(uploads) < limit
 	})
 	return uploads, err

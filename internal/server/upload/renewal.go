@@ -63,12 +63,12 @@ func (m *multipart) renewIfDue(seen *record.Record) {
 	seen.Meta.Modified = now.UnixNano()
 	// Another part may have renewed the upload, or a Complete may have claimed it.
 	state, err := m.state()
-	if err != nil || record.Claimed(&state) {
+	if err != nil || claimOf(&state).Claimed() {
 		return
 	}
 	if !m.ID.NeedsRenewal(&state, now, expiry) {
 		*seen = state
 		return
 	}
-	_, _ = m.swap(state.Origin, bodiless(record.Meta{Headers: state.Meta.Headers}))
+	_, _ = m.swap(state.Origin, m.become(record.UploadStateOf(&state)))
 }

@@ -36,7 +36,7 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 	if err != nil {
 		return err
 	}
-	if state.Live && record.Claimed(&state) {
+	if claimOf(&state).Claimed() {
 		state.Live, err = m.settleIfDue(claimOf(&state))
 		if state.Live {
 			return err
@@ -114,7 +114,7 @@ func (m *multipart) readWhole(name string) (record.Record, error) {
 // settleIfDue settles a claim that is overdue, or that a write has passed. It reports whether the upload may live on.
 func (m *multipart) settleIfDue(c claim) (live bool, _ error) {
 	present, err := m.read(m.File)
-	if err != nil || m.fresh(&c) && !present.Origin.Above(c.first) {
+	if err != nil || m.fresh(&c) && !present.Origin.Above(c.First) {
 		return true, err
 	}
 	ended, err := m.settle(c)

@@ -17,10 +17,13 @@ func FuzzInternalNames(f *testing.F) {
 		}
 		u, p := Upload{File: file}, Part{Number: number, Attempt: attempt}
 		copy(u.ID[:], id)
-		for name, want := range map[string]Part{u.Name(): {}, u.PartName(p): p} {
-			if gotUpload, got := ParseInternal(name); gotUpload != u || got != want || Hash(name) != Hash(file) || name <= other {
-				t.Errorf("%q is read as %+v and %+v, or is out of place", name, gotUpload, got)
+		for name, want := range map[string]Name{u.Name(): {UploadName, file, u, Part{}}, u.PartName(p): {PartName, file, u, p}} {
+			if got := ParseName(name); got != want || Hash(name) != Hash(file) || name <= other {
+				t.Errorf("%q is read as %+v, or is out of place", name, got)
 			}
+		}
+		if got := ParseName(file); got != (Name{Kind: FileName, File: file}) {
+			t.Errorf("the file %q is read as %+v", file, got)
 		}
 		if file != other && cmp.Compare(u.Name(), Upload{File: other}.Name()) != cmp.Compare(file, other) {
 			t.Errorf("the uploads of %q and %q sort unlike their files", file, other)
@@ -29,4 +32,11 @@ func FuzzInternalNames(f *testing.F) {
 			t.Errorf("the prefix %q fits only one of %q and its upload", other, file)
 		}
 	})
+}
+
+func TestAVerdictIsNoUploadAndKeepsItsRoute(t *testing.T) {
+	name := VerdictOn(42)
+	if got := ParseName(name); name != "\xffv42" || got != (Name{Kind: VerdictName}) || Hash(name) != Hash("42") {
+		t.Errorf("%q is read as %+v, or is out of place", name, got)
+	}
 }
