@@ -90,7 +90,7 @@ func TestMultipartCalls(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 3})
 	for bucket, test := range map[string]func(*testing.T, user, string){
 		"checksums": testPartChecksums, "refusals": testRefusedCompletes, "listings": testUploadListings, "copies": testPartCopies,
-		"keys": testAnyKey,
+		"keys": testAnyKey, "resent": testAnEarlierSendingIsNamed,
 	} {
 		must(t, c.user("s1").createBucket(bucket))
 		t.Run(bucket, func(t *testing.T) { test(t, c.user("s2"), bucket) })
@@ -166,7 +166,7 @@ func testRefusedCompletes(t *testing.T, u user, bucket string) {
 		code   string
 		adjust func(*input)
 	}{
-		{"InvalidPart", func(in *input) { in.MultipartUpload.Parts[1] = draft }},
+		{"InvalidPart", func(in *input) { in.MultipartUpload.Parts[1].ETag = up.parts[0].ETag }},
 		{"InvalidPart", func(in *input) { in.MultipartUpload.Parts[1].PartNumber = aws.Int32(5) }},
 		{"InvalidPart", func(in *input) { in.MultipartUpload.Parts[1].ChecksumCRC32 = draft.ChecksumCRC32 }},
 		{"InvalidPartOrder", func(in *input) { slices.Reverse(in.MultipartUpload.Parts) }},
@@ -187,6 +187,17 @@ func testRefusedCompletes(t *testing.T, u user, bucket string) {
 	wantCode(t, "a late part", "NoSuchUpload", u.sendPart(up, old))
 	must(t, errors.Join(u.expect(bucket, "film", append(first, "end"...)), u.delete(bucket, "film")))
 	wantCode(t, "Complete after a delete", "NoSuchUpload", u.complete(up))
+}
+
+// A sending that was held up may land on top of the one that its client means.
+func testAnEarlierSendingIsNamed(t *testing.T, u user, bucket string) {
+	up, err := u.sendParts(bucket, "resent", []byte("meant"))
+	must(t, err)
+	meant := up.parts[0]
+	up.parts = nil
+	must(t, u.sendPart(up, []byte("landed last")))
+	up.parts[0] = meant
+	must(t, errors.Join(u.complete(up), u.expect(bucket, "resent", []byte("meant"))))
 }
 
 func testUploadListings(t *testing.T, u user, bucket string) {

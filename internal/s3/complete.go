@@ -30,7 +30,8 @@ type completion struct {
 	Parts   []namedPart `xml:"Part"`
 	Unknown *xml.Name   `xml:",any"`
 
-	etag string
+	etag      string
+	partETags upload.PartETags
 	// What the client expects of the file. Empty values are absent ones.
 	checksum           record.Header
 	checksumType, size string
@@ -75,10 +76,12 @@ func (q *request) parseCompletion() (*completion, error) {
 		}
 	}
 	sums := md5.New()
+	c.partETags = make(upload.PartETags, len(c.Parts))
 	for i := range c.Parts {
 		p := &c.Parts[i]
 		// An ETag that is no MD5 matches no part, which assemble reports if the upload exists.
 		p.ETag = strings.Trim(strings.TrimSpace(p.ETag), `"`)
+		c.partETags[uint16(p.PartNumber)] = p.ETag // assemble refuses a number that does not fit
 		sum, _ := hex.DecodeString(p.ETag)
 		sums.Write(sum)
 	}
@@ -198,7 +201,8 @@ func (q *request) completeUpload() error {
 		return err
 	}
 	order := upload.Completion{
-		Bucket: q.bucket, Upload: q.upload(), ETag: c.etag, If: condition, Abandoned: q.abandoned,
+		Bucket: q.bucket, Upload: q.upload(), ETag: c.etag, PartETags: c.partETags,
+		If: condition, Abandoned: q.abandoned,
 		Assemble: func(headers []record.Header, stored []upload.Part) ([]record.Part, record.Meta, error) {
 			parts, headers, err := c.assemble(headers, stored)
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err

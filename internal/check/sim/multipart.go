@@ -31,7 +31,7 @@ type multipart struct {
 
 type part struct {
 	offset, size int64
-	// unsure is set if a draft of the part went unanswered, and so may land on top of it.
+	// unsure is set if a draft of the part went unanswered, and so may land on top of it. Complete then names its ETag.
 	unsure bool
 }
 
@@ -135,9 +135,7 @@ func (s *sim) assemble(u *multipart, stored []upload.Part) (parts []record.Part,
 	for i, p := range stored {
 		if p.Meta.ETag == draftETag {
 			err = errDraft
-			if !u.parts[i].unsure {
-				s.failf(Uploads, "%v: the draft of part %d counts, though the part was sent after it", u, i+1)
-			}
+			s.failf(Uploads, "%v: the draft of part %d counts, though the part was sent after it", u, i+1)
 		}
 		parts = append(parts, p.Part)
 	}
@@ -161,6 +159,12 @@ func (s *sim) complete(n *node, u *multipart) {
 			s.doze(process)
 			return s.storming && s.Chance(0.15) // so that claims are given back, some while a rival is at work
 		},
+	}
+	req.PartETags = upload.PartETags{}
+	for i, p := range u.parts {
+		if p.unsure {
+			req.PartETags[uint16(i+1)] = ""
+		}
 	}
 	s.on(n, func(co *session) {
 		s.Logf("%s: complete %v as %v", n.name, u, writeText{c})

@@ -47,6 +47,8 @@ func lateMutants() []scriptedMutant {
 
 		{"l6-later-parts-uncounted", sim, "TestALateCompleteDropsNoLaterPart", "the Complete got <nil>",
 			one("server/upload/multipart.go", "n > seen", "n < 0")},
+		{"l6-named-sending-ignored", sim, "TestCompleteTakesTheSendingWhoseETagItNames", "the file gets the sending",
+			one("server/upload/multipart.go", "; given && ", "; given && false && ")},
 		{"l6-late-deletion-ends-uploads", sim, "TestADeletionThatIsLateToCloseItsBucketUndoesNoLaterUpload",
 			"ends with <nil>", one("server/coord/bucket.go", "if late {", "if late && false {")},
 		{"l6-late-call-on-a-bucket", sim, "TestALateCallOnABucketIsRefusedThoughTheTimeHasJumped", "ends with <nil>",

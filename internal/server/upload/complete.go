@@ -19,8 +19,10 @@ type Completion struct {
 	record.Upload
 	// ETag is the file's, and is not empty. Completions with the same ETag are attempts at one thing.
 	ETag string
-	// Assemble is given the upload's headers and the latest part of each number. It picks the file's parts, in order
-	// of number, and describes the file. It may be called several times.
+	// PartETags says which sending of each part the client means.
+	PartETags PartETags
+	// Assemble is given the upload's headers, and of each number the sending that is meant, or else the latest.
+	// It picks the file's parts, in order of number, and describes the file. It may be called several times.
 	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
 	// If, Abandoned, Reserved and Since are as in a Write.
 	If        func(present *record.Record) error
@@ -196,7 +198,7 @@ func (m *multipart) end() {
 
 // prepare returns the file to write, and a claim under which to write it. A Complete that must fail claims nothing.
 func (m *multipart) prepare(req *Completion) (file record.Record, held claim, err error) {
-	stored, state, err := m.parts(1, math.MaxUint16)
+	stored, state, err := m.parts(1, math.MaxUint16, req.PartETags)
 	if err != nil {
 		return file, held, err
 	}

@@ -25,7 +25,7 @@ var errChanged = errors.New("the upload's record has changed")
 type Part struct {
 	record.Part
 	Meta   record.Meta
-	Origin record.Ballot // of the parts that share a number, the highest counts
+	Origin record.Ballot // of the parts that share a number, the highest is the latest
 }
 
 // Open is an upload that has not ended, with what was given at its creation.
@@ -288,12 +288,25 @@ func (m *multipart) eachPart(prefix, from string, yield func(Part) bool) error {
 	})
 }
 
-// parts returns the latest part of each number from one on, up to a limit, and the upload's record.
-func (m *multipart) parts(from uint16, limit int) (parts []Part, state record.Record, err error) {
+// PartETags has the ETag that a client names for each number.
+type PartETags map[uint16]string
+
+// prefer reports whether one sending of a part counts rather than another. The one that is named does, so a sending
+// that lands late cannot take its place. Otherwise the later one does.
+func (named PartETags) prefer(p, other *Part) bool {
+	etag, given := named[p.Number]
+	if isNamed := p.Meta.ETag == etag; given && isNamed != (other.Meta.ETag == etag) {
+		return isNamed
+	}
+	return p.Origin.Above(other.Origin)
+}
+
+// parts returns the sending that counts of each number from one on, up to a limit, and the upload's record.
+func (m *multipart) parts(from uint16, limit int, named PartETags) (parts []Part, state record.Record, err error) {
 	err = m.eachPart(m.PartsPrefix(), m.NumberPrefix(from), func(p Part) bool {
 		switch last := len(parts) - 1; {
 		case last >= 0 && parts[last].Number == p.Number:
-			if p.Origin.Above(parts[last].Origin) {
+			if named.prefer(&p, &parts[last]) {
 				parts[last] = p
 			}
 		case len(parts) == limit:
@@ -316,7 +329,7 @@ func (s *Service) Parts(c access.Caller, bucket string, u record.Upload, from ui
 	if err != nil {
 		return nil, nil, err
 	}
-	parts, state, err := m.parts(from, limit)
+	parts, state, err := m.parts(from, limit, nil)
 	return parts, record.UploadStateOf(&state).Headers, err
 }
 
