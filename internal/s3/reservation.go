@@ -12,6 +12,7 @@ import (
 	"strconv"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -28,13 +29,36 @@ type token struct {
 }
 
 const (
-	// A plain PUT or DELETE has a token of plainFormat, which ends before the reservation's Swap.
+	// Before the cluster's format 5, a token leaves out the reservation's Second, which is its first byte.
+	// That of a plain PUT or DELETE has plainFormat, and ends before Swap. Any other has swapFormat.
 	plainFormat, plainTokenFields = 1, 52
-	// Every other write has one of fullFormat.
-	fullFormat = 2
+	swapFormat                    = 2
+	wholeFormat                   = 3
 
 	keyTagBytes = 8
 )
+
+// carried returns the part of a token's encoded fields that a format has.
+func carried(tokenFormat byte, fields []byte) []byte {
+	switch tokenFormat {
+	case plainFormat:
+		return fields[1:][:plainTokenFields]
+	case swapFormat:
+		return fields[1:]
+	}
+	return fields
+}
+
+// tokenFormat returns the newest format that every server reads.
+func (q *request) tokenFormat(scope string) byte {
+	switch {
+	case q.config.Format >= format.Five:
+		return wholeFormat
+	case scope == "":
+		return plainFormat
+	}
+	return swapFormat
+}
 
 // tokenScope says what kind of write a request is, or is the reservation of. It is empty for a plain PUT or DELETE.
 func (q *request) tokenScope() string {
@@ -62,13 +86,12 @@ func (q *request) reserve() error {
 		t.Source = file.Origin
 		q.set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
 	}
-	fields, err := binary.Append([]byte{fullFormat}, binary.BigEndian, t)
+	fields, err := binary.Append(nil, binary.BigEndian, t)
 	if err != nil {
 		return err
 	}
-	if scope == "" {
-		fields[0], fields = plainFormat, fields[:1+plainTokenFields]
-	}
+	tokenFormat := q.tokenFormat(scope)
+	fields = append([]byte{tokenFormat}, carried(tokenFormat, fields)...)
 	signed := fields
 	for _, key := range q.reservationKeys {
 		signed = append(signed, q.tokenMAC(key, fields, scope)...)
@@ -144,19 +167,20 @@ func (q *request) token() (*token, error) {
 	}
 	t := new(token)
 	raw, err := base64.RawURLEncoding.DecodeString(q.header(extension.ReservationHeader))
-	n := 1 + plainTokenFields
-	if len(raw) > 0 && raw[0] == fullFormat {
-		n = 1 + binary.Size(t)
+	fields := make([]byte, binary.Size(t))
+	given := fields
+	if len(raw) > 0 {
+		given = carried(raw[0], fields)
 	}
+	n := 1 + len(given)
 	macs, retired := q.splitProofs(raw[min(n, len(raw)):])
 	if err == nil && retired {
 		return nil, coord.ErrReservationExpired // the cluster's secret has been rotated
 	}
-	if err != nil || len(raw) < n || raw[0] > fullFormat || !q.vouched(raw[:n], macs) {
+	if err != nil || len(raw) < n || raw[0] > wholeFormat || !q.vouched(raw[:n], macs) {
 		return nil, invalidArgument("The reservation is not one that this cluster gave out for this write.")
 	}
-	fields := make([]byte, binary.Size(t))
-	copy(fields, raw[1:n])
+	copy(given, raw[1:n])
 	_, err = binary.Decode(fields, binary.BigEndian, t)
 	return t, err
 }

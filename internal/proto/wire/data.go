@@ -31,6 +31,9 @@ type Query struct {
 	Ballot record.Ballot
 	// Write, unless it is 0, asks for the reply's Rival: the highest counter that a write with another id has announced.
 	Write record.WriteID
+	// KnowsEarlier says that the write has kept the Rival which it heard as it announced its ballot, or is announcing
+	// it now. Rival may then leave out what cannot share the second of a new ballot. Otherwise it can be too high.
+	KnowsEarlier bool
 }
 
 // Intent is what a Query is for.

@@ -624,8 +624,8 @@ func (z Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Under.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Under")
@@ -648,6 +648,7 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Write")
 		return
 	}
+	o = msgp.AppendBool(o, z.KnowsEarlier)
 	return
 }
 
@@ -712,6 +713,14 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KnowsEarlier, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnowsEarlier")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -726,7 +735,7 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Query) Msgsize() (s int) {
-	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + msgp.Uint8Size + z.Ballot.Msgsize() + z.Write.Msgsize()
+	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + msgp.Uint8Size + z.Ballot.Msgsize() + z.Write.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -13,8 +13,41 @@ import (
 type rivalDates struct {
 	write  record.WriteID // 0 unless the request is a write
 	latest int64
+	// forgotten is set if the write's reservation does not say what its announcement heard.
+	forgotten bool
 	// marked is the origin under which the value was last marked. All that is sent under one origin is the same.
 	marked record.Ballot
+}
+
+// Second says whether an earlier write to the key may be dated in the same second as a reserved ballot.
+type Second uint8
+
+// Tokens carry these numbers.
+const (
+	UnknownSecond Second = iota // the token is from before format 5
+	OwnSecond
+	SharedSecond
+)
+
+func startOfSecond(date int64) int64 { return date - date%int64(time.Second) }
+
+// secondOf decides for a ballot that has just been announced. Later writes count past it, and mark themselves.
+func (d *rivalDates) secondOf(b record.Ballot) Second {
+	if d.latest >= startOfSecond(b.Date()) {
+		return SharedSecond
+	}
+	return OwnSecond
+}
+
+// recall takes what the announcement of a reserved ballot has heard. r may be nil.
+func (d *rivalDates) recall(r *Reservation) {
+	if r == nil || r.Swap {
+		return
+	}
+	d.forgotten = r.Second == UnknownSecond
+	if r.Second == SharedSecond {
+		d.latest = r.Ballot.Date()
+	}
 }
 
 func (d *rivalDates) hear(r *wire.Reply) {
@@ -29,7 +62,7 @@ func (w *writer) markDate() {
 	}
 	meta := &w.Value.Meta
 	w.dates.marked = w.Value.Origin
-	second := meta.Modified - meta.Modified%int64(time.Second)
+	second := startOfSecond(meta.Modified)
 	meta.SharedSecond = w.Value.Live && (w.dates.latest >= second || w.remadeSince(config.Time(second)))
 }
 

@@ -156,7 +156,10 @@ func (o *op) query(q question) (*findings, error) {
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
-		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot, Write: o.dates.write}}
+		return wire.Request{Query: &wire.Query{
+			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
+			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten,
+		}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
 		t.addAge(&r.Entries[0].Record, r.Age)

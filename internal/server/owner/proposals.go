@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,8 +46,8 @@ type proposals struct {
 	open []proposal
 	// overflow stands for all the proposals that did not fit. It has their highest window and their highest counter.
 	overflow record.Ballot
-	// overflowOfFiles is the highest counter of those that are not of parts. Those of parts stay, and so overflow under any load.
-	overflowOfFiles uint64
+	// files are those of them that are not of parts. Those of parts stay, and so overflow under any load.
+	files spilledFiles
 	// ended stands for the ballots last committed or withdrawn. That news can overtake the query that proposes one.
 	ended recent[uint64]
 	// writtenBack has the last records that this owner has accepted from others than their writers.
@@ -121,7 +122,7 @@ func (p *proposals) spill() {
 		p.overflow.Window = max(p.overflow.Window, low.ballot.Window)
 		p.overflow.Counter = max(p.overflow.Counter, low.ballot.Counter)
 		if !low.ofPart {
-			p.overflowOfFiles = max(p.overflowOfFiles, low.ballot.Counter)
+			p.files.add(low.subject, low.ballot)
 		}
 		low.over.Open()
 	}
@@ -156,12 +157,13 @@ func (p *proposals) drop(match func(proposal) bool) {
 func (p *proposals) dropBefore(floor record.WindowNum) {
 	p.drop(func(q proposal) bool { return q.ballot.Window < floor })
 	if p.overflow.Window < floor {
-		p.overflow, p.overflowOfFiles = record.Ballot{}, 0
+		p.overflow, p.files = record.Ballot{}, spilledFiles{}
 	}
 }
 
 func (p *proposals) clone() proposals {
-	return proposals{slices.Clone(p.open), p.overflow, p.overflowOfFiles, slices.Clone(p.ended), slices.Clone(p.writtenBack)}
+	files := spilledFiles{p.files.highest, maps.Clone(p.files.lastSecond)}
+	return proposals{slices.Clone(p.open), p.overflow, files, slices.Clone(p.ended), slices.Clone(p.writtenBack)}
 }
 
 // hearProposal notes what an admitted query proposes, and returns the highest counter that others have proposed.
@@ -221,11 +223,17 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 
 // rival answers a query's Write.
 func (o *Owner) rival(q *wire.Query) (counter uint64) {
-	if q.Write != 0 {
-		o.withProposals(q.Under.Route, func(p *proposals) {
-			counter = max(p.overflowOfFiles, p.highestOpen(subjectOf(q.Key), func(v record.Ballot) bool { return v.Write == q.Write }))
-		})
+	if q.Write == 0 {
+		return 0
 	}
+	subject := subjectOf(q.Key)
+	o.withProposals(q.Under.Route, func(p *proposals) {
+		spilled := p.files.highest
+		if q.KnowsEarlier {
+			spilled = p.files.rival(subject, q.Write)
+		}
+		counter = max(spilled, p.highestOpen(subject, func(v record.Ballot) bool { return v.Write == q.Write }))
+	})
 	return counter
 }
 
