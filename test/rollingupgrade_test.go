@@ -70,6 +70,10 @@ func (c *upgrading) switchInOrder(order []string, mixed func(stage string)) {
 // switchByRedeploy takes the steps of the manual.
 func (c *upgrading) switchByRedeploy(mixed func(stage string)) {
 	c.switchTo(binary, c.controls()...)
+	c.kill("s6")
+	c.wipe("s6") // so that the old program has to read a snapshot of the new one's
+	c.restart("s6")
+	c.awaitComplete()
 	mixed("halfway")
 	restart := func(turn api.Turn) error {
 		c.Process(turn.Name).Command[0] = binary

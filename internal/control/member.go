@@ -60,7 +60,7 @@ type Member struct {
 
 	audited    atomic.Int64 // the config.Time at which the last audit began that it has seen through
 	compacting atomic.Bool
-	// Only the task that follows the ledger touches these, and only it calls Apply.
+	// Only the task that follows the ledger touches these.
 	uncompacted struct{ deltas, bytes int }
 	lastProblem string
 }

@@ -20,7 +20,9 @@ func (b *Backend) Recent() (*config.Config, error) { return b.Config(), nil }
 // SetCORS replaces a bucket's rules.
 func (b *Backend) SetCORS(_ access.Caller, bucket string, rules []config.CORSRule) error {
 	return b.in(bucket, func(id record.BucketID, _ map[string]record.Record) error {
-		b.apply(config.Delta{CORS: []config.CORSChange{{Bucket: id, Rules: rules}}})
+		var d config.Delta
+		d.ChangeOptions(b.config, b.config.Bucket(id), config.ItsCORS, func(o *config.Options) { o.CORS = rules })
+		b.apply(d)
 		return nil
 	})
 }

@@ -47,7 +47,7 @@ func handoverMutants() []mutant {
 		{"fixed-span-only", safety, usual, fixedSpan},
 		{"settle-on-one", safety, usual, one("control/routes/progress.go", "count(t.pulled) >= ", "count(t.pulled)+1 >= ")},
 		{"replace-in-place", safety, usual, slices.Concat(
-			one("proto/config/apply.go", "r.Windows = append(slices.Clip(r.Windows), Window{",
+			one("proto/config/routes.go", "r.Windows = append(slices.Clip(r.Windows), Window{",
 				"if r.Last().Num > max(r.Settled, r.Opened) { r.Windows = r.Windows[:len(r.Windows)-1] }\n"+
 					"r.Windows = append(slices.Clip(r.Windows), Window{"),
 			one("server/owner/admit.go", " || window.FixedAt != u.FixedAt", ""))},
@@ -109,7 +109,7 @@ func restartMutants() []mutant {
 		{"restart-counts-at-once", safety, usual, slices.Concat(
 			one("server/owner/admit.go", "= v.config.Since(v.route, o.Self),", "= 0,"),
 			one("server/owner/admit.go", "return v.pulled == 0 &&", "return false &&"))},
-		{"vouch-blindly", safety, usual, one("proto/config/apply.go", "s.Lost = e.Version", "")},
+		{"vouch-blindly", safety, usual, one("proto/config/servers.go", "s.Lost = e.Version", "")},
 		{"no-witnesses", "restart", usual, one("server/diskcheck.go", "seen = append(seen, r.Witness.Log)", "")},
 		{"full-disk-stops-scans", liveness, usual, one("server/handover/collect.go", "errors.Is(err, owner.ErrFull) &&", "false &&")},
 		{"full-disk-stops-the-server", "restart", usual, one("store/seglog/writer.go", `return fmt.Errorf("%w: %w", ErrNoRoom, err)`, `return fmt.Errorf("%w", err)`)},

@@ -70,7 +70,7 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 		}
 	}
 	if cors {
-		d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: order.Rules()})
+		d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = order.Rules() })
 	}
 	return result, nil
 }

@@ -137,21 +137,16 @@ func (d *Draft) SetQuota(order *api.SetQuota) (*api.QuotaSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	old := b.Quota
-	for _, change := range d.Delta.Quotas {
-		if change.Bucket == b.ID {
-			old = change.Quota
-		}
-	}
+	old := d.Delta.OptionsOf(b).Quota
 	quota := config.Quota{Bytes: *cmp.Or(order.Bytes, &old.Bytes), Files: *cmp.Or(order.Files, &old.Files)}
 	if quota.Bytes < 0 || quota.Files < 0 {
 		return nil, errors.New("a quota cannot be negative")
 	}
 	version := d.Config.Version
 	if quota != old {
-		d.Delta.Quotas = append(d.Delta.Quotas, config.QuotaChange{Bucket: b.ID, Quota: quota})
+		d.Delta.ChangeOptions(d.Config, b, config.ItsQuota, func(o *config.Options) { o.Quota = quota })
 	}
-	if len(d.Delta.Quotas) > 0 {
+	if quota != old || quota != b.Quota {
 		version++
 	}
 	return &api.QuotaSet{Quota: api.Quota{Bucket: b.Name, MaxBytes: quota.Bytes, MaxFiles: quota.Files}, Version: version}, nil

@@ -35,7 +35,7 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		return d.setCORS(b, req.CORS, token, req.Began)
 	}
 	if req.Action == wire.EndRestore {
-		d.Delta.EndRestores = append(d.Delta.EndRestores, b.ID)
+		d.Delta.ChangeOptions(d.Config, b, config.NotExported, func(o *config.Options) { o.Restoring = false })
 		return &wire.Reply{}
 	}
 	routes := OfBucket(d.Config, b)
@@ -143,7 +143,7 @@ func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.
 	if d.Config.CheckBulk(&d.Delta, config.BulkOf(rules)-config.BulkOf(b.CORS)) != nil {
 		return &wire.Reply{Status: wire.Full}
 	}
-	d.Delta.CORS = append(d.Delta.CORS, config.CORSChange{Bucket: b.ID, Rules: rules})
+	d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = rules })
 	d.noteCall(b.Name, cmp.Or(began, d.Now))
 	if token != 0 {
 		d.Delta.Spend = append(d.Delta.Spend, token)

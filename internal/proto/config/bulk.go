@@ -35,6 +35,11 @@ func (c *Config) CheckBulk(d *Delta, more int) error {
 	for _, change := range d.CORS {
 		more += BulkOf(change.Rules)
 	}
+	for i := range d.Options {
+		if change := &d.Options[i]; change.Of == ItsCORS {
+			more += change.Options.Bulk()
+		}
+	}
 	if c.bulk+more > maxBulk {
 		return ErrTooBulky
 	}

@@ -16,16 +16,17 @@ func CheckWeight(w float64) error {
 	return require(w == 0 || w >= 0.001 && w <= 1e6, "a server's weight must be between 0.001 and 1000000")
 }
 
-// check holds c, which was built from s, to the invariants that Apply keeps.
-func (c *Config) check(s *Snapshot) error {
+// check holds a decoded config to the invariants that Apply keeps.
+func (c *Config) check() error {
+	buckets := c.buckets.Values()
 	names, refs := map[string]bool{}, 0
-	for i, server := range s.Servers {
+	for i, server := range c.servers {
 		if int(server.ID) != i+1 || server.Name == "" || names[server.Name] {
 			return errors.New("servers must be numbered from 1, and have names of their own")
 		}
 		names[server.Name] = true
 	}
-	for _, b := range s.Buckets {
+	for _, b := range buckets {
 		refs += len(b.Routes)
 	}
 	if c.Settings != (Settings{}) {
@@ -35,13 +36,13 @@ func (c *Config) check(s *Snapshot) error {
 	}
 	return cmp.Or(
 		require(max(uint64(c.Version), uint64(c.LastBucket), uint64(c.LastRoute), uint64(c.LastPlan)) < maxID, "a counter is too high"),
-		require(c.names.Len() == len(s.Buckets) && c.buckets.Len() == len(s.Buckets) &&
-			c.routes.Len() == len(s.Routes) && c.plans.Len() == len(s.Plans) && c.keys.Len() == len(s.Keys) &&
-			c.groups.Len() == len(s.Groups), "a name or id is used twice"),
-		each(s.Servers, c.checkServer), each(s.Buckets, c.checkBucket), each(s.Routes, c.checkRoute), each(s.Plans, c.checkPlan),
-		each(s.Groups, c.checkGroup), require(c.OpenEra <= c.Era(), "an era is closed that has not begun"),
-		each(s.Keys, c.checkKey), c.checkRedeploy(c.Redeploy),
-		require(refs == len(s.Routes), "a route belongs to no bucket"))
+		require(c.names.Len() == len(buckets), "a bucket's name is used twice"),
+		require(Version(c.earlier.Len()) <= min(KeptHashes, c.Version), "too many earlier versions"),
+		each(c.servers, c.checkServer), each(buckets, c.checkBucket),
+		each(c.routes.Values(), c.checkRoute), each(c.plans.Values(), c.checkPlan),
+		each(c.groups.Values(), c.checkGroup), require(c.OpenEra <= c.Era(), "an era is closed that has not begun"),
+		each(c.keys.Values(), c.checkKey), c.checkRedeploy(c.Redeploy),
+		require(refs == c.routes.Len(), "a route belongs to no bucket"))
 }
 
 func (c *Config) checkServer(s *Server) error {

@@ -13,91 +13,223 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
-	if z.Quota == (Quota{}) {
-		zb0001Len--
-		zb0001Mask |= 0x10
-	}
-	if z.CORS == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Token == 0 {
+	if z.spent == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40
+		zb0001Mask |= 0x2000
 	}
-	if z.Restoring == false {
+	if z.calls == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x4000
+	}
+	if z.forgotRevoked == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
-		// string "ID"
-		o = append(o, 0xa2, 0x49, 0x44)
-		o, err = z.ID.MarshalMsg(o)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Version))
+		// string "Hash"
+		o = append(o, 0xa4, 0x48, 0x61, 0x73, 0x68)
+		o = msgp.AppendBytes(o, (z.Hash)[:])
+		// string "Settings"
+		o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+		o, err = z.Settings.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "Settings")
 			return
 		}
-		// string "Name"
-		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Name)
-		// string "Created"
-		o = append(o, 0xa7, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64)
-		o = msgp.AppendInt64(o, int64(z.Created))
-		// string "Routes"
-		o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
-		for za0001 := range z.Routes {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendUint64(o, z.Routes[za0001].From)
-			o = msgp.AppendUint64(o, uint64(z.Routes[za0001].ID))
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "Quota"
-			o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendInt64(o, z.Quota.Bytes)
-			o = msgp.AppendInt64(o, z.Quota.Files)
+		// string "Founded"
+		o = append(o, 0xa7, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x64)
+		o, err = z.Founded.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Founded")
+			return
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "CORS"
-			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0002 := range z.CORS {
-				o, err = z.CORS[za0002].MarshalMsg(o)
+			// string "Cluster"
+			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Cluster.Random)
+			o = msgp.AppendBool(o, z.Cluster.Upgraded)
+		}
+		// string "Redeploy"
+		o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
+		if z.Redeploy == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Redeploy.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Redeploy")
+				return
+			}
+		}
+		// string "Audits"
+		o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
+		for za0002 := range z.Changes {
+			o, err = z.Changes[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes", za0002)
+				return
+			}
+		}
+		// string "Controls"
+		o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x73)
+		o, err = z.Controls.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Controls")
+			return
+		}
+		// string "Earlier"
+		o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
+		o, err = z.earlier.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "earlier")
+			return
+		}
+		// string "Servers"
+		o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.servers)))
+		for za0003 := range z.servers {
+			if z.servers[za0003] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.servers[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0002)
+					err = msgp.WrapError(err, "servers", za0003)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Token"
-			o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-			o = msgp.AppendUint64(o, uint64(z.Token))
+		// string "LastBucket"
+		o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o, err = z.LastBucket.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastBucket")
+			return
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "Restoring"
-			o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
-			o = msgp.AppendBool(o, z.Restoring)
+		// string "Buckets"
+		o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+		o, err = z.buckets.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "buckets")
+			return
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Spent"
+			o = append(o, 0xa5, 0x53, 0x70, 0x65, 0x6e, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.spent)))
+			for za0004 := range z.spent {
+				o = msgp.AppendUint64(o, uint64(z.spent[za0004]))
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Calls"
+			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.calls)))
+			for za0005 := range z.calls {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.calls[za0005].Name)
+				o = msgp.AppendInt64(o, int64(z.calls[za0005].Began))
+			}
+		}
+		// string "Removed"
+		o = append(o, 0xa7, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+		o, err = z.removed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "removed")
+			return
+		}
+		// string "LastRoute"
+		o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x52, 0x6f, 0x75, 0x74, 0x65)
+		o = msgp.AppendUint64(o, uint64(z.LastRoute))
+		// string "Routes"
+		o = append(o, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+		o, err = z.routes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "routes")
+			return
+		}
+		// string "LastGroup"
+		o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o, err = z.LastGroup.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastGroup")
+			return
+		}
+		// string "OpenEra"
+		o = append(o, 0xa7, 0x4f, 0x70, 0x65, 0x6e, 0x45, 0x72, 0x61)
+		o, err = z.OpenEra.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenEra")
+			return
+		}
+		// string "Groups"
+		o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o, err = z.groups.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "groups")
+			return
+		}
+		// string "LastPlan"
+		o = append(o, 0xa8, 0x4c, 0x61, 0x73, 0x74, 0x50, 0x6c, 0x61, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.LastPlan))
+		// string "Plans"
+		o = append(o, 0xa5, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+		o, err = z.plans.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "plans")
+			return
+		}
+		// string "Keys"
+		o = append(o, 0xa4, 0x4b, 0x65, 0x79, 0x73)
+		o, err = z.keys.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "keys")
+			return
+		}
+		// string "Revoked"
+		o = append(o, 0xa7, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+		o, err = z.revoked.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "revoked")
+			return
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "ForgotRevoked"
+			o = append(o, 0xad, 0x46, 0x6f, 0x72, 0x67, 0x6f, 0x74, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.forgotRevoked)
 		}
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -118,73 +250,242 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "ID":
-			bts, err = z.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "Name":
-			z.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name")
-				return
-			}
-		case "Created":
+		case "Version":
 			{
-				var zb0002 int64
-				zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Created")
+					err = msgp.WrapError(err, "Version")
 					return
 				}
-				z.Created = Time(zb0002)
+				z.Version = Version(zb0002)
 			}
-		case "Routes":
+		case "Hash":
+			bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Hash")
+				return
+			}
+		case "Settings":
+			bts, err = z.Settings.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings")
+				return
+			}
+		case "Format":
+			bts, err = z.Format.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+		case "Founded":
+			bts, err = z.Founded.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Founded")
+				return
+			}
+		case "Cluster":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Routes")
+				err = msgp.WrapError(err, "Cluster")
 				return
 			}
-			if zb0003 > zf88ce922limitArrays {
+			for zb0003 > 0 {
+				z.Cluster.Random, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cluster", "Random")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Cluster.Upgraded, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cluster", "Upgraded")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		case "Redeploy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Redeploy = nil
+			} else {
+				if z.Redeploy == nil {
+					z.Redeploy = new(Redeploy)
+				}
+				bts, err = z.Redeploy.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Redeploy")
+					return
+				}
+			}
+		case "Audits":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Routes) >= int(zb0003) {
-				z.Routes = (z.Routes)[:zb0003]
+			if cap(z.Changes) >= int(zb0004) {
+				z.Changes = (z.Changes)[:zb0004]
 			} else {
-				z.Routes = make([]RouteRef, zb0003)
+				z.Changes = make([]Change, zb0004)
 			}
-			for za0001 := range z.Routes {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0002 := range z.Changes {
+				bts, err = z.Changes[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Routes", za0001)
+					err = msgp.WrapError(err, "Changes", za0002)
 					return
 				}
-				for zb0004 > 0 {
-					z.Routes[za0001].From, bts, err = msgp.ReadUint64Bytes(bts)
+			}
+		case "Controls":
+			bts, err = z.Controls.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Controls")
+				return
+			}
+		case "Earlier":
+			bts, err = z.earlier.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "earlier")
+				return
+			}
+		case "Servers":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "servers")
+				return
+			}
+			if zb0005 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.servers) >= int(zb0005) {
+				z.servers = (z.servers)[:zb0005]
+			} else {
+				z.servers = make([]*Server, zb0005)
+			}
+			for za0003 := range z.servers {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Routes", za0001, "From")
 						return
 					}
-					if zb0004--; zb0004 == 0 {
+					z.servers[za0003] = nil
+				} else {
+					if z.servers[za0003] == nil {
+						z.servers[za0003] = new(Server)
+					}
+					bts, err = z.servers[za0003].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "servers", za0003)
+						return
+					}
+				}
+			}
+		case "LastBucket":
+			bts, err = z.LastBucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastBucket")
+				return
+			}
+		case "Buckets":
+			bts, err = z.buckets.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "buckets")
+				return
+			}
+		case "Spent":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "spent")
+				return
+			}
+			if zb0006 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.spent) >= int(zb0006) {
+				z.spent = (z.spent)[:zb0006]
+			} else {
+				z.spent = make([]Token, zb0006)
+			}
+			for za0004 := range z.spent {
+				{
+					var zb0007 uint64
+					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "spent", za0004)
+						return
+					}
+					z.spent[za0004] = Token(zb0007)
+				}
+			}
+		case "Calls":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "calls")
+				return
+			}
+			if zb0008 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.calls) >= int(zb0008) {
+				z.calls = (z.calls)[:zb0008]
+			} else {
+				z.calls = make([]BucketCall, zb0008)
+			}
+			for za0005 := range z.calls {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "calls", za0005)
+					return
+				}
+				for zb0009 > 0 {
+					z.calls[za0005].Name, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "calls", za0005, "Name")
+						return
+					}
+					if zb0009--; zb0009 == 0 {
 						break
 					}
 					{
-						var zb0005 uint64
-						zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0010 int64
+						zb0010, bts, err = msgp.ReadInt64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Routes", za0001, "ID")
+							err = msgp.WrapError(err, "calls", za0005, "Began")
 							return
 						}
-						z.Routes[za0001].ID = RouteID(zb0005)
+						z.calls[za0005].Began = Time(zb0010)
 					}
-					if zb0004--; zb0004 == 0 {
+					if zb0009--; zb0009 == 0 {
 						break
 					}
-					for ; zb0004 > 0; zb0004-- {
+					for ; zb0009 > 0; zb0009-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -193,75 +494,78 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Quota":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		case "Removed":
+			bts, err = z.removed.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Quota")
+				err = msgp.WrapError(err, "removed")
 				return
 			}
-			for zb0006 > 0 {
-				z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Quota", "Bytes")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Quota", "Files")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		case "CORS":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CORS")
-				return
-			}
-			if zb0007 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.CORS) >= int(zb0007) {
-				z.CORS = (z.CORS)[:zb0007]
-			} else {
-				z.CORS = make([]CORSRule, zb0007)
-			}
-			for za0002 := range z.CORS {
-				bts, err = z.CORS[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0002)
-					return
-				}
-			}
-		case "Token":
+		case "LastRoute":
 			{
-				var zb0008 uint64
-				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0011 uint64
+				zb0011, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Token")
+					err = msgp.WrapError(err, "LastRoute")
 					return
 				}
-				z.Token = Token(zb0008)
+				z.LastRoute = RouteID(zb0011)
 			}
-		case "Restoring":
-			z.Restoring, bts, err = msgp.ReadBoolBytes(bts)
+		case "Routes":
+			bts, err = z.routes.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Restoring")
+				err = msgp.WrapError(err, "routes")
+				return
+			}
+		case "LastGroup":
+			bts, err = z.LastGroup.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastGroup")
+				return
+			}
+		case "OpenEra":
+			bts, err = z.OpenEra.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OpenEra")
+				return
+			}
+		case "Groups":
+			bts, err = z.groups.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "groups")
+				return
+			}
+		case "LastPlan":
+			{
+				var zb0012 uint64
+				zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LastPlan")
+					return
+				}
+				z.LastPlan = PlanID(zb0012)
+			}
+		case "Plans":
+			bts, err = z.plans.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "plans")
+				return
+			}
+		case "Keys":
+			bts, err = z.keys.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "keys")
+				return
+			}
+		case "Revoked":
+			bts, err = z.revoked.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "revoked")
+				return
+			}
+		case "ForgotRevoked":
+			z.forgotRevoked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "forgotRevoked")
 				return
 			}
 		default:
@@ -277,12 +581,26 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Bucket) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (len(z.Routes) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + 1 + msgp.Int64Size + msgp.Int64Size + 5 + msgp.ArrayHeaderSize
-	for za0002 := range z.CORS {
-		s += z.CORS[za0002].Msgsize()
+func (z *Config) Msgsize() (s int) {
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + 9 + z.Settings.Msgsize() + 7 + z.Format.Msgsize() + 8 + z.Founded.Msgsize() + 8 + 1 + msgp.Uint64Size + msgp.BoolSize + 9
+	if z.Redeploy == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Redeploy.Msgsize()
 	}
-	s += 6 + msgp.Uint64Size + 10 + msgp.BoolSize
+	s += 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Changes {
+		s += z.Changes[za0002].Msgsize()
+	}
+	s += 9 + z.Controls.Msgsize() + 8 + z.earlier.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0003 := range z.servers {
+		if z.servers[za0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.servers[za0003].Msgsize()
+		}
+	}
+	s += 11 + z.LastBucket.Msgsize() + 8 + z.buckets.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.spent) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 8 + z.removed.Msgsize() + 10 + msgp.Uint64Size + 7 + z.routes.Msgsize() + 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 7 + z.groups.Msgsize() + 9 + msgp.Uint64Size + 6 + z.plans.Msgsize() + 5 + z.keys.Msgsize() + 8 + z.revoked.Msgsize() + 14 + msgp.BoolSize
 	return
 }
 
@@ -311,414 +629,6 @@ func (z *Hash) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RouteRef) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.From)
-	o = msgp.AppendUint64(o, uint64(z.ID))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RouteRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.From, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-			z.ID = RouteID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RouteRef) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
-	_ = zb0001Mask
-	if z.Domains == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
-	if z.WrittenOff == false {
-		zb0001Len--
-		zb0001Mask |= 0x2000
-	}
-	if z.SalvagedAt == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x4000
-	}
-	if z.HoldsOld == false {
-		zb0001Len--
-		zb0001Mask |= 0x8000
-	}
-	if z.Doubted == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x10000
-	}
-	if z.HasStrays == false {
-		zb0001Len--
-		zb0001Mask |= 0x40000
-	}
-	// variable map header, size zb0001Len
-	o = msgp.AppendMapHeader(o, zb0001Len)
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "ID"
-		o = append(o, 0xa2, 0x49, 0x44)
-		o = msgp.AppendUint32(o, uint32(z.ID))
-		// string "Name"
-		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Name)
-		// string "Zone"
-		o = append(o, 0xa4, 0x5a, 0x6f, 0x6e, 0x65)
-		o = msgp.AppendString(o, z.Zone)
-		// string "Weight"
-		o = append(o, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
-		o = msgp.AppendFloat64(o, z.Weight)
-		// string "Address"
-		o = append(o, 0xa7, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73)
-		o = msgp.AppendString(o, z.Address)
-		// string "Endpoint"
-		o = append(o, 0xa8, 0x45, 0x6e, 0x64, 0x70, 0x6f, 0x69, 0x6e, 0x74)
-		o = msgp.AppendString(o, z.Endpoint)
-		// string "Build"
-		o = append(o, 0xa5, 0x42, 0x75, 0x69, 0x6c, 0x64)
-		o = msgp.AppendString(o, z.Build)
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "Domains"
-			o = append(o, 0xa7, 0x44, 0x6f, 0x6d, 0x61, 0x69, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Domains)))
-			for za0001 := range z.Domains {
-				o = msgp.AppendString(o, z.Domains[za0001])
-			}
-		}
-		// string "Formats"
-		o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74, 0x73)
-		o, err = z.Formats.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Formats")
-			return
-		}
-		// string "Boot"
-		o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
-		o = msgp.AppendUint64(o, uint64(z.Boot))
-		// string "Lost"
-		o = append(o, 0xa4, 0x4c, 0x6f, 0x73, 0x74)
-		o = msgp.AppendUint64(o, uint64(z.Lost))
-		// string "Log"
-		o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
-		o, err = z.Log.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Log")
-			return
-		}
-		// string "Leaves"
-		o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x76, 0x65, 0x73)
-		o = msgp.AppendInt64(o, int64(z.Leaves))
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "WrittenOff"
-			o = append(o, 0xaa, 0x57, 0x72, 0x69, 0x74, 0x74, 0x65, 0x6e, 0x4f, 0x66, 0x66)
-			o = msgp.AppendBool(o, z.WrittenOff)
-		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "SalvagedAt"
-			o = append(o, 0xaa, 0x53, 0x61, 0x6c, 0x76, 0x61, 0x67, 0x65, 0x64, 0x41, 0x74)
-			o = msgp.AppendUint64(o, uint64(z.SalvagedAt))
-		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "HoldsOld"
-			o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x73, 0x4f, 0x6c, 0x64)
-			o = msgp.AppendBool(o, z.HoldsOld)
-		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
-			// string "Doubted"
-			o = append(o, 0xa7, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x65, 0x64)
-			o = msgp.AppendUint64(o, uint64(z.Doubted))
-		}
-		// string "Reached"
-		o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-		o, err = z.Reached.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Reached")
-			return
-		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
-			// string "HasStrays"
-			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
-			o = msgp.AppendBool(o, z.HasStrays)
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 > zf88ce922limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "ID":
-			{
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ID")
-					return
-				}
-				z.ID = ServerID(zb0002)
-			}
-		case "Name":
-			z.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name")
-				return
-			}
-		case "Zone":
-			z.Zone, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Zone")
-				return
-			}
-		case "Weight":
-			z.Weight, bts, err = msgp.ReadFloat64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Weight")
-				return
-			}
-		case "Address":
-			z.Address, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address")
-				return
-			}
-		case "Endpoint":
-			z.Endpoint, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Endpoint")
-				return
-			}
-		case "Build":
-			z.Build, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Build")
-				return
-			}
-		case "Domains":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Domains")
-				return
-			}
-			if zb0003 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Domains) >= int(zb0003) {
-				z.Domains = (z.Domains)[:zb0003]
-			} else {
-				z.Domains = make([]string, zb0003)
-			}
-			for za0001 := range z.Domains {
-				z.Domains[za0001], bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Domains", za0001)
-					return
-				}
-			}
-		case "Formats":
-			bts, err = z.Formats.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Formats")
-				return
-			}
-		case "Boot":
-			{
-				var zb0004 uint64
-				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Boot")
-					return
-				}
-				z.Boot = Version(zb0004)
-			}
-		case "Lost":
-			{
-				var zb0005 uint64
-				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost")
-					return
-				}
-				z.Lost = Version(zb0005)
-			}
-		case "Log":
-			bts, err = z.Log.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Log")
-				return
-			}
-		case "Leaves":
-			{
-				var zb0006 int64
-				zb0006, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Leaves")
-					return
-				}
-				z.Leaves = Time(zb0006)
-			}
-		case "WrittenOff":
-			z.WrittenOff, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "WrittenOff")
-				return
-			}
-		case "SalvagedAt":
-			{
-				var zb0007 uint64
-				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SalvagedAt")
-					return
-				}
-				z.SalvagedAt = Version(zb0007)
-			}
-		case "HoldsOld":
-			z.HoldsOld, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HoldsOld")
-				return
-			}
-		case "Doubted":
-			{
-				var zb0008 uint64
-				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Doubted")
-					return
-				}
-				z.Doubted = Version(zb0008)
-			}
-		case "Reached":
-			bts, err = z.Reached.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Reached")
-				return
-			}
-		case "HasStrays":
-			z.HasStrays, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "HasStrays")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Server) Msgsize() (s int) {
-	s = 3 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Zone) + 7 + msgp.Float64Size + 8 + msgp.StringPrefixSize + len(z.Address) + 9 + msgp.StringPrefixSize + len(z.Endpoint) + 6 + msgp.StringPrefixSize + len(z.Build) + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Domains {
-		s += msgp.StringPrefixSize + len(z.Domains[za0001])
-	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ServerID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint32(o, uint32(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ServerID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint32
-		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = ServerID(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ServerID) Msgsize() (s int) {
-	s = msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Time) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendInt64(o, int64(z))
@@ -743,34 +653,6 @@ func (z *Time) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Time) Msgsize() (s int) {
 	s = msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Token) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint64(o, uint64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint64
-		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Token(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Token) Msgsize() (s int) {
-	s = msgp.Uint64Size
 	return
 }
 

@@ -94,29 +94,31 @@ func TestApplyRefuses(t *testing.T) {
 }
 
 func TestDecodeRefuses(t *testing.T) {
-	for name, spoil := range map[string]func(*Snapshot){
-		"an empty entry":               func(s *Snapshot) { s.Routes[0] = nil },
-		"a gap in the servers":         func(s *Snapshot) { s.Servers[3].ID = 9 },
-		"a server name used twice":     func(s *Snapshot) { s.Servers[1].Name = "s1" },
-		"a boot from the future":       func(s *Snapshot) { s.Servers[0].Boot = s.Version + 1 },
-		"a bucket name used twice":     func(s *Snapshot) { s.Buckets[1].Name = "a" },
-		"a bucket id to be given out":  func(s *Snapshot) { s.LastBucket = 1 },
-		"a route id to be given out":   func(s *Snapshot) { s.LastRoute = 1 },
-		"a plan id to be given out":    func(s *Snapshot) { s.LastPlan = 0 },
-		"a bucket with no route":       func(s *Snapshot) { s.Routes = s.Routes[1:] },
-		"a route with no bucket":       func(s *Snapshot) { s.Buckets = s.Buckets[1:] },
-		"hashes that no route covers":  func(s *Snapshot) { s.Routes[0].Span.To-- },
-		"a route with no window":       func(s *Snapshot) { s.Routes[0].Windows = nil },
-		"a gap in the windows":         func(s *Snapshot) { s.Routes[0].Windows[1].Num++ },
-		"a start that falls":           func(s *Snapshot) { s.Routes[0].Windows[1].Start = 0 },
-		"an unknown owner":             func(s *Snapshot) { s.Routes[0].Windows[0].Owners[0] = 9 },
-		"an unknown planned owner":     func(s *Snapshot) { s.Routes[0].Planned[0].Owners[0] = 9 },
-		"an unknown owner to go back":  func(s *Snapshot) { s.Plans[0].Handovers[0].From[0] = 9 },
-		"settled below the floor":      func(s *Snapshot) { s.Routes[1].Settled = 1 },
-		"opened above the last window": func(s *Snapshot) { s.Routes[0].Opened = 3 },
-		"a vouch for a stranger":       func(s *Snapshot) { s.Routes[0].Vouched[0].Server = 9 },
+	for name, spoil := range map[string]func(*Config){
+		"an empty entry":               func(s *Config) { s.servers[0] = nil },
+		"a gap in the servers":         func(s *Config) { s.servers[3].ID = 9 },
+		"a server name used twice":     func(s *Config) { s.servers[1].Name = "s1" },
+		"a boot from the future":       func(s *Config) { s.servers[0].Boot = s.Version + 1 },
+		"a bucket name used twice":     func(s *Config) { s.Bucket(2).Name = "a" },
+		"a route id used twice":        func(s *Config) { s.routes.edit(s).Set(9, s.Route(1)) },
+		"too many earlier versions":    func(s *Config) { s.earlier.edit(s).Set(99, 1) },
+		"a bucket id to be given out":  func(s *Config) { s.LastBucket = 1 },
+		"a route id to be given out":   func(s *Config) { s.LastRoute = 1 },
+		"a plan id to be given out":    func(s *Config) { s.LastPlan = 0 },
+		"a bucket with no route":       func(s *Config) { s.routes.edit(s).Delete(1) },
+		"a route with no bucket":       func(s *Config) { s.buckets.edit(s).Delete(1) },
+		"hashes that no route covers":  func(s *Config) { s.Route(1).Span.To-- },
+		"a route with no window":       func(s *Config) { s.Route(1).Windows = nil },
+		"a gap in the windows":         func(s *Config) { s.Route(1).Windows[1].Num++ },
+		"a start that falls":           func(s *Config) { s.Route(1).Windows[1].Start = 0 },
+		"an unknown owner":             func(s *Config) { s.Route(1).Windows[0].Owners[0] = 9 },
+		"an unknown planned owner":     func(s *Config) { s.Route(1).Planned[0].Owners[0] = 9 },
+		"an unknown owner to go back":  func(s *Config) { s.Plan(1).Handovers[0].From[0] = 9 },
+		"settled below the floor":      func(s *Config) { s.Route(2).Settled = 1 },
+		"opened above the last window": func(s *Config) { s.Route(1).Opened = 3 },
+		"a vouch for a stranger":       func(s *Config) { s.Route(1).Vouched[0].Server = 9 },
 	} {
-		var s Snapshot
+		var s Config
 		if err := decode(sample(t).Encode(), &s); err != nil {
 			t.Fatal(err)
 		}

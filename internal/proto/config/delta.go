@@ -7,7 +7,7 @@ import (
 
 //msgp:vartuple Fix Progress Vouching Planning Unplanning
 
-// Delta is one config change, of any size. Apply takes its parts in the order of the fields.
+// Delta is one config change, of any size. Apply takes its parts in an order of its own.
 type Delta struct {
 	Format         format.Level      `msg:",omitempty"`
 	Cluster        ClusterID         `msg:",omitzero"`
@@ -32,8 +32,7 @@ type Delta struct {
 	CreateBuckets  []NewBucket       `msg:",omitempty"`
 	CreateKeys     []Key             `msg:",omitempty"`
 	RevokeKeys     []KeyID           `msg:",omitempty"`
-	Quotas         []QuotaChange     `msg:",omitempty"`
-	CORS           []CORSChange      `msg:",omitempty"`
+	Options        []OptionsChange   `msg:",omitempty"` // see ChangeOptions
 	Spend          []Token           `msg:",omitempty"`
 	Settle         []Progress        `msg:",omitempty"`
 	SettledAt      Time              `msg:",omitempty"` // a time by which all of those had settled
@@ -55,7 +54,11 @@ type Delta struct {
 	Controls       []string          `msg:",omitempty"` // the new list of control members
 	Strays         []Strays          `msg:",omitempty"`
 	Calls          []BucketCall      `msg:",omitempty"`
-	EndRestores    []record.BucketID `msg:",omitempty"` // taken before DeleteBuckets
+
+	// Before format 5, these stood for Options.
+	Quotas      []QuotaChange     `msg:",omitempty"`
+	CORS        []CORSChange      `msg:",omitempty"`
+	EndRestores []record.BucketID `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

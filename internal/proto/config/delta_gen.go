@@ -210,8 +210,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(47)
-	var zb0001Mask uint64 /* 47 bits */
+	zb0001Len := uint32(48)
+	var zb0001Mask uint64 /* 48 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -297,101 +297,105 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Quotas == nil {
+	if z.Options == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.CORS == nil {
+	if z.Spend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Spend == nil {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Settle == nil {
+	if z.SettledAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.SettledAt == 0 {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.AllPulled == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Complete == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.ForgetPlans == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.PutPlans == nil {
+	if z.SealGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.SealGroups == nil {
+	if z.DeleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.DeleteGroups == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Unplan == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Plan == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Fix == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Open == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Vouch == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Redeploy == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Changes == nil {
+	if z.Reached == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Reached == nil {
+	if z.Controls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Controls == nil {
+	if z.Strays == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Strays == nil {
+	if z.Calls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Calls == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.EndRestores == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
+	}
+	if z.EndRestores == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -691,220 +695,198 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "Quotas"
-			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
-			for za0020 := range z.Quotas {
-				o, err = z.Quotas[za0020].MarshalMsg(o)
+			// string "Options"
+			o = append(o, 0xa7, 0x4f, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Options)))
+			for za0020 := range z.Options {
+				o, err = z.Options[za0020].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0020)
+					err = msgp.WrapError(err, "Options", za0020)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "CORS"
-			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0021 := range z.CORS {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.CORS[za0021].Bucket.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0021, "Bucket")
-					return
-				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0021].Rules)))
-				for za0022 := range z.CORS[za0021].Rules {
-					o, err = z.CORS[za0021].Rules[za0022].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0021, "Rules", za0022)
-						return
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Spend"
 			o = append(o, 0xa5, 0x53, 0x70, 0x65, 0x6e, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spend)))
-			for za0023 := range z.Spend {
-				o = msgp.AppendUint64(o, uint64(z.Spend[za0023]))
+			for za0021 := range z.Spend {
+				o = msgp.AppendUint64(o, uint64(z.Spend[za0021]))
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Settle"
 			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
-			for za0024 := range z.Settle {
+			for za0022 := range z.Settle {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Settle[za0024].Route))
-				o, err = z.Settle[za0024].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.Settle[za0022].Route))
+				o, err = z.Settle[za0022].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0024, "Window")
+					err = msgp.WrapError(err, "Settle", za0022, "Window")
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "SettledAt"
 			o = append(o, 0xa9, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendInt64(o, int64(z.SettledAt))
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "AllPulled"
 			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
-			for za0025 := range z.AllPulled {
+			for za0023 := range z.AllPulled {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0025].Route))
-				o, err = z.AllPulled[za0025].Window.MarshalMsg(o)
+				o = msgp.AppendUint64(o, uint64(z.AllPulled[za0023].Route))
+				o, err = z.AllPulled[za0023].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0025, "Window")
+					err = msgp.WrapError(err, "AllPulled", za0023, "Window")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Complete"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
+			for za0024 := range z.Complete {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Complete[za0024].Route))
+				o, err = z.Complete[za0024].Window.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Complete", za0024, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "Complete"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
-			for za0026 := range z.Complete {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Complete[za0026].Route))
-				o, err = z.Complete[za0026].Window.MarshalMsg(o)
+			// string "ForgetPlans"
+			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
+			for za0025 := range z.ForgetPlans {
+				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0025]))
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "PutPlans"
+			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
+			for za0026 := range z.PutPlans {
+				o, err = z.PutPlans[za0026].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0026, "Window")
+					err = msgp.WrapError(err, "PutPlans", za0026)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "ForgetPlans"
-			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
-			for za0027 := range z.ForgetPlans {
-				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0027]))
-			}
-		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
-			// string "PutPlans"
-			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
-			for za0028 := range z.PutPlans {
-				o, err = z.PutPlans[za0028].MarshalMsg(o)
+			// string "SealGroups"
+			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
+			for za0027 := range z.SealGroups {
+				o, err = z.SealGroups[za0027].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0028)
+					err = msgp.WrapError(err, "SealGroups", za0027)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "SealGroups"
-			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
-			for za0029 := range z.SealGroups {
-				o, err = z.SealGroups[za0029].MarshalMsg(o)
+			// string "DeleteGroups"
+			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
+			for za0028 := range z.DeleteGroups {
+				o, err = z.DeleteGroups[za0028].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "SealGroups", za0029)
+					err = msgp.WrapError(err, "DeleteGroups", za0028)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "DeleteGroups"
-			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
-			for za0030 := range z.DeleteGroups {
-				o, err = z.DeleteGroups[za0030].MarshalMsg(o)
+			// string "Unplan"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
+			for za0029 := range z.Unplan {
+				o, err = z.Unplan[za0029].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteGroups", za0030)
+					err = msgp.WrapError(err, "Unplan", za0029)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
-			// string "Unplan"
-			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
-			for za0031 := range z.Unplan {
-				o, err = z.Unplan[za0031].MarshalMsg(o)
+			// string "Plan"
+			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
+			for za0030 := range z.Plan {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Plan[za0030].Route))
+				o, err = z.Plan[za0030].Planned.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0031)
+					err = msgp.WrapError(err, "Plan", za0030, "Planned")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
-			// string "Plan"
-			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
-			for za0032 := range z.Plan {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Plan[za0032].Route))
-				o, err = z.Plan[za0032].Planned.MarshalMsg(o)
+			// string "Fix"
+			o = append(o, 0xa3, 0x46, 0x69, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
+			for za0031 := range z.Fix {
+				o, err = z.Fix[za0031].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0032, "Planned")
+					err = msgp.WrapError(err, "Fix", za0031)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "Fix"
-			o = append(o, 0xa3, 0x46, 0x69, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
-			for za0033 := range z.Fix {
-				o, err = z.Fix[za0033].MarshalMsg(o)
+			// string "Open"
+			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
+			for za0032 := range z.Open {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.Open[za0032].Route))
+				o, err = z.Open[za0032].Window.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0033)
+					err = msgp.WrapError(err, "Open", za0032, "Window")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "Open"
-			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
-			for za0034 := range z.Open {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, uint64(z.Open[za0034].Route))
-				o, err = z.Open[za0034].Window.MarshalMsg(o)
+			// string "Vouch"
+			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
+			for za0033 := range z.Vouch {
+				o, err = z.Vouch[za0033].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0034, "Window")
+					err = msgp.WrapError(err, "Vouch", za0033)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "Vouch"
-			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
-			for za0035 := range z.Vouch {
-				o, err = z.Vouch[za0035].MarshalMsg(o)
+			// string "DeleteBuckets"
+			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
+			for za0034 := range z.DeleteBuckets {
+				o, err = z.DeleteBuckets[za0034].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0035)
+					err = msgp.WrapError(err, "DeleteBuckets", za0034)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
-			// string "DeleteBuckets"
-			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
-			for za0036 := range z.DeleteBuckets {
-				o, err = z.DeleteBuckets[za0036].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0036)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -917,71 +899,105 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-			for za0037 := range z.Changes {
-				o, err = z.Changes[za0037].MarshalMsg(o)
+			for za0035 := range z.Changes {
+				o, err = z.Changes[za0035].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0037)
+					err = msgp.WrapError(err, "Changes", za0035)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+			// string "Reached"
+			o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reached)))
+			for za0036 := range z.Reached {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, uint32(z.Reached[za0036].Server))
+				o, err = z.Reached[za0036].Log.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Reached", za0036, "Log")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "Reached"
-			o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Reached)))
-			for za0038 := range z.Reached {
+			// string "Controls"
+			o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Controls)))
+			for za0037 := range z.Controls {
+				o = msgp.AppendString(o, z.Controls[za0037])
+			}
+		}
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+			// string "Strays"
+			o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Strays)))
+			for za0038 := range z.Strays {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint32(o, uint32(z.Reached[za0038].Server))
-				o, err = z.Reached[za0038].Log.MarshalMsg(o)
+				o = msgp.AppendUint32(o, uint32(z.Strays[za0038].Server))
+				o = msgp.AppendBool(o, z.Strays[za0038].Has)
+			}
+		}
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+			// string "Calls"
+			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
+			for za0039 := range z.Calls {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Calls[za0039].Name)
+				o = msgp.AppendInt64(o, int64(z.Calls[za0039].Began))
+			}
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "Quotas"
+			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
+			for za0040 := range z.Quotas {
+				o, err = z.Quotas[za0040].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Reached", za0038, "Log")
+					err = msgp.WrapError(err, "Quotas", za0040)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
-			// string "Controls"
-			o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Controls)))
-			for za0039 := range z.Controls {
-				o = msgp.AppendString(o, z.Controls[za0039])
-			}
-		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
-			// string "Strays"
-			o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Strays)))
-			for za0040 := range z.Strays {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint32(o, uint32(z.Strays[za0040].Server))
-				o = msgp.AppendBool(o, z.Strays[za0040].Has)
-			}
-		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
-			// string "Calls"
-			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
-			for za0041 := range z.Calls {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Calls[za0041].Name)
-				o = msgp.AppendInt64(o, int64(z.Calls[za0041].Began))
-			}
-		}
 		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+			// string "CORS"
+			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
+			for za0041 := range z.CORS {
+				// array header, size 2
+				o = append(o, 0x92)
+				o, err = z.CORS[za0041].Bucket.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0041, "Bucket")
+					return
+				}
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0041].Rules)))
+				for za0042 := range z.CORS[za0041].Rules {
+					o, err = z.CORS[za0041].Rules[za0042].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", za0041, "Rules", za0042)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "EndRestores"
 			o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.EndRestores)))
-			for za0042 := range z.EndRestores {
-				o, err = z.EndRestores[za0042].MarshalMsg(o)
+			for za0043 := range z.EndRestores {
+				o, err = z.EndRestores[za0043].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "EndRestores", za0042)
+					err = msgp.WrapError(err, "EndRestores", za0043)
 					return
 				}
 			}
@@ -1807,167 +1823,101 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Quotas":
+		case "Options":
 			var zb0040 uint32
 			zb0040, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Quotas")
+				err = msgp.WrapError(err, "Options")
 				return
 			}
 			if zb0040 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0040) {
-				z.Quotas = (z.Quotas)[:zb0040]
+			if cap(z.Options) >= int(zb0040) {
+				z.Options = (z.Options)[:zb0040]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0040)
+				z.Options = make([]OptionsChange, zb0040)
 			}
-			for za0020 := range z.Quotas {
-				bts, err = z.Quotas[za0020].UnmarshalMsg(bts)
+			for za0020 := range z.Options {
+				bts, err = z.Options[za0020].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0020)
+					err = msgp.WrapError(err, "Options", za0020)
 					return
 				}
 			}
-		case "CORS":
+		case "Spend":
 			var zb0041 uint32
 			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CORS")
+				err = msgp.WrapError(err, "Spend")
 				return
 			}
 			if zb0041 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0041) {
-				z.CORS = (z.CORS)[:zb0041]
+			if cap(z.Spend) >= int(zb0041) {
+				z.Spend = (z.Spend)[:zb0041]
 			} else {
-				z.CORS = make([]CORSChange, zb0041)
+				z.Spend = make([]Token, zb0041)
 			}
-			for za0021 := range z.CORS {
-				var zb0042 uint32
-				zb0042, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0021)
-					return
-				}
-				for zb0042 > 0 {
-					bts, err = z.CORS[za0021].Bucket.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0021, "Bucket")
-						return
-					}
-					if zb0042--; zb0042 == 0 {
-						break
-					}
-					var zb0043 uint32
-					zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0021, "Rules")
-						return
-					}
-					if zb0043 > zf88ce922limitArrays {
-						err = msgp.ErrLimitExceeded
-						return
-					}
-					if cap(z.CORS[za0021].Rules) >= int(zb0043) {
-						z.CORS[za0021].Rules = (z.CORS[za0021].Rules)[:zb0043]
-					} else {
-						z.CORS[za0021].Rules = make([]CORSRule, zb0043)
-					}
-					for za0022 := range z.CORS[za0021].Rules {
-						bts, err = z.CORS[za0021].Rules[za0022].UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "CORS", za0021, "Rules", za0022)
-							return
-						}
-					}
-					if zb0042--; zb0042 == 0 {
-						break
-					}
-					for ; zb0042 > 0; zb0042-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "Spend":
-			var zb0044 uint32
-			zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Spend")
-				return
-			}
-			if zb0044 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Spend) >= int(zb0044) {
-				z.Spend = (z.Spend)[:zb0044]
-			} else {
-				z.Spend = make([]Token, zb0044)
-			}
-			for za0023 := range z.Spend {
+			for za0021 := range z.Spend {
 				{
-					var zb0045 uint64
-					zb0045, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0042 uint64
+					zb0042, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spend", za0023)
+						err = msgp.WrapError(err, "Spend", za0021)
 						return
 					}
-					z.Spend[za0023] = Token(zb0045)
+					z.Spend[za0021] = Token(zb0042)
 				}
 			}
 		case "Settle":
-			var zb0046 uint32
-			zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0043 uint32
+			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Settle")
 				return
 			}
-			if zb0046 > zf88ce922limitArrays {
+			if zb0043 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0046) {
-				z.Settle = (z.Settle)[:zb0046]
+			if cap(z.Settle) >= int(zb0043) {
+				z.Settle = (z.Settle)[:zb0043]
 			} else {
-				z.Settle = make([]Progress, zb0046)
+				z.Settle = make([]Progress, zb0043)
 			}
-			for za0024 := range z.Settle {
-				var zb0047 uint32
-				zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0022 := range z.Settle {
+				var zb0044 uint32
+				zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Settle", za0024)
+					err = msgp.WrapError(err, "Settle", za0022)
 					return
 				}
-				for zb0047 > 0 {
+				for zb0044 > 0 {
 					{
-						var zb0048 uint64
-						zb0048, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0045 uint64
+						zb0045, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Settle", za0024, "Route")
+							err = msgp.WrapError(err, "Settle", za0022, "Route")
 							return
 						}
-						z.Settle[za0024].Route = RouteID(zb0048)
+						z.Settle[za0022].Route = RouteID(zb0045)
 					}
-					if zb0047--; zb0047 == 0 {
+					if zb0044--; zb0044 == 0 {
 						break
 					}
-					bts, err = z.Settle[za0024].Window.UnmarshalMsg(bts)
+					bts, err = z.Settle[za0022].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Settle", za0024, "Window")
+						err = msgp.WrapError(err, "Settle", za0022, "Window")
 						return
 					}
-					if zb0047--; zb0047 == 0 {
+					if zb0044--; zb0044 == 0 {
 						break
 					}
-					for ; zb0047 > 0; zb0047-- {
+					for ; zb0044 > 0; zb0044-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1978,35 +1928,88 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "SettledAt":
 			{
-				var zb0049 int64
-				zb0049, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0046 int64
+				zb0046, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SettledAt")
 					return
 				}
-				z.SettledAt = Time(zb0049)
+				z.SettledAt = Time(zb0046)
 			}
 		case "AllPulled":
+			var zb0047 uint32
+			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllPulled")
+				return
+			}
+			if zb0047 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.AllPulled) >= int(zb0047) {
+				z.AllPulled = (z.AllPulled)[:zb0047]
+			} else {
+				z.AllPulled = make([]Progress, zb0047)
+			}
+			for za0023 := range z.AllPulled {
+				var zb0048 uint32
+				zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AllPulled", za0023)
+					return
+				}
+				for zb0048 > 0 {
+					{
+						var zb0049 uint64
+						zb0049, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AllPulled", za0023, "Route")
+							return
+						}
+						z.AllPulled[za0023].Route = RouteID(zb0049)
+					}
+					if zb0048--; zb0048 == 0 {
+						break
+					}
+					bts, err = z.AllPulled[za0023].Window.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AllPulled", za0023, "Window")
+						return
+					}
+					if zb0048--; zb0048 == 0 {
+						break
+					}
+					for ; zb0048 > 0; zb0048-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Complete":
 			var zb0050 uint32
 			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AllPulled")
+				err = msgp.WrapError(err, "Complete")
 				return
 			}
 			if zb0050 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0050) {
-				z.AllPulled = (z.AllPulled)[:zb0050]
+			if cap(z.Complete) >= int(zb0050) {
+				z.Complete = (z.Complete)[:zb0050]
 			} else {
-				z.AllPulled = make([]Progress, zb0050)
+				z.Complete = make([]Progress, zb0050)
 			}
-			for za0025 := range z.AllPulled {
+			for za0024 := range z.Complete {
 				var zb0051 uint32
 				zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AllPulled", za0025)
+					err = msgp.WrapError(err, "Complete", za0024)
 					return
 				}
 				for zb0051 > 0 {
@@ -2014,17 +2017,17 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0052 uint64
 						zb0052, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "AllPulled", za0025, "Route")
+							err = msgp.WrapError(err, "Complete", za0024, "Route")
 							return
 						}
-						z.AllPulled[za0025].Route = RouteID(zb0052)
+						z.Complete[za0024].Route = RouteID(zb0052)
 					}
 					if zb0051--; zb0051 == 0 {
 						break
 					}
-					bts, err = z.AllPulled[za0025].Window.UnmarshalMsg(bts)
+					bts, err = z.Complete[za0024].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AllPulled", za0025, "Window")
+						err = msgp.WrapError(err, "Complete", za0024, "Window")
 						return
 					}
 					if zb0051--; zb0051 == 0 {
@@ -2039,223 +2042,170 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Complete":
+		case "ForgetPlans":
 			var zb0053 uint32
 			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Complete")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0053 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0053) {
-				z.Complete = (z.Complete)[:zb0053]
+			if cap(z.ForgetPlans) >= int(zb0053) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0053]
 			} else {
-				z.Complete = make([]Progress, zb0053)
+				z.ForgetPlans = make([]PlanID, zb0053)
 			}
-			for za0026 := range z.Complete {
-				var zb0054 uint32
-				zb0054, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Complete", za0026)
-					return
-				}
-				for zb0054 > 0 {
-					{
-						var zb0055 uint64
-						zb0055, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Complete", za0026, "Route")
-							return
-						}
-						z.Complete[za0026].Route = RouteID(zb0055)
-					}
-					if zb0054--; zb0054 == 0 {
-						break
-					}
-					bts, err = z.Complete[za0026].Window.UnmarshalMsg(bts)
+			for za0025 := range z.ForgetPlans {
+				{
+					var zb0054 uint64
+					zb0054, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Complete", za0026, "Window")
+						err = msgp.WrapError(err, "ForgetPlans", za0025)
 						return
 					}
-					if zb0054--; zb0054 == 0 {
-						break
-					}
-					for ; zb0054 > 0; zb0054-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
+					z.ForgetPlans[za0025] = PlanID(zb0054)
 				}
 			}
-		case "ForgetPlans":
+		case "PutPlans":
+			var zb0055 uint32
+			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0055 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0055) {
+				z.PutPlans = (z.PutPlans)[:zb0055]
+			} else {
+				z.PutPlans = make([]Plan, zb0055)
+			}
+			for za0026 := range z.PutPlans {
+				bts, err = z.PutPlans[za0026].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutPlans", za0026)
+					return
+				}
+			}
+		case "SealGroups":
 			var zb0056 uint32
 			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
+				err = msgp.WrapError(err, "SealGroups")
 				return
 			}
 			if zb0056 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.ForgetPlans) >= int(zb0056) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0056]
+			if cap(z.SealGroups) >= int(zb0056) {
+				z.SealGroups = (z.SealGroups)[:zb0056]
 			} else {
-				z.ForgetPlans = make([]PlanID, zb0056)
+				z.SealGroups = make([]record.GroupID, zb0056)
 			}
-			for za0027 := range z.ForgetPlans {
-				{
-					var zb0057 uint64
-					zb0057, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0027)
-						return
-					}
-					z.ForgetPlans[za0027] = PlanID(zb0057)
+			for za0027 := range z.SealGroups {
+				bts, err = z.SealGroups[za0027].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SealGroups", za0027)
+					return
 				}
 			}
-		case "PutPlans":
+		case "DeleteGroups":
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteGroups")
+				return
+			}
+			if zb0057 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DeleteGroups) >= int(zb0057) {
+				z.DeleteGroups = (z.DeleteGroups)[:zb0057]
+			} else {
+				z.DeleteGroups = make([]record.GroupID, zb0057)
+			}
+			for za0028 := range z.DeleteGroups {
+				bts, err = z.DeleteGroups[za0028].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteGroups", za0028)
+					return
+				}
+			}
+		case "Unplan":
 			var zb0058 uint32
 			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
+				err = msgp.WrapError(err, "Unplan")
 				return
 			}
 			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0058) {
-				z.PutPlans = (z.PutPlans)[:zb0058]
+			if cap(z.Unplan) >= int(zb0058) {
+				z.Unplan = (z.Unplan)[:zb0058]
 			} else {
-				z.PutPlans = make([]Plan, zb0058)
+				z.Unplan = make([]Unplanning, zb0058)
 			}
-			for za0028 := range z.PutPlans {
-				bts, err = z.PutPlans[za0028].UnmarshalMsg(bts)
+			for za0029 := range z.Unplan {
+				bts, err = z.Unplan[za0029].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PutPlans", za0028)
+					err = msgp.WrapError(err, "Unplan", za0029)
 					return
 				}
 			}
-		case "SealGroups":
+		case "Plan":
 			var zb0059 uint32
 			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "SealGroups")
+				err = msgp.WrapError(err, "Plan")
 				return
 			}
 			if zb0059 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealGroups) >= int(zb0059) {
-				z.SealGroups = (z.SealGroups)[:zb0059]
+			if cap(z.Plan) >= int(zb0059) {
+				z.Plan = (z.Plan)[:zb0059]
 			} else {
-				z.SealGroups = make([]record.GroupID, zb0059)
+				z.Plan = make([]Planning, zb0059)
 			}
-			for za0029 := range z.SealGroups {
-				bts, err = z.SealGroups[za0029].UnmarshalMsg(bts)
+			for za0030 := range z.Plan {
+				var zb0060 uint32
+				zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SealGroups", za0029)
+					err = msgp.WrapError(err, "Plan", za0030)
 					return
 				}
-			}
-		case "DeleteGroups":
-			var zb0060 uint32
-			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DeleteGroups")
-				return
-			}
-			if zb0060 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.DeleteGroups) >= int(zb0060) {
-				z.DeleteGroups = (z.DeleteGroups)[:zb0060]
-			} else {
-				z.DeleteGroups = make([]record.GroupID, zb0060)
-			}
-			for za0030 := range z.DeleteGroups {
-				bts, err = z.DeleteGroups[za0030].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "DeleteGroups", za0030)
-					return
-				}
-			}
-		case "Unplan":
-			var zb0061 uint32
-			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unplan")
-				return
-			}
-			if zb0061 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Unplan) >= int(zb0061) {
-				z.Unplan = (z.Unplan)[:zb0061]
-			} else {
-				z.Unplan = make([]Unplanning, zb0061)
-			}
-			for za0031 := range z.Unplan {
-				bts, err = z.Unplan[za0031].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Unplan", za0031)
-					return
-				}
-			}
-		case "Plan":
-			var zb0062 uint32
-			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Plan")
-				return
-			}
-			if zb0062 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Plan) >= int(zb0062) {
-				z.Plan = (z.Plan)[:zb0062]
-			} else {
-				z.Plan = make([]Planning, zb0062)
-			}
-			for za0032 := range z.Plan {
-				var zb0063 uint32
-				zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Plan", za0032)
-					return
-				}
-				for zb0063 > 0 {
+				for zb0060 > 0 {
 					{
-						var zb0064 uint64
-						zb0064, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0061 uint64
+						zb0061, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Plan", za0032, "Route")
+							err = msgp.WrapError(err, "Plan", za0030, "Route")
 							return
 						}
-						z.Plan[za0032].Route = RouteID(zb0064)
+						z.Plan[za0030].Route = RouteID(zb0061)
 					}
-					if zb0063--; zb0063 == 0 {
+					if zb0060--; zb0060 == 0 {
 						break
 					}
-					bts, err = z.Plan[za0032].Planned.UnmarshalMsg(bts)
+					bts, err = z.Plan[za0030].Planned.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Plan", za0032, "Planned")
+						err = msgp.WrapError(err, "Plan", za0030, "Planned")
 						return
 					}
-					if zb0063--; zb0063 == 0 {
+					if zb0060--; zb0060 == 0 {
 						break
 					}
-					for ; zb0063 > 0; zb0063-- {
+					for ; zb0060 > 0; zb0060-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2265,73 +2215,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0065 uint32
-			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0062 uint32
+			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0065 > zf88ce922limitArrays {
+			if zb0062 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0065) {
-				z.Fix = (z.Fix)[:zb0065]
+			if cap(z.Fix) >= int(zb0062) {
+				z.Fix = (z.Fix)[:zb0062]
 			} else {
-				z.Fix = make([]Fix, zb0065)
+				z.Fix = make([]Fix, zb0062)
 			}
-			for za0033 := range z.Fix {
-				bts, err = z.Fix[za0033].UnmarshalMsg(bts)
+			for za0031 := range z.Fix {
+				bts, err = z.Fix[za0031].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Fix", za0033)
+					err = msgp.WrapError(err, "Fix", za0031)
 					return
 				}
 			}
 		case "Open":
-			var zb0066 uint32
-			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0063 uint32
+			zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0066 > zf88ce922limitArrays {
+			if zb0063 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0066) {
-				z.Open = (z.Open)[:zb0066]
+			if cap(z.Open) >= int(zb0063) {
+				z.Open = (z.Open)[:zb0063]
 			} else {
-				z.Open = make([]Progress, zb0066)
+				z.Open = make([]Progress, zb0063)
 			}
-			for za0034 := range z.Open {
-				var zb0067 uint32
-				zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0032 := range z.Open {
+				var zb0064 uint32
+				zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Open", za0034)
+					err = msgp.WrapError(err, "Open", za0032)
 					return
 				}
-				for zb0067 > 0 {
+				for zb0064 > 0 {
 					{
-						var zb0068 uint64
-						zb0068, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0065 uint64
+						zb0065, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Open", za0034, "Route")
+							err = msgp.WrapError(err, "Open", za0032, "Route")
 							return
 						}
-						z.Open[za0034].Route = RouteID(zb0068)
+						z.Open[za0032].Route = RouteID(zb0065)
 					}
-					if zb0067--; zb0067 == 0 {
+					if zb0064--; zb0064 == 0 {
 						break
 					}
-					bts, err = z.Open[za0034].Window.UnmarshalMsg(bts)
+					bts, err = z.Open[za0032].Window.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Open", za0034, "Window")
+						err = msgp.WrapError(err, "Open", za0032, "Window")
 						return
 					}
-					if zb0067--; zb0067 == 0 {
+					if zb0064--; zb0064 == 0 {
 						break
 					}
-					for ; zb0067 > 0; zb0067-- {
+					for ; zb0064 > 0; zb0064-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2341,48 +2291,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0069 uint32
-			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0066 uint32
+			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0069 > zf88ce922limitArrays {
+			if zb0066 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0069) {
-				z.Vouch = (z.Vouch)[:zb0069]
+			if cap(z.Vouch) >= int(zb0066) {
+				z.Vouch = (z.Vouch)[:zb0066]
 			} else {
-				z.Vouch = make([]Vouching, zb0069)
+				z.Vouch = make([]Vouching, zb0066)
 			}
-			for za0035 := range z.Vouch {
-				bts, err = z.Vouch[za0035].UnmarshalMsg(bts)
+			for za0033 := range z.Vouch {
+				bts, err = z.Vouch[za0033].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vouch", za0035)
+					err = msgp.WrapError(err, "Vouch", za0033)
 					return
 				}
 			}
 		case "DeleteBuckets":
-			var zb0070 uint32
-			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0067 uint32
+			zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0070 > zf88ce922limitArrays {
+			if zb0067 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0070) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0070]
+			if cap(z.DeleteBuckets) >= int(zb0067) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0067]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0070)
+				z.DeleteBuckets = make([]record.BucketID, zb0067)
 			}
-			for za0036 := range z.DeleteBuckets {
-				bts, err = z.DeleteBuckets[za0036].UnmarshalMsg(bts)
+			for za0034 := range z.DeleteBuckets {
+				bts, err = z.DeleteBuckets[za0034].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "DeleteBuckets", za0036)
+					err = msgp.WrapError(err, "DeleteBuckets", za0034)
 					return
 				}
 			}
@@ -2404,73 +2354,73 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0071 uint32
-			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0068 uint32
+			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0071 > zf88ce922limitArrays {
+			if zb0068 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0071) {
-				z.Changes = (z.Changes)[:zb0071]
+			if cap(z.Changes) >= int(zb0068) {
+				z.Changes = (z.Changes)[:zb0068]
 			} else {
-				z.Changes = make([]Change, zb0071)
+				z.Changes = make([]Change, zb0068)
 			}
-			for za0037 := range z.Changes {
-				bts, err = z.Changes[za0037].UnmarshalMsg(bts)
+			for za0035 := range z.Changes {
+				bts, err = z.Changes[za0035].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0037)
+					err = msgp.WrapError(err, "Changes", za0035)
 					return
 				}
 			}
 		case "Reached":
-			var zb0072 uint32
-			zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0069 uint32
+			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reached")
 				return
 			}
-			if zb0072 > zf88ce922limitArrays {
+			if zb0069 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Reached) >= int(zb0072) {
-				z.Reached = (z.Reached)[:zb0072]
+			if cap(z.Reached) >= int(zb0069) {
+				z.Reached = (z.Reached)[:zb0069]
 			} else {
-				z.Reached = make([]Reach, zb0072)
+				z.Reached = make([]Reach, zb0069)
 			}
-			for za0038 := range z.Reached {
-				var zb0073 uint32
-				zb0073, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0036 := range z.Reached {
+				var zb0070 uint32
+				zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reached", za0038)
+					err = msgp.WrapError(err, "Reached", za0036)
 					return
 				}
-				for zb0073 > 0 {
+				for zb0070 > 0 {
 					{
-						var zb0074 uint32
-						zb0074, bts, err = msgp.ReadUint32Bytes(bts)
+						var zb0071 uint32
+						zb0071, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Reached", za0038, "Server")
+							err = msgp.WrapError(err, "Reached", za0036, "Server")
 							return
 						}
-						z.Reached[za0038].Server = ServerID(zb0074)
+						z.Reached[za0036].Server = ServerID(zb0071)
 					}
-					if zb0073--; zb0073 == 0 {
+					if zb0070--; zb0070 == 0 {
 						break
 					}
-					bts, err = z.Reached[za0038].Log.UnmarshalMsg(bts)
+					bts, err = z.Reached[za0036].Log.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Reached", za0038, "Log")
+						err = msgp.WrapError(err, "Reached", za0036, "Log")
 						return
 					}
-					if zb0073--; zb0073 == 0 {
+					if zb0070--; zb0070 == 0 {
 						break
 					}
-					for ; zb0073 > 0; zb0073-- {
+					for ; zb0070 > 0; zb0070-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2480,68 +2430,121 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Controls":
-			var zb0075 uint32
-			zb0075, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0072 uint32
+			zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Controls")
 				return
 			}
-			if zb0075 > zf88ce922limitArrays {
+			if zb0072 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Controls) >= int(zb0075) {
-				z.Controls = (z.Controls)[:zb0075]
+			if cap(z.Controls) >= int(zb0072) {
+				z.Controls = (z.Controls)[:zb0072]
 			} else {
-				z.Controls = make([]string, zb0075)
+				z.Controls = make([]string, zb0072)
 			}
-			for za0039 := range z.Controls {
-				z.Controls[za0039], bts, err = msgp.ReadStringBytes(bts)
+			for za0037 := range z.Controls {
+				z.Controls[za0037], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Controls", za0039)
+					err = msgp.WrapError(err, "Controls", za0037)
 					return
 				}
 			}
 		case "Strays":
+			var zb0073 uint32
+			zb0073, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strays")
+				return
+			}
+			if zb0073 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Strays) >= int(zb0073) {
+				z.Strays = (z.Strays)[:zb0073]
+			} else {
+				z.Strays = make([]Strays, zb0073)
+			}
+			for za0038 := range z.Strays {
+				var zb0074 uint32
+				zb0074, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Strays", za0038)
+					return
+				}
+				for zb0074 > 0 {
+					{
+						var zb0075 uint32
+						zb0075, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Strays", za0038, "Server")
+							return
+						}
+						z.Strays[za0038].Server = ServerID(zb0075)
+					}
+					if zb0074--; zb0074 == 0 {
+						break
+					}
+					z.Strays[za0038].Has, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Strays", za0038, "Has")
+						return
+					}
+					if zb0074--; zb0074 == 0 {
+						break
+					}
+					for ; zb0074 > 0; zb0074-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Calls":
 			var zb0076 uint32
 			zb0076, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Strays")
+				err = msgp.WrapError(err, "Calls")
 				return
 			}
 			if zb0076 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Strays) >= int(zb0076) {
-				z.Strays = (z.Strays)[:zb0076]
+			if cap(z.Calls) >= int(zb0076) {
+				z.Calls = (z.Calls)[:zb0076]
 			} else {
-				z.Strays = make([]Strays, zb0076)
+				z.Calls = make([]BucketCall, zb0076)
 			}
-			for za0040 := range z.Strays {
+			for za0039 := range z.Calls {
 				var zb0077 uint32
 				zb0077, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Strays", za0040)
+					err = msgp.WrapError(err, "Calls", za0039)
 					return
 				}
 				for zb0077 > 0 {
-					{
-						var zb0078 uint32
-						zb0078, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Strays", za0040, "Server")
-							return
-						}
-						z.Strays[za0040].Server = ServerID(zb0078)
+					z.Calls[za0039].Name, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Calls", za0039, "Name")
+						return
 					}
 					if zb0077--; zb0077 == 0 {
 						break
 					}
-					z.Strays[za0040].Has, bts, err = msgp.ReadBoolBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Strays", za0040, "Has")
-						return
+					{
+						var zb0078 int64
+						zb0078, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Calls", za0039, "Began")
+							return
+						}
+						z.Calls[za0039].Began = Time(zb0078)
 					}
 					if zb0077--; zb0077 == 0 {
 						break
@@ -2555,51 +2558,87 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Calls":
+		case "Quotas":
 			var zb0079 uint32
 			zb0079, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Calls")
+				err = msgp.WrapError(err, "Quotas")
 				return
 			}
 			if zb0079 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Calls) >= int(zb0079) {
-				z.Calls = (z.Calls)[:zb0079]
+			if cap(z.Quotas) >= int(zb0079) {
+				z.Quotas = (z.Quotas)[:zb0079]
 			} else {
-				z.Calls = make([]BucketCall, zb0079)
+				z.Quotas = make([]QuotaChange, zb0079)
 			}
-			for za0041 := range z.Calls {
-				var zb0080 uint32
-				zb0080, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0040 := range z.Quotas {
+				bts, err = z.Quotas[za0040].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Calls", za0041)
+					err = msgp.WrapError(err, "Quotas", za0040)
 					return
 				}
-				for zb0080 > 0 {
-					z.Calls[za0041].Name, bts, err = msgp.ReadUint64Bytes(bts)
+			}
+		case "CORS":
+			var zb0080 uint32
+			zb0080, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			if zb0080 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CORS) >= int(zb0080) {
+				z.CORS = (z.CORS)[:zb0080]
+			} else {
+				z.CORS = make([]CORSChange, zb0080)
+			}
+			for za0041 := range z.CORS {
+				var zb0081 uint32
+				zb0081, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0041)
+					return
+				}
+				for zb0081 > 0 {
+					bts, err = z.CORS[za0041].Bucket.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Calls", za0041, "Name")
+						err = msgp.WrapError(err, "CORS", za0041, "Bucket")
 						return
 					}
-					if zb0080--; zb0080 == 0 {
+					if zb0081--; zb0081 == 0 {
 						break
 					}
-					{
-						var zb0081 int64
-						zb0081, bts, err = msgp.ReadInt64Bytes(bts)
+					var zb0082 uint32
+					zb0082, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "CORS", za0041, "Rules")
+						return
+					}
+					if zb0082 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.CORS[za0041].Rules) >= int(zb0082) {
+						z.CORS[za0041].Rules = (z.CORS[za0041].Rules)[:zb0082]
+					} else {
+						z.CORS[za0041].Rules = make([]CORSRule, zb0082)
+					}
+					for za0042 := range z.CORS[za0041].Rules {
+						bts, err = z.CORS[za0041].Rules[za0042].UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Calls", za0041, "Began")
+							err = msgp.WrapError(err, "CORS", za0041, "Rules", za0042)
 							return
 						}
-						z.Calls[za0041].Began = Time(zb0081)
 					}
-					if zb0080--; zb0080 == 0 {
+					if zb0081--; zb0081 == 0 {
 						break
 					}
-					for ; zb0080 > 0; zb0080-- {
+					for ; zb0081 > 0; zb0081-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2609,25 +2648,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "EndRestores":
-			var zb0082 uint32
-			zb0082, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0083 uint32
+			zb0083, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "EndRestores")
 				return
 			}
-			if zb0082 > zf88ce922limitArrays {
+			if zb0083 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.EndRestores) >= int(zb0082) {
-				z.EndRestores = (z.EndRestores)[:zb0082]
+			if cap(z.EndRestores) >= int(zb0083) {
+				z.EndRestores = (z.EndRestores)[:zb0083]
 			} else {
-				z.EndRestores = make([]record.BucketID, zb0082)
+				z.EndRestores = make([]record.BucketID, zb0083)
 			}
-			for za0042 := range z.EndRestores {
-				bts, err = z.EndRestores[za0042].UnmarshalMsg(bts)
+			for za0043 := range z.EndRestores {
+				bts, err = z.EndRestores[za0043].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "EndRestores", za0042)
+					err = msgp.WrapError(err, "EndRestores", za0043)
 					return
 				}
 			}
@@ -2711,64 +2750,57 @@ func (z *Delta) Msgsize() (s int) {
 	for za0018 := range z.CreateKeys {
 		s += z.CreateKeys[za0018].Msgsize()
 	}
-	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0020 := range z.Quotas {
-		s += z.Quotas[za0020].Msgsize()
-	}
-	s += 5 + msgp.ArrayHeaderSize
-	for za0021 := range z.CORS {
-		s += 1 + z.CORS[za0021].Bucket.Msgsize() + msgp.ArrayHeaderSize
-		for za0022 := range z.CORS[za0021].Rules {
-			s += z.CORS[za0021].Rules[za0022].Msgsize()
-		}
+	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
+	for za0020 := range z.Options {
+		s += z.Options[za0020].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Spend) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0024 := range z.Settle {
-		s += 1 + msgp.Uint64Size + z.Settle[za0024].Window.Msgsize()
+	for za0022 := range z.Settle {
+		s += 1 + msgp.Uint64Size + z.Settle[za0022].Window.Msgsize()
 	}
 	s += 10 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
-	for za0025 := range z.AllPulled {
-		s += 1 + msgp.Uint64Size + z.AllPulled[za0025].Window.Msgsize()
+	for za0023 := range z.AllPulled {
+		s += 1 + msgp.Uint64Size + z.AllPulled[za0023].Window.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0026 := range z.Complete {
-		s += 1 + msgp.Uint64Size + z.Complete[za0026].Window.Msgsize()
+	for za0024 := range z.Complete {
+		s += 1 + msgp.Uint64Size + z.Complete[za0024].Window.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize + (len(z.ForgetPlans) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize
-	for za0028 := range z.PutPlans {
-		s += z.PutPlans[za0028].Msgsize()
+	for za0026 := range z.PutPlans {
+		s += z.PutPlans[za0026].Msgsize()
 	}
 	s += 11 + msgp.ArrayHeaderSize
-	for za0029 := range z.SealGroups {
-		s += z.SealGroups[za0029].Msgsize()
+	for za0027 := range z.SealGroups {
+		s += z.SealGroups[za0027].Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize
-	for za0030 := range z.DeleteGroups {
-		s += z.DeleteGroups[za0030].Msgsize()
+	for za0028 := range z.DeleteGroups {
+		s += z.DeleteGroups[za0028].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0031 := range z.Unplan {
-		s += z.Unplan[za0031].Msgsize()
+	for za0029 := range z.Unplan {
+		s += z.Unplan[za0029].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0032 := range z.Plan {
-		s += 1 + msgp.Uint64Size + z.Plan[za0032].Planned.Msgsize()
+	for za0030 := range z.Plan {
+		s += 1 + msgp.Uint64Size + z.Plan[za0030].Planned.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize
-	for za0033 := range z.Fix {
-		s += z.Fix[za0033].Msgsize()
+	for za0031 := range z.Fix {
+		s += z.Fix[za0031].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0034 := range z.Open {
-		s += 1 + msgp.Uint64Size + z.Open[za0034].Window.Msgsize()
+	for za0032 := range z.Open {
+		s += 1 + msgp.Uint64Size + z.Open[za0032].Window.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0035 := range z.Vouch {
-		s += z.Vouch[za0035].Msgsize()
+	for za0033 := range z.Vouch {
+		s += z.Vouch[za0033].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
-	for za0036 := range z.DeleteBuckets {
-		s += z.DeleteBuckets[za0036].Msgsize()
+	for za0034 := range z.DeleteBuckets {
+		s += z.DeleteBuckets[za0034].Msgsize()
 	}
 	s += 9
 	if z.Redeploy == nil {
@@ -2777,20 +2809,31 @@ func (z *Delta) Msgsize() (s int) {
 		s += z.Redeploy.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0037 := range z.Changes {
-		s += z.Changes[za0037].Msgsize()
+	for za0035 := range z.Changes {
+		s += z.Changes[za0035].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0038 := range z.Reached {
-		s += 1 + msgp.Uint32Size + z.Reached[za0038].Log.Msgsize()
+	for za0036 := range z.Reached {
+		s += 1 + msgp.Uint32Size + z.Reached[za0036].Log.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0039 := range z.Controls {
-		s += msgp.StringPrefixSize + len(z.Controls[za0039])
+	for za0037 := range z.Controls {
+		s += msgp.StringPrefixSize + len(z.Controls[za0037])
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 12 + msgp.ArrayHeaderSize
-	for za0042 := range z.EndRestores {
-		s += z.EndRestores[za0042].Msgsize()
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 7 + msgp.ArrayHeaderSize
+	for za0040 := range z.Quotas {
+		s += z.Quotas[za0040].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0041 := range z.CORS {
+		s += 1 + z.CORS[za0041].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0042 := range z.CORS[za0041].Rules {
+			s += z.CORS[za0041].Rules[za0042].Msgsize()
+		}
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0043 := range z.EndRestores {
+		s += z.EndRestores[za0043].Msgsize()
 	}
 	return
 }

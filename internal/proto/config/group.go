@@ -68,15 +68,24 @@ func (g *Group) Faults() []ServerID {
 	})
 }
 
+// groupState is the groups' part of a Config.
+type groupState struct {
+	LastGroup record.GroupID // every id up to this one has been given out
+	OpenEra   record.Era     // the first era that has not been closed
+	groups    groupTable     `msg:"Groups"`
+}
+
+type groupTable struct {
+	table[record.GroupID, Group, *Group]
+}
+
+func (g *Group) tableKey() record.GroupID { return g.ID }
+
 // Group returns nil for a group that is unknown or deleted.
-func (c *Config) Group(id record.GroupID) *Group { g, _ := c.groups.Get(id); return g }
+func (c *Config) Group(id record.GroupID) *Group { return c.groups.Get(id) }
 
 // Groups yields the groups in order of id.
-func (c *Config) Groups() iter.Seq[*Group] {
-	return func(yield func(*Group) bool) {
-		c.groups.Scan(func(_ record.GroupID, g *Group) bool { return yield(g) })
-	}
-}
+func (c *Config) Groups() iter.Seq[*Group] { return c.groups.From(0) }
 
 // Awaits reports whether a server may have the last piece of a group's blob, though it is no member: the group did without it,
 // and no operator has drained or salvaged it since. No blob of the group is called lost until it has answered (rule D6).
@@ -142,7 +151,7 @@ func (e *editor) createGroup(n NewGroup) error {
 	default:
 		return errors.New("only a deleted group can be revived, and not in an older format")
 	}
-	e.groups.Set(g.ID, g)
+	e.groups.edit(e.Config).Set(g.ID, g)
 	return e.checkGroup(g)
 }
 
@@ -152,7 +161,7 @@ func (e *editor) editGroup(id record.GroupID, edit func(*Group) error) error {
 		return errors.New("no such group")
 	}
 	g := *old
-	e.groups.Set(id, &g)
+	e.groups.edit(e.Config).Set(id, &g)
 	if err := edit(&g); err != nil {
 		return err
 	}

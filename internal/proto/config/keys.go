@@ -119,6 +119,17 @@ func (k *Key) RightOn(b *Bucket) Right {
 	return NoRight
 }
 
+// keyState is the keys' part of a Config.
+type keyState struct {
+	keys          keyTable  `msg:"Keys"`
+	revoked       numberSet `msg:"Revoked"`                 // the tokens of the access keys that have been revoked
+	forgotRevoked bool      `msg:"ForgotRevoked,omitempty"` // some may be missing from revoked
+}
+
+type keyTable struct{ table[uint64, Key, *Key] }
+
+func (k *Key) tableKey() uint64 { return k.ID.Token }
+
 // Key returns nil for a key that was revoked, never existed, or was born after this version.
 func (c *Config) Key(id KeyID) *Key {
 	if k := c.KeyWithToken(id.Token); k != nil && k.ID == id {
@@ -128,18 +139,16 @@ func (c *Config) Key(id KeyID) *Key {
 }
 
 // KeyWithToken returns nil for an unknown token.
-func (c *Config) KeyWithToken(token uint64) *Key { k, _ := c.keys.Get(token); return k }
+func (c *Config) KeyWithToken(token uint64) *Key { return c.keys.Get(token) }
 
 // KeyCount counts the keys that have not been revoked.
 func (c *Config) KeyCount() int { return c.keys.Len() }
 
 // KeysFrom yields the keys in order of token, from the given one on.
-func (c *Config) KeysFrom(token uint64) iter.Seq[*Key] {
-	return func(yield func(*Key) bool) { c.keys.Ascend(token, func(_ uint64, k *Key) bool { return yield(k) }) }
-}
+func (c *Config) KeysFrom(token uint64) iter.Seq[*Key] { return c.keys.From(token) }
 
 func (e *editor) createKey(k Key) error {
-	_, replaced := e.keys.Set(k.ID.Token, &k)
+	_, replaced := e.keys.edit(e.Config).Set(k.ID.Token, &k)
 	e.bulk += k.Bulk()
 	return cmp.Or(require(!replaced && (k.ID.Born == e.Version || k.Imported), "a key needs a token of its own, and this version"), e.checkKey(&k))
 }
@@ -149,7 +158,7 @@ func (e *editor) revokeKey(id KeyID) error {
 	if k != nil && k.Role == NoRole {
 		e.rememberRevoked(id)
 	}
-	if old, had := e.keys.Delete(id.Token); had {
+	if old, had := e.keys.edit(e.Config).Delete(id.Token); had {
 		e.bulk -= old.Bulk()
 	}
 	return require(k != nil, "no such key")

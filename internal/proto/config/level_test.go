@@ -24,7 +24,7 @@ func TestTheFormatOnlyRisesAndANewerOneIsRefused(t *testing.T) {
 	if _, _, err := c.Apply((&Delta{Format: format.Newest + 1}).Encode()); !errors.Is(err, format.ErrUnsupported) {
 		t.Errorf("a change to a newer format: %v", err)
 	}
-	if _, err := Decode(encode(&Snapshot{Format: format.Newest + 1})); !errors.Is(err, format.ErrUnsupported) {
+	if _, err := Decode((&Config{Format: format.Newest + 1}).Encode()); !errors.Is(err, format.ErrUnsupported) {
 		t.Errorf("a snapshot of a newer format: %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"strconv"
@@ -91,9 +92,32 @@ type Cancellation struct {
 }
 
 // Plan returns nil for a plan that is unknown or no longer kept.
-func (c *Config) Plan(id PlanID) *Plan { p, _ := c.plans.Get(id); return p }
+func (c *Config) Plan(id PlanID) *Plan { return c.plans.Get(id) }
 
 // Plans yields the plans that are kept, oldest first.
-func (c *Config) Plans() iter.Seq[*Plan] {
-	return func(yield func(*Plan) bool) { c.plans.Scan(func(_ PlanID, p *Plan) bool { return yield(p) }) }
+func (c *Config) Plans() iter.Seq[*Plan] { return c.plans.From(0) }
+
+// planState is the plans' part of a Config.
+type planState struct {
+	LastPlan PlanID    // every id up to this one has been given out
+	plans    planTable `msg:"Plans"`
+}
+
+type planTable struct{ table[PlanID, Plan, *Plan] }
+
+func (p *Plan) tableKey() PlanID { return p.ID }
+
+func (e *editor) putPlan(p Plan) error {
+	if p.ID == e.LastPlan+1 {
+		e.LastPlan++
+	} else if e.Plan(p.ID) == nil {
+		return errors.New("a plan must replace a kept one, or take the next id")
+	}
+	e.plans.edit(e.Config).Set(p.ID, &p)
+	return e.checkPlan(&p)
+}
+
+func (e *editor) forgetPlan(id PlanID) error {
+	_, ok := e.plans.edit(e.Config).Delete(id)
+	return require(ok, "no such plan")
 }

@@ -40,6 +40,6 @@ func (c *Config) HasMarksOf(p Point) bool {
 	if p.Cluster != c.Cluster.Random || p.Version > c.Version || c.Contradicts(p.Version, p.Hash) {
 		return false
 	}
-	_, recalls := c.earlier.Get(p.Version)
+	_, recalls := c.recall(p.Version)
 	return recalls || p.Version == c.Version || p.Token == 0 || c.Spent(p.Token)
 }

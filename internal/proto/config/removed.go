@@ -10,6 +10,7 @@ type Removable string
 
 // The values of Removable are hashed into stored configs.
 const (
+	NotExported Removable = ""
 	WholeBucket Removable = "bucket"
 	ItsQuota    Removable = "quota"
 	ItsCORS     Removable = "cors"
@@ -29,7 +30,7 @@ func (c *Config) KnowsEveryRemoval() bool {
 
 func (e *editor) rememberRemoved(what Removable, bucket string) {
 	if e.KnowsEveryRemoval() {
-		e.removed.Insert(removal(what, bucket))
+		e.removed.insert(e.Config, removal(what, bucket))
 	}
 }
 
@@ -37,7 +38,7 @@ func (e *editor) rememberRemoved(what Removable, bucket string) {
 func (e *editor) forgetRemovals(bucket string) {
 	if e.KnowsEveryRemoval() { // a full set must stay full
 		for _, what := range []Removable{WholeBucket, ItsQuota, ItsCORS} {
-			e.removed.Delete(removal(what, bucket))
+			e.removed.edit(e.Config).Delete(removal(what, bucket))
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (e *editor) rememberRevoked(id KeyID) {
 	switch {
 	case e.Format < RevokedFormat: // an older process would drop it from its snapshots
 	case e.revoked.Len() < maxRevoked:
-		e.revoked.Insert(id.Token)
+		e.revoked.insert(e.Config, id.Token)
 	default:
 		e.forgotRevoked = true
 	}

@@ -37,7 +37,7 @@ func (e *editor) deleteGroups(ids []record.GroupID) error {
 		return nil
 	}
 	for _, id := range ids {
-		if g, ok := e.groups.Delete(id); !ok || !g.Deletable() {
+		if g, ok := e.groups.edit(e.Config).Delete(id); !ok || !g.Deletable() {
 			return errors.New("only a group that is sealed and complete can be deleted")
 		}
 	}
@@ -46,7 +46,7 @@ func (e *editor) deleteGroups(ids []record.GroupID) error {
 		if slices.ContainsFunc(old.Groups, deleted) {
 			p := *old
 			p.Groups = slices.DeleteFunc(slices.Clone(p.Groups), deleted)
-			e.plans.Set(p.ID, &p)
+			e.plans.edit(e.Config).Set(p.ID, &p)
 		}
 	}
 	return nil

@@ -175,3 +175,11 @@ func (o Overrides) On(s Settings) Settings {
 	}
 	return s
 }
+
+func (e *editor) set(s *Settings) error {
+	if s == nil {
+		return nil
+	}
+	e.Settings = *s
+	return s.check()
+}

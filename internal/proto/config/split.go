@@ -44,14 +44,14 @@ func (c *Config) RoutesIn(span record.Span) (routes []*Route) {
 }
 
 func (e *editor) split(id RouteID) error {
-	parent, ok := e.routes.Delete(id)
+	parent, ok := e.routes.edit(e.Config).Delete(id)
 	if !ok || !parent.CanSplit() {
 		return errors.New("no such route, or it is too narrow")
 	}
 	lower, upper := parent.Halves(e.LastRoute, e.Version)
 	e.LastRoute = upper.ID
-	e.routes.Set(lower.ID, lower)
-	e.routes.Set(upper.ID, upper)
+	e.routes.edit(e.Config).Set(lower.ID, lower)
+	e.routes.edit(e.Config).Set(upper.ID, upper)
 	b := *e.Bucket(parent.Span.Bucket)
 	i := b.find(parent.Span.From)
 	b.Routes = slices.Concat(b.Routes[:i], []RouteRef{{lower.Span.From, lower.ID}, {upper.Span.From, upper.ID}}, b.Routes[i+1:])

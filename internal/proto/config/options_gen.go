@@ -7,90 +7,6 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *CORSChange) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Bucket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
-	for za0001 := range z.Rules {
-		o, err = z.Rules[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CORSChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Bucket.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bucket")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rules")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Rules) >= int(zb0002) {
-			z.Rules = (z.Rules)[:zb0002]
-		} else {
-			z.Rules = make([]CORSRule, zb0002)
-		}
-		for za0001 := range z.Rules {
-			bts, err = z.Rules[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Rules", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CORSChange) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Rules {
-		s += z.Rules[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *CORSRule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -295,6 +211,265 @@ func (z *CORSRule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Quota == (Quota{}) {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.CORS == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Restoring == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Quota"
+			o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendInt64(o, z.Quota.Bytes)
+			o = msgp.AppendInt64(o, z.Quota.Files)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "CORS"
+			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
+			for za0001 := range z.CORS {
+				o, err = z.CORS[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Restoring"
+			o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
+			o = msgp.AppendBool(o, z.Restoring)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Quota":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota")
+				return
+			}
+			for zb0002 > 0 {
+				z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quota", "Bytes")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quota", "Files")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		case "CORS":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CORS) >= int(zb0003) {
+				z.CORS = (z.CORS)[:zb0003]
+			} else {
+				z.CORS = make([]CORSRule, zb0003)
+			}
+			for za0001 := range z.CORS {
+				bts, err = z.CORS[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0001)
+					return
+				}
+			}
+		case "Restoring":
+			z.Restoring, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restoring")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Options) Msgsize() (s int) {
+	s = 1 + 6 + 1 + msgp.Int64Size + msgp.Int64Size + 5 + msgp.ArrayHeaderSize
+	for za0001 := range z.CORS {
+		s += z.CORS[za0001].Msgsize()
+	}
+	s += 10 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OptionsChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Of == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Bucket"
+		o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+		o, err = z.Bucket.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bucket")
+			return
+		}
+		// string "Options"
+		o = append(o, 0xa7, 0x4f, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o, err = z.Options.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Options")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Of"
+			o = append(o, 0xa2, 0x4f, 0x66)
+			o = msgp.AppendString(o, string(z.Of))
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OptionsChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Bucket":
+			bts, err = z.Bucket.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+		case "Options":
+			bts, err = z.Options.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Options")
+				return
+			}
+		case "Of":
+			{
+				var zb0002 string
+				zb0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Of")
+					return
+				}
+				z.Of = Removable(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OptionsChange) Msgsize() (s int) {
+	s = 1 + 7 + z.Bucket.Msgsize() + 8 + z.Options.Msgsize() + 3 + msgp.StringPrefixSize + len(string(z.Of))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Quota) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -344,91 +519,5 @@ func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Quota) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *QuotaChange) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Bucket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Quota.Bytes)
-	o = msgp.AppendInt64(o, z.Quota.Files)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *QuotaChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Bucket.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bucket")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Quota")
-			return
-		}
-		for zb0002 > 0 {
-			z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Quota", "Bytes")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Quota", "Files")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *QuotaChange) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size
 	return
 }

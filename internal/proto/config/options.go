@@ -1,0 +1,91 @@
+package config
+
+import (
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+)
+
+//msgp:vartuple Quota CORSRule
+
+// Options are all that can be set on a bucket. A new setting is one more field here.
+type Options struct {
+	Quota Quota      `msg:",omitempty"`
+	CORS  []CORSRule `msg:",omitempty"`
+	// Restoring is set from a bucket's creation by a restore until that ends.
+	// The bucket takes no deletes meanwhile, which the restore could undo.
+	Restoring bool `msg:",omitempty"`
+}
+
+// Quota limits what a bucket holds. Zero is no limit.
+type Quota struct{ Bytes, Files int64 }
+
+// CORSRule lets pages from other origins use a bucket. The fields are S3's.
+type CORSRule struct {
+	ID                                        string
+	Origins, Methods, Headers, ExposedHeaders []string
+	MaxAge                                    *int32 // seconds
+}
+
+func (q Quota) check() error {
+	return require(q.Bytes >= 0 && q.Files >= 0, "a quota cannot be negative")
+}
+
+// Bulk returns what the options add to a config's.
+func (o *Options) Bulk() int { return BulkOf(o.CORS) }
+
+func (o *Options) lacks(what Removable) bool {
+	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0
+}
+
+// OptionsChange replaces a bucket's options.
+type OptionsChange struct {
+	Bucket  record.BucketID
+	Options Options
+	// Of names the option that a user has set, if an export has it. If that is now empty, it counts as removed.
+	Of Removable `msg:",omitempty"`
+}
+
+// OptionsOf returns the options that a bucket will have after the delta.
+func (d *Delta) OptionsOf(b *Bucket) Options {
+	for _, change := range slices.Backward(d.Options) {
+		if change.Bucket == b.ID {
+			return change.Options
+		}
+	}
+	return d.optionsInFormat4(b)
+}
+
+// ChangeOptions adds a change of one option to a delta that is to follow c.
+func (d *Delta) ChangeOptions(c *Config, b *Bucket, of Removable, set func(*Options)) {
+	change := OptionsChange{Bucket: b.ID, Options: d.OptionsOf(b), Of: of}
+	set(&change.Options)
+	if c.Format < format.Five {
+		d.changeInFormat4(change)
+		return
+	}
+	d.Options = append(d.Options, change)
+}
+
+func (e *editor) setOptions(c OptionsChange) error {
+	if e.Format < format.Five {
+		return errors.New("an older process would skip the change")
+	}
+	return e.editOptions(c.Bucket, c.Of, func(o *Options) { *o = c.Options })
+}
+
+func (e *editor) editOptions(id record.BucketID, of Removable, set func(*Options)) error {
+	old := e.Bucket(id)
+	if old == nil {
+		return errors.New("no such bucket")
+	}
+	b := *old
+	set(&b.Options)
+	e.addBucket(&b)
+	if b.lacks(of) {
+		e.rememberRemoved(of, b.Name)
+	}
+	return b.Quota.check()
+}

@@ -1,0 +1,41 @@
+package config
+
+import (
+	"reflect"
+	"testing"
+
+	"baton.example/baton/internal/proto/format"
+)
+
+func TestChangesOfOptionsAddUpInEitherFormat(t *testing.T) {
+	for _, level := range []format.Level{format.Five - 1, format.Five} {
+		c := apply(t, new(Config), Delta{
+			Format: level, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}},
+			CreateBuckets: []NewBucket{{Name: "a", Owners: Owners{1, 2, 3}, Restoring: true}, {Name: "b", Owners: Owners{1, 2, 3}}},
+		})
+		want := Options{Quota: Quota{Bytes: 1, Files: 2}, CORS: []CORSRule{{ID: "rule"}}}
+		var d Delta
+		d.ChangeOptions(c, c.Bucket(1), ItsQuota, func(o *Options) { o.Quota.Bytes = 1 })
+		d.ChangeOptions(c, c.Bucket(1), ItsCORS, func(o *Options) { o.CORS = want.CORS })
+		d.ChangeOptions(c, c.Bucket(2), ItsCORS, func(o *Options) { o.CORS = nil })
+		d.ChangeOptions(c, c.Bucket(1), NotExported, func(o *Options) { o.Restoring = false })
+		d.ChangeOptions(c, c.Bucket(1), ItsQuota, func(o *Options) { o.Quota.Files = 2 })
+		if isNew := len(d.Options) > 0; isNew != (level == format.Five) {
+			t.Errorf("in format %d the delta is %+v", level, d)
+		}
+		c = apply(t, c, d)
+		if got := c.Bucket(1).Options; !reflect.DeepEqual(got, want) {
+			t.Errorf("in format %d the options are %+v", level, got)
+		}
+		if !c.HasRemoved(ItsCORS, "b") || c.HasRemoved(ItsQuota, "b") || c.HasRemoved(ItsCORS, "a") {
+			t.Errorf("in format %d the config remembers other removals than that of b's rules", level)
+		}
+	}
+}
+
+func TestAChangeOfAllOptionsWaitsForFormat5(t *testing.T) {
+	c := apply(t, apply(t, new(Config), Delta{Format: format.Five - 1}), history()...)
+	if _, _, err := c.Apply((&Delta{Options: []OptionsChange{{Bucket: 1}}}).Encode()); err == nil {
+		t.Error("a change is accepted that 0.4.0 would skip")
+	}
+}
