@@ -242,7 +242,7 @@ func (s *sim) cutPower(n *node) {
 // The store can still be read once that world has ended. It is nil if the disk is corrupt.
 func (s *sim) synced(n *node, d *disk.Mem) (st *records.Store) {
 	w := world.New(0)
-	defer s.CloseLater(w)
+	defer w.Close()
 	copied, p := d.Synced(rand.New(rand.NewPCG(0, 0))), w.NewProcess(n.name)
 	copied.SetCapacity(roomy)
 	copied.SetSyncTime(0) // the original may be stalled, which says nothing of what is on it

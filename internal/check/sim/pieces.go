@@ -20,7 +20,7 @@ import (
 // and lets look read it. It does not if they are corrupt. A disk that is out of use counts, since it will be back.
 func (s *sim) inSyncedPieces(n *node, look func(*pieces.Store)) {
 	w := world.New(0)
-	defer s.CloseLater(w)
+	defer w.Close()
 	p := w.NewProcess(n.name)
 	var copies []pieces.Disk
 	for i, d := range n.disks() {

@@ -67,26 +67,3 @@ func TestNoTaskIsUnwoundWhileTheCollectorRuns(t *testing.T) {
 		t.Error("the collector has not resumed")
 	}
 }
-
-func TestWorldsThatAreClosedLaterAreBoundedAndAllUnwound(t *testing.T) {
-	parent, open := world.New(1), 0
-	for range 1000 {
-		nested := world.New(0)
-		p := nested.NewProcess("p")
-		p.Go(func() {
-			open++
-			defer func() { open-- }()
-			p.NewSignal().Wait(time.Hour)
-		})
-		nested.Run(time.Second)
-		parent.CloseLater(nested)
-		if open > 100 {
-			t.Fatalf("%d worlds wait to be closed", open)
-		}
-	}
-	waiting := open
-	parent.Close()
-	if waiting == 0 || open != 0 {
-		t.Errorf("%d worlds were open before the parent closed, and %d after", waiting, open)
-	}
-}

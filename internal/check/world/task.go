@@ -83,7 +83,6 @@ func (t *task) suspend() {
 // Their deferred calls run now, when nobody is looking any more.
 func (w *World) Close() {
 	defer pauseCollector()()
-	w.closeSpent()
 	w.Trace, w.Stall = nil, nil
 	for _, t := range w.tasks {
 		t.wake.process.dead = true
@@ -93,26 +92,6 @@ func (w *World) Close() {
 		w.running.stop()
 	}
 	w.tasks, w.idle, w.running, w.queue = nil, nil, nil, nil
-}
-
-// closeBatch bounds the worlds that wait for CloseLater to close them, and so the memory that they hold.
-const closeBatch = 64
-
-// CloseLater closes another world, with w at the latest. Each pause of the collector stops every thread of the process
-// several times, so code that makes many short-lived worlds shares one pause among a batch of them.
-func (w *World) CloseLater(spent *World) {
-	w.spent = append(w.spent, spent)
-	if len(w.spent) == closeBatch {
-		w.closeSpent()
-	}
-}
-
-func (w *World) closeSpent() {
-	defer pauseCollector()()
-	for _, spent := range w.spent {
-		spent.Close()
-	}
-	w.spent = nil
 }
 
 type signal struct {

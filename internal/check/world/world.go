@@ -34,8 +34,6 @@ type World struct {
 	tasks   []*task // all that were ever made, for Close
 	idle    []*task
 	running *task
-
-	spent []*World // those given to CloseLater that are still open
 }
 
 // New returns an empty world at time 0. The caller must Close it.
