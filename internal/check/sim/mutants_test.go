@@ -59,13 +59,6 @@ func applyEdits(t *testing.T, edits []edit) mutation.Overlay {
 	return edited
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // hunt is a mutant of either kind, and the way to catch it with the tests of the package at dir.
 type hunt struct {
 	name, dir string

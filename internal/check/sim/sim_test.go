@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -15,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/internal/check/harness"
 	"baton.example/baton/internal/check/sim"
@@ -34,7 +35,7 @@ type options struct {
 	first, seeds, replay uint64
 	failures             int
 	checks               string
-	all                  bool
+	all, worker          bool
 }
 
 // flags are the test binary's command line.
@@ -47,6 +48,7 @@ func TestMain(m *testing.M) {
 	flag.IntVar(&flags.failures, "failures", 1, "how many failing seeds end TestSeeds")
 	flag.StringVar(&flags.checks, "checks", "", "if set, TestSeeds heeds only these checks, such as value,bytes")
 	flag.Uint64Var(&flags.replay, "seed", 0, "the seed that TestReplay traces")
+	flag.BoolVar(&flags.worker, "worker", false, "run the seeds that another copy of this program sends")
 	// A run allocates fast and keeps little, so by default most of the time goes on collecting a tiny heap.
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(1<<30 + int64(runtime.GOMAXPROCS(0))<<27)
@@ -56,6 +58,9 @@ func TestMain(m *testing.M) {
 
 // batch sums the results of many seeds.
 type batch struct {
+	size  uint64
+	taken atomic.Uint64
+
 	mu      sync.Mutex
 	seeds   int
 	steps   int
@@ -64,21 +69,48 @@ type batch struct {
 	failed  []string
 }
 
-// add reports whether to go on.
-func (b *batch) add(seed uint64, r sim.Result) bool {
+// untaken yields seeds that no other caller gets, until the batch is whole or enough of it has failed.
+func (b *batch) untaken(yield func(seed uint64) bool) {
+	for !b.hasFailed() {
+		i := b.taken.Add(1) - 1
+		if i >= b.size || !yield(flags.first+i) {
+			return
+		}
+	}
+}
+
+func (b *batch) hasFailed() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.seeds, b.steps, b.elapsed = b.seeds+1, b.steps+r.Steps, b.elapsed+r.Elapsed
-	for mark := range r.Reached {
+	return len(b.failed) >= flags.failures
+}
+
+func (b *batch) add(seed uint64, o outcome) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.seeds, b.steps, b.elapsed = b.seeds+1, b.steps+o.Steps, b.elapsed+o.Elapsed
+	for mark := range o.Reached {
 		b.reached[mark]++
 	}
-	heeded := flags.checks == "" || slices.ContainsFunc(strings.Split(flags.checks, ","), func(check string) bool {
-		return errors.Is(r.Err, sim.Check(check))
-	})
-	if r.Err != nil && heeded {
-		b.failed = append(b.failed, fmt.Sprintf("seed %d: %v", seed, r.Err))
+	if o.Failure != "" {
+		b.failed = append(b.failed, fmt.Sprintf("seed %d: %s", seed, o.Failure))
 	}
-	return len(b.failed) < flags.failures
+}
+
+// run uses a worker for each core. With one core, as under -cpu 1, the seeds run here, where a profile can see them.
+func (b *batch) run(t *testing.T, run simulation) {
+	cores := uint64(runtime.GOMAXPROCS(0))
+	if cores == 1 {
+		for seed := range b.untaken {
+			b.add(seed, runHere(run, seed))
+		}
+		return
+	}
+	var workers errgroup.Group
+	for range min(cores, b.size) {
+		workers.Go(func() error { return employWorker(t, b) })
+	}
+	must(t, workers.Wait())
 }
 
 // simulation is sim.Run or one of its variants.
@@ -124,20 +156,16 @@ func seedsOr(usual uint64) uint64 {
 }
 
 func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, replay string) {
+	defer expectGoroutines(t, runtime.NumGoroutine())
+	if flags.worker {
+		serveSeeds(t, run)
+		return
+	}
 	if !flags.all && !seedsGiven() {
 		seeds, expected = max(seeds/10, 1), nil // too few to reach every state
 	}
-	b, goroutines := batch{reached: sim.Reached{}}, runtime.NumGoroutine()
-	var taken atomic.Uint64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for i := taken.Add(1) - 1; i < seeds && b.add(flags.first+i, run(flags.first+i, nil)); {
-				i = taken.Add(1) - 1
-			}
-		})
-	}
-	workers.Wait()
+	b := batch{size: seeds, reached: sim.Reached{}}
+	b.run(t, run)
 
 	t.Logf("%d seeds from %d: %d events, %v of fake time", b.seeds, flags.first, b.steps, b.elapsed.Round(time.Second))
 	if len(b.failed) > 0 {
@@ -153,9 +181,6 @@ func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, r
 	}
 	if spared := b.reached[sim.UnseenSecondFault]; spared > 3+b.seeds/8 {
 		t.Errorf("%d of %d seeds met a fault that nobody saw, which excuses too much", spared, b.seeds)
-	}
-	if left := runtime.NumGoroutine() - goroutines; left > runtime.GOMAXPROCS(0) { // the workers may not quite have gone
-		t.Errorf("%d goroutines are left over", left)
 	}
 }
 
