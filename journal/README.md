@@ -7,6 +7,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [Why the look-back pull alone is not enough](why-the-pull-is-not-enough.md)
 - [Two protocol choices, measured: consulting both windows, and renewing at every restart](waiting-and-renewing.md)
+- [No file's order rests on a date](late-writes-without-dates.md)
+- [Other keys' writes shared a file's second](a-second-shared-with-other-keys.md)
+- [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
 - [Renewals, vouches and clocks](renewals-and-vouches.md)
 - [One scan mechanism, with digests first and cursors that survive restarts](scans-and-cursors.md)
 - [Forgetting costs in proportion to garbage, and marks cost nothing](forgetting-in-proportion-to-garbage.md)
