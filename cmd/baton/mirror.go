@@ -15,6 +15,7 @@ import (
 
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/mirror"
+	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/sys/typed"
 )
@@ -22,10 +23,11 @@ import (
 func mirrorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mirror",
-		Short: "Copy buckets from one S3 store to another: to move in, back up or restore",
+		Short: "Move buckets in from another S3 store",
 		Long: `Each FILE is like cluster.json: it has access_key, secret_key and the endpoint of some servers, and may have region and ca_file.
-It copies what has changed since its last run, and fails if any file could not be copied.`,
-		Example: "  baton mirror --from baton.json --to vault.json --delete\n  baton mirror --from vault.json --to baton.json --restore",
+It copies what has changed since its last run, checks every file's bytes, and fails if any file could not be copied.
+It replaces and deletes only files that it has written itself, and out of Baton none. To back up, use baton backup.`,
+		Example: "  baton mirror --from old.json --to baton.json --state move-in",
 		Args:    cobra.NoArgs,
 	}
 	m, flags := new(mirror.Mirror), cmd.Flags()
@@ -33,9 +35,12 @@ It copies what has changed since its last run, and fails if any file could not b
 	to := flags.String("to", "", "the `FILE` of the store to write")
 	flags.StringVar(&m.Bucket, "bucket", "", "copy only this `BUCKET`")
 	flags.BoolVar(&m.Delete, "delete", false, "delete the files that the source no longer has")
-	flags.BoolVar(&m.AcceptLoss, "accept-loss", false, "also delete or replace the files that are kept because the source may have lost them; with --restore, do without the files that it names")
+	flags.BoolVar(&m.AcceptLoss, "accept-loss", false,
+		"also undo what others have saved or deleted at the destination; with --restore, do without the files that it names")
+	flags.BoolVar(&m.OpaqueETags, "opaque-etags", false,
+		"the source's ETags only look like MD5s: check a file that does not match its ETag by reading it twice")
 	flags.StringVar(&m.State, "state", "", "the `DIR` that remembers what has been copied (default: one for this destination, in the user's cache directory)")
-	flags.BoolVar(&m.Restore, "restore", false, "replace no file, and write none a second time")
+	flags.BoolVar(&m.Restore, "restore", false, "restore a vault that baton mirror has written, and replace no file")
 	flags.BoolVar(&m.AcceptRevival, "accept-revival", false, "with --restore, fill buckets that exist already, although that brings back files which were deleted from them")
 	lost := flags.String("lost", "", "restore only the lost files that this `FILE` names, as baton audit --json prints it")
 	asJSON := flags.Bool("json", false, "print one JSON value")
@@ -57,10 +62,10 @@ It copies what has changed since its last run, and fails if any file could not b
 			return err
 		}
 		if *asJSON {
-			return cmp.Or(json.NewEncoder(cmd.OutOrStdout()).Encode(result), err, result.Err())
+			return cmp.Or(json.NewEncoder(cmd.OutOrStdout()).Encode(result), err, result.Failed.Err())
 		}
 		showMirrored(cmd.OutOrStdout(), result)
-		return cmp.Or(err, result.Err())
+		return cmp.Or(err, result.Failed.Err())
 	}
 	return cmd
 }
@@ -81,8 +86,9 @@ func connectMirror(m *mirror.Mirror, fromFile, toFile string) error {
 		}
 		m.State = filepath.Join(cache, "baton", fmt.Sprintf("mirror-%.8x", sha256.Sum256([]byte(to.Endpoints()[0]))))
 	}
-	m.From, fromErr = mirror.NewStore(from)
-	m.To, toErr = mirror.NewStore(to)
+	m.Source = from.AccessKey + " at " + from.Endpoints()[0]
+	m.From, fromErr = remote.New(from)
+	m.To, toErr = remote.New(to)
 	return cmp.Or(fromErr, toErr)
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
@@ -134,9 +135,19 @@ func (q *request) writeCondition() (func(*record.Record) error, error) {
 	case noneMatch:
 		return ifNoneMatch(q.header("If-None-Match")), nil
 	case match:
-		return ifMatch(q.header("If-Match")), nil
+		return ifVersion(q.header(extension.IfVersionHeader), ifMatch(q.header("If-Match"))), nil
 	}
 	return nil, nil
+}
+
+// ifVersion narrows a condition to the file that one write has made, unless version is empty.
+func ifVersion(version string, condition func(*record.Record) error) func(*record.Record) error {
+	return func(present *record.Record) error {
+		if version != "" && present.Live && present.Origin.String() != version {
+			return object.ErrPrecondition
+		}
+		return condition(present)
+	}
 }
 
 func ifNoneMatch(list string) func(*record.Record) error {

@@ -11,6 +11,9 @@ import (
 const (
 	// VersionHeader carries a file's version in responses.
 	VersionHeader = "X-Baton-Version"
+	// IfVersionHeader narrows a write's If-Match to the file with this VersionHeader, since two saves can share an ETag.
+	// Its name is not of the others' family, so that older servers go by the ETag alone.
+	IfVersionHeader = "Baton-If-Version"
 	// StampHeader carries, in responses, the config version that last gave the key's route a window.
 	// Routes whose Version is lower are out of date.
 	StampHeader = "X-Baton-Routes"

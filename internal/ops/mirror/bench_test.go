@@ -1,10 +1,8 @@
 package mirror
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"runtime"
 	"strconv"
 	"strings"
@@ -13,61 +11,62 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/remote"
 )
 
-// BenchmarkAnUnchangedRun mirrors b.N files between two stores that can only list, and reports the live heap in each quarter.
+// lister is a store that can only list one bucket of this many files.
+type lister int
+
+func keyNumber(i int) string { return fmt.Sprintf("designs/%012d.png", i) }
+
+func (files lister) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !isListing(r) {
+		return answerOf(http.StatusOK, "<ListAllMyBucketsResult/>"), nil
+	}
+	from, _ := strconv.Atoi(r.URL.Query().Get("continuation-token"))
+	to, page := min(from+1000, int(files)), new(strings.Builder)
+	fmt.Fprintf(page, "<IsTruncated>%t</IsTruncated><NextContinuationToken>%d</NextContinuationToken>", to < int(files), to)
+	for i := from; i < to; i++ {
+		fmt.Fprintf(page, "<Contents><Key>%s</Key><ETag>e</ETag><Size>1</Size><LastModified>%s</LastModified></Contents>",
+			keyNumber(i), savedAt().Format(time.RFC3339))
+	}
+	return answerOf(http.StatusOK, "<ListBucketResult>"+page.String()+"</ListBucketResult>"), nil
+}
+
+// BenchmarkAnUnchangedRun mirrors b.N files, and reports the live heap in each quarter.
 //
 //	go test ./internal/ops/mirror -run - -bench Unchanged -benchtime 10000000x
 func BenchmarkAnUnchangedRun(b *testing.B) {
-	date := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
-	keyOf := func(i int) string { return fmt.Sprintf("designs/%012d.png", i) }
-	lister := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !r.URL.Query().Has("list-type") {
-			_, _ = fmt.Fprintf(w, "<R><Buckets><Bucket><Name>b</Name><CreationDate>%s</CreationDate></Bucket></Buckets></R>", date.Format(time.RFC3339))
-			return
-		}
-		from, _ := strconv.Atoi(r.URL.Query().Get("continuation-token"))
-		to, page := min(from+1000, b.N), new(strings.Builder)
-		for i := from; i < to; i++ {
-			fmt.Fprintf(page, "<Contents><Key>%s</Key><ETag>e</ETag><Size>1</Size><LastModified>%s</LastModified></Contents>", keyOf(i), date.Format(time.RFC3339))
-		}
-		_, _ = fmt.Fprintf(w, "<R><IsTruncated>%t</IsTruncated><NextContinuationToken>%d</NextContinuationToken>%s</R>", to < b.N, to, page)
-	}))
-	defer lister.Close()
 	must := func(err error) {
 		if err != nil {
 			b.Fatal(err)
 		}
 	}
-	var file local.Cluster
-	must(json.Unmarshal(fmt.Appendf(nil, `{"access_key": "a", "secret_key": "s", "servers": [{"endpoint": %q}]}`, lister.URL), &file))
-	store, err := NewStore(&file)
+	store := clientOf(b, lister(b.N))
+	m := &Mirror{From: store, To: store, Bucket: bucket, Delete: true, State: b.TempDir()}
+	earlier, err := openState(m.State)
 	must(err)
-	m := &Mirror{From: store, To: store, State: b.TempDir()}
-
-	earlier, err := openMemory(m.State)
-	must(err)
-	born, seen := birth(date.UnixMilli()), look{"e", 1, date.Unix()}
-	equal, err := json.Marshal(note{Source: born, From: seen, To: seen})
-	must(err)
+	entries, seen := earlier.files(), remote.Look{ETag: "e", Size: 1, Modified: savedAt().Unix()}
+	entries.writes = pebble.NoSync
 	for i := range b.N {
-		must(earlier.db.Set(place{"b", born}.key(keyOf(i)), equal, pebble.NoSync))
+		must(entries.set(bucket+"/"+keyNumber(i), fileEntry{Copy: stamp{Look: seen}, Original: seen}))
 	}
 	must(earlier.db.Close())
 
+	reported := 0
 	m.Progress = func(r *Result) {
-		if quarter := max(b.N/4, 1); r.Unchanged > 0 && r.Unchanged%quarter == 0 {
+		if quarter := 4 * r.Unchanged / b.N; quarter > reported {
 			var stats runtime.MemStats
 			runtime.GC()
 			runtime.ReadMemStats(&stats)
-			b.ReportMetric(float64(stats.HeapAlloc)/(1<<20), fmt.Sprintf("MiB-at-%d/4", r.Unchanged/quarter))
+			b.ReportMetric(float64(stats.HeapAlloc)/(1<<20), fmt.Sprintf("MiB-at-%d/4", quarter))
+			reported = quarter
 		}
 	}
 	b.ResetTimer()
 	result, err := m.Run(b.Context())
 	must(err)
-	if err := result.Err(); err != nil || result.Unchanged != b.N {
+	if err := result.Failed.Err(); err != nil || result.Unchanged != b.N {
 		b.Fatalf("%d of %d were unchanged: %v", result.Unchanged, b.N, err)
 	}
 }

@@ -1,8 +1,12 @@
-// Package mirror copies buckets between any two S3 stores.
+// Package mirror moves buckets in from another S3 store. A run is exact, or it fails. Four rules see to that.
 //
-// It walks the two listings of a bucket side by side, so its memory does not grow with the files. For each file it remembers
-// how both listings showed it when the two were last known to be equal. A file that both still show in that way is not looked at.
-// So a store's dates are only ever compared with that store's own.
+// A listing ends only when its store says so, and its order means nothing. Each listed file is accounted for:
+// it is copied, found equal, named as failed, or absent from a second whole listing (job.go).
 //
-// A file of several parts is copied in the same parts, which keeps its ETag. A write is conditional only in a restore.
+// No copy appears before its bytes are proven, by the source's ETag or else by a second reading (proof.go).
+//
+// The mirror changes only what it has written itself. Its state has the version of each copy, and the destination
+// checks that version as it commits. Out of Baton the mirror only adds (rights.go).
+//
+// A restore replaces nothing, and fills only buckets that have refused every delete (restore.go).
 package mirror

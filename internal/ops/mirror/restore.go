@@ -2,107 +2,106 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net/http"
-	"strconv"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
 )
 
-var errMayBeDeleted = fmt.Errorf("%w: it may have been deleted since an earlier run: to bring it back add --accept-revival", errKept)
+var (
+	errMayBeDeleted = kept("it may have been deleted since an earlier run: to bring it back add --accept-revival")
+	errMayBeLost    = kept("it has gone since an earlier run, by a delete or because the destination has gone back: " +
+		"to bring it back give a new --state, or do without it by --accept-loss")
+	errMayBeOlder = kept("the destination has been salvaged, and its version differs from the vault's: " +
+		"delete it there and run again, or let it stand with --accept-loss")
+)
 
-var errMayBeLost = fmt.Errorf("%w: it has gone since an earlier run, by a delete or because the destination has gone back: "+
-	"to bring it back give a new --state, or do without it by --accept-loss", errKept)
-
-// isRestored reports whether an earlier run has dealt with the file for good. If it is absent, that must be by a delete.
-// A bucket that refuses deletes has had none, and a cluster that goes back to before a file of its restore refuses them again.
-// A bucket that was in use gives no such sign.
-func (b *job) isRestored(p pair, known *note) bool {
-	return b.hasNoted(known) && (p.to.exists() || !b.guarded && !known.InUse)
-}
-
-func (b *job) hasNoted(known *note) bool {
-	return known != nil && known.Restored && known.Salvaged == b.toSalvaged
+// restoredEntry is what the state has of a file once a restore has dealt with it.
+type restoredEntry struct {
+	Done bool
+	// Salvaged is the run's Mirror.salvaged. A later salvage may have undone what the run saw.
+	Salvaged string `json:",omitempty"`
+	// InUse is set if the bucket took deletes, and Other if the restore has left another version in it.
+	InUse bool `json:",omitempty"`
+	Other bool `json:",omitempty"`
 }
 
 // restore writes a file that the destination lacks. It replaces none.
-func (b *job) restore(ctx context.Context, p pair, known *note) (outcome, error) {
-	result, present := unchanged, p.to.exists()
-	done := note{Source: b.source, Salvaged: b.toSalvaged, Restored: true}
-	if !present && !b.guarded && b.hasNoted(known) && !known.Older {
-		if !b.AcceptLoss {
-			return gone, errMayBeLost
-		}
-		return unchanged, b.memory.remember(b.place, p.key, done)
+func (j *job) restore(ctx context.Context, file api.File, p pair) (outcome, error) {
+	known, err := j.state.restored().get(pathOf(file))
+	if err != nil {
+		return uncounted, err
 	}
-	done.InUse = b.AcceptRevival && !b.guarded
-	if !present {
-		if mayBeDeleted := b.ended || !b.guarded && known != nil && known.Restored; mayBeDeleted && !b.AcceptRevival {
-			return gone, errMayBeDeleted
-		}
-		source, err := b.fill(ctx, p)
-		switch {
-		case hasCode(err, extension.RestoreEndedCode):
-			return gone, errMayBeDeleted
-		case statusOf(err) == http.StatusPreconditionFailed:
-			present = true
-		case err != nil || !source.exists():
-			return gone, err
-		default:
-			result = copied
-		}
+	done := known.Done && known.Salvaged == j.salvaged
+	o, entry := unchanged, restoredEntry{Done: true, Salvaged: j.salvaged, InUse: j.AcceptRevival && !j.guarded}
+	switch {
+	case p.To.Exists() && done:
+		return unchanged, nil
+	case p.To.Exists():
+		entry.Other = !p.From.HasBytesOf(p.To)
+		err = j.checkNotUndone(ctx, file)
+	case j.guarded:
+		o, err = j.fill(ctx, file, p.From, true)
+	case done && !known.InUse:
+		// A user has deleted it. A cluster that had gone back to before the file would refuse deletes again.
+		return unchanged, nil
+	case done && !known.Other && !j.AcceptLoss:
+		err = errMayBeLost
+	case done && !known.Other:
+		entry.InUse = false
+	case !j.AcceptRevival:
+		err = errMayBeDeleted
+	default:
+		o, err = j.fill(ctx, file, p.From, false)
 	}
-	if present && !b.AcceptLoss {
-		older, err := b.checkNotUndone(ctx, p.key)
-		if err != nil {
-			return gone, err
-		}
-		done.Older = older
+	if err != nil {
+		return uncounted, err
 	}
-	return result, b.memory.remember(b.place, p.key, done)
+	return o, j.state.restored().set(pathOf(file), entry)
 }
 
-// fill has the destination check that the bucket still refuses deletes, since another run may have ended its restore.
-func (b *job) fill(ctx context.Context, p pair) (source version, err error) {
-	plain := transfer{bucket: b.bucket, key: p.key, ifNoneMatch: aws.String("*")}
-	if b.guarded {
-		t, options := plain, b.inThisBucket(extension.RestoreFill)
-		t.forParts, t.forCommit = options, options
-		source, _, err = b.copy(ctx, t, p.from.ETag)
-		if !b.AcceptRevival || !hasCode(err, extension.RestoreEndedCode) {
-			return source, err
-		}
+// fill has the destination check that a guarded bucket still refuses deletes, since another run may have ended that.
+func (j *job) fill(ctx context.Context, file api.File, listed remote.Look, guarded bool) (outcome, error) {
+	t := transfer{Mirror: j.Mirror, write: writeOf(file), expected: listed}
+	t.write.IfAbsent = true
+	if guarded {
+		t.write.Query = j.target().Filling()
 	}
-	source, _, err = b.copy(ctx, plain, p.from.ETag)
-	return source, err
+	after, err := t.run(ctx)
+	switch ended := remote.HasCode(err, extension.RestoreEndedCode); {
+	case ended && guarded && j.AcceptRevival:
+		return j.fill(ctx, file, listed, false)
+	case ended:
+		return uncounted, errMayBeDeleted
+	case isOvertaken(err), errors.Is(err, errNotShown) && after.Exists(): // a user has saved it meanwhile
+		return unchanged, nil
+	}
+	return copied, err
 }
 
-// inThisBucket gives a call a step of the restore, which holds for no later bucket of the name.
-func (b *job) inThisBucket(step string) []func(*s3.Options) {
-	return []func(*s3.Options){restoreStep(step), withParam(extension.BornParam, strconv.FormatInt(int64(b.born), 10))}
-}
+func (j *job) target() remote.Bucket { return remote.Bucket{Name: j.bucket, Born: j.born} }
 
-// endRestore lets the bucket take deletes, once no file is left that a later run would write.
-func (b *job) endRestore(ctx context.Context) error {
-	b.pending.Wait()
-	if b.failed.Load() && !b.AcceptLoss {
-		return nil
-	}
-	if err := b.To.createBucket(ctx, b.bucket, b.inThisBucket(extension.RestoreEnd)...); err != nil {
+// endRestore lets the bucket take deletes.
+func (j *job) endRestore(ctx context.Context) error {
+	if err := j.To.EndRestore(ctx, j.target()); err != nil {
 		return fmt.Errorf("ending its restore: %w", err)
 	}
 	return nil
 }
 
-// checkNotUndone reports whether the destination's file may be older than the backup's, and fails if a salvage may have made it so.
-func (b *job) checkNotUndone(ctx context.Context, key string) (older bool, _ error) {
-	older, undone, err := b.mayBeUndone(ctx, b.To, b.From, key)
-	if !undone {
-		return older, err
+// checkNotUndone fails if a salvage may have put the destination's file back. Only the operator can tell.
+func (j *job) checkNotUndone(ctx context.Context, file api.File) error {
+	if j.salvaged == "" || j.guarded || j.AcceptLoss {
+		return nil
 	}
-	return true, fmt.Errorf("%w: the destination has been salvaged, and its version may be older than the backup's: "+
-		"delete it there and run again, or let it stand with --accept-loss", errKept)
+	original, present, err := j.headBoth(ctx, file)
+	if err != nil {
+		return err
+	}
+	if equal, err := j.areEqual(ctx, file, original, present); err != nil || equal {
+		return err
+	}
+	return errMayBeOlder
 }

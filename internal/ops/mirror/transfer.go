@@ -1,252 +1,214 @@
 package mirror
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"crypto/md5"
-	"encoding/base64"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"net/http"
-	"os"
-	"regexp"
-	"slices"
-	"strconv"
 	"strings"
-	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"baton.example/baton/internal/ops/remote"
 )
 
-const (
-	// inMemory is the size up to which a part waits in memory. A larger one waits in the state's directory.
-	inMemory = 4 << 20
-	// largestPart is S3's limit.
-	largestPart = 5 << 30
+// tries bounds the transfers of a file that keeps changing, or arrives damaged.
+const tries = 6
+
+var (
+	// errAgain marks what another transfer may mend, and no retry of one call.
+	errAgain = errors.New("the transfer failed")
+
+	errDamaged = fmt.Errorf("%w: the source's bytes do not match its ETag: "+
+		"if that store's ETags only look like MD5s, add --opaque-etags", errAgain)
+	errUnsteady = fmt.Errorf("%w: two readings of the source's file differ", errAgain)
+	errSize     = fmt.Errorf("%w: the source's bytes do not match its size", errAgain)
+	errUnread   = errors.New("the copy cannot be read back")
+	errNotShown = errors.New("the destination has taken the copy, and does not show it under this key")
 )
 
-// errAgain marks what another try may mend, and the SDK cannot retry.
-var errAgain = errors.New("the transfer failed")
-
-var md5ETag = regexp.MustCompile(`^[0-9a-f]{32}(-[0-9]+)?$`)
-
-// transfer copies one version of one file. Nothing appears at the destination unless all of it has matched its ETag.
+// transfer copies one file as one GET finds it. Nothing appears at the destination before all of it is proven.
 type transfer struct {
 	*Mirror
-	bucket, key string
-	// ifMatch and ifNoneMatch are conditions on the destination's file.
-	ifMatch, ifNoneMatch *string
-	// forParts is for the calls that begin an upload and send its parts, and forCommit for the one that makes the file appear.
-	forParts, forCommit []func(*s3.Options)
-	// mayCommit, when set, is asked once all of the source's file has been read. It gets the ETag and the size that S3 would give the copy.
-	mayCommit func(context.Context, look) error
+	// write gets the source's headers, unless it has its own.
+	write remote.Write
+	// replaces is the destination's file beforehand.
+	replaces stamp
+	// expected is how the source has last shown the file. If onlyExpected is set, no other version will do.
+	expected     remote.Look
+	onlyExpected bool
+	// beforeCommit, when set, is called before the call that makes the file appear.
+	beforeCommit func(content) error
 
-	source version
+	original remote.File
+	// sent is zero until that call.
+	sent  content
+	spool spool
 }
 
-// part is some of a file, or all of it. Its MD5 was taken before it could rest on a disk, and the destination checks that.
-type part struct {
-	io.ReadSeeker
-	size     int64
-	md5      []byte
-	checksum http.Header
-	file     *os.File
-	numbered bool // the store has said that this is one of several
+// run returns the destination's file afterwards, if it has tried to commit.
+func (t *transfer) run(ctx context.Context) (remote.File, error) {
+	t.spool.dir = t.State
+	defer t.spool.close()
+	err := t.try(ctx)
+	for try := 1; try < tries && mayMend(err); try++ {
+		err = t.try(ctx)
+	}
+	if !t.sent.Exists() {
+		return remote.File{}, err
+	}
+	after, headErr := t.To.Head(ctx, t.write.Bucket, t.write.Key)
+	switch {
+	case headErr != nil:
+		return after, fmt.Errorf("%w, and %w", cmp.Or(err, headErr), errUnread)
+	case t.sent.isIn(after) && stampOf(after) != t.replaces:
+		return after, nil // also if an answer was lost, and the retry has failed its condition
+	case err != nil:
+		return after, err
+	case !t.sent.HasBytesOf(after.Look):
+		return after, errNotShown
+	}
+	return after, fmt.Errorf("the destination has not kept the header %s", difference(t.sent.Header, after))
 }
 
-func (p *part) close() {
-	if p.file != nil {
-		_ = p.file.Close() // it has no name, and nobody reads it again
-	}
+func mayMend(err error) bool {
+	return errors.Is(err, errAgain) || errors.Is(err, remote.ErrChanged) || remote.HasCode(err, "BadDigest")
 }
 
-func (p *part) contentMD5() *string { return aws.String(base64.StdEncoding.EncodeToString(p.md5)) }
-
-// run copies the version that has this ETag, and returns the ETag of the copy.
-func (t *transfer) run(ctx context.Context, etag string) (string, error) {
-	if err := t.keepUp(ctx); err != nil {
-		return "", err
+func (t *transfer) try(ctx context.Context) error {
+	t.sent = content{}
+	download, err := t.From.Get(ctx, remote.Read{Bucket: t.write.Bucket, Key: t.write.Key, Checksum: true})
+	if remote.StatusOf(err) == http.StatusNotFound {
+		return errVanished
+	} else if err != nil {
+		return fmt.Errorf("reading: %w", err)
 	}
-	_, suffix, _ := strings.Cut(etag, "-")
-	var number *int32
-	if md5ETag.MatchString(etag) && suffix != "" {
-		number = aws.Int32(1)
+	defer download.Close()
+	if err := t.identify(ctx, download.File); err != nil {
+		return err
 	}
-	first, err := t.fetch(ctx, etag, number)
+	parts, err := t.layoutOf(ctx, t.original.Look, http.MethodHead)
 	if err != nil {
-		return "", err
+		return err
 	}
-	defer first.close()
-	// A store that does not know parts by number has sent the whole file.
-	if parts, _ := strconv.Atoi(suffix); number != nil && (first.size < t.source.Size || parts == 1 || first.numbered) {
-		return t.putParts(ctx, first, int32(parts))
+	w, tagger, hash := t.write, remote.NewETagger(parts.sizes), sha256.New()
+	if w.Header == nil {
+		w.Header = storedHeaders(t.original)
 	}
-	sent := look{ETag: fmt.Sprintf("%x", first.md5), Size: first.size}
-	if number == nil {
-		err = t.verify(sent)
+	body := io.TeeReader(download, io.MultiWriter(tagger, hash))
+	mayCommit := func(etag string) error {
+		if extra, _ := io.CopyN(io.Discard, download, 1); extra > 0 {
+			return errSize
+		}
+		if err := t.prove(ctx, parts, tagger.ETag(), digest(hash.Sum(nil))); err != nil {
+			return err
+		}
+		return t.announce(content{remote.Look{ETag: etag, Size: t.original.Size}, w.Header})
 	}
-	if err != nil {
-		return "", err
+	if sizes := parts.toSend(t.original.Size); sizes != nil {
+		return t.putParts(ctx, w, body, sizes, mayCommit)
 	}
-	if err := t.checkCommit(ctx, sent); err != nil {
-		return "", err
-	}
-	put, err := t.To.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &t.bucket, Key: &t.key, Body: first, ContentLength: &first.size, ContentMD5: first.contentMD5(), IfMatch: t.ifMatch, IfNoneMatch: t.ifNoneMatch,
-	}, append(slices.Clip(t.forCommit), sending(t.source.headers), sending(first.checksum))...)
-	if err != nil {
-		return "", fmt.Errorf("writing: %w", err)
-	}
-	return strings.Trim(aws.ToString(put.ETag), `"`), nil
+	return t.putWhole(ctx, w, body, mayCommit)
 }
 
-func (t *transfer) checkCommit(ctx context.Context, sent look) error {
-	if t.mayCommit == nil {
-		return nil
+// identify sets t.original. An answer may lack its length, or have been cut short by something that mended the length.
+func (t *transfer) identify(ctx context.Context, got remote.File) error {
+	if got.Size < 0 || got.ETag == t.expected.ETag && got.Size != t.expected.Size {
+		shown, err := t.From.Head(ctx, t.write.Bucket, t.write.Key)
+		switch {
+		case err != nil:
+			return fmt.Errorf("reading: %w", err)
+		case !shown.Exists() || shown.ETag != got.ETag:
+			return remote.ErrChanged
+		case shown.Size < 0 || got.Size >= 0 && got.Size != shown.Size:
+			return errSize
+		}
+		got.Size = shown.Size
 	}
-	return t.mayCommit(ctx, sent)
-}
-
-func (t *transfer) verify(read look) error {
-	if read.Size != t.source.Size || read.ETag != t.source.ETag && md5ETag.MatchString(t.source.ETag) && !t.source.encrypted {
-		return fmt.Errorf("%w: the source's bytes do not match its size or ETag", errAgain)
+	switch {
+	case got.ETag == "" && t.expected.ETag != "":
+		return fmt.Errorf("%w: the source's answer has no ETag, so it may not be the file", errAgain)
+	case t.onlyExpected && !got.HasBytesOf(t.expected):
+		return errors.New("the source has another version than the one that is lost: copy it yourself if you want it")
 	}
+	t.original = got
 	return nil
 }
 
-// fetch reads a part, or with no number the whole file.
-func (t *transfer) fetch(ctx context.Context, etag string, number *int32) (*part, error) {
-	in := &s3.GetObjectInput{Bucket: &t.bucket, Key: &t.key, PartNumber: number}
-	answer, err := t.From.GetObject(ctx, in, sending(http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}))
-	if statusOf(err) == http.StatusNotFound || statusOf(err) == http.StatusRequestedRangeNotSatisfiable {
-		return nil, fmt.Errorf("%w: the file has changed meanwhile", errAgain)
-	} else if err != nil {
-		return nil, fmt.Errorf("reading: %w", err)
-	}
-	defer answer.Body.Close()
-	headers := rawHeaders(answer.ResultMetadata)
-	read := versionOf(headers)
-	if read.ETag != etag {
-		return nil, fmt.Errorf("%w: the file has changed meanwhile", errAgain)
-	}
-	if !t.source.exists() {
-		t.source = read
-	}
-	p := &part{size: aws.ToInt64(answer.ContentLength), checksum: http.Header{}, numbered: answer.PartsCount != nil}
-	for name, values := range headers {
-		if strings.HasPrefix(name, "X-Amz-Checksum-") && name != "X-Amz-Checksum-Type" && number == nil {
-			p.checksum[name] = values
+func broken(err error) error { return fmt.Errorf("%w: %w", errAgain, err) }
+
+func (t *transfer) announce(sending content) error {
+	if t.beforeCommit != nil {
+		if err := t.beforeCommit(sending); err != nil {
+			return err
 		}
 	}
-	if p.size > largestPart {
-		return nil, errors.New("it is over 5 GiB, and the source does not send it in parts")
-	}
-	digest := md5.New()
-	if err := p.fill(io.TeeReader(answer.Body, digest), t.State); err != nil {
-		p.close()
-		return nil, fmt.Errorf("%w: %w", errAgain, err)
-	}
-	p.md5 = digest.Sum(nil)
-	return p, nil
+	t.sent = sending
+	return nil
 }
 
-func (p *part) fill(body io.Reader, dir string) (err error) {
-	if p.size <= inMemory {
-		data := make([]byte, p.size)
-		p.ReadSeeker = bytes.NewReader(data)
-		_, err = io.ReadFull(body, data)
-		return err
-	}
-	if p.file, err = os.CreateTemp(dir, "part"); err != nil {
-		return err
-	}
-	if err := os.Remove(p.file.Name()); err != nil {
-		return err
-	}
-	p.ReadSeeker = io.NewSectionReader(p.file, 0, p.size)
-	_, err = io.CopyN(p.file, body, p.size)
-	return err
-}
-
-func (t *transfer) putParts(ctx context.Context, first *part, count int32) (etag string, err error) {
-	options := append(slices.Clip(t.forParts), sending(t.source.headers))
-	created, err := t.To.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &t.bucket, Key: &t.key}, options...)
-	if err != nil {
-		return "", fmt.Errorf("writing: %w", err)
-	}
-	u := &upload{transfer: t, id: created.UploadId, digests: md5.New()}
-	defer func() {
-		if err != nil {
-			u.abort(ctx)
-		}
-	}()
-	if err := u.send(ctx, first); err != nil {
-		return "", err
-	}
-	for number := int32(2); number <= count; number++ {
-		next, err := u.fetchNext(ctx, number)
-		if err != nil {
-			return "", err
-		}
-		err = u.send(ctx, next)
-		next.close()
-		if err != nil {
-			return "", err
-		}
-	}
-	sent := look{ETag: fmt.Sprintf("%x-%d", u.digests.Sum(nil), count), Size: u.size}
-	if err := t.verify(sent); err != nil {
-		return "", err
-	}
-	if err := t.checkCommit(ctx, sent); err != nil {
-		return "", err
-	}
-	completed, err := t.To.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-		Bucket: &t.bucket, Key: &t.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts}, IfMatch: t.ifMatch, IfNoneMatch: t.ifNoneMatch,
-	}, t.forCommit...)
-	if err != nil {
-		return "", fmt.Errorf("writing: %w", err)
-	}
-	return strings.Trim(aws.ToString(completed.ETag), `"`), nil
-}
-
-// upload is a multipart upload at the destination.
-type upload struct {
-	*transfer
-	id      *string
-	parts   []types.CompletedPart
-	digests hash.Hash // of the parts' MD5s
-	size    int64
-}
-
-// fetchNext does not ask for an empty last part, of which a store can send no range.
-func (u *upload) fetchNext(ctx context.Context, number int32) (*part, error) {
-	if u.size == u.source.Size {
-		return &part{ReadSeeker: bytes.NewReader(nil), md5: md5.New().Sum(nil)}, nil
-	}
-	return u.fetch(ctx, u.source.ETag, &number)
-}
-
-func (u *upload) send(ctx context.Context, p *part) error {
-	number := int32(len(u.parts) + 1)
-	sent, err := u.To.UploadPart(ctx, &s3.UploadPartInput{
-		Bucket: &u.bucket, Key: &u.key, UploadId: u.id, PartNumber: &number, Body: p, ContentLength: &p.size, ContentMD5: p.contentMD5(),
-	}, u.forParts...)
+// committed takes the answer to the call that makes the file appear. Another store than Baton may give any ETag.
+func (t *transfer) committed(etag string, err error) error {
 	if err != nil {
 		return fmt.Errorf("writing: %w", err)
 	}
-	u.parts, u.size = append(u.parts, types.CompletedPart{PartNumber: &number, ETag: sent.ETag}), u.size+p.size
-	u.digests.Write(p.md5)
+	t.sent.ETag = cmp.Or(etag, t.sent.ETag)
 	return nil
 }
 
-// abort is tried after an interruption too. If it fails, the upload stays until the store expires it.
-func (u *upload) abort(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
-	defer cancel()
-	_, _ = u.To.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &u.bucket, Key: &u.key, UploadId: u.id})
+func (t *transfer) putWhole(ctx context.Context, w remote.Write, body io.Reader, mayCommit func(string) error) error {
+	p, err := t.spool.next(body, t.original.Size)
+	if err != nil {
+		return broken(err)
+	}
+	if err := mayCommit(hex.EncodeToString(p.md5)); err != nil {
+		return err
+	}
+	digests := p.digests()
+	if name, sum := wholeChecksum(t.original); name != "" {
+		digests.Set(name, sum)
+	}
+	return t.committed(t.To.Put(ctx, w, p.body, digests))
+}
+
+// wholeChecksum returns one checksum of all the file's bytes, if it has any. One that is made of its parts' is none.
+func wholeChecksum(f remote.File) (name, sum string) {
+	for name, values := range f.Headers(remote.IsChecksum) {
+		ofParts := strings.Contains(values[0], "-") || f.Header.Get("X-Amz-Checksum-Type") == "COMPOSITE"
+		if values[0] != "" && !ofParts && name != "X-Amz-Checksum-Algorithm" {
+			return name, values[0]
+		}
+	}
+	return "", ""
+}
+
+func (t *transfer) putParts(
+	ctx context.Context, w remote.Write, body io.Reader, sizes []int64, mayCommit func(string) error,
+) (err error) {
+	upload, err := t.To.Begin(ctx, w)
+	if err != nil {
+		return fmt.Errorf("writing: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			upload.Abort(ctx)
+		}
+	}()
+	var sums []byte
+	for _, size := range sizes {
+		p, err := t.spool.next(body, size)
+		if err != nil {
+			return broken(err)
+		}
+		if err := upload.Send(ctx, p.body, p.digests()); err != nil {
+			return fmt.Errorf("writing: %w", err)
+		}
+		sums = append(sums, p.md5...)
+	}
+	if err := mayCommit(remote.ETagOfParts(sums)); err != nil {
+		return err
+	}
+	return t.committed(upload.Complete(ctx))
 }

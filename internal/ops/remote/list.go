@@ -63,6 +63,16 @@ func (p *listPage) check() error {
 	return nil
 }
 
+// mayBeEncoded reports whether the page does not say that its keys are encoded, and has one for which that matters.
+func (p *listPage) mayBeEncoded() bool {
+	for _, file := range p.Contents {
+		if p.EncodingType != "url" && strings.ContainsAny(file.Key, "%+") {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *listPage) files() (_ []Listed, err error) {
 	files := make([]Listed, len(p.Contents))
 	for i, file := range p.Contents {
@@ -104,6 +114,10 @@ func (s *Store) page(ctx context.Context, bucket string, query url.Values) (_ []
 	page, _, err := fetch[listPage](ctx, s, Call{Method: http.MethodGet, Bucket: bucket, Query: query})
 	if err != nil {
 		return nil, "", err
+	}
+	if query.Has("encoding-type") && page.mayBeEncoded() {
+		query.Del("encoding-type") // for the later pages too
+		return s.page(ctx, bucket, query)
 	}
 	files, err := page.files()
 	switch {

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"baton.example/baton/client/shared/extension"
 )
 
 // abortWait bounds the attempt to take back an upload.
@@ -24,6 +26,8 @@ type Write struct {
 	// IfAbsent, and IfETag without quotes, are conditions on the file that the write would replace.
 	IfAbsent bool
 	IfETag   string
+	// IfVersion narrows IfETag to one write of those bytes. Only Baton heeds it.
+	IfVersion string
 	// Query goes with each of the write's calls.
 	Query url.Values
 }
@@ -40,6 +44,9 @@ func (w Write) committing(others ...http.Header) http.Header {
 	if w.IfETag != "" {
 		header.Set("If-Match", `"`+w.IfETag+`"`)
 	}
+	if w.IfVersion != "" {
+		header.Set(extension.IfVersionHeader, w.IfVersion)
+	}
 	return header
 }
 
@@ -51,7 +58,13 @@ func (s *Store) Put(ctx context.Context, w Write, body Payload, digests http.Hea
 
 // Delete succeeds if the file is absent already.
 func (s *Store) Delete(ctx context.Context, bucket, key string) error {
-	if _, err := s.Ask(ctx, Call{Method: http.MethodDelete, Bucket: bucket, Key: key}); !HasCode(err, "NoSuchKey") {
+	return s.DeleteIf(ctx, Write{Bucket: bucket, Key: key})
+}
+
+// DeleteIf is Delete under the conditions of a write.
+func (s *Store) DeleteIf(ctx context.Context, w Write) error {
+	c := Call{Method: http.MethodDelete, Bucket: w.Bucket, Key: w.Key, Header: w.committing()}
+	if _, err := s.Ask(ctx, c); !HasCode(err, "NoSuchKey") {
 		return err
 	}
 	return nil

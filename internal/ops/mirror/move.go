@@ -1,0 +1,137 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+)
+
+var (
+	errHiddenCopy     = errors.New("the destination has this file, and has left it out of its listing")
+	errHiddenOriginal = errors.New("the source has this file, and has left it out of its listing, which may lack " +
+		"others: to do without those add --accept-loss")
+	errOvertaken = kept("somebody else has changed the destination's file during this run")
+)
+
+func (j *job) rights() rights { return rights{j.AcceptLoss, j.fromBaton} }
+
+// update makes the destination's file equal to the source's.
+func (j *job) update(ctx context.Context, file api.File, p pair) (outcome, error) {
+	known, err := j.state.files().get(pathOf(file))
+	switch {
+	case err != nil:
+		return uncounted, err
+	case known.Original == p.From && known.Copy.Look == p.To:
+		return unchanged, nil
+	case !p.To.Exists() && !known.Copy.Exists():
+		return j.write(ctx, file, p.From, known, remote.File{})
+	}
+	original, present, err := j.headBoth(ctx, file)
+	switch {
+	case err != nil:
+		return uncounted, err
+	case !original.Exists():
+		return uncounted, errVanished
+	case present.Exists() && !p.To.Exists() && known.Copy == stampOf(present):
+		return uncounted, errHiddenCopy
+	case known.Original == original.Look && known.Copy == stampOf(present): // a listing spells the look otherwise
+		return unchanged, nil
+	}
+	switch equal, err := j.areEqual(ctx, file, original, present); {
+	case err != nil:
+		return uncounted, err
+	case equal:
+		return unchanged, j.state.files().set(pathOf(file), entryOf(original, present, known.owns(present)))
+	}
+	return j.write(ctx, file, original.Look, known, present)
+}
+
+func entryOf(original, present remote.File, own bool) fileEntry {
+	entry := fileEntry{Copy: stampOf(present), Own: own}
+	if original.Ripe() {
+		entry.Original = original.Look
+	}
+	return entry
+}
+
+// write copies the source's file, which was last seen as expected, in place of present.
+func (j *job) write(
+	ctx context.Context, file api.File, expected remote.Look, known fileEntry, present remote.File,
+) (outcome, error) {
+	entries, path := j.state.files(), pathOf(file)
+	before := fileEntry{Copy: stampOf(present), Own: known.owns(present)}
+	if err := j.rights().toWrite(known, present); err != nil && known.Copy.Exists() {
+		return uncounted, err
+	} else if err != nil { // so that its owner's delete is known later
+		return uncounted, cmp.Or(entries.set(path, before), err)
+	}
+	t := transfer{
+		Mirror: j.Mirror, expected: expected, replaces: before.Copy, write: j.rights().confine(writeOf(file), present),
+		beforeCommit: func(sending content) error {
+			return entries.set(path, fileEntry{Copy: before.Copy, Own: before.Own, Sending: sending})
+		},
+	}
+	after, err := t.run(ctx)
+	switch {
+	case err == nil:
+		return copied, entries.set(path, entryOf(t.original, after, true))
+	case errors.Is(err, errUnread): // the next run finds out
+	case errors.Is(err, errNotShown): // the file has been there, so its absence would be by a delete
+		return uncounted, cmp.Or(entries.set(path, fileEntry{Copy: stamp{Look: t.sent.Look}}), err)
+	case isOvertaken(err):
+		return uncounted, cmp.Or(entries.set(path, fileEntry{Copy: cmp.Or(stampOf(after), before.Copy)}), errOvertaken)
+	case remote.StatusOf(err)/100 == 4: // nothing was stored
+		return uncounted, cmp.Or(entries.set(path, before), err)
+	}
+	return uncounted, err
+}
+
+// remove deletes a file that the source has not listed, once the source has also said that it has none.
+// Without Delete it only asks, since the answer may show that the listing was not whole.
+func (j *job) remove(ctx context.Context, file api.File) (outcome, error) {
+	entries, path := j.state.files(), pathOf(file)
+	known, err := entries.get(path)
+	if err != nil || !j.Delete && !known.Original.Exists() {
+		return uncounted, err
+	}
+	original, present, err := j.headBoth(ctx, file)
+	switch {
+	case err != nil || !present.Exists():
+		return uncounted, err
+	case original.Exists() && original.Look == known.Original && !j.AcceptLoss:
+		return uncounted, errHiddenOriginal
+	case original.Exists():
+		return j.update(ctx, file, pair{From: original.Look, To: present.Look})
+	case !j.Delete:
+		known.Original = remote.Look{} // so that later runs need not ask
+		return uncounted, entries.set(path, known)
+	case j.unfinished:
+		return uncounted, errUnfinished
+	}
+	before := fileEntry{Copy: stampOf(present), Own: known.owns(present)}
+	if err := j.rights().toDestroy(before.Own); err != nil {
+		return uncounted, err
+	}
+	if err := entries.set(path, fileEntry{Copy: before.Copy, Own: before.Own, Deleting: true}); err != nil {
+		return uncounted, err
+	}
+	switch err := j.To.DeleteIf(ctx, j.rights().confine(writeOf(file), present)); {
+	case isOvertaken(err):
+		return uncounted, cmp.Or(entries.set(path, before), errOvertaken)
+	case err != nil:
+		return uncounted, fmt.Errorf("deleting: %w", err)
+	}
+	return deleted, entries.delete(path)
+}
+
+func writeOf(file api.File) remote.Write { return remote.Write{Bucket: file.Bucket, Key: file.Key} }
+
+// isOvertaken reports whether the destination has refused a write for its condition.
+func isOvertaken(err error) bool {
+	return remote.StatusOf(err) == http.StatusPreconditionFailed || remote.HasCode(err, "NoSuchKey")
+}

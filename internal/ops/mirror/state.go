@@ -1,0 +1,116 @@
+package mirror
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+)
+
+// state is what earlier runs have done.
+type state struct {
+	db *pebble.DB
+	// cluster is the destination's id, if that is Baton. What was done in one cluster says nothing about another.
+	cluster string
+}
+
+// fileEntry is what the state has of a file. It is zero if no run has met the file at the destination.
+type fileEntry struct {
+	// Copy is the destination's file as a run last saw it, and Own is set if the mirror has written that.
+	Copy stamp `json:",omitzero"`
+	Own  bool  `json:",omitempty"`
+	// Original is the source's file that Copy equals. It is zero if a later save could have had the same look.
+	Original remote.Look `json:",omitzero"`
+	// Sending or Deleting is synced before the call, so that a run which is cut short still knows its own work.
+	Sending  content `json:",omitzero"`
+	Deleting bool    `json:",omitempty"`
+}
+
+// bucketEntry is what the state has of a bucket. It is zero if no run has met the bucket at the destination.
+type bucketEntry struct {
+	// Source is the Mirror.Source of the last run.
+	Source string
+	// Created is set if a run has created the bucket, and Restored if a restore has begun on it.
+	Met, Created, Restored bool
+}
+
+func openState(dir string) (*state, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	db, err := pebble.Open(filepath.Join(dir, "files"), &pebble.Options{Logger: quiet{pebble.DefaultLogger}})
+	if err != nil {
+		return nil, fmt.Errorf("opening %s, which only one mirror can use at a time: %w", dir, err)
+	}
+	return &state{db: db}, nil
+}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+func (s *state) buckets() table[bucketEntry] {
+	return table[bucketEntry]{s.db, "/buckets/" + s.cluster + "/", pebble.Sync}
+}
+
+func (s *state) files() table[fileEntry] {
+	return table[fileEntry]{s.db, "/files/" + s.cluster + "/", pebble.Sync}
+}
+
+func (s *state) restored() table[restoredEntry] {
+	return table[restoredEntry]{s.db, "/restored/" + s.cluster + "/", pebble.Sync}
+}
+
+func pathOf(file api.File) string { return file.Bucket + "/" + file.Key }
+
+// table is those keys of a database that have a prefix, which ends in a slash.
+type table[V any] struct {
+	db     *pebble.DB
+	prefix string
+	writes *pebble.WriteOptions
+}
+
+// get returns the zero value for an absent key.
+func (t table[V]) get(key string) (value V, _ error) {
+	encoded, closer, err := t.db.Get([]byte(t.prefix + key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return value, nil
+	} else if err != nil {
+		return value, err
+	}
+	defer closer.Close()
+	err = json.Unmarshal(encoded, &value)
+	return value, err
+}
+
+func (t table[V]) set(key string, value V) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return t.db.Set([]byte(t.prefix+key), encoded, t.writes)
+}
+
+func (t table[V]) delete(key string) error { return t.db.Delete([]byte(t.prefix+key), t.writes) }
+
+func (t table[V]) each(visit func(key string, value V) error) error {
+	lower, upper := []byte(t.prefix), []byte(t.prefix)
+	upper[len(upper)-1]++
+	rows, err := t.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+		var value V
+		if err = json.Unmarshal(rows.Value(), &value); err == nil {
+			err = visit(string(rows.Key()[len(t.prefix):]), value)
+		}
+	}
+	return errors.Join(err, rows.Close())
+}
