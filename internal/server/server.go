@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/audit"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/blob/holder"
@@ -19,7 +20,9 @@ import (
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/server/quota"
 	"baton.example/baton/internal/server/reclaim"
+	"baton.example/baton/internal/server/upload"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
@@ -86,6 +89,7 @@ type running struct {
 	owner    *owner.Owner
 	handover *handover.Handover
 	objects  *object.Service
+	uploads  *upload.Service
 	blobs    *blob.Client
 	holder   *holder.Holder
 	coord    *coord.Coordinator
@@ -144,7 +148,11 @@ func (s *Server) Boot() error {
 	if format1.WasUsed(newest.Current()) {
 		layout = format1.Reader{Coord: r.coord, Blobs: r.blobs}.AppendExtents
 	}
-	r.objects = object.New(r.coord, r.blobs, layout)
+	r.objects = object.New(object.Options{
+		Records: r.coord, Blobs: r.blobs, Layout: layout, Gate: access.New(r.coord), Quotas: quota.New(r.coord),
+		FreeParts: func(bucket record.BucketID, u record.Upload) { r.uploads.TidySoon(bucket, u) },
+	})
+	r.uploads = upload.New(r.objects)
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
 		Displace: r.coord.Displace, MarkBodyLost: r.coord.MarkBodyLost, Log: s.Log,
@@ -167,7 +175,7 @@ func (s *Server) Boot() error {
 	r.reclaim = reclaim.New(reclaim.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Feed: feed, Owner: r.owner, Self: self.ID,
 		Confirmed: r.coord.Confirmed, Log: s.Log,
-		Expired: r.objects.Expired, Tidy: r.objects.Tidy,
+		Expired: r.uploads.Expired, Tidy: r.uploads.Tidy,
 	})
 	r.audit = audit.New(audit.Options{Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Store: s.Store, Objects: r.objects, Stranded: r.holder.Stranded})
 	r.register()
@@ -205,6 +213,9 @@ func (s *Server) configChanged(routes []config.RouteID) {
 
 // Objects may be called once Boot has succeeded.
 func (s *Server) Objects() *object.Service { return s.running.Load().objects }
+
+// Uploads may be called once Boot has succeeded.
+func (s *Server) Uploads() *upload.Service { return s.running.Load().uploads }
 
 // Holder may be called once Boot has succeeded.
 func (s *Server) Holder() *holder.Holder { return s.running.Load().holder }

@@ -8,11 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -63,13 +61,12 @@ func TestAServerThatWasReplacedDoesNotCountAmongMostServers(t *testing.T) {
 
 // inZones has a bucket, and servers that take turns among some zones.
 func inZones(t *testing.T, servers, zones int) *sim {
-	w := world.New(1)
-	t.Cleanup(w.Close)
+	w := newWorld(t, 1)
 	s := newSim(w, profile{servers: servers, zones: zones, controls: 1, syncTime: ms, settings: config.DefaultSettings(),
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
 	s.startControlPlane()
 	s.startNodes()
-	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("b") })
+	s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket("b") })
 	return s
 }
 
