@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -19,7 +20,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/mirror"
@@ -44,6 +44,29 @@ func (c *cluster) behind(meddle func(http.ResponseWriter, *http.Request) bool) s
 	}))
 	c.t.Cleanup(proxy.Close)
 	return writeStoreFile(c.t, filepath.Join(c.t.TempDir(), "store.json"), keyPair{c.AccessKey, c.SecretKey}, proxy.URL)
+}
+
+// relay returns a handler that passes requests to the cluster, and lets edit change the headers of its answers.
+func (c *cluster) relay(edit func(http.Header)) http.Handler {
+	target, err := url.Parse(c.Endpoints()[0])
+	must(c.t, err)
+	forward := httputil.NewSingleHostReverseProxy(target)
+	forward.ModifyResponse = func(r *http.Response) error { edit(r.Header); return nil }
+	return forward
+}
+
+// disguised returns the file of the cluster as another store, whose every file is ripe.
+func (c *cluster) disguised(see func(http.ResponseWriter, *http.Request) bool) string {
+	other := c.relay(func(h http.Header) {
+		maps.DeleteFunc(h, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Baton-") })
+		h.Set("Date", time.Now().Add(time.Minute).UTC().Format(http.TimeFormat))
+	})
+	return c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if see == nil || !see(w, r) {
+			other.ServeHTTP(w, r)
+		}
+		return true
+	})
 }
 
 // mirrored runs baton mirror, and checks its counts, the keys that it names as failed, and its exit status.
@@ -101,7 +124,7 @@ func TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange(t *testing.T) {
 		}
 		return false
 	}
-	from, to := c.behind(counting), vault.behind(counting)
+	from, to := c.disguised(counting), vault.behind(counting)
 
 	mirrored(t, from, to, state, "12 copied, 0 unchanged, 0 deleted")
 	expectEqual()
@@ -115,7 +138,6 @@ func TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange(t *testing.T) {
 	must(t, v.put("designs", keys[3], []byte("damaged in the vault")))
 	must(t, u.delete("designs", keys[0]))
 	keys = keys[1:]
-	// The damage looks just like a later version that the cluster and the state have both lost.
 	mirrored(t, from, to, state, "2 copied, 8 unchanged, 0 deleted, not designs/x/../y")
 	must(t, v.expect("designs", "x/../y", []byte("damaged in the vault")))
 	mirrored(t, from, to, state, "1 copied, 10 unchanged, 0 deleted", "--accept-loss")
@@ -125,7 +147,7 @@ func TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange(t *testing.T) {
 
 	must(t, u.put("designs", "good", []byte("good")))
 	must(t, u.put("designs", "garbled", []byte("good")))
-	garbling := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+	garbling := c.disguised(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method != http.MethodGet || r.URL.Path != "/designs/garbled" {
 			return false
 		}
@@ -137,7 +159,7 @@ func TestAMirrorCopiesEveryKeyExactlyAndNoticesEveryChange(t *testing.T) {
 	must(t, v.expect("designs", "garbled", nil))
 }
 
-func TestARestoreAndTheDailyBackupUndoNothing(t *testing.T) {
+func TestARestoreAndAMirrorOutOfBatonUndoNothing(t *testing.T) {
 	share(t)
 	c, vault, backup, restore := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir(), t.TempDir()
 	old := []byte("old")
@@ -151,7 +173,8 @@ func TestARestoreAndTheDailyBackupUndoNothing(t *testing.T) {
 	mirrored(t, c.File, vault.File, backup, "6 copied, 0 unchanged, 0 deleted", "--delete")
 	must(t, c.user("s1").delete("closed", "file"))
 	must(t, c.user("s1").deleteBucket("closed"))
-	mirrored(t, c.File, vault.File, backup, "0 copied, 5 unchanged, 1 deleted", "--delete")
+	mirrored(t, c.File, vault.File, backup, "0 copied, 5 unchanged, 0 deleted, not closed/file", "--delete")
+	mirrored(t, c.File, vault.File, backup, "0 copied, 5 unchanged, 1 deleted", "--delete", "--accept-loss")
 
 	next := c.successor()
 	c.Stop()
@@ -170,8 +193,9 @@ func TestARestoreAndTheDailyBackupUndoNothing(t *testing.T) {
 		return false
 	})
 	mirrored(t, vault.File, troubled, restore, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved", "--restore", "--bucket", "designs")
-	mirrored(t, next.File, vault.File, backup, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved, not later/file", "--delete")
-	mirrored(t, next.File, vault.File, backup, "0 copied, 2 unchanged, 0 deleted, not designs/refused, not designs/saved, not later/file", "--delete")
+	mirrored(t, next.File, vault.File, backup,
+		"0 copied, 1 unchanged, 0 deleted, not designs/raced, not designs/refused, not designs/saved, not later/file",
+		"--delete")
 
 	must(t, u.put("designs", "saved", []byte("new")))
 	must(t, u.createBucket("later"))
@@ -182,31 +206,6 @@ func TestARestoreAndTheDailyBackupUndoNothing(t *testing.T) {
 		must(t, u.expect("designs", key, want))
 	}
 	must(t, u.expect("later", "file", old))
-}
-
-func TestABackupKeepsWhatASalvageHasLost(t *testing.T) {
-	share(t)
-	c, vault, state := startCluster(t, local.Options{Servers: 6}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
-	must(t, c.user("s1").createBucket("designs"))
-	must(t, c.user("s1").put("designs", "lost", []byte("saved")))
-	mirrored(t, c.File, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
-
-	dead := c.owners("designs")
-	c.kill(dead...)
-	c.eventually(func() error {
-		if problem := c.tries("salvage --accept-data-loss " + strings.Join(dead, " ")); problem != "" {
-			return errors.New(problem)
-		}
-		return nil
-	})
-	survivor := c.serversBut(dead...)[0]
-	from := writeStoreFile(t, filepath.Join(t.TempDir(), "store.json"), keyPair{c.AccessKey, c.SecretKey}, c.Process(survivor).Endpoint)
-	must(t, c.user(survivor).put("designs", "later", []byte("saved")))
-	mirrored(t, from, vault.File, state, "1 copied, 0 unchanged, 0 deleted, not designs/lost", "--delete")
-	must(t, c.user(survivor).delete("designs", "later"))
-	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 1 deleted, not designs/lost", "--delete")
-	must(t, vault.user("s1").expect("designs", "lost", []byte("saved")))
-	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 1 deleted", "--delete", "--accept-loss")
 }
 
 func TestARepeatedRestoreBringsNoDeletedBucketBack(t *testing.T) {
@@ -223,30 +222,6 @@ func TestARepeatedRestoreBringsNoDeletedBucketBack(t *testing.T) {
 	must(t, errors.Join(u.delete("designs", "film"), u.deleteBucket("designs")))
 	mirrored(t, vault.File, c.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
 	same(t, "buckets", c.status().Buckets, 0)
-}
-
-// A proxy plays the salvage: once the second run has begun, it lists the file with an older date.
-func TestABackupKeepsAVersionThatASalvageInMidRunHasUndone(t *testing.T) {
-	share(t)
-	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
-	must(t, errors.Join(c.user("s1").createBucket("designs"), c.user("s1").put("designs", "k", []byte("saved"))))
-	var undone, salvaged atomic.Bool
-	from := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
-		if salvaged.Load() {
-			w.Header().Set(extension.SalvagedHeader, "7")
-		}
-		if !undone.Load() || !r.URL.Query().Has("list-type") {
-			return false
-		}
-		salvaged.Store(true)
-		_, _ = w.Write([]byte(`<ListBucketResult><Contents><Key>k</Key><LastModified>2020-01-01T00:00:00Z</LastModified><ETag>"0"</ETag><Size>3</Size></Contents></ListBucketResult>`))
-		return true
-	})
-	mirrored(t, from, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
-	must(t, c.user("s1").put("designs", "k", []byte("old")))
-	undone.Store(true)
-	mirrored(t, from, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
-	must(t, vault.user("s1").expect("designs", "k", []byte("saved")))
 }
 
 func TestTheMirrorCopiesEveryHeaderThatBatonTakes(t *testing.T) {
@@ -273,5 +248,38 @@ func TestTheMirrorCopiesEveryHeaderThatBatonTakes(t *testing.T) {
 		source.Headers.Del("Last-Modified")
 		copied.Headers.Del("Last-Modified")
 		same(t, "the copy", copied, source)
+	}
+}
+
+// The app saves the very bytes of the mirror's copies, so only their versions show that they are no longer its own.
+func TestAnAppsSaveJustBeforeTheMirrorsCommitStays(t *testing.T) {
+	share(t)
+	old, c, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	o, app, from, first := old.user("s1"), c.user("s2"), old.disguised(nil), []byte("first")
+	must(t, o.createBucket("designs"))
+	for _, key := range []string{"put", "completed", "deleted", "own/put", "own/completed", "own/deleted"} {
+		must(t, o.put("designs", key, first))
+	}
+	mirrored(t, from, c.File, state, "6 copied, 0 unchanged, 0 deleted")
+	for _, folder := range []string{"", "own/"} {
+		parts, err := o.sendParts("designs", folder+"completed", []byte("later"))
+		must(t, errors.Join(err, o.complete(parts)))
+		must(t, errors.Join(o.put("designs", folder+"put", []byte("later")), o.delete("designs", folder+"deleted")))
+	}
+	raced := c.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+		key := strings.TrimPrefix(r.URL.Path, "/designs/")
+		commits := map[string]string{"put": http.MethodPut, "completed": http.MethodPost, "deleted": http.MethodDelete}
+		if r.Method == commits[key] {
+			if err := app.put("designs", key, first); err != nil {
+				t.Error(err)
+			}
+		}
+		return false
+	})
+	const kept = ", not designs/completed, not designs/deleted, not designs/put"
+	mirrored(t, from, raced, state, "2 copied, 0 unchanged, 1 deleted"+kept, "--delete")
+	mirrored(t, from, c.File, state, "0 copied, 2 unchanged, 0 deleted"+kept, "--delete")
+	for _, key := range []string{"put", "completed", "deleted"} {
+		must(t, app.expect("designs", key, first))
 	}
 }

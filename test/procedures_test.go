@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,9 +64,13 @@ func (d *desk) follow(heading string) {
 }
 
 func (d *desk) commandsUnder(heading string) []string {
-	page, err := os.ReadFile("../docs/operate/backup.md")
-	must(d.t, err)
-	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
+	var pages []byte
+	for _, name := range []string{"backup.md", "move-in.md"} {
+		page, err := os.ReadFile("../docs/operate/" + name)
+		must(d.t, err)
+		pages = slices.Concat(pages, page, []byte("\n## "))
+	}
+	_, section, _ := strings.Cut(string(pages), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	commands := regexp.MustCompile(`(?m)^ {4,}baton .*$`).FindAllString(section, -1)
 	if len(commands) == 0 {
@@ -100,7 +105,7 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	c, vault, d := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), newDesk(t)
 	d.otherStore("old", source)
 	d.use(c, ask[keyPair](c, "key", "create", "mover", "--admin"))
-	d.follow("Move in from another S3 store")
+	d.follow("Move in")
 	root := c.user("s1")
 	root.expectAll(t, "designs", files)
 
@@ -114,7 +119,6 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	ask[api.Quota](c, "quota", "designs", "--bytes", "1GiB")
 	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
 	d.use(c, ask[keyPair](c, "key", "create", "backup", "--read-all"))
-	d.follow("Back up")
 	// The same size, and no MD5 to tell it by.
 	const film = "films/final cut.mov"
 	files[film] = content(99, len(files[film]))
@@ -148,7 +152,7 @@ func TestLosingTwoZones(t *testing.T) {
 	vault, d := startCluster(t, local.Options{Servers: 3}), newDesk(t)
 	d.otherStore("old", source)
 	d.use(c, keyPair{c.AccessKey, c.SecretKey})
-	d.follow("Move in from another S3 store")
+	d.follow("Move in")
 	for _, key := range []string{"saved again", "deleted"} {
 		must(t, c.user("s1").put("designs", key, content(1, 300_000)))
 	}

@@ -12,7 +12,7 @@ func quickTests() []string {
 	return []string{
 		"TestMultipartCalls", "TestKeyCommands", "TestOneServersDomainHoldsOnAll", "TestSpecimensStillOpen", "TestRotIsNeverServed",
 		"TestOneCopyIsNeverEnough", "TestALostDiskDoesNotOutvoteTheLastCopy", "TestDrainedServersCanBeDestroyed",
-		"TestARestoreAndTheDailyBackupUndoNothing", "TestUpOutlivesAChildAndReopensItsCluster",
+		"TestARestoreAndAMirrorOutOfBatonUndoNothing", "TestUpOutlivesAChildAndReopensItsCluster",
 	}
 }
 

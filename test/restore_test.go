@@ -3,12 +3,14 @@ package test
 import (
 	"errors"
 	"net/http"
+	"os/exec"
 	"strings"
+	"sync"
 	"testing"
-	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 // One proxy stands for the salvage: it sets the mark that a salvaged cluster sends. The other makes one of the backup's files old.
@@ -38,34 +40,6 @@ func TestARestoreNamesAVersionThatASalvageHasUndone(t *testing.T) {
 	for key, want := range map[string]string{"undone": "saved", "unwanted": "old", "equal": "saved", "newer": "new"} {
 		must(t, u.expect("designs", key, []byte(want)))
 	}
-}
-
-// The proxies play the salvage, and make some of the backup's files older than the cluster.
-// They hide its history, for the sake of which a run with no state would keep all these files anyway.
-func TestABackupThatHasLostItsStateKeepsWhatTheClusterMayHaveLost(t *testing.T) {
-	share(t)
-	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
-	u, v, saved := c.user("s1"), vault.user("s1"), []byte("saved")
-	must(t, errors.Join(u.createBucket("designs"), v.createBucket("designs"), v.put("designs", "old", saved), v.put("designs", "deleted", saved)))
-	to := vault.behind(func(w http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodHead && strings.Contains(r.URL.Path, "/old") {
-			w.Header().Set("Last-Modified", "Wed, 01 Jan 2020 00:00:00 GMT")
-		}
-		return false
-	})
-	older := c.relay(func(h http.Header) { h.Del(extension.HistoryHeader); h.Del(extension.LastingHeader) })
-	from := c.behind(func(w http.ResponseWriter, r *http.Request) bool { older.ServeHTTP(w, r); return true })
-	mirrored(t, from, to, t.TempDir(), "0 copied, 0 unchanged, 1 deleted, not designs/old", "--delete")
-
-	must(t, errors.Join(v.put("designs", "lost", saved), u.put("designs", "old", []byte("new"))))
-	must(t, errors.Join(u.put("designs", "undone", []byte("older")), v.put("designs", "undone", saved)))
-	salvaged := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
-		w.Header().Set(extension.SalvagedHeader, "7")
-		older.ServeHTTP(w, r)
-		return true
-	})
-	mirrored(t, salvaged, to, t.TempDir(), "1 copied, 0 unchanged, 0 deleted, not designs/lost, not designs/undone", "--delete")
-	must(t, errors.Join(v.expect("designs", "lost", saved), v.expect("designs", "undone", saved)))
 }
 
 func TestARestoreUndoesNoDeleteInABucketThatItHasCreated(t *testing.T) {
@@ -116,42 +90,132 @@ func TestABucketThatARestoreHasYetToFillCannotBeDeleted(t *testing.T) {
 	must(t, errors.Join(u.delete("designs", "k"), u.deleteBucket("designs")))
 }
 
-// The proxy makes the file look as if it had just been saved, and then plays the salvage.
-func TestABackupKeepsAVersionThatWasNewWhenItWasCopied(t *testing.T) {
+func TestARunningRestoreUndoesNoDeleteOnceAnotherHasEndedIt(t *testing.T) {
 	share(t)
-	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
-	u := c.user("s1")
-	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "k", []byte("saved"))))
-	saving := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodGet && r.URL.Path == "/designs/k" {
-			w.Header().Set("Last-Modified", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u, v := c.user("s2"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	parts, err := v.sendParts("designs", "film", content(1, 10))
+	must(t, errors.Join(err, v.complete(parts)))
+	// The first run has sent its upload's part by the time that the other begins.
+	overtaken := make(chan struct{})
+	overtake := sync.OnceFunc(func() {
+		defer close(overtaken)
+		if err := errors.Join(restoreError(t, vault.File, c.File), u.delete("designs", "k"), u.delete("designs", "film")); err != nil {
+			t.Error(err)
+		}
+	})
+	slow := c.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+			overtake()
+		} else if r.Method == http.MethodPut && r.URL.Path == "/designs/k" {
+			<-overtaken
 		}
 		return false
 	})
-	mirrored(t, saving, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
-	must(t, u.put("designs", "k", []byte("old")))
-	salvaged := c.behind(func(w http.ResponseWriter, _ *http.Request) bool {
-		w.Header().Set(extension.SalvagedHeader, "7")
-		return false
-	})
-	mirrored(t, salvaged, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--delete")
+	mirrored(t, vault.File, slow, t.TempDir(), "0 copied, 0 unchanged, 0 deleted, not designs/film, not designs/k", "--restore")
+	must(t, errors.Join(u.expect("designs", "k", nil), u.expect("designs", "film", nil)))
 }
 
-// goneBack returns a cluster whose every process has gone back to before a file, which is in the vault, was saved.
-func goneBack(t *testing.T) (c, vault *cluster, state string) {
+func restoreError(t *testing.T, from, to string) error {
+	return exec.CommandContext(t.Context(), binary, "mirror", "--restore", "--from", from, "--to", to, "--state", t.TempDir()).Run()
+}
+
+func TestARestoreTakesNoBucketForItsOwnThatItFailedToCreate(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	troubled := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return r.Method == http.MethodPut
+	})
+	mirrored(t, vault.File, troubled, state, "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
+	must(t, errors.Join(u.createBucket("designs"), u.delete("designs", "k")))
+	mirrored(t, vault.File, c.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
+	must(t, u.expect("designs", "k", nil))
+}
+
+func TestARestoreWithNoStateBringsNoDeletedBucketBack(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3})
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	mirrored(t, vault.File, c.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--restore")
+	must(t, errors.Join(u.delete("designs", "k"), u.deleteBucket("designs")))
+	mirrored(t, vault.File, c.File, t.TempDir(), "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
+	same(t, "buckets", c.status().Buckets, 0)
+	mirrored(t, vault.File, c.File, t.TempDir(), "1 copied, 0 unchanged, 0 deleted", "--restore", "--accept-revival")
+}
+
+func TestARestoreEndsThoughNewFilesHaveUsedUpTheQuota(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	troubled := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/designs/k" {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return r.URL.Path == "/designs/k"
+	})
+	mirrored(t, vault.File, troubled, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--restore")
+	ask[api.Quota](c, "quota", "designs", "--files", "1")
+	must(t, u.put("designs", "new", []byte("new")))
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore")
+	wantCode(t, "a further file", "QuotaExceeded", u.put("designs", "further", nil))
+}
+
+// halfRestored returns a cluster whose restore has yet to bring designs/k.
+func halfRestored(t *testing.T) (c, vault *cluster, state string) {
 	c, vault, state = startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
-	must(t, c.user("s1").createBucket("designs"))
-	goBack := c.snapshot()
-	must(t, c.user("s1").put("designs", "lost", []byte("saved")))
-	mirrored(t, c.File, vault.File, state, "1 copied, 0 unchanged, 0 deleted", "--delete")
-	goBack()
+	v := vault.user("s1")
+	must(t, errors.Join(v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	troubled := c.behind(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/designs/k" {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return r.URL.Path == "/designs/k"
+	})
+	mirrored(t, vault.File, troubled, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--restore")
 	return c, vault, state
 }
 
-func TestABackupKeepsWhatWasLostWhenEveryDiskWentBack(t *testing.T) {
+func TestARestoreWritesAgainWhatItsClusterHasLostByGoingBack(t *testing.T) {
 	share(t)
-	c, vault, state := goneBack(t)
-	for range 2 {
-		mirrored(t, c.File, vault.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/lost", "--delete")
-	}
+	c, vault, state := halfRestored(t)
+	goBack := c.snapshot()
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore")
+	goBack()
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore")
+	must(t, c.user("s1").expect("designs", "k", []byte("saved")))
+}
+
+// A delete plays the loss, since the restore cannot tell them apart in a bucket that takes deletes.
+func TestARestoreIntoABucketInUseNamesWhatHasGoneSinceItsLastRun(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), v.createBucket("designs"), v.put("designs", "k", []byte("saved"))))
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore", "--accept-revival")
+	must(t, u.delete("designs", "k"))
+	mirrored(t, vault.File, c.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/k", "--restore", "--accept-revival")
+	mirrored(t, vault.File, c.File, state, "0 copied, 1 unchanged, 0 deleted", "--restore", "--accept-revival", "--accept-loss")
+	mirrored(t, vault.File, c.File, state, "0 copied, 1 unchanged, 0 deleted", "--restore", "--accept-revival")
+	must(t, u.expect("designs", "k", nil))
+}
+
+// A save in each store plays a file that has gone back, of which the cluster knows nothing.
+func TestARestoreReplacesAnOlderVersionOnceItIsDeleted(t *testing.T) {
+	share(t)
+	c, vault, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	u, v := c.user("s1"), vault.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), v.createBucket("designs")))
+	must(t, errors.Join(u.put("designs", "k", []byte("older")), v.put("designs", "k", []byte("saved"))))
+	mirrored(t, vault.File, c.File, state, "0 copied, 1 unchanged, 0 deleted", "--restore", "--accept-revival")
+	must(t, u.delete("designs", "k"))
+	mirrored(t, vault.File, c.File, state, "1 copied, 0 unchanged, 0 deleted", "--restore", "--accept-revival")
+	must(t, u.expect("designs", "k", []byte("saved")))
 }

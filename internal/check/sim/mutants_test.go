@@ -77,7 +77,7 @@ func hunts() (all []hunt) {
 	for _, m := range mutants() {
 		all = append(all, hunt{m.name, "check/sim", m.edits, m.catch})
 	}
-	for _, m := range slices.Concat(scriptedMutants(), groupMutants()) {
+	for _, m := range slices.Concat(scriptedMutants(), groupMutants(), mirrorMutants()) {
 		all = append(all, hunt{m.name, m.dir, m.edits, m.catch})
 	}
 	return all
