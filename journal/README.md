@@ -70,6 +70,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Redeploy: what makes a server safe to stop, and what a loan costs](redeploy-by-loans.md)
 - [Redeploy: stopping a server that holds pieces](redeploy-and-groups.md)
 - [Stopping](stopping.md)
+- [Moving in is exact, or fails](moving-in-exactly.md)
 - [The console](console.md)
 - [What the console may call healthy](what-healthy-means.md)
 - [Saying why a request was slow](logging-slow-requests.md)

@@ -194,8 +194,7 @@ func TestARestoreAndAMirrorOutOfBatonUndoNothing(t *testing.T) {
 	})
 	mirrored(t, vault.File, troubled, restore, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved", "--restore", "--bucket", "designs")
 	mirrored(t, next.File, vault.File, backup,
-		"0 copied, 1 unchanged, 0 deleted, not designs/raced, not designs/refused, not designs/saved, not later/file",
-		"--delete")
+		"0 copied, 1 unchanged, 0 deleted, not designs/raced, not designs/refused, not designs/saved", "--delete")
 
 	must(t, u.put("designs", "saved", []byte("new")))
 	must(t, u.createBucket("later"))

@@ -42,13 +42,16 @@ func (t *transfer) layoutOf(ctx context.Context, original remote.Look, method st
 	for number := 1; len(l.sizes) < count && number <= count+mostGaps; number++ {
 		query := url.Values{"partNumber": {strconv.Itoa(number)}}
 		header, err := t.From.Ask(ctx, remote.Call{Method: method, Bucket: t.write.Bucket, Key: t.write.Key, Query: query})
-		if status := remote.StatusOf(err); status/100 == 4 || status == http.StatusNotImplemented {
-			l.sure = false
-			if end == original.Size { // a store can show no range of an empty last part
-				l.sizes = append(l.sizes, 0)
-			}
+		switch status := remote.StatusOf(err); {
+		case err != nil && end == original.Size: // an empty last part has no range, and SeaweedFS even hangs up
+			l.sizes, l.sure = append(l.sizes, 0), false
 			continue
-		} else if err != nil {
+		case status/100 == 4:
+			l.sure = false
+			continue
+		case status == http.StatusInternalServerError, status == http.StatusNotImplemented:
+			return layout{}, nil
+		case err != nil:
 			return layout{}, fmt.Errorf("reading: %w", err)
 		}
 		from, length := spanIn(header, end)

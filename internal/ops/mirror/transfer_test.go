@@ -147,6 +147,23 @@ func TestAFileThatIsSavedAfterEveryCallIsCopiedAsOneGetFindsIt(t *testing.T) {
 	v.expect(map[string]string{"k": v.to.buckets[bucket]["k"].header.Get("X-Amz-Meta-Text")})
 }
 
+func TestAFileArrivesThoughItsStoreFailsWhenAskedForItsParts(t *testing.T) {
+	v := newMove(t)
+	v.from.save("hangs-up", inParts(smallestPart, 0))
+	v.from.save("fails", inParts(9, 9))
+	v.from.meddle = func(r *http.Request, serve func() *http.Response) *http.Response {
+		switch r.URL.RequestURI() {
+		case "/files/hangs-up?partNumber=2":
+			return nil
+		case "/files/fails?partNumber=1":
+			return refusal(http.StatusInternalServerError, "InternalError")
+		}
+		return serve()
+	}
+	v.run("2 copied, 0 unchanged, 0 deleted")
+	v.expectEqual()
+}
+
 func TestACopyThatLacksAHeaderIsNamed(t *testing.T) {
 	v := newMove(t)
 	v.from.save("k", plain("x").with("Expires", "0"))
