@@ -46,7 +46,12 @@ func (s *Service) Complete(c access.Caller, req Completion) (file record.Record,
 	var sight *coord.Sight
 	reserved, seen := cmp.Or(req.Reserved, req.Since) != nil, 0
 	if err == nil {
-		sight, err = m.Records.Look(m.ref(m.File), func() bool { return reserved || !coord.Late(waited()) })
+		sight, err = m.Records.Look(m.ref(m.File), func() time.Duration {
+			if reserved {
+				return 0 // its reservation gives it its place
+			}
+			return waited()
+		})
 	}
 	if err == nil && !reserved {
 		seen, err = m.countInTime(m.PartsPrefix(), waited)
@@ -212,7 +217,7 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 	case present.Manifest.Of(m.ID), !m.madeAs(&present, req.ETag).IsZero():
 		m.end()
 		return file, held, errCompleted
-	case record.Claimed(&state) && present.Origin.Above(held.first) && m.settles():
+	case record.Claimed(&state) && present.Origin.Above(held.first):
 		return file, held, m.settleAndLookAgain(held)
 	case req.If != nil && req.Reserved == nil: // a reserved write must learn whether its refusal holds for every attempt
 		if err := req.If(&present); err != nil {
@@ -244,9 +249,7 @@ func (s *Service) Abort(c access.Caller, bucket string, u record.Upload) error {
 			return err
 		}
 		if record.Claimed(&state) {
-			if err := m.awaitClaim(&state); !errors.Is(err, errUnsettled) {
-				return err
-			}
+			return m.awaitClaim(&state)
 		}
 		// A condition is asked after each round's promise, which confirmPart needs. The gate is not asked again once the write is in doubt.
 		end := m.Gated(coord.Write{If: func(*record.Record) error { return m.yieldToParts(m.PartsPrefix(), seen, waited) }})
