@@ -50,8 +50,11 @@ func kinds() []kind {
 	}
 }
 
+// link may change the answer to a download, whose number it is told.
+type link func(download int64, answer *http.Response) *http.Response
+
 // forEachKind gives the source one file, each of whose downloads passes through link.
-func forEachKind(t *testing.T, link func(download int64, answer *http.Response), check func(*move, kind)) {
+func forEachKind(t *testing.T, link link, check func(*move, kind)) {
 	t.Parallel()
 	for _, k := range kinds() {
 		t.Run(k.name, func(t *testing.T) {
@@ -65,7 +68,7 @@ func forEachKind(t *testing.T, link func(download int64, answer *http.Response),
 				}
 				answer := serve()
 				if isRead {
-					link(downloads.Add(1), answer)
+					return link(downloads.Add(1), answer)
 				}
 				return answer
 			}
@@ -88,7 +91,7 @@ func flipped(body []byte) []byte {
 }
 
 func TestEverySoundFileArrivesAndIsKnownAgainWithoutAState(t *testing.T) {
-	forEachKind(t, func(int64, *http.Response) {}, func(v *move, k kind) {
+	forEachKind(t, func(_ int64, answer *http.Response) *http.Response { return answer }, func(v *move, k kind) {
 		arrives(v, k)
 		v.state = v.TempDir()
 		v.run("0 copied, 1 unchanged, 0 deleted")
@@ -98,34 +101,38 @@ func TestEverySoundFileArrivesAndIsKnownAgainWithoutAState(t *testing.T) {
 }
 
 func TestEveryFileArrivesThoughEachDownloadBreaks(t *testing.T) {
-	forEachKind(t, func(_ int64, answer *http.Response) {
-		edited(answer, func(body []byte) []byte { return body[:(len(body)+1)/2] })
+	forEachKind(t, func(_ int64, answer *http.Response) *http.Response {
+		return edited(answer, func(body []byte) []byte { return body[:(len(body)+1)/2] })
 	}, arrives)
 }
 
 func TestEveryFileArrivesWithoutALength(t *testing.T) {
-	forEachKind(t, func(_ int64, answer *http.Response) {
+	forEachKind(t, func(_ int64, answer *http.Response) *http.Response {
 		answer.Header.Del("Content-Length")
 		answer.ContentLength = -1
+		return answer
 	}, arrives)
 }
 
 func TestADamagedDownloadIsReadAgain(t *testing.T) {
-	forEachKind(t, func(download int64, answer *http.Response) {
+	forEachKind(t, func(download int64, answer *http.Response) *http.Response {
 		switch download {
 		case 1:
-			*answer = *answerOf(http.StatusOK, "a proxy's own page")
+			return answerOf(http.StatusOK, "a proxy's own page")
 		case 2:
-			edited(answer, func(body []byte) []byte { return body[:1] }).ContentLength = 1
+			answer.ContentLength = 1
 			answer.Header.Set("Content-Length", "1")
+			return edited(answer, func(body []byte) []byte { return body[:1] })
 		case 3:
-			edited(answer, flipped)
+			return edited(answer, flipped)
 		}
+		return answer
 	}, arrives)
 }
 
 func TestAFileThatNeverMatchesItsETagIsNamedUnlessETagsAreOpaque(t *testing.T) {
-	forEachKind(t, func(_ int64, answer *http.Response) { edited(answer, flipped) }, func(v *move, k kind) {
+	rotten := func(_ int64, answer *http.Response) *http.Response { return edited(answer, flipped) }
+	forEachKind(t, rotten, func(v *move, k kind) {
 		if k.provable {
 			v.run("0 copied, 0 unchanged, 0 deleted, not k")
 			v.run("0 copied, 0 unchanged, 0 deleted, not k", acceptingLoss)
