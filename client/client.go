@@ -131,7 +131,7 @@ func (k *call) read() (*http.Response, error) {
 	return k.run()
 }
 
-// newCall copies r, which a RoundTripper must not change. The copy keeps r's Host whichever server it goes to,
+// newCall copies r, which a RoundTripper must not change. The copy keeps one Host whichever server it goes to,
 // so one signature serves every attempt.
 func (c *Client) newCall(r *http.Request) (*call, error) {
 	query, err := sigv4.ParseQuery(r.URL.RawQuery)
@@ -146,9 +146,7 @@ func (c *Client) newCall(r *http.Request) (*call, error) {
 		k.request.Header = http.Header{}
 	}
 	if r.Header.Get("Authorization") == "" && !query.Has("X-Amz-Signature") {
-		if k.request.Host == "" {
-			k.request.Host = c.servers.seed.Host
-		}
+		k.request.Host = c.servers.seed.Host // the cluster would refuse a host that it does not know
 		if err := c.keyring.Sign(k.request, k.signed); err != nil {
 			return nil, err
 		}

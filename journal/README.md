@@ -75,6 +75,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Saying why a request was slow](logging-slow-requests.md)
 - [Formats that can change](formats-that-can-change.md)
 - [Leaving format 1](leaving-format-1.md)
+- [Running beside one release, and opening the data of all](one-release-back.md)
+- [A piece of the config in one place](config-in-one-place.md)
+- [One rule for hosts, without an outage at the upgrade](one-rule-for-hosts.md)
 - [A crash in Go's collector](a-crash-in-the-collector.md)
 - [A crash in the race detector](a-crash-in-the-race-detector.md)
 - [Tests that were changed after they had failed](tests-that-were-changed.md)

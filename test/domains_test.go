@@ -31,19 +31,7 @@ func TestOneServersDomainHoldsOnAll(t *testing.T) {
 	c.eventually(func() error { return u.createBucket("designs") })
 	must(t, u.createBucket("logs"))
 	must(t, u.put("logs", "today", []byte("log")))
-	put := func(host string, want int) error {
-		r := c.signed("s1", http.MethodPut, "logs/today", strings.NewReader("design"))
-		r.Host = host
-		r.Header.Del("Authorization")
-		must(t, sigv4.NewKeyring(sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}).Sign(r, time.Now()))
-		response, err := http.DefaultTransport.RoundTrip(r)
-		must(t, err)
-		must(t, response.Body.Close())
-		if response.StatusCode != want {
-			return fmt.Errorf("got %s, want %d", response.Status, want)
-		}
-		return nil
-	}
+	put := func(host string, want int) error { return c.putVia(host, "logs/today", "design", want) }
 	must(t, put("designs.s3.corp.test", http.StatusBadRequest))
 	must(t, put("misspelt.s3.corp.test", http.StatusBadRequest))
 
@@ -51,4 +39,20 @@ func TestOneServersDomainHoldsOnAll(t *testing.T) {
 	c.eventually(func() error { return put("designs.s3.corp.test", http.StatusOK) })
 	must(t, u.expect("designs", "logs/today", []byte("design")))
 	must(t, u.expect("logs", "today", []byte("log")))
+}
+
+// putVia sends a PUT to s1 with a Host of its own, and wants a status.
+func (c *cluster) putVia(host, path, body string, want int) error {
+	t := c.t
+	r := c.signed("s1", http.MethodPut, path, strings.NewReader(body))
+	r.Host = host
+	r.Header.Del("Authorization")
+	must(t, sigv4.NewKeyring(sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}).Sign(r, time.Now()))
+	response, err := http.DefaultTransport.RoundTrip(r)
+	must(t, err)
+	must(t, response.Body.Close())
+	if response.StatusCode != want {
+		return fmt.Errorf("got %s, want %d", response.Status, want)
+	}
+	return nil
 }

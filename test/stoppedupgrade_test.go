@@ -5,12 +5,14 @@ package test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 )
@@ -43,6 +45,44 @@ func TestAClusterOfFormat2UpgradesAfterAStopAndKeepsCopiesUntilACodeIsChosen(t *
 	c.expectFiles()
 	l.verify(fullRestartLimit)
 	c.expectCleanAudit()
+}
+
+// The manual's other way has no stop. Clients use a balancer's name that 0.3.0 never had to be told.
+func TestAClusterOfFormat3UpgradesThroughTheLastReleaseAndKeepsItsHost(t *testing.T) {
+	share(t)
+	const host = "lb.corp.test"
+	old, bridge := buildRelease(t, release3), buildRelease(t, release4)
+	options := forgetful()
+	options.Servers, options.Adjust = 4, func(p *local.Process) { p.Command[0] = old }
+	c := startCluster(t, options)
+	must(t, c.user("s1").createBucket("logs"))
+	must(t, c.putVia(host, "logs/first", "first", http.StatusOK))
+	for _, name := range slices.Concat(c.controls(), c.serversBut()) {
+		must(t, c.Terminate(name))
+		c.Process(name).Command[0] = bridge
+		c.restart(name)
+		c.awaitStatus(c.Process(name).Monitor+"/-/ready", http.StatusOK)
+		askWith[any](c, bridge, "wait", "--until", "complete")
+	}
+	c.awaitFormat(format.OldestPeer)
+
+	c.switchTo(binary, append(c.controls(), "s1")...)
+	must(t, c.putVia(host, "logs/today", "during", http.StatusOK))
+	c.switchTo(binary, c.serversBut("s1")...)
+	c.awaitFloorRise("logs")
+	c.awaitFloorRise("logs") // that takes longer than grace, for which the controller watches
+	same(t, "the format while clients use an unknown host", c.status().Format, format.OldestPeer)
+	c.prints("status", "--domain "+host+" ")
+	must(t, c.putVia(host, "logs/today", "held", http.StatusOK))
+
+	c.Process("s2").Command = append(c.Process("s2").Command, "--domain", host)
+	c.switchTo(binary, "s2")
+	c.awaitFormat(format.Newest)
+	c.eventually(func() error { return c.putVia("misspelt.corp.test", "logs/other", "", http.StatusBadRequest) })
+	must(t, c.putVia(host, "logs/today", "after", http.StatusOK))
+	must(t, c.putVia("misspelt.corp.test", "logs/today", "misplaced", http.StatusBadRequest))
+	must(t, c.user("s3").expect("logs", "today", []byte("after")))
+	must(t, c.user("s3").expect("logs", "first", []byte("first")))
 }
 
 // upgradeAfterAStop kills all the processes of a release under load, and starts them with this program.

@@ -254,6 +254,7 @@ func (f *serverFlags) serveS3(
 		Multipart: node.Uploads(), LogCrowded: f.logQueue.Crowded,
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
+		ServedUnknownHost: node.NoteUnknownHost,
 		Unfit: func() bool {
 			return node.Objects().Records.Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil
 		},

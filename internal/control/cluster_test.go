@@ -47,6 +47,8 @@ type cluster struct {
 	coded    map[record.GroupID]int64 // the part of those that is in shards
 	copied   int64
 	migrated map[config.ServerID]bool
+
+	unknownHosts sync.Map // what each server reports of them, by its id
 }
 
 // withCluster runs a test on servers s1, s2, ... which are dealt into three zones.
@@ -212,6 +214,9 @@ func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wi
 	report := &wire.Report{Term: 1, Progress: progress, Usage: c.diskOf(id), Clock: config.TimeOf(time.Now())}
 	c.addGroups(cfg, id, report)
 	report.Old = c.oldBytesOf(id)
+	if host, ok := c.unknownHosts.Load(id); ok {
+		report.UnknownHosts = []string{host.(string)}
+	}
 	c.answerRollCall(id, &report.Standing)
 	reply := c.call(&wire.Request{From: from, Report: report})
 	c.hearTerm(id, reply)

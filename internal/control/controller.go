@@ -27,6 +27,8 @@ type controller struct {
 	polled   time.Duration
 	reached  time.Duration   // when it last noted the servers' logs in the config
 	settings config.Settings // that the timers were drawn up under
+
+	formatHeld time.Duration // when something last kept the format from rising
 }
 
 func newController(m *Member) *controller {

@@ -1,31 +1,50 @@
 package control
 
 import (
+	"time"
+
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 )
 
+// hostWatch is how long an old cluster's servers must all have run this program, and served no unknown host, before
+// it takes the format that refuses such hosts. A server that has just started has yet to meet its clients.
+const hostWatch = 30 * time.Second
+
 // raiseFormat takes the cluster to the next level, once every process speaks that.
 // A server's boot is a config change too, so the ledger's compare-and-swap orders the two.
 func (t *controller) raiseFormat() {
 	m, next := t.member, t.Config.Format+1
-	if m.opts.Ledger.CommonFormat() < next || !t.current() {
+	watching := !t.Config.KnowsEveryDomain()
+	if !t.allSpeak(next) || watching && len(t.UnknownHosts(t.Config)) > 0 {
+		t.formatHeld = m.rt.Elapsed()
 		return
 	}
-	health := *t.Health.Load()
-	for s := range t.Config.Servers() {
-		// The config keeps for ever the servers that have been drained and switched off.
-		gone := s.Leaves != 0 && int(s.ID) < len(health) && health[s.ID] == place.Down && !t.Needs(s.ID)
-		if s.Formats.Newest < next && !gone {
-			return
-		}
+	quiet := m.rt.Elapsed() - max(t.formatHeld, t.Began)
+	if watching && quiet < min(hostWatch, t.Config.Settings.GracePeriod()) || !t.current() {
+		return
 	}
 	if err := m.write(m.riseTo(next).Encode()); err != nil {
 		m.note(err)
 		return
 	}
 	m.opts.Log.Info("every process speaks a newer format, so the cluster now uses it", "format", next)
+}
+
+func (t *controller) allSpeak(level format.Level) bool {
+	if t.member.opts.Ledger.CommonFormat() < level {
+		return false
+	}
+	health := *t.Health.Load()
+	for s := range t.Config.Servers() {
+		// The config keeps for ever the servers that have been drained and switched off.
+		gone := s.Leaves != 0 && int(s.ID) < len(health) && health[s.ID] == place.Down && !t.Needs(s.ID)
+		if s.Formats.Newest < level && !gone {
+			return false
+		}
+	}
+	return true
 }
 
 // riseTo returns the change that takes the cluster to a level. A cluster that has no id yet gets one with it.

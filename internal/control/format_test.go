@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func historyAt(level format.Level, id config.ClusterID, servers ...string) [][]b
 func TestAnUpgradedClusterHasNoCodeButOneThatIsChosen(t *testing.T) {
 	for want, chosen := range map[string]config.Overrides{"none": nil, "3+3": {"code": int64(config.AutoCode)}} {
 		withClusterAfter(t, historyAt(2, config.ClusterID{}, "s1"), 6, Options{Overrides: chosen}, func(c *cluster) {
-			quiesce()
+			time.Sleep(time.Minute)
 			equal(c, "the format", c.config().Format, format.Newest)
 			equal(c, "the code", c.storage().Code, want)
 		})
@@ -38,7 +39,7 @@ func TestTheFirstWriteRaisesAnOldClusterOnlyToTheOldestPeer(t *testing.T) {
 				c.Errorf("from format %d, the id %+v has become %+v", level, id, got)
 			}
 			c.boot(1, true)
-			quiesce()
+			time.Sleep(time.Minute)
 			equal(c, "the format after that", c.config().Format, format.Newest)
 		})
 	}
@@ -53,6 +54,27 @@ func TestAChosenCodeOutlastsAFailedWriteAsTheFormatRises(t *testing.T) {
 			time.Sleep(time.Minute)
 			equal(c, "the format", m.Config().Format, format.OldestPeer)
 			equal(c, "the code", m.Config().Settings.Code, config.AutoCode)
+		})
+	}
+}
+
+func TestAnUnknownHostHoldsFormat5Back(t *testing.T) {
+	for name, release := range map[string]func(*cluster){
+		"it goes out of use": func(c *cluster) { c.unknownHosts.Clear() },
+		"its server dies":    func(c *cluster) { c.kill(2) },
+	} {
+		withClusterAfter(t, historyAt(3, config.ClusterID{Random: 7}, "s1"), 4, Options{}, func(c *cluster) {
+			time.Sleep(hostWatch / 2) // the first client comes only now
+			c.unknownHosts.Store(config.ServerID(2), "lb.corp.test")
+			time.Sleep(2 * hostWatch)
+			c.failOver()
+			time.Sleep(2 * hostWatch)
+			status := must(c.admin.Status())(c)
+			equal(c, "the format while the host is in use", status.Format, format.Five-1)
+			equal(c, "the hosts", strings.Join(status.UnknownHosts, " "), "lb.corp.test")
+			release(c)
+			time.Sleep(2 * hostWatch)
+			equal(c, "the format once "+name, c.config().Format, format.Newest)
 		})
 	}
 }

@@ -8,39 +8,48 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-// host is what a request's Host says. Both fields are empty for a domain or an IP address.
+// host is what a request's Host says. Both fields are empty for a domain, an IP address or a name with no dot.
 type host struct {
 	bucket  string // of BUCKET.DOMAIN
 	unknown string // the whole name, if it lies under no domain
 }
 
-// parseHost takes the longest domain that fits.
 func parseHost(header string, cfg *config.Config) host {
 	name := config.HostName(header)
-	if cfg.HasDomain(name) {
-		return host{}
+	if bucket, ok := cfg.BucketInHost(name); ok && (bucket == "" || !isAddress(name)) {
+		return host{bucket: bucket}
 	}
-	if _, err := netip.ParseAddr(name); err == nil {
+	if isAddress(name) || !strings.Contains(name, ".") {
 		return host{}
-	}
-	for i := range len(name) {
-		if name[i] == '.' && cfg.HasDomain(name[i+1:]) {
-			return host{bucket: name[:i]}
-		}
 	}
 	return host{unknown: name}
 }
 
+func isAddress(name string) bool {
+	_, err := netip.ParseAddr(name)
+	return err == nil
+}
+
 // refuseAmbiguousHost stops a request that may be meant for BUCKET.DOMAIN under a domain that the cluster lacks.
-// Read in path style, it would reach another bucket. In an upgraded cluster only buckets that the caller may use count,
-// so a bucket's name neither troubles other teams nor is revealed to them.
+// Read in path style, it would reach another bucket.
 func (q *request) refuseAmbiguousHost() error {
 	name := q.host.unknown
-	if _, domain, dotted := strings.Cut(name, "."); dotted && q.config.KnowsEveryDomain() {
-		return badRequest("InvalidRequest", fmt.Sprintf(
-			"The host %[1]s is under none of the cluster's domains, so the request has two meanings. "+
-				"An operator must restart a server with --domain %[1]s if the path names the bucket, or with --domain %[2]s if the host does.", name, domain))
+	if name == "" {
+		return nil
 	}
+	if !q.config.KnowsEveryDomain() {
+		return q.admitUnknownHost(name)
+	}
+	_, domain, _ := strings.Cut(name, ".")
+	return badRequest("InvalidRequest", fmt.Sprintf(
+		"The host %[1]s is under none of the cluster's domains, so the request has two meanings. An operator must "+
+			"restart a server with --domain %[1]s if the path names the bucket, or with --domain %[2]s if the host does.",
+		name, domain))
+}
+
+// admitUnknownHost answers as 0.4.0 does, for as long as an upgrade waits for the cluster's domains to be given.
+// Only buckets that the caller may use count, so a bucket's name neither troubles other teams nor is revealed to them.
+func (q *request) admitUnknownHost(name string) error {
 	for i := range min(len(name), maxBucketName+1) {
 		if name[i] != '.' {
 			continue
@@ -51,6 +60,9 @@ func (q *request) refuseAmbiguousHost() error {
 					"An operator must restart a server with --domain %s if the host names the bucket, or with --domain %s if the path does.",
 				name, b.Name, name[i+1:], name))
 		}
+	}
+	if q.ServedUnknownHost != nil {
+		q.ServedUnknownHost(name)
 	}
 	return nil
 }

@@ -1,13 +1,11 @@
 package s3
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/access"
 )
@@ -33,7 +31,7 @@ func TestAHostMayNameTheBucket(t *testing.T) {
 		{"Files.S3.Example.com.", "//c", "/c"},
 		{"files.s1.example.com", "/-/ready", "-/ready"},
 		{"s3.example.com", "/files/d", "d"}, // a domain, though it lies under another
-		{"filesexample.com", "/files/e", "e"},
+		{"files", "/files/e", "e"},
 	} {
 		f.via(http.MethodPut, c.host, c.path, c.host)
 		f.holds(c.key, c.host)
@@ -46,8 +44,8 @@ func TestAHostMayNameTheBucket(t *testing.T) {
 	}
 }
 
-func TestAnUnknownHostThatStartsWithABucketIsRefused(t *testing.T) {
-	f := start(t)
+func TestAnUnknownHostThatStartsWithABucketIsRefusedInFormat4(t *testing.T) {
+	f := startAt(t, 4)
 	for _, name := range []string{"designs", "my.team", "127", "node2"} {
 		f.must(f.backend.CreateBucket(access.Caller{}, name))
 	}
@@ -77,7 +75,7 @@ func TestAnUnknownHostThatStartsWithABucketIsRefused(t *testing.T) {
 }
 
 func TestABucketCannotBeNamedAfterTheUnknownHostThatCreatesIt(t *testing.T) {
-	f := start(t)
+	f := startAt(t, 4)
 	if got := f.via(http.MethodPut, "store.corp.test", "/store", ""); got.status != http.StatusBadRequest || !strings.Contains(got.body, "--domain store.corp.test ") {
 		t.Errorf("got %d %s", got.status, got.body)
 	}
@@ -91,11 +89,13 @@ func TestABucketCannotBeNamedAfterTheUnknownHostThatCreatesIt(t *testing.T) {
 
 func TestAnUpgradedClusterRefusesAMisspeltBucketInTheHost(t *testing.T) {
 	f := start(t)
+	f.boot(config.Boot{Name: "s1", Domains: []string{"example.com"}})
 	f.put("today", "kept")
-	var broken error
-	if got := f.via(http.MethodPut, "misspelt.s3.corp.test", "/files/today", "misplaced"); got.status == http.StatusOK {
-		f.holds("today", "misplaced")
-		broken = errors.New("a file of another bucket was overwritten")
+	for _, host := range []string{"misspelt.s3.corp.test", "filesexample.com"} {
+		got := f.via(http.MethodPut, host, "/files/today", "misplaced")
+		if got.status != http.StatusBadRequest || !strings.Contains(got.body, "--domain "+host+" ") {
+			t.Errorf("%s: got %d %s", host, got.status, got.body)
+		}
 	}
-	known.Bug(t, broken)
+	f.holds("today", "kept")
 }

@@ -79,6 +79,8 @@ type Server struct {
 	// running is nil until the boot is registered and applied. Until then the server answers only Watch (rule 8).
 	running atomic.Pointer[running]
 
+	unknownHosts unknownHosts
+
 	// KeepsExpiredStore says that a damaged store lies beside this one for longer than erase-within allows.
 	KeepsExpiredStore atomic.Bool
 }

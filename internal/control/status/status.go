@@ -82,7 +82,7 @@ func (v *View) judgeAway(c *config.Config, listed []api.Server, asked map[config
 func (v *View) Status(c *config.Config) *api.Status {
 	now := v.Time.Now()
 	s := &api.Status{Version: c.Version, Cluster: c.Cluster.Random, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
-	s.Format = c.Format
+	s.Format, s.UnknownHosts = c.Format, v.UnknownHosts(c)
 	judged := *v.Health.Load()
 	for server := range c.Servers() {
 		b, _ := v.Heartbeats.Last(server)

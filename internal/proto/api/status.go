@@ -43,6 +43,8 @@ type Status struct {
 	History History `json:"history,omitzero"`
 	// Away is about the servers that the query says are away, if its map is not nil. An older controller leaves it out.
 	Away *Away `json:"away,omitempty"`
+	// UnknownHosts keep the format from rising: clients use them, and they are under none of the cluster's domains.
+	UnknownHosts []string `json:"unknown_hosts,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`
 	// Auditing says that a damaged piece had no other copy, and that the controller has yet to find out whether a file is lost.

@@ -24,7 +24,7 @@ func ParseDomains(given []string) (domains []string, err error) {
 	}
 	for _, text := range given {
 		name := HostName(strings.TrimSpace(text))
-		if !isHostName(name) {
+		if !IsHostName(name) {
 			return nil, fmt.Errorf("%q is not a host name such as s3.example.com", text)
 		}
 		domains = append(domains, name)
@@ -32,8 +32,8 @@ func ParseDomains(given []string) (domains []string, err error) {
 	return domains, nil
 }
 
-// isHostName takes a name in lower case, without a final dot.
-func isHostName(name string) bool {
+// IsHostName takes a name in lower case, without a final dot.
+func IsHostName(name string) bool {
 	return len(name) <= 253 && regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`).MatchString(name)
 }
 
@@ -44,8 +44,24 @@ func (c *Config) HasDomain(name string) bool { return name == "localhost" || c.d
 // FoundedFormat is the format from which a config says in which format its cluster began.
 const FoundedFormat format.Level = 4
 
-// KnowsEveryDomain reports whether a name that is under none of the domains can be refused. An older cluster has clients that use such names.
-func (c *Config) KnowsEveryDomain() bool { return c.Founded >= FoundedFormat }
+// KnowsEveryDomain reports whether a name that is under none of the domains is refused. A cluster that began before
+// FoundedFormat may have clients that use such names, so it takes format 5 only once it is sent none.
+func (c *Config) KnowsEveryDomain() bool {
+	return c.Founded >= FoundedFormat || c.Format >= format.Five
+}
+
+// BucketInHost splits a HostName at the longest domain that fits. The bucket is empty for a domain itself.
+func (c *Config) BucketInHost(name string) (bucket string, underDomain bool) {
+	if c.HasDomain(name) {
+		return "", true
+	}
+	for i := range len(name) {
+		if name[i] == '.' && c.HasDomain(name[i+1:]) {
+			return name[:i], true
+		}
+	}
+	return "", false
+}
 
 // indexDomains must follow every change of the servers.
 func (c *Config) indexDomains() {

@@ -52,7 +52,7 @@ func (c *Config) SpellZone(b Boot) string {
 // ParseHost reads a host name or an IP address, without a port.
 func ParseHost(text string) (string, error) {
 	host := strings.TrimSuffix(strings.TrimPrefix(tidy(text), "["), "]")
-	if _, err := netip.ParseAddr(host); err != nil && !isHostName(strings.TrimSuffix(strings.ToLower(host), ".")) {
+	if _, err := netip.ParseAddr(host); err != nil && !IsHostName(strings.TrimSuffix(strings.ToLower(host), ".")) {
 		return "", fmt.Errorf("%q is not a host name or an IP address, such as s1.example.com or 10.0.0.1", text)
 	}
 	return host, nil

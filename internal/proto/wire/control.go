@@ -59,6 +59,8 @@ type Report struct {
 	// Old is nil if the server holds no bytes in format 1.
 	Old   *OldBytes `msg:",omitempty"`
 	Files FileReport
+	// UnknownHosts are those that it has lately served, and would refuse in format 5.
+	UnknownHosts []string `msg:",omitempty"`
 	// Backups are the routes of which it has records from before it failed the disk check.
 	Backups []Backup `msg:",omitempty"`
 	// Changed is the place in its log after which no record has changed.

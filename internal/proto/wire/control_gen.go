@@ -469,8 +469,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -488,17 +488,21 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Backups == nil {
+	if z.UnknownHosts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
+	if z.Backups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
 	if z.HasStrays == false {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	if z.Heard == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -666,23 +670,31 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "UnknownHosts"
+			o = append(o, 0xac, 0x55, 0x6e, 0x6b, 0x6e, 0x6f, 0x77, 0x6e, 0x48, 0x6f, 0x73, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.UnknownHosts)))
+			for za0006 := range z.UnknownHosts {
+				o = msgp.AppendString(o, z.UnknownHosts[za0006])
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Backups"
 			o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Backups)))
-			for za0006 := range z.Backups {
+			for za0007 := range z.Backups {
 				// array header, size 3
 				o = append(o, 0x93)
-				o, err = z.Backups[za0006].Route.MarshalMsg(o)
+				o, err = z.Backups[za0007].Route.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0006, "Route")
+					err = msgp.WrapError(err, "Backups", za0007, "Route")
 					return
 				}
-				o, err = z.Backups[za0006].Finished.MarshalMsg(o)
+				o, err = z.Backups[za0007].Finished.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0006, "Finished")
+					err = msgp.WrapError(err, "Backups", za0007, "Finished")
 					return
 				}
-				o = msgp.AppendInt64(o, z.Backups[za0006].Files)
+				o = msgp.AppendInt64(o, z.Backups[za0007].Files)
 			}
 		}
 		// string "Changed"
@@ -699,19 +711,19 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Standing")
 			return
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "HasStrays"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendBool(o, z.HasStrays)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Heard"
 			o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
-			for za0007 := range z.Heard {
-				o, err = z.Heard[za0007].MarshalMsg(o)
+			for za0008 := range z.Heard {
+				o, err = z.Heard[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Heard", za0007)
+					err = msgp.WrapError(err, "Heard", za0008)
 					return
 				}
 			}
@@ -1061,55 +1073,78 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Files")
 				return
 			}
-		case "Backups":
+		case "UnknownHosts":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Backups")
+				err = msgp.WrapError(err, "UnknownHosts")
 				return
 			}
 			if zb0011 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Backups) >= int(zb0011) {
-				z.Backups = (z.Backups)[:zb0011]
+			if cap(z.UnknownHosts) >= int(zb0011) {
+				z.UnknownHosts = (z.UnknownHosts)[:zb0011]
 			} else {
-				z.Backups = make([]Backup, zb0011)
+				z.UnknownHosts = make([]string, zb0011)
 			}
-			for za0006 := range z.Backups {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0006 := range z.UnknownHosts {
+				z.UnknownHosts[za0006], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0006)
+					err = msgp.WrapError(err, "UnknownHosts", za0006)
 					return
 				}
-				for zb0012 > 0 {
-					bts, err = z.Backups[za0006].Route.UnmarshalMsg(bts)
+			}
+		case "Backups":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backups")
+				return
+			}
+			if zb0012 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Backups) >= int(zb0012) {
+				z.Backups = (z.Backups)[:zb0012]
+			} else {
+				z.Backups = make([]Backup, zb0012)
+			}
+			for za0007 := range z.Backups {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backups", za0007)
+					return
+				}
+				for zb0013 > 0 {
+					bts, err = z.Backups[za0007].Route.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0006, "Route")
+						err = msgp.WrapError(err, "Backups", za0007, "Route")
 						return
 					}
-					if zb0012--; zb0012 == 0 {
+					if zb0013--; zb0013 == 0 {
 						break
 					}
-					bts, err = z.Backups[za0006].Finished.UnmarshalMsg(bts)
+					bts, err = z.Backups[za0007].Finished.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0006, "Finished")
+						err = msgp.WrapError(err, "Backups", za0007, "Finished")
 						return
 					}
-					if zb0012--; zb0012 == 0 {
+					if zb0013--; zb0013 == 0 {
 						break
 					}
-					z.Backups[za0006].Files, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Backups[za0007].Files, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0006, "Files")
+						err = msgp.WrapError(err, "Backups", za0007, "Files")
 						return
 					}
-					if zb0012--; zb0012 == 0 {
+					if zb0013--; zb0013 == 0 {
 						break
 					}
-					for ; zb0012 > 0; zb0012-- {
+					for ; zb0013 > 0; zb0013-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1137,25 +1172,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Heard":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Heard")
 				return
 			}
-			if zb0013 > zf88ce922limitArrays {
+			if zb0014 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Heard) >= int(zb0013) {
-				z.Heard = (z.Heard)[:zb0013]
+			if cap(z.Heard) >= int(zb0014) {
+				z.Heard = (z.Heard)[:zb0014]
 			} else {
-				z.Heard = make([]config.ServerID, zb0013)
+				z.Heard = make([]config.ServerID, zb0014)
 			}
-			for za0007 := range z.Heard {
-				bts, err = z.Heard[za0007].UnmarshalMsg(bts)
+			for za0008 := range z.Heard {
+				bts, err = z.Heard[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heard", za0007)
+					err = msgp.WrapError(err, "Heard", za0008)
 					return
 				}
 			}
@@ -1201,13 +1236,17 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Old.Problem) + 6 + msgp.IntSize
 	}
-	s += 6 + z.Files.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0006 := range z.Backups {
-		s += 1 + z.Backups[za0006].Route.Msgsize() + z.Backups[za0006].Finished.Msgsize() + msgp.Int64Size
+	s += 6 + z.Files.Msgsize() + 13 + msgp.ArrayHeaderSize
+	for za0006 := range z.UnknownHosts {
+		s += msgp.StringPrefixSize + len(z.UnknownHosts[za0006])
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0007 := range z.Backups {
+		s += 1 + z.Backups[za0007].Route.Msgsize() + z.Backups[za0007].Finished.Msgsize() + msgp.Int64Size
 	}
 	s += 8 + z.Changed.Msgsize() + 9 + z.Standing.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
-	for za0007 := range z.Heard {
-		s += z.Heard[za0007].Msgsize()
+	for za0008 := range z.Heard {
+		s += z.Heard[za0008].Msgsize()
 	}
 	return
 }
