@@ -121,7 +121,7 @@ func restartMutants() []mutant {
 // multipartMutants break what uploads add to the rules.
 func multipartMutants() []mutant {
 	return []mutant{
-		{"abort-ignores-the-claim", safety, usual, one("proto/record/multipart.go", `return state.Meta.ETag != ""`, "return false")},
+		{"abort-ignores-the-claim", safety, usual, one("server/upload/complete.go", "if claimOf(&state).Claimed() {", "if false {")},
 		{"complete-outlives-its-upload", safety, usual, one("server/upload/complete.go", "return m.stillHolds(held)", "return nil")},
 		{"tidy-ignores-the-manifest", safety, usual, one("server/upload/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Ballot.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("server/upload/tidy.go", "if state.Live {\n\t\tif !s.Expired(", "if false {\n\t\tif !s.Expired(")},
