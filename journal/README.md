@@ -17,6 +17,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Conditional writers on slow disks](turns-on-slow-disks.md)
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
+- [Stand-ins: serving through a second fault](stand-ins.md)
 
 ## Bytes and groups
 

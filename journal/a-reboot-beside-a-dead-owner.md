@@ -15,6 +15,6 @@
 
 A, C and the controller have the same disks and messages in both. If they serve in the first, they serve a replaced value in the second, which is K30. So a system that acknowledges on any two of three, and distrusts disks, must refuse in the first.
 
-If B has been down for long, the controller could have shut it out beforehand, so that every later write is on C. That happens only once B is replaced, after `replace-after`. Doing it sooner was not tried.
+If B has been down for long, the controller could have shut it out beforehand, so that every later write is on C. [Stand-ins](stand-ins.md) now do that within seconds.
 
 **Tests.** `TestAServerThatRebootsInGoodOrderServesBesideADeadOwner`, `TestADiskThatGoesBackInAnOrderlyRebootOutvotesNobody`. `TestARebootedServerServesBesideADeadOwner` is the first run, and is expected to fail. `TestADiskThatWentBackUnseenOutvotesNobody` is the second.

@@ -26,6 +26,8 @@
 // baton-lab storms runs baton demo several times, and baton-lab refill times a repair. With the demo's --lived-in, each server has
 // disks of 256, 384 and 640 MiB in memory, which needs user namespaces.
 //
+// baton-lab stand-ins times how soon the routes of a dead server or zone can bear another fault.
+//
 // The fault cut parts the victim from the other processes, and not from clients. The fault slow makes its syncs take 100
 // times as long, and hang lets none end. In a build with -tags inject, INJECT_DISK_MB_S=100 caps what each process writes.
 package main

@@ -47,6 +47,7 @@ func showStatus(w io.Writer, s *api.Status) {
 	fmt.Fprintf(w, "Groups:\t%d, with %s: %d complete, %d open; %d with a plan pending\n", g.Total, byteCount(g.Bytes), g.Total-g.Incomplete, g.Open, g.Planned)
 	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests; %s short of copies or shards, %d with too few servers up\n",
 		routeCount(r.Short), r.Refusing, plural(g.Short, "group"), g.Unreadable)
+	showStandIns(w, s)
 	showStorage(w, s.Storage)
 	if troubles := s.Troubles(); r.Short+s.Awaited.GroupsComplete > 0 && len(troubles) > 0 {
 		fmt.Fprintf(w, "Because of:\t%s\n", strings.Join(troubles, "; "))
@@ -104,6 +105,21 @@ func showStatus(w io.Writer, s *api.Status) {
 			end = timeText(p.End)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", p.Plan, p.Kind, p.Routes, timeText(p.Start), end, planState(p, s.Time))
+	}
+}
+
+func showStandIns(w io.Writer, s *api.Status) {
+	var lenders []string
+	for _, server := range s.Servers {
+		if server.Lent > 0 {
+			lenders = append(lenders, server.Name)
+		}
+	}
+	if len(lenders) > 0 {
+		fmt.Fprintf(w, "Stand-ins:\tin %s, for %s\n", routeCount(s.Routes.Lent), strings.Join(lenders, ", "))
+	}
+	if s.Routes.Exposed > 0 {
+		fmt.Fprintf(w, "Exposed:\t%s that one more fault could stop\n", routeCount(s.Routes.Exposed))
 	}
 }
 

@@ -25,7 +25,9 @@ func (t *controller) raiseFormat() {
 	if watching && quiet < min(hostWatch, t.Config.Settings.GracePeriod()) || !t.current() {
 		return
 	}
-	if err := m.write(m.riseTo(next).Encode()); err != nil {
+	delta := m.riseTo(next)
+	m.addSettings(delta)
+	if err := m.write(delta.Encode()); err != nil {
 		m.note(err)
 		return
 	}

@@ -213,10 +213,7 @@ func (m *Member) adoptConfig() error {
 		// No program that speaks less can connect to this one, so none is waited for.
 		delta = m.riseTo(format.OldestPeer)
 	}
-	stored := m.Config().Settings
-	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)); wanted != stored {
-		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
-	}
+	m.addSettings(delta)
 	members := slices.Sorted(slices.Values(m.opts.Members))
 	if !slices.Equal(members, m.Config().Controls.Members) {
 		delta.Controls = members
@@ -225,6 +222,14 @@ func (m *Member) adoptConfig() error {
 		return nil
 	}
 	return m.write(delta.Encode())
+}
+
+// addSettings adds this member's settings to a change, as far as the format after that change can hold them.
+func (m *Member) addSettings(delta *config.Delta) {
+	stored, level := m.Config().Settings, max(m.Config().Format, delta.Format)
+	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)).At(level); wanted != stored {
+		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
+	}
 }
 
 // compact has this member snapshot the config when enough has been written. It takes a task of its own, as it costs in

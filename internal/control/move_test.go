@@ -99,14 +99,15 @@ func TestAPlanWaitsForTwoHealthyOwnersOnBothSides(t *testing.T) {
 		withCluster(t, 6, Options{}, func(c *cluster) {
 			c.create(1)
 			c.move(api.Move{Routes: 1, Replace: 3, In: 10 * time.Second})
-			owners := core.OwnersAt(c.route(), side)
+			owners, moved := core.OwnersAt(c.route(), side), core.OwnersAt(c.route(), core.EndOfTime)
 			c.kill(owners[0], owners[1])
 			_, err := c.admin.Wait(c.Context(), api.Settled, time.Minute, nil)
 			equal(c, "wait failed", err != nil, true)
 			equal(c, "last window", c.route().Last().Num, 1)
 			c.silence(false, owners[0])
 			time.Sleep(time.Second)
-			equal(c, "last window later", c.route().Last().Num, 2)
+			equal(c, "the move is fixed later", len(c.route().Moves()), 0)
+			equal(c, "the home later", c.route().Home(), moved)
 		})
 	}
 }

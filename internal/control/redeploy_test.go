@@ -70,10 +70,10 @@ func (f *fleet) Send(address string, req *wire.Request, timeout time.Duration, d
 	done(&wire.Reply{Cover: reply}, nil)
 }
 
-// keeps reports whether a server owns window n, and does not merely borrow it.
+// keeps reports whether a server owns window n, and is not its only borrower.
 func keeps(r *config.Route, n record.WindowNum, id config.ServerID) bool {
 	w := r.Window(n)
-	return w != nil && w.Owners.Has(id) && (!w.Loan || keeps(r, n-1, id))
+	return w != nil && w.Owners.Has(id) && (!w.Loan || len(w.Owners.Without(r.Home())) > 1 || keeps(r, n-1, id))
 }
 
 func (f *fleet) set(change func()) {
@@ -187,8 +187,11 @@ func TestNoServerStopsUntilTwoOthersHoldItsInlineBodies(t *testing.T) {
 	})
 }
 
-func TestARedeployWaitsForAServerThatIsDownWithNothingOnLoan(t *testing.T) {
-	withFleet(t, 6, 40, func(f *fleet) {
+func TestARedeployWaitsForAServerThatHasNoStandInsWithNothingOnLoan(t *testing.T) {
+	withCluster(t, 6, standingInAfter(time.Hour), func(c *cluster) {
+		f := newFleet(c)
+		c.create(40)
+		c.work(true)
 		f.lacking = 2
 		time.AfterFunc(time.Second, func() { f.kill(5) }) // while the routes of s1 are out
 		f.fails(f.restart, "waiting for s5, which is down")
@@ -225,7 +228,12 @@ func TestAFailedRestartKeepsItsLoansUntilItIsRepeatedOrAbandoned(t *testing.T) {
 			default:
 				time.Sleep(f.config().Settings.ReplaceAfter - core.AbandonedAfter)
 			}
-			time.Sleep(time.Second)
+			if next != "resume" {
+				time.Sleep(time.Second)
+				f.checkUnused(2) // it is still down, and so keeps its stand-ins
+				f.startAgain(2)
+			}
+			time.Sleep(core.FirstHoldDown + time.Second)
 			equal(f.cluster, "loans", f.loans(), 0)
 		})
 	}

@@ -20,7 +20,8 @@ func replacing(routes int64) Options {
 // leavingNow returns the routes that are on their way off a server.
 func (c *cluster) leavingNow(id config.ServerID) (routes []*config.Route) {
 	for r := range c.config().Routes() {
-		if r.Names(id) && !core.OwnersAt(r, core.EndOfTime).Has(id) {
+		owned := slices.ContainsFunc(r.Windows, func(w config.Window) bool { return !w.Loan && w.Owners.Has(id) })
+		if (owned || r.Home().Has(id)) && !core.OwnersAt(r, core.EndOfTime).Has(id) {
 			routes = append(routes, r)
 		}
 	}
@@ -78,6 +79,7 @@ func TestNothingIsReplacedInAMassOutage(t *testing.T) {
 		c.create(30)
 		c.work(true)
 		c.kill(1, 4, 7)
+		c.awaitStandIns()
 		version := c.config().Version
 		time.Sleep(10 * time.Minute)
 		equal(c, "the config", c.config().Version, version)

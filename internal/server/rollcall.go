@@ -78,7 +78,7 @@ func (s *Server) answerRollCalls(r *running, c *rollCalls, lent *handover.Compar
 		if work != nil && len(work.routes.Left()) == 0 && work.groups.IsOver(down) {
 			compared, work = work.call, nil
 		}
-		copying, lags := lent.Left(), r.handover.Lags()
+		copying, lags := append(lent.Left(), r.handover.FarBehind()...), r.handover.Lags()
 		c.mu.Lock()
 		c.standing.Compared, c.standing.Copying, c.standing.Lags = compared, copying, lags
 		c.mu.Unlock()

@@ -136,7 +136,7 @@ func TestAWrongClockNeitherHastensNorDelaysAReplacement(t *testing.T) {
 		s.Run(3 * time.Second)
 		f.set(s, f.by)
 		f.set(s, 0)
-		if r := s.config.Route(1); len(r.Planned) > 0 || !r.Last().Owners.Has(dead) {
+		if r := s.config.Route(1); len(r.Moves()) > 0 || !r.Home().Has(dead) {
 			t.Fatal("the server was replaced before replace-after")
 		}
 		f.set(s, f.by)

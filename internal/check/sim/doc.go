@@ -9,6 +9,8 @@
 //   - TestTeams: Access keys, revocations and quotas. TestTraceTeams.
 //   - TestFullDisks: A full disk and one more fault. TestTraceFull.
 //   - TestRedeploys: Redeploys that fail, are interrupted and resume. TestTraceRedeploy.
+//   - TestStandIns: Outages that get stand-ins. Its drill takes out a server or a zone, and one more server once
+//     the stand-ins are in place. No request may then take over 5 s. TestTraceStandIns.
 //   - TestErasing: An erase-within of seconds, and long loans. TestTraceErasing.
 //   - TestDownloads: Slow downloads of files that are replaced. TestTraceDownloads.
 //   - TestDisks: Disks that are late, missing, emptied, cut short or rolled back, and salvages while they are late.

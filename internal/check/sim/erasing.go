@@ -50,7 +50,7 @@ func (s *sim) lendForLong() {
 
 func (s *sim) countRenewedLoan(r *config.Route, f config.Fix) {
 	if f.Periodic && r.Last().Loan && len(r.Planned) > 0 {
-		s.reachIf(loanRenewed, r.Planned[0].Plan != config.RedeployPlan)
-		s.reachIf(redeployLoanRenewed, r.Planned[0].Plan == config.RedeployPlan)
+		s.reachIf(loanRenewed, r.Planned[0].Plan != config.StandInPlan)
+		s.reachIf(redeployLoanRenewed, r.Planned[0].Plan == config.StandInPlan)
 	}
 }

@@ -35,6 +35,7 @@ func TestAServerWithAHungDiskCoordinatesByTheNewConfig(t *testing.T) {
 // What a server has said as an owner, or has reported, must still hold after a restart.
 func TestAServerAnswersAndReportsOnlyByAConfigThatItHasSaved(t *testing.T) {
 	s := newScript(t)
+	s.doWithoutStandIns(t) // or the server would fall silent, and never own the window
 	s.put()
 	n := s.plan(api.Move{Replace: 3})[0]
 	s.wait(time.Second)

@@ -127,6 +127,7 @@ func (h *holding) leftover(k record.Key, r *config.Route) bool {
 
 // scanning is told of every scan that a server sends.
 func (s *sim) scanning(n *node, scan *wire.Scan) {
+	s.checkStandInCopiesNothing(n, scan)
 	for _, sr := range scan.Routes {
 		for _, k := range s.keysUnder(n, sr.Under) {
 			n.scanned[k] = max(n.scanned[k], sr.Under.Floor)

@@ -36,6 +36,8 @@ func (m mutant) hunter() (test string, run simulation) {
 		return "^TestTeams$", sim.RunTeams
 	case strings.HasPrefix(m.name, "redeploy-"):
 		return "^TestRedeploys$", sim.RunRedeploy
+	case strings.HasPrefix(m.name, "stand-in-"):
+		return "^TestStandIns$", sim.RunStandIns
 	case strings.HasPrefix(m.name, "download-"):
 		return "^TestDownloads$", sim.RunDownloads
 	case strings.HasPrefix(m.name, "coding-"):

@@ -19,7 +19,7 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return slices.Concat(lateMutants(), piecesMutants(), identityMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), []scriptedMutant{
+	return slices.Concat(standInMutants(), lateMutants(), piecesMutants(), identityMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
@@ -83,7 +83,7 @@ func scriptedMutants() []scriptedMutant {
 		{"no-stand-in-group", "control", "TestTheStandInGroupOutlastsOneMoreFault", "every open group has one of",
 			one("control/redeploy/excuse.go", "if !r.hasStandInGroup(all, batch) {", "if false {")},
 		{"new-bucket-on-a-stopped-server", "control", "TestANewBucketSparesAStoppedServerAndThenSpansTheZones", "requests consult s2",
-			one("control/routes/standin.go", "if slot < 0 {", "if true {")},
+			one("control/routes/standin.go", "(r == nil || r.Ended) && !slices.ContainsFunc(home[:], d.isAbsent)", "r == r")},
 		{"loan-ignores-its-lender", "check/sim", "TestALoneRecordOnTheLenderHoldsUpNoRedeploy", "the redeploy took more than",
 			one("server/handover/assignment.go", " && !a.loan", "")},
 

@@ -16,7 +16,7 @@ const (
 
 func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
-		redeployMutants(), downloadMutants(), diskMutants(), codingSeedMutants())
+		redeployMutants(), standInSeedMutants(), downloadMutants(), diskMutants(), codingSeedMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }

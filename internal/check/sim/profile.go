@@ -73,7 +73,8 @@ const (
 	cacheBytes = 1 << 30
 )
 
-// varied gives some seeds a cache of blobs, and some coding. Its draws are apart from the run's, which they leave as they are.
+// varied gives some seeds a cache of blobs, some coding, and some hasty stand-ins.
+// Its draws are apart from the run's, which they leave as they are.
 func (p profile) varied(w *world.World) profile {
 	apart := world.New(^w.Seed)
 	if apart.Chance(pCached) {
@@ -85,6 +86,7 @@ func (p profile) varied(w *world.World) profile {
 			p.servers, p.prefilled, p.pBlob = max(p.servers, 6), true, 1
 		}
 	}
+	p.settings.StandInAfter = world.Pick(apart, 0, 100*ms)
 	return p
 }
 

@@ -24,16 +24,18 @@ type prober struct {
 	*sim
 	faulty   *node
 	slowDisk bool
+	// silenced are further faulty servers, which have stand-ins.
+	silenced []*node
 	// limit is how long a request may take, retries included.
 	limit   time.Duration
 	waiting int
 }
 
-func (p *prober) avoided() *node {
+func (p *prober) avoided() []*node {
 	if p.slowDisk {
-		return nil
+		return p.silenced
 	}
-	return p.faulty
+	return append(slices.Clip(p.silenced), p.faulty)
 }
 
 // insist repeats a request until it is answered. The client asks elsewhere once its coordinator is dead or faulty.
@@ -43,7 +45,7 @@ func (p *prober) insist(what string, request func(*node, then), next func()) {
 	var try func()
 	try = func() {
 		attempt++
-		n, mine, failed := p.coordinator(p.avoided()), attempt, false
+		n, mine, failed := p.coordinator(p.avoided()...), attempt, false
 		var process *world.Process
 		if n != nil {
 			process = n.process
@@ -60,7 +62,7 @@ func (p *prober) insist(what string, request func(*node, then), next func()) {
 		watch = func() {
 			switch {
 			case answered:
-			case n == nil || failed || process.Dead() || n == p.avoided():
+			case n == nil || failed || process.Dead() || slices.Contains(p.avoided(), n):
 				try()
 			default:
 				p.After(retryAfter, watch)
@@ -133,7 +135,20 @@ func (s *sim) outlastOneFault() {
 
 // disable takes a server out until mendAll, and reports whether it has only slowed its disk.
 func (s *sim) disable(n *node) (slowDisk bool) {
-	switch s.IntN(7) {
+	if kind := s.IntN(silences + 1); kind < silences {
+		s.silence(n, kind)
+		return false
+	}
+	s.slowDown(n, s.Between(200*ms, 4*time.Second))
+	return true
+}
+
+// silences is how many kinds of fault keep a server from reporting.
+const silences = 6
+
+// silence takes a server out until mendAll, by one of those kinds.
+func (s *sim) silence(n *node, kind int) {
+	switch kind {
 	case 0:
 		s.kill(n)
 	case 1:
@@ -146,11 +161,7 @@ func (s *sim) disable(n *node) (slowDisk bool) {
 		s.isolate(n.name, true, false)
 	case 5:
 		s.isolate(n.name, false, true)
-	default:
-		s.slowDown(n, s.Between(200*ms, 4*time.Second))
-		return true
 	}
-	return false
 }
 
 // awaitSettled waits until each route has settled the last window that is fixed by now, or a later one,

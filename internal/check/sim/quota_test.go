@@ -309,6 +309,7 @@ func TestASplitBucketIsCountedRightJustAfterARestart(t *testing.T) {
 // Claims are kept in memory, and a keeper's 3 s of silence outlast only those whose records arrive in that time.
 func TestAStalledRecordKeepsToTheQuotaThoughItsKeepersRestart(t *testing.T) {
 	s := splitWithQuota(t, 1, 1, 0)
+	s.doWithoutStandIns(t)
 	keepers, name := s.config.RouteOf(record.Key{Bucket: 1}), "first"
 	for s.config.RouteOf(record.Key{Bucket: 1, Name: name}).ID == keepers.ID {
 		name += "!"

@@ -76,18 +76,7 @@ func (r *redeployer) storm() {
 func (r *redeployer) drill() {
 	r.began, r.holdFrom = r.config.Version, 1+r.IntN(len(r.nodes))
 	p := &prober{sim: r.sim, limit: refusalLimit}
-	busy := true
-	for _, k := range r.keys {
-		var again func()
-		again = func() {
-			r.After(r.Between(0, 600*ms), func() {
-				if busy {
-					world.Pick(r.World, p.read, p.change)(k, again)
-				}
-			})
-		}
-		again()
-	}
+	stop := p.keepAsking(r.keys)
 	r.start()
 	r.await("stopping a server", redeployLimit, func() bool { return r.stops >= r.holdFrom })
 	if n := r.victim(); !r.clearedToStop(n) {
@@ -96,7 +85,7 @@ func (r *redeployer) drill() {
 		r.reach(faultWhileStopped)
 	}
 	r.Run(drillLength)
-	busy = false
+	stop()
 	p.finish()
 	p.everyKey(p.read)
 	r.holdFrom = 0

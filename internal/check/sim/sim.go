@@ -42,6 +42,8 @@ type sim struct {
 	storming bool
 	// salvaging is set once the operator may let groups complete on two faults, and salvaged once the config does so.
 	salvaging, salvaged bool
+	// everPlanned is set once any route has had a move planned, for which any server may be copying.
+	everPlanned bool
 	// overdrawn are the groups that have done without a member beside a fault that nobody had seen.
 	overdrawn []record.GroupID
 	// mends undo the faults that are in force. Each does so at most once.

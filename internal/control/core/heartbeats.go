@@ -26,13 +26,13 @@ type Heartbeats struct {
 	rt     env.Runtime
 	mu     sync.Mutex
 	latest map[config.ServerID]Heartbeat
-	// reprieved has the last time at which there was a reason to think that a silent server is not dead.
-	reprieved map[config.ServerID]time.Duration
+	// overheard has the last time at which another server had an answer from one that cannot reach the controller.
+	overheard map[config.ServerID]time.Duration
 }
 
 // NewHeartbeats returns an empty set.
 func NewHeartbeats(rt env.Runtime) *Heartbeats {
-	return &Heartbeats{rt: rt, latest: map[config.ServerID]Heartbeat{}, reprieved: map[config.ServerID]time.Duration{}}
+	return &Heartbeats{rt: rt, latest: map[config.ServerID]Heartbeat{}, overheard: map[config.ServerID]time.Duration{}}
 }
 
 // Hear takes reports in any order.
@@ -54,11 +54,17 @@ func (r *Heartbeats) Hear(from wire.Sender, report *wire.Report) {
 		at = r.latest[from.Server].at
 	}
 	for _, id := range report.Heard {
-		r.reprieved[id] = r.rt.Elapsed()
+		r.overheard[id] = r.rt.Elapsed()
 	}
 	b := Heartbeat{*report, from, at}
 	b.Progress, b.Loads, b.Groups = nil, nil, nil
 	r.latest[from.Server] = b
+}
+
+func (r *Heartbeats) overheardAt(id config.ServerID) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.overheard[id]
 }
 
 // Last returns the heartbeat of the server's present boot.

@@ -50,19 +50,26 @@ type Term struct {
 	ServersChanged time.Duration
 	// Dirty has the routes that must be reviewed: they have changed, or a server of theirs has, or there is news, or a time has come.
 	Dirty RouteSet
+	// deafAt is when half of the servers or more were last unheard.
+	deafAt time.Duration
 }
 
 type serverState struct {
-	boot      config.Version
-	Seen      time.Duration // when this term first saw that boot
-	heard     bool          // it registered in this term, which is as good as a report
-	health    place.Health
-	DownSince time.Duration
-	loop      crashLoop
-	Routes    RouteSet      // those that name it in any window, fixed or planned
-	Load      int           // how many routes it will own once every plan has run
-	IsMember  bool          // of any group, as of when the groups were last maintained
-	HadRoom   time.Duration // when it was last seen to have room for pieces
+	boot       config.Version
+	Seen       time.Duration // when this term first saw that boot
+	heard      bool          // it registered in this term, which is as good as a report
+	health     place.Health
+	DownSince  time.Duration
+	inOutageAt time.Duration // when an outage last explained that it is down
+	presence   Presence
+	flaps      flaps
+	loop       crashLoop
+	Lent       int           // in how many routes another stands in for it
+	Borrowed   int           // in how many it stands in for another
+	Routes     RouteSet      // those that name it in any window, fixed or planned
+	Load       int           // how many routes it will own once every plan has run
+	IsMember   bool          // of any group, as of when the groups were last maintained
+	HadRoom    time.Duration // when it was last seen to have room for pieces
 }
 
 // NewTerm returns a term that has yet to observe its first config.
@@ -129,6 +136,12 @@ func (t *Term) index(r *config.Route, sign int) {
 			delete(t.Pending, p.Plan)
 		}
 	}
+	for _, id := range r.Lenders() {
+		t.Servers[id].Lent += sign
+	}
+	for _, id := range r.StandIns() {
+		t.Servers[id].Borrowed += sign
+	}
 	owners := place.Sorted(OwnersAt(r, EndOfTime))
 	for _, id := range owners {
 		t.Servers[id].Load += sign
@@ -167,10 +180,12 @@ func (t *Term) CheckHealth() {
 		} else if state.health == place.Down {
 			t.log.Info("a server is up again", "server", s.Name)
 			t.callReturned(s.ID)
+			state.flaps.noteUp(now)
 		}
 		state.health = all[s.ID]
 		maps.Copy(t.Dirty, state.Routes)
 	}
+	t.checkPresence(all, now)
 	t.Health.Store(&all)
 }
 

@@ -151,9 +151,9 @@ func (r *rollout) othersHaveFinished(all []groups.Group, batch []config.ServerID
 
 func (r *rollout) whyUnfinished(g groups.Group, id config.ServerID) string {
 	name, missing := r.Config.Server(id).Name, g.On(id).Missing
-	switch {
-	case r.isDown(id):
-		return fmt.Sprintf("%s, which is down, has yet to be replaced in group %d", name, g.ID)
+	switch down := slices.IndexFunc(g.Holders, r.isDown); {
+	case down >= 0:
+		return fmt.Sprintf("%s, which is down, has yet to be replaced in group %d", r.names(g.Holders[down:down+1]), g.ID)
 	case g.HasLostDisk(id):
 		return fmt.Sprintf("%s has lost the disk of group %d", name, g.ID)
 	case missing > 0 && r.Term.Heartbeats.Spaces(r.Config.ServerCount())[id].Full():

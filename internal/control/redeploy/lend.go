@@ -13,12 +13,9 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
-// startOfTime is a start that has passed, however far the clocks are put back.
-const startOfTime config.Time = 1
-
 // chooseBatch picks waiting servers of which no two share a route, which every group can spare, and which leave every route a borrower.
-// A server is passed over while a route whose bytes it may hold is on loan: that route has no two other holders to spare.
-// Nor has one with an owner that is down, whose replacement a loan would hold up.
+// A server is passed over while a route whose bytes it may hold is on an operator's loan: that route has no two other
+// holders to spare. Nor has one whose requests still consult a server that is down.
 func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 	size = min(cmp.Or(size, max(1, len(r.Turns)/batchShare)), r.serversUp()-len(config.Owners{}))
 	if size < 1 {
@@ -26,7 +23,7 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 		return nil
 	}
 	r.waitFor("loans to be handed back")
-	if r.Term.Pending[config.RedeployPlan] > 0 {
+	if r.awaitsHandBack() {
 		return nil // they are about to be, and until then would leave few servers to choose from
 	}
 	busy := map[config.ServerID]bool{}
@@ -34,10 +31,19 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 		consulted := config.OwnersOf(route.Consulted(route.Last().Num))
 		down := slices.IndexFunc(consulted, r.isDown)
 		if down >= 0 {
-			r.waitFor("the routes of %s, which is down, to be replaced", r.Config.Server(consulted[down]).Name)
+			r.waitFor("the routes of %s, which is down, to be lent out or replaced", r.Config.Server(consulted[down]).Name)
 		}
-		if route.Last().Loan || down >= 0 {
+		if route.HandBack().Loan || down >= 0 {
 			for _, id := range config.OwnersOf(route.Windows) {
+				busy[id] = true
+			}
+		}
+	}
+	// A server that has only just gone down may be rebooting. To lend out its fellows would copy their common routes in vain.
+	for g := range r.Config.Groups() {
+		if i := slices.IndexFunc(g.Holders, r.mayBeBackSoon); i >= 0 {
+			r.waitForDown(g.Holders[i : i+1])
+			for _, id := range g.Members() {
 				busy[id] = true
 			}
 		}
@@ -68,22 +74,29 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 	return batch
 }
 
-// readyFirst returns the waiting servers, and those last that a move or repair of a group would hold up.
+func (r *rollout) mayBeBackSoon(id config.ServerID) bool {
+	patience := min(core.RedeployPatience, r.Config.Settings.ReplaceAfter)
+	return r.IsDispensable(id) && r.Elapsed-r.Term.Servers[id].DownSince < patience
+}
+
+// readyFirst returns the waiting servers. Last come those that a move or repair of a group would hold up, and before them
+// those that share a group with a holder that is down: nobody can finish the epoch that excuses them until it is replaced.
 func (r *rollout) readyFirst() []config.ServerID {
-	heldUp := map[config.ServerID]bool{}
+	heldUp := map[config.ServerID]int{}
 	for _, g := range r.groups.All() {
-		if len(g.Former)+len(g.Past)+len(g.Wiped) > 0 || slices.ContainsFunc(g.Holders, r.isDown) {
+		if down := slices.ContainsFunc(g.Holders, r.isDown); down || len(g.Former)+len(g.Past)+len(g.Wiped) > 0 {
 			for _, id := range g.Members() {
-				heldUp[id] = heldUp[id] || len(r.lacking(g, []config.ServerID{id})) > 0
+				lacking := len(r.lacking(g, []config.ServerID{id})) > 0
+				heldUp[id] = max(heldUp[id], core.OneIf(down), 2*core.OneIf(lacking))
 			}
 		}
 	}
 	waiting := r.at(config.Waiting)
-	slices.SortStableFunc(waiting, func(a, b config.ServerID) int { return cmp.Compare(core.OneIf(heldUp[a]), core.OneIf(heldUp[b])) })
+	slices.SortStableFunc(waiting, func(a, b config.ServerID) int { return cmp.Compare(heldUp[a], heldUp[b]) })
 	return waiting
 }
 
-// prepare lends out whatever the batch still owns, and clears it to stop once every route can do without it:
+// prepare clears the batch, whose routes are lent out because it is resting, to stop once every route can do without it:
 // no request consults it, all three owners serve, and two of them have proven that they hold every record and blob.
 func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 	proven := make(map[config.RouteID]record.WindowNum, len(proofs))
@@ -113,8 +126,7 @@ func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 	}
 	switch {
 	case len(owned) > 0:
-		r.waitFor("the routes of %s to be lent out", r.names(batch))
-		r.lendAll(owned, batch)
+		r.awaitStandIns(owned, batch)
 	case consulted > 0:
 		r.waitFor("requests to stop consulting %s (routes left: %d)", r.names(batch), consulted)
 	case len(r.state.Unproven) > 0:
@@ -156,44 +168,41 @@ func (r *rollout) ask(route *config.Route, leaving []config.ServerID) {
 	}
 }
 
-// isLent also counts a redeploy's loan that has lasted so long that it was renewed.
-func isLent(route *config.Route) bool {
-	return route.Last().Loan || slices.ContainsFunc(route.Planned, func(p config.Planned) bool { return p.Plan == config.RedeployPlan })
-}
-
-func (r *rollout) lendAll(owned []*config.Route, batch []config.ServerID) {
-	// A route can lend one owner at a time. A batch that has come to need more makes way for one that is chosen afresh.
-	if slices.ContainsFunc(owned, isLent) {
+// awaitStandIns says why the batch still owns some routes.
+func (r *rollout) awaitStandIns(owned []*config.Route, batch []config.ServerID) {
+	r.waitFor("the routes of %s to be lent out", r.names(batch))
+	// Two stand-ins would both copy the route. A batch that has come to need that makes way for one that is chosen afresh.
+	if slices.ContainsFunc(owned, func(route *config.Route) bool {
+		back := route.HandBack()
+		return back.Loan || core.CountFunc(batch, back.Owners.Has) > 1
+	}) {
 		r.set(batch, config.Waiting)
 		return
 	}
-	for _, route := range owned {
-		if last := route.Last(); !last.Closed && last.Num-route.Settled < routes.MaxUnsettled-1 {
-			r.lend(route, among(batch, []config.Window{*last})[0])
+	if r.routes.CanLend(owned[0]) {
+		return
+	}
+	var full []config.ServerID
+	for id, disk := range r.Term.Heartbeats.Disks(r.Config.ServerCount()) {
+		if disk.Full() {
+			full = append(full, config.ServerID(id))
 		}
+	}
+	if len(full) > 0 {
+		r.waitFor("a server with free space to borrow the routes of %s (the disk of %s is full)", r.names(batch), r.names(full[:1]))
+	} else {
+		r.waitFor("a server with free space to borrow the routes of %s", r.names(batch))
 	}
 }
 
-// lend fixes a loan and opens it at once. It needs no pre-copy, since the two owners that stay can settle it.
-//
-// The hand-back goes before the route's other plans, and is due by any clock. So other orders see the owners that the route
-// will really have, and their windows wait behind it, where the hand-back cannot undo them.
-func (r *rollout) lend(route *config.Route, lender config.ServerID) {
-	last, p := route.Last(), r.routes.Placement()
-	owners := p.ForMove(last.Owners, 1, lender, 0, place.Need{})
-	if slices.ContainsFunc(owners[:], func(id config.ServerID) bool { return !last.Owners.Has(id) && p.Health[id] != place.Up }) {
-		return // nobody can borrow it yet
+// awaitsHandBack reports whether a server that is not down has yet to get routes back from stand-ins.
+func (r *rollout) awaitsHandBack() bool {
+	for s := range r.Config.Servers() {
+		if r.Term.Servers[s.ID].Lent > 0 && !r.isDown(s.ID) {
+			return true
+		}
 	}
-	if id := p.Room.Lacking(last.Owners, owners, place.Need{}); id != 0 {
-		r.waitFor("a server with free space to borrow the routes of %s (the disk of %s is full)",
-			r.Config.Server(lender).Name, r.Config.Server(id).Name)
-		return
-	}
-	back := config.Planned{Plan: config.RedeployPlan, Start: startOfTime, Owners: last.Owners, Back: true}
-	r.Delta.Fix = append(r.Delta.Fix, config.Fix{Route: route.ID, Start: r.Now, Owners: owners, Loan: true})
-	r.Delta.Plan = append(r.Delta.Plan, config.Planning{Route: route.ID, Planned: back})
-	r.routes.Open(route, last.Num+1)
-	r.Claimed[route.ID] = struct{}{}
+	return false
 }
 
 // handedBack reports whether every hand-back has been fixed and has settled, and every owner serves again.
@@ -209,5 +218,5 @@ func (r *rollout) handedBack() bool {
 			return false
 		}
 	}
-	return r.Term.Pending[config.RedeployPlan] == 0
+	return !r.awaitsHandBack()
 }

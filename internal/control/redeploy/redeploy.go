@@ -120,26 +120,31 @@ func (r *rollout) advance(step *api.RedeployStep) {
 	isGone := func(id config.ServerID) bool {
 		return r.isDown(id) && (!r.Term.Needs(id) || (drained[id] || dead[id]) && !slices.Contains(restarted, id))
 	}
+	// A silent server keeps its turn for as long as there are others to restart, since it may be back by then.
+	onlySilentLeft := !slices.ContainsFunc(r.Turns, func(t config.Turn) bool {
+		return t.Resting() || t.Stage == config.Waiting && !r.IsDispensable(t.Server)
+	})
 	for i := range r.Turns {
 		switch t := &r.Turns[i]; {
 		case t.Stage == config.Lent && t.Stopped != 0 && r.isDown(t.Server):
 			r.set([]config.ServerID{t.Server}, config.Stopping) // a failed restart left it down, so there is nothing to stop
-		case t.Stage == config.Waiting && isGone(t.Server):
+		case t.Stage == config.Waiting && (isGone(t.Server) || onlySilentLeft):
 			t.Stage = config.Skipped
 		}
 	}
 	var missing []config.ServerID
 	for s := range r.Config.Servers() {
-		if r.Health[s.ID] != place.Up && r.Term.Needs(s.ID) && (!isGone(s.ID) || r.Resting(s.ID)) {
+		awaited := r.Resting(s.ID) || !isGone(s.ID) && !r.IsDispensable(s.ID)
+		if r.Health[s.ID] != place.Up && r.Term.Needs(s.ID) && awaited {
 			missing = append(missing, s.ID)
 		}
 	}
 	switch lent := r.at(config.Lent); {
 	case len(r.at(config.Stopping)) > 0:
 	case len(missing) > 0:
-		// A loan holds up its routes' plans, and among those may be the replacement of the server that is down.
+		// A resting server holds up its routes' plans, and among those may be the replacement of the one that is down.
 		r.set(lent, config.Waiting)
-		r.waitFor("%s, which is down, to be started or replaced", r.names(missing))
+		r.waitForDown(missing)
 	case len(lent) > 0:
 		r.prepare(lent, step.Proofs)
 	case len(r.at(config.Waiting)) > 0:
@@ -162,6 +167,7 @@ func (r *rollout) at(stage config.Stage) (servers []config.ServerID) {
 }
 
 func (r *rollout) set(servers []config.ServerID, stage config.Stage) {
+	r.routes.ForgetPlacement() // which goes by who is resting
 	for i := range r.Turns {
 		if t := &r.Turns[i]; slices.Contains(servers, t.Server) {
 			t.Stage = stage
@@ -177,6 +183,10 @@ func (r *rollout) set(servers []config.ServerID, stage config.Stage) {
 }
 
 func (r *rollout) waitFor(format string, args ...any) { r.state.Waiting = fmt.Sprintf(format, args...) }
+
+func (r *rollout) waitForDown(servers []config.ServerID) {
+	r.waitFor("%s, which is down, to be started or replaced", r.names(servers))
+}
 
 func (r *rollout) names(servers []config.ServerID) string {
 	names := make([]string, len(servers))

@@ -173,7 +173,7 @@ func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.R
 	if d.writable(owners) < config.Quorum {
 		return &wire.Reply{Status: wire.Full}
 	}
-	owners, ok = d.spareResting(owners)
+	owners, ok = d.staffNewBucket(owners)
 	if !ok {
 		return core.NotReady("a new bucket needs three servers besides those that are being redeployed")
 	}

@@ -86,7 +86,7 @@ func isStraining(c *config.Config, l Load) bool {
 	return l.Strain > hotStrain && l.Ops > leastHotOps && c.ServerCount() > config.Copies
 }
 
-// combine takes the traffic from the last window's owners, and the size from the floor's, since others may still be
+// combine takes the traffic from the last owners and lenders, and the size from the floor's, since others may still be
 // copying. It takes the middle size: an owner's estimate is off while it gains or drops another route of the bucket.
 func (l *loads) combine(r *config.Route) (sum Load) {
 	sizes := make([]Load, 0, len(config.Owners{}))
@@ -94,7 +94,7 @@ func (l *loads) combine(r *config.Route) (sum Load) {
 		if r.Windows[0].Owners.Has(reading.server) {
 			sizes = append(sizes, reading.Load)
 		}
-		if r.Last().Owners.Has(reading.server) {
+		if r.Last().Owners.Has(reading.server) || r.Home().Has(reading.server) {
 			sum.Ops, sum.Strain = max(sum.Ops, reading.Ops), max(sum.Strain, reading.Strain)
 		}
 	}

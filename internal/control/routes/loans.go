@@ -52,9 +52,9 @@ func (b *loanBook) handBack(s step, owners config.Owners, mayOwn func(config.Ser
 // a hand-back to a server that has the route already would be no change, and be lost.
 func inOtherLoans(r *config.Route, loan *config.Plan) (servers []config.ServerID) {
 	old := core.OwnersAt(r, loan.Start)
-	for _, p := range r.Planned {
+	for _, p := range r.Moves() {
 		lendsLater := func(lend config.Planned) bool { return lend.Plan == p.Plan && !lend.Back && lend.Start > loan.End }
-		if loan.Start <= p.Start && (p.Loan && p.Start <= loan.End || p.Back && loan.End != 0 && !slices.ContainsFunc(r.Planned, lendsLater)) {
+		if loan.Start <= p.Start && (p.Loan && p.Start <= loan.End || p.Back && loan.End != 0 && !slices.ContainsFunc(r.Moves(), lendsLater)) {
 			servers = append(servers, p.Owners[:]...)
 		}
 	}

@@ -81,7 +81,7 @@ func (d *Draft) choose(m *api.Move, start config.Time, from, to config.ServerID)
 	case m.Routes > 0:
 		// Those with the fewest plans, and then those that have been left alone the longest.
 		slices.SortStableFunc(routes, func(a, b *config.Route) int {
-			return cmp.Or(cmp.Compare(len(a.Planned), len(b.Planned)), cmp.Compare(a.Last().FixedAt, b.Last().FixedAt))
+			return cmp.Or(cmp.Compare(len(a.Moves()), len(b.Moves())), cmp.Compare(a.Last().FixedAt, b.Last().FixedAt))
 		})
 		routes, skipped = routes[:m.Routes], 0
 	case named == 0:

@@ -1,9 +1,11 @@
 package routes
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
@@ -15,6 +17,7 @@ import (
 type windowProgress struct {
 	window           record.WindowNum
 	pulled, finished [len(config.Owners{})]bool
+	firstPull        time.Duration // when this term first heard of one
 }
 
 func count(owners [len(config.Owners{})]bool) (n int) {
@@ -39,13 +42,13 @@ type progress struct {
 }
 
 // add records a report. c is no older than the reporter's config.
-func (p *progress) add(c *config.Config, server config.ServerID, reported []wire.RouteProgress) {
+func (p *progress) add(c *config.Config, server config.ServerID, reported []wire.RouteProgress, now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, news := range reported {
 		r := c.Route(news.Route)
 		if t, slot := p.entryOf(r, news.Pulled, server); t != nil {
-			t.pulled[slot] = true
+			t.pulled[slot], t.firstPull = true, cmp.Or(t.firstPull, now)
 		}
 		if t, slot := p.entryOf(r, news.Finished, server); t != nil {
 			t.finished[slot] = true

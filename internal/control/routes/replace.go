@@ -145,7 +145,7 @@ func (e *evictor) evict(p *place.Item) bool {
 		}
 	}
 	after := *r
-	after.Planned = e.arrange(r, steps)
+	after.Planned = append([]config.Planned{r.HandBack()}, e.arrange(r, steps)...)
 	before := core.OwnersAt(&after, e.start)
 	p.Owners = before
 	for slot, id := range before {
@@ -153,7 +153,11 @@ func (e *evictor) evict(p *place.Item) bool {
 			continue
 		}
 		// What a server is about to receive counts far more than what it has, so that all of them share the copying.
+		// Stand-ins are spread like that already, so each keeps its place if it has room and costs no zone.
 		to := e.layout.Successor(p, slot, func(id config.ServerID) float64 {
+			if id == r.Last().Owners[slot] && !r.Home().Has(id) {
+				return 0
+			}
 			return e.incoming[id] + p.Bytes + e.layout.Held[id].Bytes/10
 		})
 		if to != 0 {

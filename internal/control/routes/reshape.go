@@ -23,7 +23,7 @@ func (d *Draft) CheckOwnersAreUp() error {
 func (d *Draft) PlanRebalance(plan *config.Plan) error {
 	var items []*place.Item
 	for r := range d.Config.Routes() {
-		if len(r.Planned) == 0 && !slices.ContainsFunc(r.Last().Owners[:], d.Leaving) {
+		if home := r.Home(); len(r.Moves()) == 0 && !slices.ContainsFunc(home[:], d.Leaving) {
 			items = append(items, d.routeItem(r, core.EndOfTime))
 		}
 	}
@@ -35,7 +35,7 @@ func (d *Draft) PlanRebalance(plan *config.Plan) error {
 	}
 	layout.Balance(items)
 	for _, p := range items {
-		if old := p.Route.Last().Owners; place.Newcomers(old, p.Owners) > 0 {
+		if old := p.Route.Home(); place.Newcomers(old, p.Owners) > 0 {
 			d.handOver(plan, p.Route, d.Placement().Align(old, place.KeepSlots(old, p.Owners)))
 		}
 	}

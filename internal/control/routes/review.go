@@ -41,8 +41,11 @@ func (d *Draft) review(r *config.Route, windows []windowProgress) {
 		}
 		return
 	}
+	if d.restaff(r, settled) {
+		return
+	}
 	renewed := d.renewAfterRestart(r)
-	if d.fixPlanned(r, settled) || renewed {
+	if d.fixPlanned(r, settled) || renewed || d.enlistStandIn(r, settled, windows) {
 		return
 	}
 	switch last := r.Last().Num; {
@@ -56,20 +59,22 @@ func (d *Draft) review(r *config.Route, windows []windowProgress) {
 // fixPlanned fixes the first planned window that is due and could serve. Any before it, which wait for servers that
 // are down or full, are dropped: its owners already include what they would have changed.
 func (d *Draft) fixPlanned(r *config.Route, settled record.WindowNum) bool {
-	if !d.ownersAnswer(r, config.Quorum) || r.Last().Num-settled >= MaxUnsettled || d.heldForFloor(r) {
+	ownersAnswer := d.Health.CountUp(r.Last().Owners) >= config.Quorum || d.swampsOwners(r)
+	if !ownersAnswer || r.Last().Num-settled >= MaxUnsettled || d.heldForFloor(r) {
 		return false
 	}
-	for i, p := range r.Planned {
-		if !d.reached(r, p.Start-config.Time(core.FixAhead)) || d.heldForRedeploy(r, p) || d.heldForCopy(r, p) {
+	for i, p := range r.Moves() {
+		if !d.reached(r, p.Start-config.Time(core.FixAhead)) || d.heldForRedeploy(r, p) {
 			return false
 		}
 		if d.Health.CountUp(p.Owners) >= config.Quorum && !d.heldForRoom(r, p) {
-			d.unplan(r, r.Planned[:i+1])
+			d.unplan(r, r.Moves()[:i+1])
 			start := p.Start
 			if start < d.Now-config.Time(core.FixAhead) {
 				start = d.Now
 			}
-			d.Delta.Fix = append(d.Delta.Fix, config.Fix{Route: r.ID, Start: start, Owners: p.Owners, Loan: p.Loan, Back: p.Back, Plan: p.Plan})
+			fix := config.Fix{Route: r.ID, Start: start, Owners: d.staff(r, p.Owners), Back: p.Back, Plan: p.Plan}
+			d.fixFor(r, config.HandBackTo(p.Owners, p.Loan), fix)
 			return true
 		}
 	}
@@ -102,6 +107,7 @@ func floorExpiry(c *config.Config, r *config.Route) config.Time {
 //
 // A loan never completes, so it keeps every tombstone. Once the floor expires it gets a renewal that is no loan.
 // The lender then drops the route's records, and copies them again for the hand-back, which stays planned.
+// A silent lender's loans are left to replace, which paces the copying and finds room for it.
 func (d *Draft) renewPeriodically(r *config.Route) {
 	every, last := d.Config.Settings.RenewalPeriod(), r.Last()
 	if last.Loan {
@@ -117,6 +123,9 @@ func (d *Draft) renewPeriodically(r *config.Route) {
 		start = d.Now + ahead
 	}
 	if d.Health.CountUp(last.Owners) < len(last.Owners) {
+		return
+	}
+	if last.Loan && slices.ContainsFunc(r.Lenders(), func(id config.ServerID) bool { return !d.isUp(id) && !d.Resting(id) }) {
 		return
 	}
 	if planIsNear(d.Config, r, start) && !d.reached(r, floorExpiry(d.Config, r)-ahead) {
@@ -148,7 +157,6 @@ func (p *pacer) next(now, gap time.Duration) time.Duration {
 }
 
 // heldForRedeploy reports whether a planned window would bring a resting server in. If so, the route is reviewed again soon.
-// This is what keeps a redeploy's hand-back, which is due from the start, from being fixed.
 func (d *Draft) heldForRedeploy(r *config.Route, p config.Planned) bool {
 	return slices.ContainsFunc(p.Owners[:], func(id config.ServerID) bool { return !r.Last().Owners.Has(id) && d.Resting(id) }) &&
 		!d.passed(r, d.Elapsed+2*core.Tick)

@@ -82,7 +82,7 @@ func keepersOf(r *config.Route) []config.ServerID {
 	keepers := slices.Clone(r.Windows[0].Owners[:])
 	add := func(owners config.Owners, loan bool, plan config.PlanID) {
 		for _, id := range owners {
-			if (!loan || plan != 0 && plan != config.RedeployPlan) && !slices.Contains(keepers, id) {
+			if (!loan || plan != 0 && plan != config.StandInPlan) && !slices.Contains(keepers, id) {
 				keepers = append(keepers, id)
 			}
 		}

@@ -24,6 +24,10 @@ type Tracker struct {
 	nextMark   time.Duration // when the history may be marked again
 	byClock    *timers[config.Time]
 	byElapsed  *timers[time.Duration]
+
+	// These are as noticePresences last saw them.
+	presence       []core.Presence
+	serversChanged time.Duration
 }
 
 type routeState struct {
@@ -45,7 +49,7 @@ func NewTracker(t *core.Term) *Tracker {
 
 // Hear records a server's report. c is no older than the reporter's config.
 func (t *Tracker) Hear(c *config.Config, from config.ServerID, report *wire.Report) {
-	t.progress.add(c, from, report.Progress)
+	t.progress.add(c, from, report.Progress, t.term.Rt.Elapsed())
 	t.loads.add(c, from, report.Loads, t.term.Rt.Elapsed())
 }
 
@@ -87,19 +91,22 @@ func (t *Tracker) Observe(before, next *config.Config, changed []config.RouteID)
 type Draft struct {
 	*core.Draft
 	tracker    *Tracker
-	created    map[string]bool // bucket names
-	placer     *place.Placer   // nil until needed
-	reservedIn *place.Placer   // the placer whose rooms allow for the moves that are planned or under way
-	reported   core.Usages     // nil until needed
+	created    map[string]bool                   // bucket names
+	placer     *place.Placer                     // nil until needed
+	reservedIn *place.Placer                     // the placer whose rooms allow for the moves that are planned or under way
+	reported   core.Usages                       // nil until needed
+	presence   []core.Presence                   // nil until needed
+	standIns   *place.Reserves                   // nil until needed
+	copying    map[config.ServerID]core.RouteSet // of the lenders that have been asked about
 }
 
 // In returns the routes' part of a draft. A draft has only one.
 func (t *Tracker) In(d *core.Draft) *Draft {
-	return &Draft{Draft: d, tracker: t, created: map[string]bool{}}
+	return &Draft{Draft: d, tracker: t, created: map[string]bool{}, copying: map[config.ServerID]core.RouteSet{}}
 }
 
 // ForgetPlacement discards the placer, whose counts or view of the servers no longer hold.
-func (d *Draft) ForgetPlacement() { d.placer = nil }
+func (d *Draft) ForgetPlacement() { d.placer, d.presence, d.standIns = nil, nil, nil }
 
 // Maintain takes one kind of decision that nobody has ordered, such as replacing a dead server.
 // These wait for a draft in which no route is claimed.
@@ -123,6 +130,7 @@ func (d *Draft) Maintain() {
 // Review reviews the dirty routes, and returns them.
 func (d *Draft) Review() []config.RouteID {
 	t, dirty := d.tracker, d.Term.Dirty
+	d.noticePresences()
 	t.progress.collect(dirty)
 	t.byClock.collect(d.Now, dirty)
 	t.byElapsed.collect(d.Elapsed, dirty)

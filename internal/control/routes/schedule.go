@@ -16,8 +16,8 @@ type step struct {
 }
 
 func stepsOf(r *config.Route) []step {
-	steps, from := make([]step, len(r.Planned)), r.Last().Owners
-	for i, p := range r.Planned {
+	steps, from := make([]step, len(r.Moves())), r.Home()
+	for i, p := range r.Moves() {
 		steps[i], from = step{p, from}, p.Owners
 	}
 	return steps
@@ -54,7 +54,7 @@ func onLoan(toCome []step) bool {
 // arrange sorts the steps, and returns the planned windows that they make.
 func (d *Draft) arrange(r *config.Route, steps []step) []config.Planned {
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.Start, b.Start) })
-	planned, owners := make([]config.Planned, len(steps)), r.Last().Owners
+	planned, owners := make([]config.Planned, len(steps)), r.Home()
 	var loans loanBook
 	for i, s := range steps {
 		if s.Back {
@@ -73,14 +73,14 @@ func (d *Draft) arrange(r *config.Route, steps []step) []config.Planned {
 // reschedule replaces a route's planned windows by those that the steps make.
 func (d *Draft) reschedule(r *config.Route, steps []step) {
 	planned, same := d.arrange(r, steps), 0
-	for same < min(len(planned), len(r.Planned)) && planned[same] == r.Planned[same] {
+	for same < min(len(planned), len(r.Moves())) && planned[same] == r.Moves()[same] {
 		same++
 	}
-	d.unplan(r, r.Planned[same:])
+	d.unplan(r, r.Moves()[same:])
 	for _, p := range planned[same:] {
 		d.Delta.Plan = append(d.Delta.Plan, config.Planning{Route: r.ID, Planned: p})
 	}
-	if !slices.Equal(planned, r.Planned) {
+	if !slices.Equal(planned, r.Moves()) {
 		d.Claimed[r.ID] = struct{}{}
 	}
 }

@@ -3,8 +3,6 @@ package routes
 import (
 	"slices"
 
-	"baton.example/baton/internal/control/core"
-	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -33,19 +31,4 @@ func (p *progress) hasPulledSince(r *config.Route, id config.ServerID, boot conf
 		w := r.Window(t.window)
 		return w != nil && w.Counts(id, boot) && t.pulled[slices.Index(w.Owners[:], id)]
 	})
-}
-
-// heldForCopy reports whether a redeploy's hand-back waits for its server to copy what it has missed. If so, the route is reviewed again soon.
-// The server would serve nothing until it had pulled all that, and the borrower serves meanwhile.
-func (d *Draft) heldForCopy(r *config.Route, p config.Planned) bool {
-	if p.Plan != config.RedeployPlan || d.Config.Redeploy.Ended {
-		return false
-	}
-	return slices.ContainsFunc(p.Owners[:], func(id config.ServerID) bool {
-		if r.Last().Owners.Has(id) || d.Health[id] == place.Down {
-			return false
-		}
-		b, reported := d.Term.Heartbeats.Last(d.Config.Server(id))
-		return !reported || slices.Contains(b.Standing.Copying, r.ID)
-	}) && !d.passed(r, d.Elapsed+2*core.Tick)
 }

@@ -54,8 +54,10 @@ func (d *Draft) splitOutgrown() {
 		if r == nil || len(routes) == splitBatch {
 			continue
 		}
-		calm := len(r.Windows) == 1 || len(r.Windows) == 2 && r.Last().Periodic
-		if calm && len(r.Planned) == 0 && !r.Last().Closed && d.ownersAnswer(r, len(config.Owners{})) {
+		onlyLent := r.IsLent() && r.Home() == r.Windows[0].Owners
+		calm := len(r.Windows) == 1 || len(r.Windows) == 2 && r.Last().Periodic || onlyLent
+		allAnswer := d.Health.CountUp(r.Home()) == len(r.Home()) || d.swampsOwners(r)
+		if calm && len(r.Moves()) == 0 && !r.Last().Closed && allAnswer {
 			routes = append(routes, r)
 		}
 	}
@@ -64,10 +66,8 @@ func (d *Draft) splitOutgrown() {
 	}
 }
 
-// ownersAnswer reports whether so many of a route's owners are up, or may only seem down because the route swamps them.
-func (d *Draft) ownersAnswer(r *config.Route, count int) bool {
-	return d.Health.CountUp(r.Last().Owners) >= count || d.tracker.loads.of(r).Strain > hotStrain/2
-}
+// swampsOwners reports whether a route's owners may only seem down because of its traffic.
+func (d *Draft) swampsOwners(r *config.Route) bool { return d.tracker.loads.of(r).Strain > hotStrain/2 }
 
 // halve splits those of the routes that are wide enough, plans to spread the upper halves, and notes both in the plan.
 // It must make the draft's only splits, as it foretells the halves' ids.
@@ -82,7 +82,7 @@ func (d *Draft) halve(plan *config.Plan, routes []*config.Route) {
 		d.Delta.Split, d.Claimed[r.ID] = append(d.Delta.Split, r.ID), struct{}{}
 		_, upper := r.Halves(last, d.Config.Version+1)
 		last, plan.Splits = upper.ID, plan.Splits+1
-		if r.Last().Loan || len(r.Planned) >= maxPlanned {
+		if r.HandBack().Loan || len(r.Planned) >= maxPlanned {
 			continue
 		}
 		b := d.Config.Bucket(r.Span.Bucket)

@@ -25,8 +25,17 @@ func CountRoute(s *api.Status, c *config.Config, r *config.Route, now config.Tim
 	for _, id := range last.Owners {
 		s.Servers[id-1].Routes++
 	}
-	if len(r.Planned) > 0 {
+	if len(r.Moves()) > 0 {
 		s.Routes.Planned++
+	}
+	if r.IsLent() {
+		s.Routes.Lent++
+	}
+	for _, id := range r.Lenders() {
+		s.Servers[id-1].Lent++
+	}
+	for _, id := range r.StandIns() {
+		s.Servers[id-1].Borrowed++
 	}
 	switch StateOf(r, last.Num, now) {
 	case api.Complete:
@@ -49,15 +58,14 @@ func CountRoute(s *api.Status, c *config.Config, r *config.Route, now config.Tim
 
 // CountAwaited needs s.Servers in order of id, and the route's owners that are Unpulled.
 func CountAwaited(s *api.Status, c *config.Config, r *config.Route, unpulled []config.ServerID) {
-	last := r.Last()
-	// The renewal that a restarted owner is about to get is awaited as a plan is, and so is its pull.
-	more := len(r.Planned) > 0 || slices.ContainsFunc(unpulled, func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down })
+	last, home := r.Last(), r.Home()
+	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
+	// The renewal that a restarted owner is about to get is awaited as a plan is, and so are its pull and a hand-back to it.
+	more := len(r.Moves()) > 0 || slices.ContainsFunc(unpulled, alive) || slices.ContainsFunc(r.Lenders(), alive)
 	if more || !last.Periodic && r.Settled < last.Num {
 		s.Awaited.Settled++
 	}
-	missed := slices.ContainsFunc(last.Owners[:], func(id config.ServerID) bool {
-		return s.Servers[id-1].Health == api.Down || s.Servers[id-1].MissesFiles()
-	})
+	missed := slices.ContainsFunc(home[:], func(id config.ServerID) bool { return !alive(id) || s.Servers[id-1].MissesFiles() })
 	if more || missed || len(c.OldHolders(r)) > 0 || !last.Periodic && r.Floor() < last.Num {
 		s.Awaited.Complete++
 	}
@@ -86,5 +94,14 @@ func CountRisks(s *api.Status, c *config.Config, r *config.Route, unpulled []con
 	}
 	if !canServe(c, r, answers) {
 		s.Routes.Refusing++
+	} else if !canSpareAny(c, r, answers) {
+		s.Routes.Exposed++
 	}
+}
+
+// canSpareAny reports whether a route would go on serving if any one more server failed.
+func canSpareAny(c *config.Config, r *config.Route, answers func(config.ServerID) bool) bool {
+	return !slices.ContainsFunc(config.OwnersOf(r.Consulted(r.Last().Num)), func(failed config.ServerID) bool {
+		return !canServe(c, r, func(id config.ServerID) bool { return id != failed && answers(id) })
+	})
 }

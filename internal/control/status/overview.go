@@ -121,7 +121,7 @@ func (t *timeline) addRoute(r *config.Route, now config.Time) {
 		count(w, routes.StateOf(r, w.Num, now))
 	}
 	for _, p := range r.Planned {
-		start := max(p.Start, r.Last().Start) // a redeploy's hand-back is due from the beginning of time
+		start := max(p.Start, r.Last().Start) // a stand-in's hand-back is due from the beginning of time
 		count(config.Window{Plan: p.Plan, Start: start, Owners: p.Owners, Loan: p.Loan, Back: p.Back}, api.Planned)
 	}
 }
@@ -146,7 +146,7 @@ func (t *timeline) causeOf(w *config.Window, before config.Owners) cause {
 		}
 	}
 	if w.Loan {
-		return cause{name: api.CauseRedeploy}
+		return cause{name: api.CauseStandIn}
 	}
 	return cause{name: api.CauseReplacement}
 }

@@ -38,7 +38,7 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 	}
 	for _, server := range s.Servers {
 		switch {
-		case query.RollCall == 0 || server.Routes+server.Slots == 0:
+		case query.RollCall == 0 || server.Routes+server.Lent+server.Slots == 0:
 		case !heard[server.ID] || server.Health == api.Down:
 			s.Unanswered.Unheard = append(s.Unanswered.Unheard, server.Name)
 		case !compared[server.ID]:

@@ -44,6 +44,8 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_routes_planned", "Routes with a window that is not yet fixed.")(float64(s.Routes.Planned))
 	gauge("baton_cluster_routes_short", "Routes not known to have three copies on servers that are up and have room.")(float64(s.Routes.Short))
 	gauge("baton_cluster_routes_full", "Routes that refuse new files for lack of space.")(float64(s.Routes.Full))
+	gauge("baton_cluster_routes_lent", "Routes with a stand-in for an owner.")(float64(s.Routes.Lent))
+	gauge("baton_cluster_routes_exposed", "Routes that serve, and that one more fault could stop.")(float64(s.Routes.Exposed))
 	gauge("baton_cluster_routes_refusing", "Routes without a quorum.")(float64(s.Routes.Refusing))
 	gauge("baton_cluster_routes_migrating", "Routes that may still have bytes in format 1.")(float64(s.Routes.Migrating))
 	gauge("baton_cluster_groups", "Groups, in which the files' bytes live.")(float64(s.Groups.Total))
@@ -78,6 +80,8 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	full := gauge("baton_cluster_server_full", "1 while a server is full, or has yet to fetch what it missed while it was.", "server", "zone")
 	offset := gauge("baton_cluster_server_clock_offset_seconds", "How far a server's clock is ahead of the cluster's time.", "server", "zone")
 	owned := gauge("baton_cluster_server_routes", "The routes whose last fixed window a server owns.", "server", "zone")
+	lent := gauge("baton_cluster_server_lent_routes", "The routes in which a server has a stand-in.", "server", "zone")
+	borrowed := gauge("baton_cluster_server_borrowed_routes", "The routes in which it is a stand-in.", "server", "zone")
 	pieceBytes := gauge("baton_cluster_server_piece_bytes", "The size of the pieces that a server holds.", "server", "zone")
 	missing := gauge("baton_cluster_server_missing_pieces", "The pieces that a server knows of and has yet to fetch.", "server", "zone")
 	failed := gauge("baton_cluster_server_failed_disks", "A server's disks that are out of use.", "server", "zone")
@@ -95,6 +99,8 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 		up(oneIf(v.Health != api.Down), v.Name, v.Zone)
 		full(oneIf(v.MissesFiles() && (v.Full || v.CatchingUp)), v.Name, v.Zone)
 		owned(float64(v.Routes), v.Name, v.Zone)
+		lent(float64(v.Lent), v.Name, v.Zone)
+		borrowed(float64(v.Borrowed), v.Name, v.Zone)
 		if v.Health == api.Up {
 			offset(v.ClockOffset.Seconds(), v.Name, v.Zone)
 		}

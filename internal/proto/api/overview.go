@@ -30,7 +30,7 @@ type BusyBucket struct {
 const (
 	CauseLoan        = "loan"
 	CauseHandBack    = "hand-back"
-	CauseRedeploy    = "redeploy"
+	CauseStandIn     = "stand-in"    // for a server that is silent, or that a redeploy is restarting
 	CauseReplacement = "replacement" // of a dead server, or for a route that has outgrown its owners
 	CauseRestart     = "restart"     // the same owners again, at once
 	CauseRenewal     = "renewal"     // the same owners again, because it is time

@@ -84,8 +84,10 @@ type Server struct {
 	Endpoint string          `json:"endpoint"`
 	Build    string          `json:"build"`
 	Health   Health          `json:"health"`
-	Routes   int             `json:"routes"`      // whose last fixed window it owns
-	Bytes    int64           `json:"route_bytes"` // about how much is live in those
+	Routes   int             `json:"routes"`          // whose last fixed window it owns
+	Lent     int             `json:"lent_routes"`     // in which another server stands in for it
+	Borrowed int             `json:"borrowed_routes"` // those of Routes in which it only stands in
+	Bytes    int64           `json:"route_bytes"`     // about how much is live in those
 	Weight   float64         `json:"weight"`
 	Draining bool            `json:"draining"` // it takes no new routes, and is still needed
 	Drained  bool            `json:"drained"`  // it may be destroyed
@@ -128,6 +130,8 @@ type RouteCounts struct {
 	Short    int `json:"short"`    // not known to have three copies on servers that are up and have room
 	Full     int `json:"full"`     // refusing new files, because an owner is full and another is full or down
 	Refusing int `json:"refusing"` // without a quorum
+	Exposed  int `json:"exposed"`  // serving, but one more fault could leave it without a quorum
+	Lent     int `json:"lent"`     // with a stand-in for an owner
 	Crowded  int `json:"crowded"`  // with two owners in one zone, though another zone has none
 	// Migrating counts those whose owners at the upgrade from format 1 still hold bytes in that format.
 	Migrating int `json:"migrating"`

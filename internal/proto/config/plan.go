@@ -17,8 +17,8 @@ type PlanID uint64
 
 // String is the form that operators see.
 func (id PlanID) String() string {
-	if id == RedeployPlan {
-		return "redeploy"
+	if id == StandInPlan {
+		return "stand-in"
 	}
 	return "p" + strconv.FormatUint(uint64(id), 10)
 }

@@ -7,9 +7,6 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// RedeployPlan is the plan of a redeploy's hand-backs. It has no Plan, so it cannot be cancelled or forgotten.
-const RedeployPlan PlanID = 1<<64 - 1
-
 // Redeploy is the latest rolling restart. It holds all that is needed to resume it.
 type Redeploy struct {
 	// Driver is the token of the one command that may carry it on, and Operator says where that runs.
@@ -42,7 +39,7 @@ const (
 	Lent           // its routes are lent out, and it is given no others
 	Stopping       // that, and it may be stopped
 	Restarted
-	Skipped // it was down, and owned nothing or was being replaced
+	Skipped // it was down, and owned nothing, had stand-ins or was being replaced
 )
 
 // Resting reports whether the server is to be kept out of new windows.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -37,6 +38,8 @@ type Settings struct {
 	Code CodeChoice `msg:",omitempty"`
 	// CodeAfter is zero for the default, so read it through CodingAge.
 	CodeAfter time.Duration `msg:",omitempty"`
+	// StandInAfter is zero for the default, so read it through StandInWait.
+	StandInAfter time.Duration `msg:",omitempty"`
 }
 
 // DefaultSettings returns the settings of a new cluster.
@@ -93,6 +96,7 @@ func (s *Settings) fields() []setting {
 		{"look-back", (*int64)(&s.LookBack), 0, durations()},
 		{"renew-every", (*int64)(&s.RenewEvery), int64(100 * time.Millisecond), durations()},
 		{"grace", (*int64)(&s.Grace), 0, durations()},
+		{"stand-in-after", (*int64)(&s.StandInAfter), int64(100 * time.Millisecond), durations()},
 		{"replace-after", (*int64)(&s.ReplaceAfter), 0, durations()},
 		{"replace-routes", &s.ReplaceRoutes, 0, counts()},
 		{"split-bytes", &s.SplitBytes, 0, sizes()},
@@ -109,7 +113,15 @@ func (s Settings) check() error { return s.spelledOut().checkRanges() }
 
 // spelledOut puts the defaults where zero stands for them.
 func (s Settings) spelledOut() Settings {
-	s.EraseWithin, s.CodeAfter = s.EraseDeadline(), s.CodingAge()
+	s.EraseWithin, s.CodeAfter, s.StandInAfter = s.EraseDeadline(), s.CodingAge(), s.StandInWait()
+	return s
+}
+
+// At returns the settings that a config of that format can hold.
+func (s Settings) At(level format.Level) Settings {
+	if level < format.Five {
+		s.StandInAfter = 0
+	}
 	return s
 }
 

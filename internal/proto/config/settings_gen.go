@@ -10,8 +10,8 @@ import (
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Code == 0 {
 		zb0001Len--
@@ -20,6 +20,10 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.CodeAfter == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.StandInAfter == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -62,6 +66,11 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "CodeAfter"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x64, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
 			o = msgp.AppendDuration(o, z.CodeAfter)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "StandInAfter"
+			o = append(o, 0xac, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x49, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
+			o = msgp.AppendDuration(o, z.StandInAfter)
 		}
 	}
 	return
@@ -159,6 +168,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CodeAfter")
 				return
 			}
+		case "StandInAfter":
+			z.StandInAfter, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StandInAfter")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -173,6 +188,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize
+	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize + 13 + msgp.DurationSize
 	return
 }

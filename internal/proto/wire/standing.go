@@ -25,7 +25,7 @@ type Standing struct {
 	Compared RollCall
 	// Lags says that one of its routes has not been level with a fellow owner for some time, or has had entries turned away.
 	Lags bool `msg:",omitempty"`
-	// Copying are the routes that a redeploy is to hand back to it, and that it has yet to copy ahead since it booted.
+	// Copying are the routes that no stand-in should hand back to it yet, since it has still to copy what it missed.
 	Copying []config.RouteID `msg:",omitempty"`
 	// Emptied are the plans whose disks it has no more use for.
 	Emptied []config.PlanID `msg:",omitempty"`

@@ -78,7 +78,7 @@ func (o *op) consult(request func(spare, best bool) wire.Request, take func(conf
 	windows := o.chain.Consulted(o.window.Num)
 	assert.That(len(windows) > 0, "a request under window %d is behind the settled one, %d, and would hear from nobody", o.window.Num, o.chain.Settled)
 	servers := config.OwnersOf(windows)
-	o.Peers.Rank(servers)
+	o.Peers.RankOwners(servers, o.chain)
 	eager := o.bringForward(servers, windows)
 
 	voters := make([]config.Voter, 0, len(servers))

@@ -70,7 +70,7 @@ func (h *Handover) assign(id config.RouteID) {
 	if next := r.Window(w.Num + 1); next != nil {
 		h.starts.Set(start{next.Start, id})
 	}
-	if h.sitsOut(r, w) {
+	if sitsOut(r, w, h.self, h.Peers.Boot, h.Peers.Now()) {
 		h.replace(id, old, nil)
 		return
 	}
@@ -108,22 +108,6 @@ func windowsFrom(r *config.Route, open *config.Window) []config.Window {
 		ahead = append(ahead, config.Window{Start: p.Start, Owners: p.Owners, Loan: p.Loan})
 	}
 	return ahead
-}
-
-// onlyStandsIn reports whether a server's part in the windows is to be the one borrower of loans. Whatever it
-// acknowledges is on one of the other two owners as well, so its log, which holds the whole route, need not be read.
-func onlyStandsIn(r *config.Route, windows []config.Window, id config.ServerID) bool {
-	lenders := r.Windows[0].Owners
-	for _, w := range r.Windows {
-		if !w.Loan {
-			lenders = w.Owners
-		}
-	}
-	return !lenders.Has(id) && !slices.ContainsFunc(windows, func(w config.Window) bool {
-		return w.Owners.Has(id) && (!w.Loan || slices.ContainsFunc(w.Owners[:], func(other config.ServerID) bool {
-			return other != id && !lenders.Has(other)
-		}))
-	})
 }
 
 func (h *Handover) without(ids []config.ServerID) []config.ServerID {

@@ -16,8 +16,8 @@
 //
 // # Short loans
 //
-// The single borrower in a redeploy, or in a loan with under a minute left, does not pull: the other two owners settle the
-// window. It pulls after all if they have not done so in 5 s, or if it has restarted since it last had the route.
+// A lone stand-in, or the single borrower in a loan with under a minute left, does not pull: the other owners settle the
+// window. It pulls after all if it has restarted since it last had the route, or if the window is renewed as no loan.
 //
 // # Full owners
 //

@@ -43,6 +43,24 @@ func (h *Handover) Lags() (lags bool) {
 	return lags
 }
 
+// FarBehind returns this server's own routes, lent out or not, that have not been level for lagAfter though it has room.
+func (h *Handover) FarBehind() (ids []config.RouteID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	cfg, since := h.Feed.Current(), h.Runtime.Elapsed()-lagAfter
+	h.assignments.Scan(func(id config.RouteID, a *assignment) bool {
+		if a.level.at >= since || a.level.turnedAway {
+			return true
+		}
+		// A server that was cut off may not have heard of the loan yet.
+		if r := cfg.Route(id); r != nil && r.Home().Has(h.self) {
+			ids = append(ids, id)
+		}
+		return true
+	})
+	return ids
+}
+
 // Comparison follows some routes until each has merged what its owners had when the comparison began. It is for one task.
 type Comparison struct {
 	handover *Handover
@@ -52,18 +70,18 @@ type Comparison struct {
 	awaits func(r *config.Route, a *assignment) bool
 }
 
-// CompareOwned begins a comparison of the routes that this server owns.
+// CompareOwned begins a comparison of the routes that this server owns or has lent out.
 func (h *Handover) CompareOwned() *Comparison {
 	return h.compare(func(r *config.Route, a *assignment) bool {
-		return r.Last().Owners.Has(h.self) && (a != nil || !r.Last().Loan) // a borrower may sit a loan out
+		sitsOut := a == nil && r.Last().Loan
+		return r.Last().Owners.Has(h.self) && !sitsOut || slices.Contains(r.Lenders(), h.self)
 	})
 }
 
-// CompareLent begins a comparison of the routes that a redeploy is to hand back to this server, as far as it has room for them.
+// CompareLent begins a comparison of the routes that stand-ins are to hand back to this server, as far as it has room for them.
 func (h *Handover) CompareLent() *Comparison {
 	return h.compare(func(r *config.Route, a *assignment) bool {
-		return (a == nil || !a.level.turnedAway) && !r.Last().Owners.Has(h.self) &&
-			slices.ContainsFunc(r.Planned, func(p config.Planned) bool { return p.Plan == config.RedeployPlan && p.Owners.Has(h.self) })
+		return (a == nil || !a.level.turnedAway) && slices.Contains(r.Lenders(), h.self)
 	})
 }
 

@@ -7,31 +7,36 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-const (
-	// briefLoan is the least that a loan must have left for its one borrower to copy the route's records.
-	briefLoan = time.Minute
-	// settleAlone is how long after its start the two other owners are left to settle such a loan.
-	settleAlone = 5 * time.Second
-)
+// briefLoan is the least that an operator's loan must have left for its one borrower to copy the route's records.
+const briefLoan = time.Minute
 
-// sitsOut reports whether this server, as the one borrower of a brief loan, can leave the route's old records where they
-// are, inline bodies and all. To the protocol it is then an owner whose pull is slow: the two others settle the window,
-// and every quorum includes one of them. The caller holds the lock.
-func (h *Handover) sitsOut(r *config.Route, open *config.Window) bool {
-	now, ahead := h.Peers.Now(), windowsFrom(r, open)
+// sitsOut reports whether a server can leave a route's old records where they are, inline bodies and all, as a stand-in or
+// as the borrower of a brief loan. To the protocol it is then an owner whose pull is slow: the others settle the window,
+// and every quorum includes one of them. boot is the server's last boot.
+func sitsOut(r *config.Route, open *config.Window, self config.ServerID, boot config.Version, now config.Time) bool {
+	// A server that has restarted serves nothing until it has pulled (rule 8).
+	if !open.Loan || !open.Owners.Has(self) || r.OwnedBefore(self, boot) {
+		return false
+	}
+	ahead := windowsFrom(r, open)
 	back := slices.IndexFunc(ahead, func(w config.Window) bool { return !w.Loan })
-	switch {
-	case back < 1 || ahead[back].Start > now+config.Time(briefLoan) || !open.Owners.Has(h.self) || !onlyStandsIn(r, ahead, h.self):
-		return false
-	case r.OwnedBefore(h.self, h.Peers.Boot):
-		return false // it serves nothing until it has pulled (rule 8)
-	case r.Settled >= open.Num:
-		return true
+	brief := back > 0 && ahead[back].Start <= now+config.Time(briefLoan)
+	return (brief || r.IsLent()) && onlyStandsIn(r, ahead, self)
+}
+
+// onlyStandsIn reports whether a server's part in the windows is only to borrow them, beside a quorum of owners that do not.
+// Whatever it acknowledges is on one of those as well, so its log, which may hold the whole route, need not be read.
+func onlyStandsIn(r *config.Route, windows []config.Window, id config.ServerID) bool {
+	lenders := r.Windows[0].Owners
+	for _, w := range r.Windows {
+		if !w.Loan {
+			lenders = w.Owners
+		}
 	}
-	// The span reaches both ways, or a clock that is far behind would keep this server waiting while it is needed.
-	if time.Duration(now-open.Start).Abs() >= settleAlone {
-		return false
+	borrows := func(id config.ServerID) bool { return !lenders.Has(id) && (!r.IsLent() || !r.Home().Has(id)) }
+	needsIt := func(w config.Window) bool {
+		others := w.Owners
+		return w.Owners.Has(id) && (!w.Loan || len(slices.DeleteFunc(others[:], borrows)) < w.Quorum())
 	}
-	h.starts.Set(start{open.Start + config.Time(settleAlone), r.ID})
-	return true
+	return borrows(id) && !slices.ContainsFunc(windows, needsIt)
 }

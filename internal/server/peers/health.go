@@ -190,6 +190,16 @@ func (p *Peers) Rank(ids []config.ServerID) { p.RankFor(wire.ReadingRecords, ids
 
 // RankFor is Rank for any errand. The preferred servers come before others that are about as quick.
 func (p *Peers) RankFor(e wire.Errand, ids, preferred []config.ServerID) {
+	p.rank(e, ids, preferred, nil)
+}
+
+// RankOwners is Rank for a route's owners. Its stand-ins may lack the old records, and a read that asked one would need a
+// second round trip. So they come last, unless another owner is far slower.
+func (p *Peers) RankOwners(ids []config.ServerID, r *config.Route) {
+	p.rank(wire.ReadingRecords, ids, nil, r.StandIns())
+}
+
+func (p *Peers) rank(e wire.Errand, ids, preferred, last []config.ServerID) {
 	const lead = 2 * time.Millisecond
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
@@ -200,9 +210,12 @@ func (p *Peers) RankFor(e wire.Errand, ids, preferred []config.ServerID) {
 		if k.justFailed(now) {
 			c += time.Minute
 		}
-		if id == p.Self {
+		switch {
+		case slices.Contains(last, id):
+			c += 10 * lead
+		case id == p.Self:
 			c -= 2 * lead
-		} else if slices.Contains(preferred, id) {
+		case slices.Contains(preferred, id):
 			c -= lead
 		}
 		return c

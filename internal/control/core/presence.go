@@ -1,0 +1,99 @@
+package core
+
+import (
+	"time"
+
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/format"
+)
+
+const (
+	// FirstHoldDown is how long a server that was silent must stay up before it gets its routes back.
+	// Each further silence doubles the wait, as far as LongestHoldDown, so a server that flaps soon causes no windows.
+	FirstHoldDown   = time.Second
+	LongestHoldDown = 32 * time.Second
+	// forgivenAfter is how long a server must stay up for its earlier silences to count no more.
+	forgivenAfter = 2 * time.Minute
+)
+
+// Presence says whether a server should serve its routes, or have others stand in for it. No safety rests on it.
+type Presence uint8
+
+// The kinds of presence.
+const (
+	Unsteady Presence = iota // it keeps the routes that it serves, and gets none back and borrows none
+	Present                  // it is up, and has stayed up for its hold-down
+	Silent                   // nobody has heard it for stand-in-after
+	Rested                   // a redeploy is about to stop it, or has stopped it
+)
+
+// Absent reports whether the server's routes are to be lent out.
+func (p Presence) Absent() bool { return p == Silent || p == Rested }
+
+// flaps follows a server's silences.
+type flaps struct {
+	upSince  time.Duration
+	holdDown time.Duration
+	counted  bool // the present silence has lengthened the hold-down
+}
+
+func (f *flaps) noteUp(now time.Duration) { f.upSince, f.counted = now, false }
+
+func (f *flaps) noteSilence(downSince time.Duration) {
+	if f.counted {
+		return
+	}
+	if downSince-f.upSince >= forgivenAfter {
+		f.holdDown = 0
+	}
+	f.holdDown, f.counted = min(max(2*f.holdDown, FirstHoldDown), LongestHoldDown), true
+}
+
+// checkPresence judges every server's presence from the health that has just been judged.
+func (t *Term) checkPresence(health place.Healths, now time.Duration) {
+	// A controller that hears too few servers may be the one that is cut off, so that time is nobody's silence.
+	if !t.hearsMost(health) {
+		t.deafAt = now
+	}
+	for s := range t.Config.Servers() {
+		state := &t.Servers[s.ID]
+		state.presence = Unsteady
+		switch {
+		case health[s.ID] == place.Up && now-state.flaps.upSince >= state.flaps.holdDown:
+			state.presence = Present
+		// A controller of format 4 takes every hand-back for a redeploy's, and may yet take over.
+		case health[s.ID] == place.Down && t.Config.Format >= format.Five:
+			since := max(state.DownSince-Silence, t.Heartbeats.overheardAt(s.ID), t.deafAt)
+			if now-since >= t.Config.Settings.StandInWait() {
+				state.presence = Silent
+				state.flaps.noteSilence(state.DownSince)
+			}
+		}
+	}
+}
+
+// hearsMost reports whether more servers are up than are missed. The config keeps those that have been replaced.
+func (t *Term) hearsMost(health place.Healths) bool {
+	lead := 0
+	for s := range t.Config.Servers() {
+		switch state := &t.Servers[s.ID]; {
+		case health[s.ID] == place.Up:
+			lead++
+		case len(state.Routes) > 0 || state.IsMember:
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// Presences returns each server's presence, by id.
+func (d *Draft) Presences() []Presence {
+	all := make([]Presence, len(d.Health))
+	for id := range all {
+		all[id] = d.Term.Servers[id].presence
+	}
+	for _, id := range d.AllResting() {
+		all[id] = Rested
+	}
+	return all
+}

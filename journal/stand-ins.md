@@ -1,0 +1,42 @@
+# Stand-ins: serving through a second fault
+
+**Problem.** A dead server kept its routes for `replace-after`, ten minutes, since one timer governed records and bytes. Meanwhile a second death or reboot stopped the routes that the two shared: 1 to 5% of all on 9 to 30 servers, and 10% with a zone down, which is never replaced.
+
+**Why a shorter `replace-after` is no answer.** It moves 30 TB for a reboot. It is also slow, at 69 routes a second. That rate is no limit of the hardware: `replace-routes` lets 256 go at once, and each batch waits 3 s for its start and about 0.7 s to complete. The cap is right, since each of those routes is copied whole. So a stand-in must copy nothing, and then needs neither the cap nor the notice.
+
+## One rule
+
+The hard part was not the loan, which a redeploy already made. It was everything else that may happen to a route during ten minutes, and never did during a redeploy's second.
+
+| Option | Outcome |
+|---|---|
+| A third caller of the redeploy's `lend` | Reasoned about. Its hand-back is the route's first plan and holds up the others. So a death just before a boundary would stop that server's share of the move for ten minutes. And it lends one owner at most. |
+| Operators' loans, made by the controller | Reasoned about. [Their overlaps](overlapping-loans.md) took two fixes, and each needs an end, which an outage does not have. |
+| A new field in each window, with the owners that it stands in for | Reasoned about. It is the plainest, but the redeploy that upgrades from format 4 could not use it, so both mechanisms would stay. |
+| **A home, and a function from it to the owners** | Chosen. |
+
+Plans change a route's home, and know nothing of stand-ins. A silence or a redeploy makes a server absent, and knows nothing of routes. `staff` gives the owners for a home, and every window goes through it. A second fault, a failed stand-in and a move onto a dead server are then no cases at all. The home is stored as the planned hand-back that format 4 has, so older servers copy ahead and sit out as they did.
+That replaced the redeploy's `lend`, `lendAll` and `isLent`, `heldForCopy`, the choice in `spareResting`, and the borrower's timer. With the rest, 240 lines went. The product is about 600 lines longer all the same.
+
+Silences count only from format 5. A controller of format 4 takes every such hand-back for a redeploy's, and would crash if there had been none.
+
+## What a stand-in that has not pulled may answer
+
+Anything, since it never answers alone: [the rules](../docs/internals/records.md#stand-ins) did not change. The simulator already tried every quorum with each server destroyed. Three mutants show what that rests on: counting the stand-in's pull, taking its word alone, and taking its silence for a confirmation each give a wrong value.
+
+## Timers that went, or stayed
+
+- **The borrower pulled if its window had not settled in 5 s.** With a zone's 40,000 routes, that would answer a slow storm by copying every record, and so would a controller that died just after lending. A stand-in's pull helps only if one owner has pulled and the other cannot. The controller knows that, so it now renews such a window as no loan, 10 s after the first pull.
+- **A flapping server** gets its routes back after 1 s, doubling to 32 s. Fifty flaps of 5 s in every 16 made 101 windows without that, and at most 10 with it.
+- **A loan is renewed as no loan when its floor expires,** which has the borrower copy it. That is left out for a silent lender: nothing paces it or checks for room. So floors wait for `replace-after`, or for a zone's return, as they did before.
+
+## Wrong guesses
+
+- **That the least busy server is the best stand-in.** At `replace-after` it becomes the owner, so sixty servers went from 198 [triples](few-triples.md) to 360 after one death, where the test allows 230. Stand-ins now keep to the triples in use, as successors do.
+- **That the right zone always comes first.** The first server of a zone to return would have borrowed all the others' routes: 300, beside its own 100. No server now borrows more than the busiest one owns, while another can.
+- **That a lent route need not split.** A route that swamps its owners makes them seem silent, one after another, and only a split relieves them.
+- **That stand-ins would free a redeploy from waiting for a dead server.** They free its routes, but a group with a dead holder has no copy to spare, and its other holders cannot finish an epoch. Stopping a server regardless would break the redeploy's promise. So it restarts first the servers that share no group with the dead one, and then has that replaced, after 30 s.
+
+## Cost
+
+A pause of over 3 s now costs each of the server's routes two handovers, where it cost none. A read that asks the stand-in for an old key needs a second round trip, so stand-ins are asked last.
