@@ -24,5 +24,5 @@ The client's tests had run under the old rule, and the new one failed seven of t
 
 ## What it costs
 
-It adds about 120 lines. Until the format rises, the old rule and its bug stay, and any holder of a key can prolong that by using new names. `status` shows them.
+It adds about 145 lines. Until the format rises, the old rule and its bug stay, and any holder of a key can prolong that by using new names. `status` shows them.
 The next release runs beside format 5 only, and can delete all of this, with `admitUnknownHost` and `refuseHostsName`.
