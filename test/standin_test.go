@@ -137,3 +137,20 @@ func TestAServerDiesWhileAZoneIsDown(t *testing.T) {
 	}
 	old.check(owners[0])
 }
+
+// The dead server was shut out before the power cut, so no route needs its word on the rebooted disks.
+func TestEveryMachineRebootsBesideADeadServersStandIns(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 6})
+	old, l := c.writeOldFiles(), c.startLoad()
+	owners := c.owners(oldBucket)
+	c.kill(owners[0])
+	c.awaitStandIns(owners[0])
+
+	others := slices.Concat(c.controls(), c.serversBut(owners[0]))
+	c.cutPower(others...)
+	c.restart(others...)
+	c.awaitStandIns(owners[0])
+	old.check(owners[1])
+	l.verify(powerCutLimit)
+}

@@ -9,8 +9,8 @@ import (
 
 const (
 	// FirstHoldDown is how long a server that was silent must stay up before it gets its routes back.
-	// Each further silence doubles the wait, as far as LongestHoldDown, so a server that flaps soon causes no windows.
-	FirstHoldDown   = time.Second
+	FirstHoldDown = time.Second
+	// LongestHoldDown bounds that wait. Each further silence doubles it, so a server that flaps soon causes no windows.
 	LongestHoldDown = 32 * time.Second
 	// forgivenAfter is how long a server must stay up for its earlier silences to count no more.
 	forgivenAfter = 2 * time.Minute
