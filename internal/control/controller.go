@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -109,7 +110,9 @@ func (t *controller) round() {
 		t.polled = m.rt.Elapsed() - rivalPoll
 	}
 	for _, r := range decided {
-		if err != nil {
+		if frozen, is := errors.AsType[FrozenError](err); is {
+			r.reply = core.NotReady(frozen.Error())
+		} else if err != nil {
 			// The sender asks again. Every request is harmless to repeat, so it does not matter what was written.
 			r.reply = &wire.Reply{Status: wire.NotLeader, Problem: wire.WriteInDoubt}
 		} else if r.reply.Version == 0 {

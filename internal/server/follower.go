@@ -58,7 +58,7 @@ func newFollower(o Options, tasks *env.Group, changed func([]config.RouteID)) (*
 	if err != nil {
 		return nil, err
 	}
-	notes, err := openNotebook(o.Runtime, o.Store)
+	notes, err := openNotebook(o.Runtime, o.Name, o.Store)
 	if err != nil {
 		return nil, err
 	}

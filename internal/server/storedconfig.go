@@ -92,7 +92,7 @@ func (s *storedConfig) saveSnapshot(cfg *config.Config) error {
 }
 
 // openNotebook returns what this server has noted for the control members.
-func openNotebook(rt env.Runtime, store *records.Store) (*feed.Notebook, error) {
+func openNotebook(rt env.Runtime, name string, store *records.Store) (*feed.Notebook, error) {
 	values, err := store.Values(noteName)
 	if err != nil {
 		return nil, fmt.Errorf("loading the control members' note: %w", err)
@@ -101,7 +101,7 @@ func openNotebook(rt env.Runtime, store *records.Store) (*feed.Notebook, error) 
 	if len(values) > 0 {
 		saved = values[0].Data
 	}
-	return feed.NewNotebook(rt, saved, func(b []byte) error {
+	return feed.NewNotebook(rt, name, saved, func(b []byte) error {
 		return store.Submit(records.Batch{Values: []records.Value{{Name: noteName, Data: b}}}).Wait()
 	})
 }

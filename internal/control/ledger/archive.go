@@ -19,7 +19,6 @@ import (
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/secret"
-	"baton.example/baton/internal/sys/tip"
 )
 
 // An archive file is a sequence of records, with big-endian numbers:
@@ -67,13 +66,11 @@ type contents struct {
 
 // archive is all that a member keeps across restarts.
 type archive struct {
-	path     string
-	stamps   []clusterID
-	synced   atomic.Pointer[contents]
-	failed   func(error) // told of the first write that fails
-	tip      *tip.File
-	standing atomic.Uint32
-	due      atomic.Pointer[time.Time] // when the write under way should have ended
+	path   string
+	stamps []clusterID
+	synced atomic.Pointer[contents]
+	failed func(error)               // told of the first write that fails
+	due    atomic.Pointer[time.Time] // when the write under way should have ended
 
 	mu   sync.Mutex
 	file *os.File
@@ -220,22 +217,14 @@ func (a *archive) promise(e epoch) error {
 func (a *archive) append(deltas [][]byte) error {
 	return a.change(func(c *contents) error {
 		c.Deltas = append(c.Deltas, deltas...)
-		err := a.extend(appendDeltas(nil, deltas))
-		if err == nil {
-			a.noteWhole(c)
-		}
-		return err
+		return a.extend(appendDeltas(nil, deltas))
 	})
 }
 
 func (a *archive) replace(h history) error {
 	return a.change(func(c *contents) error {
 		c.history, c.Deltas = h, slices.Clip(h.Deltas)
-		err := a.rewrite(*c)
-		if err == nil {
-			a.noteWhole(c)
-		}
-		return err
+		return a.rewrite(*c)
 	})
 }
 

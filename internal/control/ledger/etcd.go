@@ -55,7 +55,7 @@ func raftURL(member string) url.URL {
 
 // startEtcd starts a member of an etcd cluster on a fresh directory, under an identity that has never run before.
 // keyFile holds the key of its certificate.
-func startEtcd(o *Options, t ticket, keyFile string) (*embed.Etcd, error) {
+func startEtcd(o *Options, t admission, keyFile string) (*embed.Etcd, error) {
 	dir := filepath.Join(o.Dir, "etcd")
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err

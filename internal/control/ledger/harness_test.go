@@ -20,6 +20,7 @@ import (
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
@@ -28,13 +29,14 @@ import (
 
 // plane is real members in one process, and stand-ins for servers that hold whatever config the test gives them.
 type plane struct {
-	t       *testing.T
+	t       testing.TB
 	secret  secret.Secret
 	client  *rpc.Client
 	members []*testMember
 	servers []*testServer
 	config  *config.Config // all that the test has appended
 	deltas  [][]byte
+	format  format.Level // that run begins with, if not the newest
 }
 
 type testMember struct {
@@ -51,7 +53,8 @@ type testServer struct {
 	feed    *feed.Feed
 	notes   *feed.Notebook
 	stop    func()
-	invited atomic.Bool // a member has told it where there is news
+	invited atomic.Bool  // a member has told it where there is news
+	asked   atomic.Int64 // requests
 }
 
 func must[T any](v T, err error) T {
@@ -64,7 +67,10 @@ func must[T any](v T, err error) T {
 // newPlane starts the servers, and no member.
 func newPlane(t *testing.T, members int) *plane {
 	t.Parallel()
-	const servers = 4
+	return newPlaneOf(t, members, 4)
+}
+
+func newPlaneOf(t testing.TB, members, servers int) *plane {
 	port, release, err := local.FreePorts(2*members + servers)
 	if err != nil {
 		t.Fatal(err)
@@ -75,8 +81,7 @@ func newPlane(t *testing.T, members int) *plane {
 		p.members = append(p.members, &testMember{address: fmt.Sprintf("127.0.0.1:%d", port+2*i), dir: t.TempDir(), stop: func() {}})
 	}
 	for i := range servers {
-		p.servers = append(p.servers, &testServer{address: fmt.Sprintf("127.0.0.1:%d", port+2*members+i), feed: feed.New(env.Real(0), &config.Config{})})
-		p.servers[i].notes = must(feed.NewNotebook(env.Real(0), nil, func([]byte) error { return nil }))
+		p.servers = append(p.servers, newTestServer(fmt.Sprint("s", i+1), port+2*members+i))
 		p.startServer(i)
 	}
 	t.Cleanup(func() {
@@ -103,7 +108,7 @@ func (p *plane) run() {
 	for i := range p.members {
 		p.start(i)
 	}
-	var d config.Delta
+	d := config.Delta{Format: cmp.Or(p.format, format.Newest)}
 	for i, s := range p.servers {
 		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1), Address: s.address})
 	}
@@ -116,11 +121,29 @@ func (p *plane) run() {
 func (p *plane) startServer(i int) {
 	s := p.servers[i]
 	s.stop = rpc.Serve(must(net.Listen("tcp", s.address)), p.secret.TLS(), func(r *wire.Request) *wire.Reply {
+		s.asked.Add(1)
 		if r.Watch.NewsAt != "" {
 			s.invited.Store(true)
 		}
 		return s.notes.Answer(r, s.feed.Answer)
 	}).Close
+}
+
+// addServer starts one more server, and returns its address.
+func (p *plane) addServer(name string) string {
+	port, release, err := local.FreePorts(1)
+	must(0, err)
+	p.t.Cleanup(release)
+	p.servers = append(p.servers, newTestServer(name, port))
+	p.startServer(len(p.servers) - 1)
+	return p.servers[len(p.servers)-1].address
+}
+
+func newTestServer(name string, port int) *testServer {
+	return &testServer{
+		address: fmt.Sprintf("127.0.0.1:%d", port), feed: feed.New(env.Real(0), &config.Config{}),
+		notes: must(feed.NewNotebook(env.Real(0), name, nil, func([]byte) error { return nil })),
+	}
 }
 
 func (p *plane) addresses() (list []string) {

@@ -1,13 +1,11 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/control"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -65,7 +63,7 @@ func TestServersThatVouchIncludeOneThatHasNotedEachVersion(t *testing.T) {
 			if canShow(servers, in) {
 				showing = append(showing, set)
 			}
-			if canVouch(servers, in) {
+			if canStart(servers, in) {
 				vouching = append(vouching, set)
 			}
 		}
@@ -82,7 +80,7 @@ func TestTwoHostsOfThreeVouchHoweverLargeTheThirdIs(t *testing.T) {
 	for _, host := range strings.Split("aaabc", "") {
 		servers = append(servers, &config.Server{Address: host + ":1"})
 	}
-	if !canVouch(servers, func(s *config.Server) bool { return s.Host() != "a" }) {
+	if !canStart(servers, func(s *config.Server) bool { return s.Host() != "a" }) {
 		t.Error("they do not")
 	}
 }
@@ -123,41 +121,25 @@ func TestAMemberRestartsWhileTheLargestZoneIsDown(t *testing.T) {
 func TestRebootedMembersWaitForNoServerThatWasReplaced(t *testing.T) {
 	p := runningPlane(t, 3)
 	// A fifth server, which never runs, is replaced by the third. Then the fourth fails to come back.
-	p.appendDelta((&config.Delta{Format: config.RevivalFormat, Boots: []config.Boot{{Name: "s5", Address: "no port"}}}).Encode())
+	p.appendDelta((&config.Delta{Boots: []config.Boot{{Name: "s5", Address: "no port"}}}).Encode())
 	p.appendDelta((&config.Delta{CreateGroups: []config.NewGroup{{Holders: []config.ServerID{1, 2, 5}}}}).Encode())
 	g := slices.Collect(p.config.Groups())[0].ID
 	p.appendDelta((&config.Delta{MoveSlots: []config.SlotMove{{Group: g, Slot: 2, To: 3}}, GiveUpMembers: []config.GroupMember{{Group: g, Server: 5}}}).Encode())
 	p.appendDelta((&config.Delta{CompleteGroups: []config.GroupEpoch{{Group: g, Epoch: p.config.Group(g).Epoch}}}).Encode())
 	p.expectConfig(0, 1, 2)
 	p.stop(0, 1, 2)
-	p.reboot(0, 1, 2)
 	p.servers[3].stop()
 	p.start(0, 1, 2)
 	p.expectConfig(0, 1, 2)
 }
 
-func TestAMemberJoinsAnEpochThatWaitsForIt(t *testing.T) {
-	p := runningPlane(t, 3)
-	p.append(1)
-	p.servers[0].stop()
-	p.servers[1].stop()
-	p.stop(0, 1, 2)
-	p.start(0, 1)
-	p.expectRefusal("most servers must answer")
-	p.start(2)
-	p.expectConfig(0, 1, 2)
-}
-
-func TestRecoverNamesTheServersThatAVersionWaitsFor(t *testing.T) {
+func TestAMemberJoinsWhileAVersionWaitsForNotes(t *testing.T) {
 	p := runningPlane(t, 3)
 	p.stop(2)
-	p.servers[0].stop()
-	p.servers[1].stop()
-	p.eventually("holding a version back", func() error {
-		if err := p.leader().Append(p.config.Version+1, new(config.Delta).Encode()); !errors.Is(err, control.ErrConflict) {
-			return fmt.Errorf("it is not yet known to be written: %w", err)
-		}
-		return nil
-	})
-	p.expectRefusal("missing: s")
+	p.stopServers(0, 1, 2)
+	shown := p.config
+	p.holdBack()
+	p.config = shown
+	p.start(2)
+	p.expectConfig(0, 1, 2)
 }

@@ -3,7 +3,7 @@
 // Raft loses committed entries if a member votes from a disk that is secretly old or empty, and no member can tell
 // that from its own disk. So no etcd identity outlives its process. A member that starts joins as a new learner
 // if the others have a quorum. If they have none, a majority founds a new etcd cluster, the next epoch, from the
-// best of their archives, once the servers have confirmed that none of them has a later config (witness.go).
+// best of their archives, once most servers have confirmed that no later version was shown (witness.go).
 // etcd orders the changes, the archives keep them, and servers note each before anybody sees it (show.go).
 package ledger
 
@@ -39,10 +39,17 @@ func (s *session) Append(v config.Version, delta []byte) error {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
 	defer cancel()
+	// Each version is noted by the voters of the one before, so none may be passed over.
+	if !s.current().shows(v - 1) {
+		return control.ErrConflict
+	}
 	result, err := s.client.Txn(ctx).
 		If(clientv3.Compare(clientv3.Version(headKey), "=", int64(v-1-s.origin))).
 		Then(clientv3.OpPut(headKey, string(delta))).Commit()
 	if err == nil {
+		if problem := s.problem.Load(); !result.Succeeded && problem != nil {
+			return control.FrozenError(*problem)
+		}
 		if !result.Succeeded {
 			return control.ErrConflict
 		}
@@ -74,18 +81,35 @@ func (s *session) Read(after config.Version, wait time.Duration) (deltas [][]byt
 	return deltas, nil, nil
 }
 
-// Latest implements control.Ledger.
+// Latest implements control.Ledger. It leaves out a version that waits for notes, so questions are answered meanwhile.
 func (s *session) Latest() (config.Version, error) {
+	allAnnounce := s.allAnnounce.Load()
+	written, shown, err := s.head()
+	if allAnnounce {
+		return shown, err
+	}
+	return written, err
+}
+
+// head reads, linearizably, the last version that has been written and the last that has been announced as noted.
+func (s *session) head() (written, shown config.Version, _ error) {
 	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
 	defer cancel()
-	result, err := s.client.Get(ctx, headKey, clientv3.WithKeysOnly())
+	result, err := s.client.Txn(ctx).
+		Then(clientv3.OpGet(headKey, clientv3.WithKeysOnly()), clientv3.OpGet(syncedPrefix, clientv3.WithPrefix())).
+		Commit()
 	if err != nil {
-		return 0, fmt.Errorf("reading the latest config version: %w", err)
+		return 0, 0, fmt.Errorf("reading the latest config version: %w", err)
 	}
-	if len(result.Kvs) == 0 {
-		return s.origin, nil
+	written = s.origin
+	for _, kv := range result.Responses[0].GetResponseRange().Kvs {
+		written += config.Version(kv.Version)
 	}
-	return s.origin + config.Version(result.Kvs[0].Version), nil
+	shown = max(written, 1) - 1 // Append has seen to that
+	for _, kv := range result.Responses[1].GetResponseRange().Kvs {
+		shown = max(shown, decodeAnnouncement(kv.Value).noted)
+	}
+	return written, shown, nil
 }
 
 // Compact implements control.Ledger. It shortens only this member's archive.

@@ -49,7 +49,7 @@ func TestFollowersPointAtTheLeader(t *testing.T) {
 func TestLargeDeltasAndSnapshots(t *testing.T) {
 	p := runningPlane(t, 3)
 	for _, name := range "abcdefgh" {
-		boot := config.Boot{Name: string(name), Address: p.servers[0].address, Endpoint: strings.Repeat("x", 8<<20)}
+		boot := config.Boot{Name: string(name), Address: p.addServer(string(name)), Endpoint: strings.Repeat("x", 8<<20)}
 		p.appendDelta((&config.Delta{Boots: []config.Boot{boot}}).Encode())
 	}
 	p.expectConfig(0, 1, 2)
@@ -67,11 +67,11 @@ func TestLargeDeltasAndSnapshots(t *testing.T) {
 	p.expectConfig(2)
 }
 
-// Each restart needs the vote of the member that restarted before it. No server is needed while a quorum lasts.
+// Each restart needs the vote of the member that restarted before it. Too few servers run for a new epoch to be founded.
 func TestMembersRejoinWhateverTheirDisks(t *testing.T) {
 	p := runningPlane(t, 3)
 	rollBack := p.save(1)
-	for _, s := range p.servers {
+	for _, s := range p.servers[:2] {
 		s.stop()
 	}
 	for i, damage := range []func(){func() { p.wipe(0) }, rollBack, func() {}} {
@@ -116,7 +116,7 @@ func TestVersionIsHiddenUntilAMajorityHasSyncedIt(t *testing.T) {
 		if err := healthy.Append(3, p.deltas[1]); err == nil {
 			t.Fatal("a version on one disk was acknowledged")
 		}
-		if v, err := healthy.Latest(); v != 3 {
+		if v, _, err := healthy.(*session).head(); v != 3 {
 			return fmt.Errorf("the latest version is %d: %w", v, err)
 		}
 		return nil

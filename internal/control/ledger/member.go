@@ -20,7 +20,6 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
-	"baton.example/baton/internal/sys/tip"
 )
 
 const (
@@ -85,14 +84,11 @@ func Run(ctx context.Context, o Options) error {
 
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	reached := tip.Open(o.Dir, o.Log)
-	defer reached.Close()
 	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterIDs(o.Secret), o.Log, fail)
 	if err != nil {
 		return err
 	}
 	defer a.close()
-	a.judgeBy(reached)
 	client := rpc.NewClient(o.Secret.TLS())
 	context.AfterFunc(running, client.Close)
 
@@ -136,9 +132,11 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		if n, err := feed.DecodeNote(req.Payload); err == nil {
 			m.session.heed(n)
 		}
-		if req.Watch.MovedTo != "" {
-			m.session.moved.Store(req.Watch.Name, req.Watch.MovedTo)
-		}
+	}
+	if w := req.Watch; w != nil && w.MovedTo != "" {
+		m.moved[w.Name] = w.MovedTo
+	} else if w != nil {
+		delete(m.moved, w.Name)
 	}
 	handler, problem, controller := m.handler, m.problem, m.controller
 	m.audience.hear(req, handler != nil && m.session.Leads())
@@ -146,9 +144,6 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		m.heard = max(m.heard, req.From.Config)
 		if req.Watch != nil {
 			m.heard = max(m.heard, req.Watch.Have)
-		}
-		if req.Watch != nil && req.Watch.Name != "" {
-			m.moved[req.Watch.Name] = req.Watch.MovedTo
 		}
 	}
 	m.mu.Unlock()
@@ -173,7 +168,7 @@ func (m *member) status(lost []string) (status, error) {
 		m.Log.Warn("an operator has declared these lost for good", "lost", lost)
 		m.lost, m.declared, m.heardOnce, m.heard = lost, time.Now(), max(m.heardOnce, m.heard), 0
 	}
-	if len(lost) > 0 && m.session != nil && m.session.problem.Load() != nil {
+	if len(lost) > 0 && m.session != nil {
 		m.session.lost.Store(&lost)
 	}
 	if time.Since(m.declared) > relistenFor {
@@ -186,7 +181,7 @@ func (m *member) status(lost []string) (status, error) {
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
 		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: problem, Formats: format.Spoken(), Cluster: m.cluster,
-		Standing: standing(m.archive.standing.Load()), Audience: m.audience.size(), Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
+		Standing: mayBeOld, Audience: m.audience.size(), Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
 		Unshown: m.session != nil && m.session.current().shown < c.version(),
 	}, nil
 }
@@ -202,12 +197,12 @@ func (m *member) fetch(waiting nonce) (history, error) {
 	return m.archive.contents().history, nil
 }
 
-func (m *member) admit(joiner string) (ticket, error) {
+func (m *member) admit(joiner string) (admission, error) {
 	m.mu.Lock()
 	s := m.session
 	m.mu.Unlock()
 	if s == nil {
-		return ticket{}, errMovedOn
+		return admission{}, errMovedOn
 	}
 	return s.admit(joiner)
 }
@@ -222,7 +217,7 @@ func (m *member) wait() {
 
 // enter starts a session, if the member is still in the wait that the nonce names. Its archive has then not changed
 // since the founder asked for its status.
-func (m *member) enter(waiting nonce, t ticket) error {
+func (m *member) enter(waiting nonce, t admission) error {
 	m.entering.Lock()
 	defer m.entering.Unlock()
 	m.mu.Lock()
@@ -243,7 +238,6 @@ func (m *member) enter(waiting nonce, t ticket) error {
 	defer m.mu.Unlock()
 	assert.True(m.session == nil, "a member is in one session at a time")
 	m.session, m.heard, m.heardOnce, m.lost, m.problem = s, 0, 0, nil, ""
-	clear(m.moved)
 	return nil
 }
 

@@ -18,7 +18,6 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/secret"
-	"baton.example/baton/internal/sys/tip"
 )
 
 // nameMembers writes the list of members, as a new controller does.
@@ -94,47 +93,53 @@ func TestAChangeOfMembersDoesNotWaitForAServerThatHasLeft(t *testing.T) {
 	p.expectConfig(0, 1, 2)
 }
 
-// Half of the servers answer, and confirm the old config.
+// Half of the servers have missed some versions, and confirm the members' old disks.
 func TestRolledBackMembersWaitForTheServersWithTheNewerConfig(t *testing.T) {
-	for reason, rebooted := range map[string]bool{"every server must answer": false, "all servers but one must answer": true} {
-		t.Run(reason, func(t *testing.T) {
-			p := runningPlane(t, 3)
-			p.teach(0, 1, 2, 3)
-			rollBack := p.save(0, 1, 2)
-			p.append(3)
-			p.expectConfig(0, 1, 2)
-			p.teach(2, 3)
+	p := runningPlane(t, 3)
+	p.teach(0, 1, 2, 3)
+	rollBack := p.save(0, 1, 2)
+	p.stopServers(0, 1)
+	p.append(3)
+	p.expectConfig(0, 1, 2)
+	p.teach(2, 3)
+	p.stop(0, 1, 2)
+	rollBack()
+	p.stopServers(2, 3)
+	p.startServer(0)
+	p.startServer(1)
+	p.start(0, 1, 2)
+	p.expectRefusal("most servers must answer")
+	p.startServer(2)
+	p.expectConfig(0, 1, 2)
+}
+
+func TestMembersBeginWithMostServers(t *testing.T) {
+	for _, disks := range []string{"whole", "old", "empty"} {
+		t.Run(disks, func(t *testing.T) {
+			p := newPlane(t, 3)
+			p.addServer("s5")
+			p.run()
+			rollBack := p.save(0, 1)
+			p.append(2)
+			p.teach(0)
 			p.stop(0, 1, 2)
-			rollBack()
-			if rebooted {
-				p.reboot(0, 1, 2)
+			switch disks {
+			case "old":
+				rollBack()
+			case "empty":
+				p.wipe(0, 1)
 			}
-			p.servers[2].stop()
-			p.servers[3].stop()
-			p.start(0, 1, 2)
-			p.expectRefusal(reason)
-			p.startServer(2)
-			p.startServer(3)
-			p.expectConfig(0, 1, 2)
+			p.stopServers(3, 4)
+			p.start(0, 1)
+			p.expectConfig(0, 1)
+			p.append(1)
 		})
 	}
 }
 
-func TestRebootedMembersBeginWithoutOneServer(t *testing.T) {
-	p := runningPlane(t, 3)
-	p.stop(0, 1, 2)
-	p.reboot(0, 1, 2)
-	p.servers[3].stop()
-	p.start(0, 1, 2)
-	p.expectConfig(0, 1, 2)
-}
-
-// reboot clears the tips of members that are stopped.
-func (p *plane) reboot(members ...int) {
-	for _, i := range members {
-		reached := tip.Open(p.members[i].dir, slog.New(slog.DiscardHandler))
-		reached.Set(tip.Mark{})
-		must(0, reached.Close())
+func (p *plane) stopServers(servers ...int) {
+	for _, i := range servers {
+		p.servers[i].stop()
 	}
 }
 

@@ -31,7 +31,9 @@ func statusCommand() command[[]string, status] {
 }
 func fetchCommand() command[nonce, history] { return command[nonce, history]{"fetch", transferTimeout} }
 func foundCommand() command[founding, bool] { return command[founding, bool]{"found", transferTimeout} }
-func admitCommand() command[string, ticket] { return command[string, ticket]{"admit", transferTimeout} }
+func admitCommand() command[string, admission] {
+	return command[string, admission]{"admit", transferTimeout}
+}
 
 // nonce names one wait, during which a member's archive does not change.
 type nonce uint64
@@ -50,15 +52,32 @@ type status struct {
 	Problem  string // why it is waiting
 	Formats  format.Range
 	Cluster  config.ClusterID  // of its archive, when it last began to wait
-	Standing standing          // of its archive
-	Moved    map[string]string // by name, the MovedTo of each server that has called while it waited
+	Standing uint8             // always mayBeOld
+	Moved    map[string]string // by name, where each server has last called from, if its config gives another address
 	Audience int               // how many servers have lately reported to it
+}
+
+// mayBeOld tells a founder of format 4 that an archive may have gone back. It would take zero for proof that it has not.
+const mayBeOld = 1
+
+// addresses are where servers have called from, by name, if their configs give other addresses.
+type addresses map[string][]string
+
+// movedServers pools what the members know. A server calls only one of them at a time.
+func movedServers(members []answer[status]) addresses {
+	moved := addresses{}
+	for _, m := range members {
+		for name, address := range m.value.Moved {
+			moved[name] = append(moved[name], address)
+		}
+	}
+	return moved
 }
 
 // founding invites a waiting member into a new epoch.
 type founding struct {
 	Waiting nonce
-	Ticket  ticket
+	Ticket  admission
 }
 
 func (c command[In, Out]) call(net wire.Network, address string, in In) (out Out, err error) {

@@ -10,9 +10,9 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
-// Recover tells the waiting members which servers and members are lost for good, by name or address, and waits
+// Recover tells the members which servers and members are lost for good, by name or address, and waits
 // until a majority are in an epoch, and one leads and has shown all its versions. It passes each new reason for the wait to progress.
-// The members forget the list once they are in an epoch.
+// The members keep the list until their epoch ends.
 func Recover(ctx context.Context, net wire.Network, members, lost []string, progress func(reason string)) (config.Version, error) {
 	members = slices.Sorted(slices.Values(members))
 	for reason := ""; ; {

@@ -116,7 +116,10 @@ func (m *member) found(present, absent []answer[status]) error {
 			return err
 		}
 	}
-	q, archived := &inquiry{net: m.net, log: m.Log, members: m.Members, witnesses: m.Witnesses, present: present, absent: absent}, h.Members
+	q := &inquiry{
+		net: m.net, members: m.Members, witnesses: m.Witnesses, archived: h.Members,
+		present: present, absent: absent, moved: movedServers(present),
+	}
 	h, c, err := q.confirm(h)
 	if err != nil {
 		return err
@@ -128,21 +131,27 @@ func (m *member) found(present, absent []answer[status]) error {
 	if time.Since(m.unable) < time.Duration(own)*turnWait {
 		return errNotItsTurn
 	}
-	h.Members = m.Members
-	h.Epoch = max(h.Epoch, epoch(max(q.noted.Epoch, q.noted.List.Epoch))+1)
+	next := max(h.Epoch, epoch(q.noted.LastEpoch())+1)
 	var lost []string
 	for _, p := range present {
-		h.Epoch = max(h.Epoch, p.value.Promised+1)
+		next = max(next, p.value.Promised+1)
 		lost = append(lost, p.value.Lost...)
 	}
-	if h.Epoch, err = q.noteList(c, archived, h.Epoch); err != nil {
+	if q.copied || len(lost) > 0 {
+		next = max(next, firstEpochAt(h.version()))
+	}
+	if h.Epoch, err = q.fence(h, c, next); err != nil {
 		return err
+	}
+	h.Members = m.Members
+	if q.copied {
+		m.Log.Warn("the members had lost config, and have copied it from a server", "had", best.value.Rank.Version, "config", h.version())
 	}
 	m.Log.Info("founding an epoch", "epoch", h.Epoch, "config", h.version(), "members", len(present))
 
 	// An absent member gets an identity that never runs, and replaces it when it joins.
 	// The members start in turn, because an etcd that is starting makes the others' starts wait for it.
-	t := ticket{Founding: true, Token: rand.Text(), Peers: m.Members, Origin: h.version(), History: h, Lost: lost}
+	t := admission{Founding: true, Token: rand.Text(), Peers: m.Members, Origin: h.version(), History: h, Lost: lost}
 	if err := m.enter(present[own].value.Waiting, t); err != nil {
 		return err
 	}

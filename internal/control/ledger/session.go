@@ -23,7 +23,7 @@ import (
 )
 
 // The keys in etcd. Each delta overwrites headKey, so etcd's count of writes to it gives the config version.
-// Each member puts the version that it has synced under its address.
+// Each member puts its announcement under its address.
 const (
 	headKey      = "head"
 	syncedPrefix = "synced/"
@@ -31,8 +31,30 @@ const (
 
 const announceTimeout = time.Second
 
-// ticket is all that a member needs to enter an epoch.
-type ticket struct {
+// announcement is the version that a member has synced, and the last for which it has the servers' notes, if any.
+// A member of format 4 writes and reads only the first.
+type announcement struct {
+	synced, noted config.Version
+	anyNoted      bool
+}
+
+func (a announcement) encode() string {
+	if !a.anyNoted {
+		return string(number(a.synced))
+	}
+	return string(number(a.synced)) + string(number(a.noted))
+}
+
+func decodeAnnouncement(b []byte) announcement {
+	a := announcement{synced: config.Version(binary.BigEndian.Uint64(b)), anyNoted: len(b) > 8}
+	if a.anyNoted {
+		a.noted = config.Version(binary.BigEndian.Uint64(b[8:]))
+	}
+	return a
+}
+
+// admission is all that a member needs to enter an epoch.
+type admission struct {
 	Founding bool
 	Token    string   // makes the etcd cluster and its first identities unique
 	Peers    []string // the members that have an identity in it
@@ -41,7 +63,8 @@ type ticket struct {
 	History  history
 	Revision int64
 	Synced   map[string]config.Version
-	Lost     []string // as declared before the epoch
+	Shown    config.Version // 0 if none is known to be
+	Lost     []string       // as declared before the epoch
 }
 
 // session is one member's time in one etcd cluster, under one identity. It implements control.Ledger.
@@ -49,9 +72,9 @@ type session struct {
 	self    string
 	members []string
 	epoch   epoch
-	origin  config.Version           // the version that the epoch began with
-	lost    atomic.Pointer[[]string] // as last declared
-	moved   sync.Map                 // by name, the address of a server that has had another than the config's
+	origin  config.Version            // the version that the epoch began with
+	lost    atomic.Pointer[[]string]  // as last declared
+	moved   atomic.Pointer[addresses] // as of the last poll of the members
 	net     wire.Network
 	log     *slog.Logger
 	archive *archive
@@ -63,6 +86,7 @@ type session struct {
 
 	reconfiguring sync.Mutex
 	commonFormat  atomic.Uint32          // a format.Level, as of the last poll of the members
+	allAnnounce   atomic.Bool            // no member shows a version without an announcement, as those of format 4 do
 	problem       atomic.Pointer[string] // why a released version is not shown, if that has lasted
 
 	mu       sync.Mutex
@@ -78,12 +102,17 @@ type progress struct {
 	// is founded by a majority, and so begins with every released version.
 	released    config.Version
 	anyReleased bool
-	// A released version is shown once servers have noted it.
+	// noted is what this member announces: the last version for which it has enough notes.
+	noted    config.Version
+	anyNoted bool
+	// A version is shown once etcd has any member's announcement that it is noted.
 	shown    config.Version
 	anyShown bool
 }
 
-func startSession(ctx context.Context, o *Options, net wire.Network, a *archive, t ticket, keyFile string) (*session, error) {
+func (p progress) shows(v config.Version) bool { return p.anyShown && p.shown >= v }
+
+func startSession(ctx context.Context, o *Options, net wire.Network, a *archive, t admission, keyFile string) (*session, error) {
 	if err := a.promise(t.History.Epoch); err != nil {
 		return nil, err
 	}
@@ -96,6 +125,7 @@ func startSession(ctx context.Context, o *Options, net wire.Network, a *archive,
 		archive: a, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
 	}
 	s.lost.Store(&t.Lost)
+	s.moved.Store(&addresses{})
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	s.tasks.Go(func() { s.end(s.follow(t)) })
 	s.tasks.Go(func() {
@@ -119,7 +149,7 @@ func (s *session) close() {
 }
 
 // follow copies etcd's deltas into the archive.
-func (s *session) follow(t ticket) error {
+func (s *session) follow(t admission) error {
 	// A read succeeds once etcd has committed something, which proves that a majority has promised this epoch.
 	// Until then the archive must not claim it: a failed founding and a later one may share a number.
 	if !s.awaitFirstRead() {
@@ -130,9 +160,11 @@ func (s *session) follow(t ticket) error {
 	if err := s.archive.replace(t.History); err != nil {
 		return err
 	}
-	synced := map[string]config.Version{}
-	maps.Copy(synced, t.Synced)
-	s.publish(t.Revision, synced)
+	announced := map[string]announcement{}
+	for member, v := range t.Synced {
+		announced[member] = announcement{synced: v, noted: t.Shown, anyNoted: t.Shown > 0}
+	}
+	s.publish(t.Revision, announced)
 	s.tasks.Go(s.announce)
 	s.tasks.Go(s.show)
 
@@ -147,7 +179,9 @@ func (s *session) follow(t ticket) error {
 		have := s.archive.contents().version()
 		for _, e := range batch.Events {
 			if member, ok := strings.CutPrefix(string(e.Kv.Key), syncedPrefix); ok {
-				synced[member] = max(synced[member], config.Version(binary.BigEndian.Uint64(e.Kv.Value)))
+				a := decodeAnnouncement(e.Kv.Value)
+				a.synced = max(a.synced, announced[member].synced)
+				announced[member] = a
 			} else if v := s.origin + config.Version(e.Kv.Version); v > have {
 				last := have + config.Version(len(deltas))
 				assert.That(v == last+1, "config version %d follows %d without a gap", v, last)
@@ -159,7 +193,7 @@ func (s *session) follow(t ticket) error {
 				return err
 			}
 		}
-		s.publish(batch.Events[len(batch.Events)-1].Kv.ModRevision, synced)
+		s.publish(batch.Events[len(batch.Events)-1].Kv.ModRevision, announced)
 	}
 	return errors.New("etcd has stopped")
 }
@@ -168,7 +202,7 @@ func (s *session) follow(t ticket) error {
 // can take 6 s: it waits for a proposal, which a joiner drops when it installs its first snapshot.
 func (s *session) awaitFirstRead() bool {
 	for {
-		if _, err := s.Latest(); err == nil {
+		if _, _, err := s.head(); err == nil {
 			return true
 		}
 		if !sleep(s.ctx, pollEvery) {
@@ -189,11 +223,15 @@ func (s *session) awaitVote() bool {
 	}
 }
 
-func (s *session) publish(revision int64, synced map[string]config.Version) {
+func (s *session) publish(revision int64, announced map[string]announcement) {
 	s.update(func(p *progress) {
-		p.revision, p.synced = revision, maps.Clone(synced)
-		if spare := len(synced) - majority(s.members); spare >= 0 {
-			p.released, p.anyReleased = slices.Sorted(maps.Values(synced))[spare], true
+		p.revision, p.synced = revision, map[string]config.Version{}
+		for member, a := range announced {
+			p.synced[member] = a.synced
+			p.shown, p.anyShown = max(p.shown, a.noted), p.anyShown || a.anyNoted
+		}
+		if spare := len(p.synced) - majority(s.members); spare >= 0 {
+			p.released, p.anyReleased = slices.Sorted(maps.Values(p.synced))[spare], true
 		}
 	})
 }
@@ -234,46 +272,51 @@ func (s *session) await(ctx context.Context, ok func(progress) bool) (progress, 
 	}
 }
 
-func (s *session) awaitRelease(ctx context.Context, v config.Version) (progress, error) {
-	return s.await(ctx, func(p progress) bool { return p.anyReleased && p.released >= v })
-}
-
-// announce tells the others, through etcd, each time that this member's archive has synced a later version.
+// announce tells the others, through etcd, each time that this member has synced a later version or has had one noted.
 func (s *session) announce() {
-	for s.ctx.Err() == nil {
-		v := s.archive.contents().version()
+	news := func(p progress) announcement {
+		return announcement{synced: s.archive.contents().version(), noted: p.noted, anyNoted: p.anyNoted}
+	}
+	for key := syncedPrefix + s.self; s.ctx.Err() == nil; {
+		a := news(s.current())
 		ctx, cancel := context.WithTimeout(s.ctx, announceTimeout)
-		_, err := s.client.Put(ctx, syncedPrefix+s.self, string(number(v)))
+		// Neither a put that lands late nor a restarted member's first may take back that a version is noted.
+		_, err := s.client.Txn(ctx).
+			If(clientv3.Compare(clientv3.Value(key), ">", a.encode())).
+			Else(clientv3.OpPut(key, a.encode())).Commit()
 		cancel()
 		if err != nil {
 			sleep(s.ctx, pollEvery)
 			continue
 		}
-		_, _ = s.await(s.ctx, func(progress) bool { return s.archive.contents().version() > v })
+		_, _ = s.await(s.ctx, func(p progress) bool { return news(p) != a })
 	}
 }
 
 // admit gives a member a new identity in this epoch.
-func (s *session) admit(joiner string) (ticket, error) {
+func (s *session) admit(joiner string) (admission, error) {
 	if !s.Leads() || joiner == s.self || !slices.Contains(s.members, joiner) {
-		return ticket{}, errors.New("only the leader admits, and only another member")
+		return admission{}, errors.New("only the leader admits, and only another member")
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
 	defer cancel()
-	// The joiner's archive will be replaced, so the ticket must have every version that the joiner may have announced as synced.
-	latest, err := s.Latest()
+	// The joiner's archive will be replaced, so the admission must have every version that the joiner may have announced as synced.
+	latest, _, err := s.head()
 	if err != nil {
-		return ticket{}, err
+		return admission{}, err
 	}
-	p, err := s.awaitRelease(ctx, latest)
+	p, err := s.await(ctx, func(p progress) bool { return p.anyReleased && p.released >= latest })
 	if err != nil {
-		return ticket{}, err
+		return admission{}, err
 	}
 	s.reconfiguring.Lock()
 	defer s.reconfiguring.Unlock()
 	peers, err := replaceIdentity(ctx, s.etcd.Server, s.members, joiner)
 	// The archive may be ahead of p. The joiner skips the deltas that it gets twice.
-	return ticket{Peers: peers, Origin: s.origin, History: s.archive.contents().history, Revision: p.revision, Synced: p.synced, Lost: *s.lost.Load()}, err
+	return admission{
+		Peers: peers, Origin: s.origin, History: s.archive.contents().history,
+		Revision: p.revision, Synced: p.synced, Shown: p.shown, Lost: *s.lost.Load(),
+	}, err
 }
 
 func (s *session) promote() {

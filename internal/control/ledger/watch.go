@@ -21,6 +21,8 @@ func (m *member) watchEpoch(s *session) error {
 		established := s.current().anyReleased // before that, members that wait may yet enter
 		present, absent := m.poll()
 		s.commonFormat.Store(uint32(commonFormat(present, absent)))
+		moved := movedServers(present)
+		s.moved.Store(&moved)
 		if slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Promised > s.epoch }) {
 			return errors.New("a later epoch has begun")
 		}

@@ -49,7 +49,6 @@ func TestRestartOfAllKeepsWhatNoServerHasSeen(t *testing.T) {
 	p.stop(0)
 	p.append(3)
 	p.stop(1, 2)
-	p.servers[2].stop()
 	p.servers[3].stop()
 	p.start(0, 2)
 	p.expectConfig(0, 2)
@@ -133,11 +132,13 @@ func TestServersBeatAForkedArchive(t *testing.T) {
 	p.expectConfig(0, 1, 2)
 }
 
+// The last version is noted, and no server that answers has it.
 func TestRebuildNeedsEveryServerOrADeclaration(t *testing.T) {
 	p := runningPlane(t, 3)
 	p.teach(0)
 	p.append(3)
 	p.teach(2)
+	p.appendUnfetched()
 	p.stop(0, 1, 2)
 	p.wipe(0, 1, 2)
 	p.servers[0].stop()
@@ -156,9 +157,17 @@ func TestRebuildNeedsEveryServerOrADeclaration(t *testing.T) {
 	p.expectConfig(0, 1, 2)
 }
 
+// appendUnfetched shows a version that is expected to be lost with the members' disks.
+func (p *plane) appendUnfetched() {
+	kept := p.config
+	p.append(1)
+	p.config, p.deltas = kept, p.deltas[:kept.Version]
+}
+
 func TestRebuildWaitsForAMemberThatMayBeRunning(t *testing.T) {
 	p := runningPlane(t, 3)
 	p.teach(0)
+	p.appendUnfetched()
 	p.stop(0, 1, 2)
 	p.wipe(1, 2)
 	paused := must(net.Listen("tcp", p.members[0].address))
@@ -168,19 +177,18 @@ func TestRebuildWaitsForAMemberThatMayBeRunning(t *testing.T) {
 	p.expectConfig(1, 2)
 }
 
-func TestRolledBackMembersWaitForHalfOfTheServers(t *testing.T) {
+func TestRolledBackMembersWaitForMostServers(t *testing.T) {
 	p := runningPlane(t, 3)
 	rollBack := p.save(0, 1, 2)
 	p.append(3)
 	p.teach(1)
 	p.stop(0, 1, 2)
 	rollBack()
-	p.reboot(0, 1, 2)
 	for _, s := range p.servers[1:] {
 		s.stop()
 	}
 	p.start(0, 1, 2)
-	p.expectRefusal("half of the servers")
+	p.expectRefusal("most servers must answer")
 	for i := 1; i < len(p.servers); i++ {
 		p.startServer(i)
 	}
@@ -212,7 +220,7 @@ func TestServersThatHaveLeftDoNotHoldUpARestart(t *testing.T) {
 		s.stop()
 	}
 	p.start(0, 1, 2)
-	p.expectRefusal("half of the servers") // they still have a route
+	p.expectRefusal("most servers must answer") // they still have a route
 
 	p.startServer(1)
 	p.appendDelta((&config.Delta{DeleteBuckets: []record.BucketID{1}}).Encode())

@@ -18,19 +18,21 @@ import (
 const notePatience = time.Second
 
 // Note is what a server keeps on disk for the control members, whose own disks may go back. It travels as the payload
-// of a Watch, and the reply's payload is all that the server has noted. An older program ignores it.
+// of a Watch, and the reply's payload is all that the server has noted.
 type Note struct {
 	// Epoch and Version are of the latest config that most members have synced. They are noted before any server is given it.
 	Epoch   uint64
 	Version config.Version
 	List    List
+	// Server names who answers with the note, so that none counts for another whose address it has. Format 4 names nobody.
+	Server string `json:",omitempty"`
 }
 
-// List is a change of the control members. It is noted before the new ones begin, since the config names them only afterwards.
+// List is the members of an epoch. It is noted before they begin, and the config names new ones only afterwards.
 type List struct {
 	config.Controls
-	Epoch uint64         // the first of the new members, or 0 if there has been no change
-	After config.Version // the last version that the former members wrote
+	Epoch uint64         // 0 if none has been noted
+	After config.Version // the last version before that epoch
 }
 
 // DecodeNote takes no bytes for the empty note.
@@ -52,6 +54,12 @@ func (n Note) Beyond(epoch uint64, v config.Version) bool {
 	return cmp.Or(cmp.Compare(n.Epoch, epoch), cmp.Compare(n.Version, v)) > 0
 }
 
+// LastEpoch returns the latest epoch that the note tells of.
+func (n Note) LastEpoch() uint64 { return max(n.Epoch, n.List.Epoch) }
+
+// MayBeOf reports whether the named server can be the one that has answered with the note.
+func (n Note) MayBeOf(server string) bool { return n.Server == "" || n.Server == server }
+
 // With returns the later config and the later list of two notes, and whether either is other's.
 func (n Note) With(other Note) (_ Note, changed bool) {
 	if other.Beyond(n.Epoch, n.Version) {
@@ -69,15 +77,16 @@ func (l List) Removes(address string) bool { return slices.Contains(l.Removed, a
 // Notebook holds a server's note. It is safe for concurrent use.
 type Notebook struct {
 	rt     env.Runtime
+	server string
 	save   func([]byte) error
 	saving sync.Mutex
 	saved  atomic.Pointer[Note]
 }
 
 // NewNotebook begins with what save was given last.
-func NewNotebook(rt env.Runtime, saved []byte, save func([]byte) error) (*Notebook, error) {
+func NewNotebook(rt env.Runtime, server string, saved []byte, save func([]byte) error) (*Notebook, error) {
 	n, err := DecodeNote(saved)
-	b := &Notebook{rt: rt, save: save}
+	b := &Notebook{rt: rt, server: server, save: save}
 	b.saved.Store(&n)
 	return b, err
 }
@@ -97,8 +106,9 @@ func (b *Notebook) Answer(req *wire.Request, watch func(*wire.Watch) *wire.Reply
 	if err != nil {
 		return wire.Fail(err)
 	}
-	reply := watch(req.Watch)
-	reply.Payload = b.Note().Encode()
+	reply, held := watch(req.Watch), b.Note()
+	held.Server = b.server
+	reply.Payload = held.Encode()
 	return reply
 }
 
