@@ -116,7 +116,8 @@ func TestWholeControlPlaneLostUnderLoad(t *testing.T) {
 	l.verifyUnharmed()
 }
 
-func TestRecoverControlPlaneWithoutADeadServer(t *testing.T) {
+// Half of the servers are too few to confirm the config.
+func TestRecoverControlPlaneWithoutDeadServers(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 4})
 	tr := &trail{c: c}
@@ -126,7 +127,7 @@ func TestRecoverControlPlaneWithoutADeadServer(t *testing.T) {
 	for _, name := range append(c.controls(), "s4") {
 		c.wipe(name)
 	}
-	for _, name := range everything[:len(everything)-1] {
+	for _, name := range everything[:len(everything)-2] {
 		must(t, c.Restart(name))
 	}
 	recoverWith := func(args ...string) (string, error) {
@@ -136,17 +137,17 @@ func TestRecoverControlPlaneWithoutADeadServer(t *testing.T) {
 	c.eventually(func() error {
 		out, err := recoverWith("--timeout", "1s")
 		if err == nil {
-			t.Fatalf("it did not wait for s4: %s", out)
+			t.Fatalf("it did not wait for s3 or s4: %s", out)
 		}
-		if !strings.Contains(out, "missing: s4") {
+		if !strings.Contains(out, "missing: s3") {
 			return errors.New(out)
 		}
 		return nil
 	})
-	if out, err := recoverWith("--lost", "s4", "--timeout", patience.String()); err != nil {
+	if out, err := recoverWith("--lost", "s3,s4", "--timeout", patience.String()); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	c.restart("s4")
+	c.restart("s3", "s4")
 	tr.verify()
 }
 

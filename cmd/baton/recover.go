@@ -13,8 +13,8 @@ import (
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
-		Short: "Show what a control plane without a quorum is waiting for, or tell it to stop waiting",
-		Long: "Control members that have lost their config rebuild it from the servers by themselves, once every server has answered.\n" +
+		Short: "Show what the control plane is waiting for, or tell it to stop waiting",
+		Long: "The control plane starts once most servers answer, and changes the config while half of them do.\n" +
 			"Name with --lost the ones that never will. A server or member that was declared lost must not return with its old disk.",
 		Example: "  baton control recover\n  baton control recover --lost s4",
 		Args:    cobra.NoArgs,

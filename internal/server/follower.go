@@ -37,9 +37,9 @@ type follower struct {
 	// newest may not be on disk yet. Requests are coordinated by it, and other processes are told of it.
 	newest *feed.Feed
 	// feed has what saver has put on disk. The server answers by it as an owner or a holder.
-	feed  *feed.Feed
-	saver *saver
-	notes *feed.Notebook
+	feed     *feed.Feed
+	saver    *saver
+	receipts *feed.ReceiptBook
 
 	lagging env.Signal
 	hurry   env.Signal // ends the rest between two watches
@@ -58,12 +58,12 @@ func newFollower(o Options, tasks *env.Group, changed func([]config.RouteID)) (*
 	if err != nil {
 		return nil, err
 	}
-	notes, err := openNotebook(o.Runtime, o.Name, o.Store)
+	receipts, err := openReceiptBook(o.Runtime, o.Name, o.Store)
 	if err != nil {
 		return nil, err
 	}
 	newest := feed.New(o.Runtime, saver.feed.Current())
-	return &follower{Options: o, tasks: tasks, newest: newest, feed: saver.feed, saver: saver, notes: notes, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}, nil
+	return &follower{Options: o, tasks: tasks, newest: newest, feed: saver.feed, saver: saver, receipts: receipts, lagging: tasks.NewSignal(), hurry: tasks.NewSignal()}, nil
 }
 
 func (f *follower) start() {
@@ -91,7 +91,7 @@ func (f *follower) watchControl() {
 	}
 }
 
-// behind notes that a server, or the control plane if that is 0, has a newer config.
+// behind receipts that a server, or the control plane if that is 0, has a newer config.
 func (f *follower) behind(v config.Version, ahead config.ServerID) {
 	f.mu.Lock()
 	f.wanted, f.ahead = v, ahead
@@ -153,7 +153,7 @@ func (f *follower) answer(w *wire.Watch) *wire.Reply {
 	return f.newest.Answer(w)
 }
 
-// awaitAbsorbed makes the answer to a note of new members include all that was taken from the former ones.
+// awaitAbsorbed makes the answer to a receipt of new members include all that was taken from the former ones.
 func (f *follower) awaitAbsorbed() {
 	f.absorbing.Lock()
 	defer f.absorbing.Unlock()
@@ -171,7 +171,7 @@ func (f *follower) watch(address string, wait, timeout time.Duration) error {
 			req.Watch.MovedTo = f.Address
 		}
 	}
-	if n := f.notes.Note(); n.List.Removes(address) {
+	if n := f.receipts.Receipt(); n.List.Removes(address) {
 		req.Payload = n.Encode() // if that member still runs, this stops it
 	}
 	reply, err := wire.Call(f.Runtime, f.Network, address, req, wait+timeout)
@@ -204,7 +204,7 @@ func (f *follower) absorb(from string, base *config.Config, news *wire.WatchRepl
 	defer f.absorbing.Unlock()
 	cfg := f.newest.Current()
 	// Once this server has a version of the new members', nothing of the former ones' extends its config.
-	if list := f.notes.Note().List; list.Removes(from) && cfg.Version <= list.After {
+	if list := f.receipts.Receipt().List; list.Removes(from) && cfg.Version <= list.After {
 		return errors.New("it is a control member that has been removed")
 	}
 	if len(news.Snapshot) > 0 {

@@ -91,17 +91,17 @@ func (s *storedConfig) saveSnapshot(cfg *config.Config) error {
 	return nil
 }
 
-// openNotebook returns what this server has noted for the control members.
-func openNotebook(rt env.Runtime, name string, store *records.Store) (*feed.Notebook, error) {
+// openReceiptBook returns what this server has noted for the control members.
+func openReceiptBook(rt env.Runtime, name string, store *records.Store) (*feed.ReceiptBook, error) {
 	values, err := store.Values(noteName)
 	if err != nil {
-		return nil, fmt.Errorf("loading the control members' note: %w", err)
+		return nil, fmt.Errorf("loading the control members' receipt: %w", err)
 	}
 	var saved []byte
 	if len(values) > 0 {
 		saved = values[0].Data
 	}
-	return feed.NewNotebook(rt, name, saved, func(b []byte) error {
+	return feed.NewReceiptBook(rt, name, saved, func(b []byte) error {
 		return store.Submit(records.Batch{Values: []records.Value{{Name: noteName, Data: b}}}).Wait()
 	})
 }

@@ -49,12 +49,12 @@ type testMember struct {
 }
 
 type testServer struct {
-	address string
-	feed    *feed.Feed
-	notes   *feed.Notebook
-	stop    func()
-	invited atomic.Bool  // a member has told it where there is news
-	asked   atomic.Int64 // requests
+	address  string
+	feed     *feed.Feed
+	receipts *feed.ReceiptBook
+	stop     func()
+	invited  atomic.Bool  // a member has told it where there is news
+	asked    atomic.Int64 // requests
 }
 
 func must[T any](v T, err error) T {
@@ -125,7 +125,7 @@ func (p *plane) startServer(i int) {
 		if r.Watch.NewsAt != "" {
 			s.invited.Store(true)
 		}
-		return s.notes.Answer(r, s.feed.Answer)
+		return s.receipts.Answer(r, s.feed.Answer)
 	}).Close
 }
 
@@ -142,7 +142,7 @@ func (p *plane) addServer(name string) string {
 func newTestServer(name string, port int) *testServer {
 	return &testServer{
 		address: fmt.Sprintf("127.0.0.1:%d", port), feed: feed.New(env.Real(0), &config.Config{}),
-		notes: must(feed.NewNotebook(env.Real(0), name, nil, func([]byte) error { return nil })),
+		receipts: must(feed.NewReceiptBook(env.Real(0), name, nil, func([]byte) error { return nil })),
 	}
 }
 

@@ -81,7 +81,7 @@ func (s *session) Read(after config.Version, wait time.Duration) (deltas [][]byt
 	return deltas, nil, nil
 }
 
-// Latest implements control.Ledger. It leaves out a version that waits for notes, so questions are answered meanwhile.
+// Latest implements control.Ledger. It leaves out a version that waits for receipts, so questions are answered meanwhile.
 func (s *session) Latest() (config.Version, error) {
 	allAnnounce := s.allAnnounce.Load()
 	written, shown, err := s.head()

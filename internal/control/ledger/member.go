@@ -128,8 +128,8 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 	}
 	m.mu.Lock()
 	if req.Watch != nil && m.session != nil {
-		// A server brings its note to a member that it knows to be removed.
-		if n, err := feed.DecodeNote(req.Payload); err == nil {
+		// A server brings its receipt to a member that it knows to be removed.
+		if n, err := feed.DecodeReceipt(req.Payload); err == nil {
 			m.session.heed(n)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/proto/format"
 )
 
-// quorumFormat is the first format whose members all keep to canShow. A member of format 4 shows a version after two notes.
+// quorumFormat is the first format whose members all keep to canShow. A member of format 4 shows a version after two receipts.
 const quorumFormat = format.Five
 
 // canShow reports whether enough voters have noted a version for it to be shown: half of them by weight, or all

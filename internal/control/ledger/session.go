@@ -31,7 +31,7 @@ const (
 
 const announceTimeout = time.Second
 
-// announcement is the version that a member has synced, and the last for which it has the servers' notes, if any.
+// announcement is the version that a member has synced, and the last for which it has the servers' receipts, if any.
 // A member of format 4 writes and reads only the first.
 type announcement struct {
 	synced, noted config.Version
@@ -102,7 +102,7 @@ type progress struct {
 	// is founded by a majority, and so begins with every released version.
 	released    config.Version
 	anyReleased bool
-	// noted is what this member announces: the last version for which it has enough notes.
+	// noted is what this member announces: the last version for which it has enough receipts.
 	noted    config.Version
 	anyNoted bool
 	// A version is shown once etcd has any member's announcement that it is noted.

@@ -51,11 +51,11 @@ func TestRunningMembersStopOnceTheyHearOfANewList(t *testing.T) {
 			leader := p.leader().(*session)
 			list := feed.List{Controls: config.Controls{Members: p.addresses()}.Then([]string{"a:1", "b:1", "c:1"}), Epoch: 1_000_000, After: p.config.Version}
 			for _, s := range p.servers {
-				_, _, err := sendNote(p.client, s.address, feed.Note{List: list})
+				_, _, err := askReceipt(p.client, s.address, feed.Receipt{List: list})
 				must(0, err)
 			}
 			if asked {
-				p.ask(leader.self, &wire.Request{Watch: &wire.Watch{}, Payload: feed.Note{List: list}.Encode()})
+				p.ask(leader.self, &wire.Request{Watch: &wire.Watch{}, Payload: feed.Receipt{List: list}.Encode()})
 			} else if leader.Append(p.config.Version+1, new(config.Delta).Encode()) == nil {
 				t.Fatal("removed members have changed the config")
 			}
@@ -154,7 +154,7 @@ func TestAServerNotesNothingForAnotherWhoseAddressItHas(t *testing.T) {
 	p.holdBack()
 }
 
-// A founder has read the servers' notes, and will begin without whatever this epoch has them note from now on.
+// A founder has read the servers' receipts, and will begin without whatever this epoch has them note from now on.
 func TestAnEpochShowsNothingOnceTheNextIsAnnounced(t *testing.T) {
 	p := runningPlane(t, 3)
 	leader := p.leader().(*session)
@@ -189,7 +189,7 @@ func BenchmarkChange(b *testing.B) {
 			for _, s := range p.servers {
 				asked += s.asked.Load()
 			}
-			b.ReportMetric(float64(asked)/float64(b.N), "notes/op")
+			b.ReportMetric(float64(asked)/float64(b.N), "receipts/op")
 		})
 	}
 }
@@ -219,7 +219,7 @@ func TestAQuorumOfServersWeighsEachZoneTheSame(t *testing.T) {
 	} {
 		var servers []*config.Server
 		for _, zone := range strings.Split(fleet, "") {
-			servers = append(servers, &config.Server{Name: zone, Zone: strings.ToUpper(zone)})
+			servers = append(servers, &config.Server{Name: zone, Zone: strings.ToUpper(zone), Address: "host:1"})
 		}
 		in := func(s *config.Server) bool { return s.Name == s.Zone }
 		if canShow(servers, in) != want.shows || canStart(servers, in) != want.starts {

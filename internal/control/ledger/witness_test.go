@@ -177,21 +177,17 @@ func TestRebuildWaitsForAMemberThatMayBeRunning(t *testing.T) {
 	p.expectConfig(1, 2)
 }
 
-func TestRolledBackMembersWaitForMostServers(t *testing.T) {
+func TestRolledBackMembersWaitForAVersionThatAServerHasNoted(t *testing.T) {
 	p := runningPlane(t, 3)
 	rollBack := p.save(0, 1, 2)
 	p.append(3)
 	p.teach(1)
 	p.stop(0, 1, 2)
 	rollBack()
-	for _, s := range p.servers[1:] {
-		s.stop()
-	}
+	p.stopServers(1)
 	p.start(0, 1, 2)
-	p.expectRefusal("most servers must answer")
-	for i := 1; i < len(p.servers); i++ {
-		p.startServer(i)
-	}
+	p.expectRefusal("have lost a version")
+	p.startServer(1)
 	p.expectConfig(0, 1, 2)
 }
 
@@ -215,17 +211,21 @@ func TestServersThatHaveLeftDoNotHoldUpARestart(t *testing.T) {
 		CreateBuckets: []config.NewBucket{{Name: "b", Owners: config.Owners{2, 3, 4}}},
 		Leave:         []config.Leaving{{Server: 2, At: 1}, {Server: 3, At: 1}, {Server: 4, At: 1}},
 	}).Encode())
-	p.stop(0, 1, 2)
-	for _, s := range p.servers[1:] {
-		s.stop()
+	loseAVersion := func() { // so that every server is awaited
+		p.teach(0)
+		p.appendUnfetched()
+		p.stop(0, 1, 2)
+		p.wipe(0, 1, 2)
+		p.stopServers(1, 2, 3)
+		p.start(0, 1, 2)
 	}
-	p.start(0, 1, 2)
-	p.expectRefusal("most servers must answer") // they still have a route
+	loseAVersion()
+	p.expectRefusal("missing: s2") // they still have a route
 
-	p.startServer(1)
+	for i := 1; i < len(p.servers); i++ {
+		p.startServer(i)
+	}
 	p.appendDelta((&config.Delta{DeleteBuckets: []record.BucketID{1}}).Encode())
-	p.stop(0, 1, 2)
-	p.servers[1].stop()
-	p.start(0, 1, 2)
+	loseAVersion()
 	p.expectConfig(0, 1, 2)
 }

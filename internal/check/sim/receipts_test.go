@@ -16,12 +16,12 @@ func TestAServerTakesNoConfigFromRemovedMembers(t *testing.T) {
 	s.Run(aWhile)
 	before := s.config.Version
 	list := feed.List{Controls: config.Controls{Members: s.memberNames()}.Then([]string{"x", "y", "z"}), Epoch: 2, After: before}
-	note := func(n *node, sent feed.Note) (held feed.Note, v config.Version) {
+	note := func(n *node, sent feed.Receipt) (held feed.Receipt, v config.Version) {
 		s.outside.Do(time.Minute, func() {
 			reply, err := wire.Call(s.outside, s.net.From(s.outside), n.name, &wire.Request{Watch: &wire.Watch{Have: 1 << 40}, Payload: sent.Encode()}, time.Second)
 			if err == nil {
 				v = reply.Version
-				held, err = feed.DecodeNote(reply.Payload)
+				held, err = feed.DecodeReceipt(reply.Payload)
 			}
 			if err != nil {
 				t.Error(err)
@@ -30,7 +30,7 @@ func TestAServerTakesNoConfigFromRemovedMembers(t *testing.T) {
 		return held, v
 	}
 	for _, n := range s.nodes {
-		note(n, feed.Note{List: list})
+		note(n, feed.Receipt{List: list})
 	}
 	s.cutPower(s.nodes[0])
 	s.boot(s.nodes[0])
@@ -40,7 +40,7 @@ func TestAServerTakesNoConfigFromRemovedMembers(t *testing.T) {
 		t.Fatal("the members have written nothing")
 	}
 	for _, n := range s.nodes {
-		if held, v := note(n, feed.Note{}); held.List.Epoch != list.Epoch || v != before {
+		if held, v := note(n, feed.Receipt{}); held.List.Epoch != list.Epoch || v != before {
 			t.Errorf("%s has version %d after %d, and has noted %+v", n.name, v, before, held)
 		}
 	}
