@@ -139,7 +139,7 @@ func TestRecoverControlPlaneWithoutDeadServers(t *testing.T) {
 		if err == nil {
 			t.Fatalf("it did not wait for s3 or s4: %s", out)
 		}
-		if !strings.Contains(out, "missing: s3") {
+		if !strings.Contains(out, "s3 at") || !strings.Contains(out, "s4 at") {
 			return errors.New(out)
 		}
 		return nil

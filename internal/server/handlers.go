@@ -13,7 +13,7 @@ const locateTimeout = 5 * time.Second
 // Handle answers a message from another process, or from this server to itself.
 func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	if req.Watch != nil && s.loadErr == nil {
-		return s.follower.notes.Answer(req, s.follower.answer)
+		return s.follower.receipts.Answer(req, s.follower.answer)
 	}
 	r := s.running.Load()
 	if r == nil && req.HasPieces != nil {

@@ -1,0 +1,24 @@
+//go:build mutants
+
+package sim_test
+
+// planeMutants break the rules by which the control plane starts, shows a config and is reached.
+func planeMutants() []scriptedMutant {
+	const dir = "control/ledger"
+	const show, witness = dir + "/show.go", dir + "/witness.go"
+	const forked, shown = "a member leads at version", "it is shown"
+	return []scriptedMutant{
+		{"config-shown-after-one-receipt", dir, "TestAVersionWaitsForHalfOfTheServers", shown,
+			one(show, "for !canShow(voters, noted) &&", "for !slices.ContainsFunc(voters, noted) &&")},
+		{"receipt-counts-for-another-server", dir, "TestAServerNotesNothingForAnotherWhoseAddressItHas", shown,
+			one(show, "case !held.MayBeOf(t.name):", "case false:")},
+		{"fenced-epoch-shows", dir, "TestAnEpochShowsNothingOnceTheNextIsAnnounced", shown,
+			one(show, "case epoch(held.LastEpoch()) > s.epoch:", "case false:")},
+		{"start-with-few-servers", dir, "TestRolledBackMembersWaitForTheServersWithTheNewerConfig", forked,
+			one(witness, "case !most:", "case false:")},
+		{"start-ignores-receipts", dir, "TestRolledBackMembersWaitForAVersionThatAServerHasNoted", forked,
+			one(witness, "&& q.noted.Version > held:", "&& false:")},
+		{"start-trusts-format-4", dir, "TestMostServersAreNotEnoughUntilAnUpgradeHasEnded", forked,
+			one(witness, "case c.Format < quorumFormat &&", "case false &&")},
+	}
+}
