@@ -43,7 +43,7 @@ func (r *running) register() {
 	r.blobs.Front(m)
 	r.old.Register(m)
 	r.reclaim.Register(m)
-	r.objects.Register(m)
+	r.objects.Quotas.Register(m)
 	r.audit.Register(m)
 	m.On(wire.KindLocate, func(req *wire.Request) *wire.Reply { return r.locate(req.Locate) })
 }

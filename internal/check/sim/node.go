@@ -15,7 +15,6 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/identity"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
@@ -46,7 +45,7 @@ type node struct {
 	process *world.Process
 	store   *records.Store
 	pieces  *pieces.Store
-	coord   *object.Service
+	coord   *session
 	leave   func()
 	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
 	seen map[config.ServerID]wire.Sender
@@ -145,7 +144,7 @@ func (s *sim) boot(n *node) {
 		if err := srv.Boot(); err != nil {
 			s.exit(n, err)
 		}
-		n.coord, n.leave = srv.Objects(), srv.Leave
+		n.coord, n.leave = &session{Service: srv.Objects(), Multipart: srv.Uploads()}, srv.Leave
 		if s.ownClocks {
 			n.coord.Records.Now = p.Now
 		}
@@ -243,7 +242,7 @@ func (s *sim) cutPower(n *node) {
 // The store can still be read once that world has ended. It is nil if the disk is corrupt.
 func (s *sim) synced(n *node, d *disk.Mem) (st *records.Store) {
 	w := world.New(0)
-	defer w.Close()
+	defer s.CloseLater(w)
 	copied, p := d.Synced(rand.New(rand.NewPCG(0, 0))), w.NewProcess(n.name)
 	copied.SetCapacity(roomy)
 	copied.SetSyncTime(0) // the original may be stalled, which says nothing of what is on it

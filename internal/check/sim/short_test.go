@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -28,14 +26,13 @@ func (s *sim) putUntilFull(t *testing.T, prefix string, size, most int) (files i
 }
 
 func startWith(t *testing.T, p profile) *sim {
-	w := world.New(1)
-	t.Cleanup(w.Close)
+	w := newWorld(t, 1)
 	p.zones, p.controls, p.syncTime, p.settings = 3, 1, ms, config.DefaultSettings()
 	p.tuning = records.Tuning{SegmentSize: 64 << 10, Reserve: 512 << 10}
 	s := newSim(w, p)
 	s.startControlPlane()
 	s.startNodes()
-	s.do(t, s.nodes[0], func(c *object.Service) error { return c.CreateBucket("b") })
+	s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket("b") })
 	return s
 }
 
@@ -75,12 +72,12 @@ func TestThePartsOfFilesThatAreDeletedInBulkAreFreedAtOnce(t *testing.T) {
 	const files = 200
 	s := startWith(t, profile{servers: 3})
 	n := s.nodes[0]
-	s.do(t, n, func(c *object.Service) error { return c.CreateBucket(filesBucket) })
+	s.do(t, n, func(c *session) error { return c.CreateBucket(filesBucket) })
 	for i := range files {
 		s.do(t, n, putInParts(fmt.Sprint(i)))
 	}
 	for i := range files {
-		s.on(n, func(c *object.Service) {
+		s.on(n, func(c *session) {
 			if err := putOf(filesBucket, fmt.Sprint(i), -1)(c); err != nil {
 				t.Error(err)
 			}

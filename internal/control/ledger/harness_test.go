@@ -66,7 +66,7 @@ func must[T any](v T, err error) T {
 
 // newPlane starts the servers, and no member.
 func newPlane(t *testing.T, members int) *plane {
-	t.Parallel()
+	share(t)
 	return newPlaneOf(t, members, 4)
 }
 

@@ -1,4 +1,4 @@
-package object
+package quota
 
 import "baton.example/baton/internal/proto/wire"
 
