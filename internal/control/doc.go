@@ -8,8 +8,9 @@
 // # Keeping the config
 //
 // Embedded etcd orders the config's changes and elects the controller. A change is shown only once a majority of members
-// have synced it to their own config file. A member never votes from its disk, which may be old. It joins etcd afresh at
-// each start, or, with no quorum, a majority start a new etcd from the best copy.
+// have synced it to their own config file, and half of the servers have saved a receipt for its number. A member never
+// votes from its disk, which may be old. It joins etcd afresh at each start, or, with no quorum, a majority start a new
+// etcd from the best copy.
 //
 // A server coordinates by a config as soon as it has it, so a slow disk holds up none of its clients. It answers as an
 // owner or a holder, drops data and reports only by one that it has synced. Control members that recover are given the
@@ -29,11 +30,9 @@
 //
 // # When the members start
 //
-// If a majority have the config and no server contradicts it, they wait for half of the servers to answer, or for all but
-// one if their machines have rebooted, since their disks may then be old. If fewer have it, a server has a newer or
-// different one, or the list of members has changed, they wait for every server, and for every member that does not
-// refuse connections. If nobody has it, they wait for every member and witness. Nobody waits for a server that has left,
-// and only members who need every server wait for one that was replaced.
+// They wait for most servers, of which one has a receipt for each version that was shown. If that version is in no copy
+// within reach, or the list of members has changed, they wait for every server, and for every member that does not refuse
+// connections. If nobody has a config, they wait for every member and witness. Nobody waits for a server that has left.
 //
 // The config names the members, and those that were removed. Those begin nothing without the copy of a present member.
 //
