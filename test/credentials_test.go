@@ -160,9 +160,11 @@ func TestAServiceManagesTeamsOverHTTP(t *testing.T) {
 	expect(service, "POST /api/v1/keys", `{"name": "ink", "read": ["absent"]}`, 400, "no bucket")
 	expect(service, "PUT /api/v1/quotas/designs", `{"max_bytes": -1}`, 400, "negative")
 	expect(service, "GET /api/v1/usage?bucket=absent", "", 400, "no bucket")
-	expect(service, "DELETE /api/v1/keys/"+key.AccessKey, "", 200, `"unreachable":[]`)
+	expect(service, "DELETE /api/v1/keys/"+key.AccessKey, "", 200, `"everywhere":true`)
 	wantCode(t, "a revoked key", "InvalidAccessKeyId", team.delete("designs", "first"))
-	expect(service, "DELETE /api/v1/keys/"+key.AccessKey, "", 400, "there is no key")
+	c.kill("s2")
+	expect(service, "DELETE /api/v1/keys/"+key.AccessKey, "", 202, `"unconfirmed":["s2"]`)
+	expect(service, "DELETE /api/v1/keys/"+config.KeyID{Born: 1, Token: 1}.String(), "", 400, "there is no key")
 	service.Token += "X"
 	expect(service, "GET /api/v1/usage", "", 401, "mistyped")
 }

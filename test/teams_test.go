@@ -22,6 +22,7 @@ import (
 
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 )
 
 // ask runs an operator's command with --json.
@@ -137,7 +138,7 @@ func TestKeyCommands(t *testing.T) {
 		t.Errorf("a presigned URL: %d %s", status, body)
 	}
 	finishSmall, finishLarge := ink.stalledPut("s2", "ink/small", 100), ink.stalledPut("s3", "ink/large", 3<<20)
-	if r := c.revoke(ink); r.Name != "ink" || len(r.Unreachable) > 0 {
+	if r := c.revoke(ink); r.Name != "ink" || !r.Everywhere {
 		t.Errorf("the revocation: %+v", r)
 	}
 	for _, server := range c.serversBut() {
@@ -154,7 +155,7 @@ func TestKeyCommands(t *testing.T) {
 	}
 
 	for args, want := range map[string]string{
-		"key revoke " + ink.AccessKey: "has been revoked", "key revoke " + chief.SecretKey: "not an access key",
+		"key revoke " + config.KeyID{Born: 1, Token: 1}.String(): "there is no key", "key revoke " + chief.SecretKey: "not an access key",
 		"key create x": "--read", "key create x --write nones": `no bucket "nones"`, "key create x --admin --read ink": "combined",
 		"quota ink --bytes 0": "or none", "quota nones --files 1": "no bucket", "usage inj": "no bucket",
 	} {
@@ -205,8 +206,10 @@ func TestRevocationReachesAServerThatWasCutOff(t *testing.T) {
 	heal := links.partition(&cut{victim: "s4", pid: c.PID("s4"), deaf: true, mute: true})
 	cutAt := time.Now()
 	// The command would wait until even a group of servers had given the key up.
-	if r, err := c.operator.RevokeKey(revoked.AccessKey); err != nil || !slices.Contains(r.Unreachable, "s4") {
-		t.Errorf("the revocation: %+v, %v", r, err)
+	revoke := exec.Command(binary, "key", "revoke", revoked.AccessKey, "--cluster", c.File)
+	out, err := revoke.CombinedOutput()
+	if revoke.ProcessState.ExitCode() != 2 || !strings.Contains(string(out), "Not confirmed by:  s4\n") {
+		t.Errorf("the revocation: %s, %v", out, err)
 	}
 	// s4 could answer this from its own config.
 	time.Sleep(time.Until(cutAt.Add(2 * time.Second)))

@@ -75,17 +75,30 @@ func rightsText(k api.Key) string {
 
 func revokeKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "revoke ACCESS_KEY",
-		Short:   "Revoke an access key, and with it every URL that it has signed",
-		Long:    "Returns once no server takes the key, which is 20 s later if some cannot be reached. It fails if those may be most.",
+		Use:   "revoke ACCESS_KEY",
+		Short: "Revoke an access key, and with it every URL that it has signed",
+		Long: "Exits with 0 if every server has confirmed that it refuses the key, and with 2 if the key is revoked but some have not.\n" +
+			"Run it again to ask those again. After any other failure the key may not be revoked.",
 		Example: "  baton key revoke BATONAAAAAAAAAAAAAAA",
 		Args:    arguments(1),
 	}
-	return operate(cmd, func(client *admin.Client, args []string) (*api.Revoked, error) { return client.EndKey(args[0]) },
-		func(w io.Writer, r *api.Revoked) {
-			fmt.Fprintf(w, "Revoked %s (%s).\n", r.AccessKey, r.Name)
-			if len(r.Unreachable) > 0 {
-				fmt.Fprintf(w, "Could not reach %s, where the key has lapsed by now.\n", strings.Join(r.Unreachable, ", "))
-			}
-		})
+	revoke := func(client *admin.Client, args []string) (*api.Revoked, error) { return client.RevokeKey(args[0]) }
+	return operate(cmd, revoke, showRevoked)
+}
+
+func showRevoked(w io.Writer, r *api.Revoked) {
+	if r.Repeated {
+		fmt.Fprintf(w, "%s was already revoked.\n", r.AccessKey)
+	} else {
+		fmt.Fprintf(w, "Revoked %s (%s).\n", r.AccessKey, r.Name)
+	}
+	if r.Everywhere {
+		fmt.Fprintf(w, "All %d servers have confirmed it.\n", len(r.Confirmed))
+	} else {
+		fmt.Fprintf(w, "Confirmed by:\t%s\n", strings.Join(r.Confirmed, " "))
+		fmt.Fprintf(w, "Not confirmed by:\t%s\n", strings.Join(r.Unconfirmed, " "))
+	}
+	if len(r.Drained) > 0 {
+		fmt.Fprintf(w, "Drained, and not asked:\t%s\n", strings.Join(r.Drained, " "))
+	}
 }

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -14,6 +15,9 @@ import (
 func main() {
 	if err := run(untilSignal(), os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "baton:", strings.ReplaceAll(err.Error(), "\n", "; "))
+		if errors.As(err, new(shortfallError)) {
+			os.Exit(2)
+		}
 		os.Exit(1)
 	}
 }

@@ -42,14 +42,24 @@ func operateOn[Result any](cmd *cobra.Command, ask func(c *connection, args []st
 			return err
 		}
 		if *asJSON {
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+			return cmp.Or(json.NewEncoder(cmd.OutOrStdout()).Encode(result), shortfallOf(result))
 		}
 		out := bufio.NewWriter(cmd.OutOrStdout()) // or every cell and its padding would be a system call
 		columns := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 		show(columns, result)
-		return cmp.Or(columns.Flush(), out.Flush())
+		return cmp.Or(columns.Flush(), out.Flush(), shortfallOf(result))
 	}
 	return cmd
+}
+
+// shortfallError says that an order has taken effect, and its result has been printed, but that it is not wholly done.
+type shortfallError struct{ error }
+
+func shortfallOf(result any) error {
+	if r, can := result.(interface{ Shortfall() error }); can && r.Shortfall() != nil {
+		return shortfallError{r.Shortfall()}
+	}
+	return nil
 }
 
 // parent is a command that only holds others.

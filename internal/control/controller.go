@@ -36,7 +36,7 @@ func newController(m *Member) *controller {
 	c, term := m.Config(), core.NewTerm(m.rt, m.opts.Log, m.heartbeats)
 	t := &controller{
 		View: status.View{
-			Term: term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c), Electorates: &m.electorates,
+			Term: term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c),
 			Audits: m.opts.Audit != nil, Audited: &m.audited,
 		},
 		member: m, requests: &queue{rt: m.rt, wake: m.wake}, settings: c.Settings, adopted: c.Format,

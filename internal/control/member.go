@@ -49,14 +49,13 @@ type Options struct {
 
 // Member is one member of the control plane.
 type Member struct {
-	opts        Options
-	rt          env.Runtime
-	tasks       *env.Group
-	feed        *feed.Feed
-	heartbeats  *core.Heartbeats
-	electorates core.Electorates
-	wake        env.Signal
-	controller  atomic.Pointer[controller] // nil unless it is the controller
+	opts       Options
+	rt         env.Runtime
+	tasks      *env.Group
+	feed       *feed.Feed
+	heartbeats *core.Heartbeats
+	wake       env.Signal
+	controller atomic.Pointer[controller] // nil unless it is the controller
 
 	audited    atomic.Int64 // the config.Time at which the last audit began that it has seen through
 	compacting atomic.Bool
@@ -128,7 +127,6 @@ func (m *Member) follow(wait time.Duration) (bool, error) {
 			return false, err
 		}
 		m.uncompacted.deltas, m.uncompacted.bytes = 0, 0
-		m.electorates.Observe(next)
 		m.feed.Publish(next, nil)
 		return true, nil
 	}
@@ -148,7 +146,6 @@ func (m *Member) publish(next *config.Config, delta []byte, changed []config.Rou
 	}
 	m.uncompacted.deltas++
 	m.uncompacted.bytes += len(delta)
-	m.electorates.Observe(next)
 	m.feed.Publish(next, delta)
 }
 

@@ -72,7 +72,7 @@ func (s *sim) revokeKey() {
 			return
 		}
 		for _, n := range s.nodes {
-			if !slices.Contains(revoked.Unreachable, n.name) {
+			if revoked.Everywhere || slices.Contains(revoked.Confirmed, n.name) {
 				t.confirmed[n] = s.clock()
 			}
 		}

@@ -41,56 +41,6 @@ func TestBackupsFromJustBeforeAWriteAreRefusedThoughEverythingHasRestarted(t *te
 	known.Bug(t, only(t, object.ErrNoSuchKey, err))
 }
 
-func TestMostServersRefuseAKeyThatWasRevokedWhileTheyWereCutOff(t *testing.T) {
-	s := scripted(t, 6, time.Hour, "b")
-	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
-	rest := s.nonOwners()[1:]
-	most := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(rest, n) })
-	s.cutApart(most...)
-	s.outside.Do(time.Minute, func() { _, _ = s.operator().RevokeKey(key.ID.String()) }) // it says that the key may still work
-	s.Run(time.Minute)
-	if s.config.Key(key.ID) != nil {
-		t.Fatal("the key is not revoked")
-	}
-	var broken error
-	if s.tryFor(most[0], s.arrive(most[0], key), putOf("b", "f", 1)) == nil {
-		broken = errors.New("a key writes a minute after its revocation")
-	}
-	known.Bug(t, broken)
-}
-
-// Nothing tells these servers from ones that are gone for good, as the operator has said that they are.
-func TestNoRevocationIsConfirmedWhileServersThatWereWrittenOffTakeTheKey(t *testing.T) {
-	known.Bug(t, revokeBehindACut(t, func(s *sim) { writeOff(t, s) }))
-}
-
-// Nothing tells these servers from ones that have all moved to new machines.
-func TestNoRevocationIsConfirmedWhileServersWhoseNamesWereAllTakenTakeTheKey(t *testing.T) {
-	known.Bug(t, revokeBehindACut(t, func(s *sim) { takeNames(s, s.nodes[:4], 4) }))
-}
-
-// Both were last heard before the member's history begins, so nothing says that they were not most together.
-func TestARevocationIsConfirmedWithOneServerDownBesideADrainedOneAfterASnapshot(t *testing.T) {
-	s := inZones(t, 6, 3)
-	s.compactEvery = 5
-	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
-	orderDrain(t, s, "s6", 0)
-	s.Run(2 * time.Minute)
-	s.kill(s.nodes[5])
-	s.kill(s.nodes[4])
-	s.changeController()
-	for i := range 3 * s.compactEvery {
-		s.makeKey(t, api.CreateKey{Name: fmt.Sprint("filler", i), Admin: true})
-	}
-	s.changeController()
-	var err error
-	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
-	if err != nil && !strings.Contains(err.Error(), "reconnect s5, s6,") {
-		t.Fatal(err)
-	}
-	known.Bug(t, err)
-}
-
 func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
 	s, a, b, c := trio(t)
 	s.kill(b)

@@ -7,6 +7,7 @@ func planeMutants() []scriptedMutant {
 	const dir = "control/ledger"
 	const show, witness = dir + "/show.go", dir + "/witness.go"
 	const forked, shown = "a member leads at version", "it is shown"
+	const unconfirmed = "have not confirmed, and the command says"
 	return []scriptedMutant{
 		{"config-shown-after-one-receipt", dir, "TestAVersionWaitsForHalfOfTheServers", shown,
 			one(show, "for !canShow(voters, noted) &&", "for !slices.ContainsFunc(voters, noted) &&")},
@@ -20,5 +21,12 @@ func planeMutants() []scriptedMutant {
 			one(witness, "&& q.noted.Version > held:", "&& false:")},
 		{"start-trusts-format-4", dir, "TestMostServersAreNotEnoughUntilAnUpgradeHasEnded", forked,
 			one(witness, "case c.Format < quorumFormat &&", "case false &&")},
+
+		{"revocation-takes-silence-for-consent", "check/sim", "TestARevocationNamesTheServersThatHaveNotConfirmedIt", unconfirmed,
+			one("ops/admin/keys.go", "len(r.Unconfirmed) == 0", "len(r.Unconfirmed) < len(r.Confirmed)")},
+		{"revocation-takes-any-answer", "check/sim", "TestAServerThatAnswersWithAnOldConfigHasNotConfirmedARevocation", unconfirmed,
+			one("ops/admin/servers.go", "case reply.From.Config < v:", "case false:")},
+		{"revocation-forgets-the-written-off", "check/sim", "TestNoChangeOfTheFleetConfirmsARevocationThatMostServersHaveMissed", unconfirmed,
+			one("ops/admin/keys.go", "if s.WrittenOff {", "if false {")},
 	}
 }

@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,24 +12,52 @@ import (
 	"baton.example/baton/internal/store/records"
 )
 
-func TestARevocationIsNotConfirmedWhileMostServersTakeTheKey(t *testing.T) {
-	s := scripted(t, 6, time.Hour, "b")
-	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
-	rest := s.nonOwners()[1:]
-	s.cutApart(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(rest, n) })...)
-	for _, try := range []string{"the command", "its repeat"} {
-		var err error
-		s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
-		if err == nil || !strings.Contains(err.Error(), "may go on taking it") {
-			t.Errorf("%s: %v", try, err)
-		}
+// revokeBut revokes a key, and checks that exactly the named servers have not confirmed it.
+func (s *sim) revokeBut(t *testing.T, key *config.Key, unconfirmed ...string) (r *api.Revoked) {
+	t.Helper()
+	var err error
+	s.outside.Do(time.Minute, func() { r, err = s.operator().RevokeKey(key.ID.String()) })
+	if err != nil || s.config.Key(key.ID) != nil {
+		t.Fatalf("the key is not revoked: %v", err)
 	}
-	if s.config.Key(key.ID) != nil {
-		t.Error("the key is not revoked")
+	if !slices.Equal(slices.Sorted(slices.Values(r.Unconfirmed)), unconfirmed) || r.Everywhere != (len(unconfirmed) == 0) {
+		t.Fatalf("%v have not confirmed, and the command says %+v", unconfirmed, r)
+	}
+	return r
+}
+
+func TestARevocationNamesTheServersThatHaveNotConfirmedIt(t *testing.T) {
+	for cut := 1; cut <= 4; cut++ {
+		s := inZones(t, 6, 3)
+		key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+		for _, n := range s.nodes[:cut] {
+			s.kill(n)
+		}
+		names := []string{"s1", "s2", "s3", "s4", "s5", "s6"}
+		if r := s.revokeBut(t, key, names[:cut]...); r.Repeated || !slices.Equal(slices.Sorted(slices.Values(r.Confirmed)), names[cut:]) {
+			t.Errorf("with %d down: %+v", cut, r)
+		}
+		s.revokeBut(t, key, names[:cut]...)
+		for _, n := range s.nodes[:cut] {
+			s.boot(n)
+			s.await("the boot", time.Minute, n.serving)
+		}
+		if r := s.revokeBut(t, key); !r.Repeated {
+			t.Errorf("the repeat: %+v", r)
+		}
 	}
 }
 
-func TestARevocationIsConfirmedOnlyOnceTheServersOutOfReachRefuseTheKey(t *testing.T) {
+func TestAServerThatAnswersWithAnOldConfigHasNotConfirmedARevocation(t *testing.T) {
+	s := inZones(t, 6, 3)
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	s.laggard, s.lagsUntil = s.nodes[0], s.Elapsed()+time.Minute
+	if r := s.revokeBut(t, key, "s1"); len(r.Unreachable) > 0 {
+		t.Errorf("it was not reached: %+v", r)
+	}
+}
+
+func TestAKeyLapsesOnAFewServersThatARevocationHasNotReached(t *testing.T) {
 	s := scripted(t, 7, time.Hour, "b")
 	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
 	others := s.nonOwners()
@@ -41,9 +67,10 @@ func TestARevocationIsConfirmedOnlyOnceTheServersOutOfReachRefuseTheKey(t *testi
 		t.Fatal(err)
 	}
 	s.cutApart(owners...)
-	s.commandAndRun(t, 0, func(c *admin.Client) error { _, err := c.EndKey(key.ID.String()); return err })
+	s.revoke(key)
+	s.Run(api.KeysTrustedFor)
 	if write() == nil {
-		t.Error("the key writes after the command has returned")
+		t.Error("the key writes after it should have lapsed")
 	}
 }
 
@@ -88,47 +115,6 @@ func TestTwoZonesOfThreeTakeKeysWithNoControlPlane(t *testing.T) {
 	}
 }
 
-func TestARevocationIsNotConfirmedWhileTwoZonesOfThreeTakeTheKey(t *testing.T) {
-	s, _, small := lopsided(t)
-	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
-	s.cutApart(small...)
-	var err error
-	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
-	if err == nil || !strings.Contains(err.Error(), "may go on taking it") {
-		t.Error(err)
-	}
-}
-
-// revokeBehindACut cuts off four of seven servers, lets the fleet change, and revokes a key. It returns an error if the command
-// succeeds, since the four still take the key.
-func revokeBehindACut(t *testing.T, change func(*sim)) error {
-	s := scripted(t, 7, time.Hour, "b")
-	return s.revokeAfter(t, func() {
-		s.cutApart(s.nodes[:4]...)
-		s.Run(5 * time.Second)
-		change(s)
-	})
-}
-
-// revokeAfter revokes a key after a cut that leaves the second server among most servers. It returns an error if the command succeeds.
-func (s *sim) revokeAfter(t *testing.T, cut func()) error {
-	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
-	s.do(t, s.nodes[0], putOf("b", "f", 50_000))
-	s.Run(5 * time.Second)
-	cut()
-	var err error
-	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(key.ID.String()) })
-	s.Run(time.Minute)
-	s.do(t, s.nodes[1], recent)
-	if err == nil {
-		return errors.New("the revocation is confirmed, and most servers take the key")
-	}
-	if !strings.Contains(err.Error(), "may go on taking it") {
-		t.Fatal(err)
-	}
-	return nil
-}
-
 func orderDrain(t *testing.T, s *sim, server string, in time.Duration) {
 	s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error {
 		_, err := c.Drain(api.Drain{Order: api.Order{In: in}, Server: server})
@@ -142,19 +128,6 @@ func addHolders(t *testing.T, s *sim) {
 		s.addNode()
 	}
 	orderDrain(t, s, "s7", 0)
-}
-
-func TestARevocationCountsTheServersAsThoseThatAreCutOffDo(t *testing.T) {
-	for name, change := range map[string]func(*testing.T, *sim){
-		"after an order to drain one": func(t *testing.T, s *sim) { orderDrain(t, s, "s1", time.Hour) },
-		"after others have joined":    addHolders,
-	} {
-		t.Run(name, func(t *testing.T) {
-			if err := revokeBehindACut(t, func(s *sim) { change(t, s) }); err != nil {
-				t.Error(err)
-			}
-		})
-	}
 }
 
 func (s *sim) changeController() {
@@ -171,122 +144,39 @@ func (s *sim) rebootEach(nodes ...*node) {
 	}
 }
 
-func TestANewControllerConfirmsNoRevocationThatTheFormerMajorityHasMissed(t *testing.T) {
-	if err := revokeBehindACut(t, func(s *sim) {
-		addHolders(t, s)
-		s.changeController()
-	}); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestNoChangeOfTheFleetConfirmsARevocationThatMostServersHaveMissed(t *testing.T) {
-	for name, fleet := range map[string]func(*testing.T) (s *sim, cut func()){
-		"a drained server returns": func(t *testing.T) (*sim, func()) {
-			s := inZones(t, 6, 1)
-			return s, func() {
-				orderDrain(t, s, "s6", 0)
-				s.Run(2 * time.Minute)
-				s.cutApart(s.nodes[:3]...)
-				s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error { return c.Undrain("s6") })
-				s.Run(time.Minute)
-			}
-		},
-		"the zones change": func(t *testing.T) (*sim, func()) {
-			s := inZones(t, 5, 1)
-			return s, func() {
-				s.cutApart(s.nodes[:3]...)
-				s.zones = 7
-				s.rebootEach(s.nodes[3:]...)
-			}
-		},
-		"the cut comes as servers join": func(t *testing.T) (*sim, func()) {
-			s := scripted(t, 7, time.Hour, "b")
-			return s, func() {
-				for range 4 {
-					s.addNode()
-				}
-				s.cutApart(s.nodes[:4]...)
-				orderDrain(t, s, "s7", 0)
-			}
-		},
-	} {
-		for suffix, then := range map[string]func(*sim){"": func(*sim) {}, ", and then the controller": (*sim).changeController} {
-			t.Run(name+suffix, func(t *testing.T) {
-				s, cut := fleet(t)
-				if err := s.revokeAfter(t, func() { cut(); then(s) }); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-	}
-}
-
-func TestARevocationIsConfirmedWhileTooFewServersAreDownToTakeTheKey(t *testing.T) {
-	for name, fault := range map[string]func(*testing.T, *sim){
-		"one, and nobody remembers it": func(_ *testing.T, s *sim) {
-			s.kill(s.nodes[0])
-			s.rebootEach(s.nodes[1:]...)
-			s.changeController()
-		},
-		"a zone, with the controller": func(_ *testing.T, s *sim) {
-			s.kill(s.nodes[0])
-			s.kill(s.nodes[3])
-			s.changeController()
-		},
-		"a zone, and then the fleet grows": func(t *testing.T, s *sim) {
-			s.kill(s.nodes[0])
-			s.kill(s.nodes[3])
-			s.addNode()
-			s.addNode()
-			orderDrain(t, s, "s5", 0)
-			s.changeController()
-		},
-		"one, beside one that was drained": func(t *testing.T, s *sim) {
-			orderDrain(t, s, "s2", 0)
-			s.Run(2 * time.Minute)
-			s.kill(s.nodes[0])
-			s.kill(s.nodes[1])
-			s.rebootEach(s.nodes[2:]...)
-			s.changeController()
-		},
+	for name, change := range map[string]func(*testing.T, *sim){
+		"none":                 func(*testing.T, *sim) {},
+		"one is to be drained": func(t *testing.T, s *sim) { orderDrain(t, s, "s1", time.Hour) },
+		"others join":          addHolders,
+		"the zones change":     func(_ *testing.T, s *sim) { s.zones = 7; s.rebootEach(s.nodes[4:]...) },
+		"they are written off": writeOff,
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := inZones(t, 6, 3)
+			s := scripted(t, 7, time.Hour, "b")
 			key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
-			s.do(t, s.nodes[0], putOf("b", "f", 50_000))
-			s.Run(10 * time.Second)
-			fault(t, s)
-			s.revoke(key)
-			if err := s.Err(); err != nil || s.config.Key(key.ID) != nil {
-				t.Errorf("the key is not revoked: %v", err)
-			}
+			s.cutApart(s.nodes[:4]...)
+			s.Run(5 * time.Second)
+			change(t, s)
+			s.changeController()
+			s.revokeBut(t, key, "s1", "s2", "s3", "s4")
 		})
 	}
 }
 
-// The servers that died first may still have a config in which they are most, and every process that knew better has ended.
-func TestARevocationWaitsForTheDrainOfServersThatNobodyRemembers(t *testing.T) {
+func TestARevocationNamesADrainedServerAndDoesNotWaitForIt(t *testing.T) {
 	s := inZones(t, 6, 3)
-	first, second := s.makeKey(t, api.CreateKey{Name: "first", Admin: true}), s.makeKey(t, api.CreateKey{Name: "second", Admin: true})
-	s.kill(s.nodes[0])
-	s.kill(s.nodes[3])
-	s.rebootEach(s.nodes[1], s.nodes[2], s.nodes[4], s.nodes[5])
-	s.changeController()
-	var err error
-	s.outside.Do(time.Minute, func() { _, err = s.operator().RevokeKey(first.ID.String()) })
-	if err == nil || !strings.Contains(err.Error(), "reconnect s1, s4,") {
-		t.Errorf("before the drain: %v", err)
-	}
-	orderDrain(t, s, "s1", 0)
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	orderDrain(t, s, "s6", 0)
 	s.Run(2 * time.Minute)
-	s.revoke(second)
-	if err := s.Err(); err != nil {
-		t.Errorf("after the drain: %v", err)
+	s.kill(s.nodes[5])
+	s.changeController()
+	if r := s.revokeBut(t, key); !slices.Equal(r.Drained, []string{"s6"}) || len(r.Confirmed) != 5 {
+		t.Errorf("%+v", r)
 	}
 }
 
-// writeOff gives up on the four servers of revokeBehindACut, which drains them.
+// writeOff gives up on the first four servers, which drains them.
 func writeOff(t *testing.T, s *sim) {
 	names := []string{"s1", "s2", "s3", "s4"}
 	s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error {
@@ -301,33 +191,4 @@ func writeOff(t *testing.T, s *sim) {
 		}
 		return err
 	})
-}
-
-func TestARevocationCountsAServerThatWasDrainedBehindTheCut(t *testing.T) {
-	if err := revokeBehindACut(t, func(s *sim) {
-		writeOff(t, s)
-		s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error { return c.Undrain("s4") })
-		s.changeController()
-	}); err != nil {
-		t.Error(err)
-	}
-}
-
-// takeNames gives new machines the names of servers that are cut off, and that they cannot reach either.
-func takeNames(s *sim, cutOff []*node, taken int) {
-	for _, n := range cutOff[:taken] {
-		for _, other := range cutOff {
-			s.net.Cut("new-"+n.name, other.name)
-			s.net.Cut(other.name, "new-"+n.name)
-		}
-		s.await("the new machine's boot", time.Minute, s.claimName(n, "new-"+n.name))
-	}
-}
-
-func TestARevocationCountsAProcessWhoseNameWasTakenBehindTheCut(t *testing.T) {
-	for _, taken := range []int{1, 3} {
-		if err := revokeBehindACut(t, func(s *sim) { takeNames(s, s.nodes[:4], taken) }); err != nil {
-			t.Errorf("with %d names taken: %v", taken, err)
-		}
-	}
 }

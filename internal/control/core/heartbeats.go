@@ -71,13 +71,6 @@ func (r *Heartbeats) Last(s *config.Server) (Heartbeat, bool) {
 	return Heartbeat{}, false
 }
 
-// NewestConfig returns the newest version that a server has reported under its last boot that this member has heard, or 0.
-func (r *Heartbeats) NewestConfig(id config.ServerID) config.Version {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.latest[id].Furthest.Config
-}
-
 // Witness returns nil if s is nil, or has not reported under its present boot.
 func (r *Heartbeats) Witness(s *config.Server) *wire.Sender {
 	if s == nil {

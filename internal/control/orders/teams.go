@@ -89,7 +89,7 @@ func (d *Draft) removeKey(id config.KeyID) {
 // RevokeKey removes an access key, if it exists. It leaves a credential alone.
 func (d *Draft) RevokeKey(order *api.RevokeKey) (*api.Revoked, error) {
 	if k := d.Config.Key(order.Key); k == nil || k.Role != config.NoRole {
-		return &api.Revoked{Version: d.Config.Version}, nil
+		return &api.Revoked{Version: d.Config.Version, Repeated: d.Config.HasRevoked(order.Key)}, nil
 	}
 	d.removeKey(order.Key)
 	return &api.Revoked{Version: d.Config.Version + 1}, nil

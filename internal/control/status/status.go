@@ -17,9 +17,8 @@ import (
 // View is what a controller knows. Any task may use it.
 type View struct {
 	*core.Term
-	Routes      *routes.Tracker
-	Groups      *groups.Tracker
-	Electorates *core.Electorates
+	Routes *routes.Tracker
+	Groups *groups.Tracker
 	// Audits says that the controller runs audits, and audited is the config.Time at which the last complete one began.
 	Audits  bool
 	Audited *atomic.Int64
@@ -45,37 +44,7 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 			s.Unanswered.Uncompared = append(s.Unanswered.Uncompared, server.Name)
 		}
 	}
-	if query.Away != nil {
-		s.Away = v.judgeAway(c, s.Servers, query.Away)
-	}
 	return s, nil
-}
-
-// judgeAway adds what the controller has heard to what the asker knows of the servers that are away. A drained server
-// of which nothing is known is taken to have been destroyed: it stays in the config for ever.
-func (v *View) judgeAway(c *config.Config, listed []api.Server, asked map[config.ServerID]config.Version) *api.Away {
-	drained := map[config.ServerID]bool{}
-	for _, s := range listed {
-		drained[s.ID] = s.Drained
-	}
-	verdict, away := &api.Away{}, map[config.ServerID]config.Version{}
-	for s := range c.Servers() {
-		if _, isListed := drained[s.ID]; !isListed {
-			drained[s.ID], verdict.Unlisted = true, append(verdict.Unlisted, s.ID)
-		}
-		had, isAway := asked[s.ID]
-		had = max(had, v.Heartbeats.NewestConfig(s.ID))
-		if isAway && (had > 0 || !drained[s.ID]) {
-			away[s.ID] = had
-		}
-	}
-	// Draining them all is how an operator says that they are gone.
-	if most := v.Electorates.MayBeMost(away); slices.ContainsFunc(most, func(id config.ServerID) bool { return !drained[id] }) {
-		for _, id := range most {
-			verdict.MayBeMost = append(verdict.MayBeMost, c.Server(id).Name)
-		}
-	}
-	return verdict
 }
 
 // Status walks every route and group, on the task of the request that asked.
@@ -217,7 +186,21 @@ func countLeavers(s *api.Status, c *config.Config, needed []bool) {
 		}
 	}
 	s.MassOutage = len(core.Outage(c, inUse, func(id config.ServerID) bool { return s.Servers[id-1].Health == api.Down })) > 0
-	s.Servers = slices.DeleteFunc(s.Servers, func(server api.Server) bool { return server.Drained && server.Health != api.Up })
+	s.Servers, s.Departed = splitDeparted(c, s.Servers)
+}
+
+// splitDeparted takes out the servers that have been drained and have stopped. The config keeps them for ever.
+func splitDeparted(c *config.Config, all []api.Server) (present []api.Server, departed []api.Departed) {
+	present = []api.Server{}
+	for _, server := range all {
+		if !server.Drained || server.Health == api.Up {
+			present = append(present, server)
+			continue
+		}
+		s := c.Server(server.ID)
+		departed = append(departed, api.Departed{Name: s.Name, WrittenOff: s.SalvagedAt >= s.Boot})
+	}
+	return present, departed
 }
 
 // countFiles adds the lost files and the garbage to a status whose servers are in order of id.

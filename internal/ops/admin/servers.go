@@ -72,33 +72,41 @@ func notAsked(err error) error {
 	return fmt.Errorf("the servers could not be asked whether they know: %w", err)
 }
 
-// awaitEverywhere waits until each server has a config version or cannot be reached, and returns the latter.
-// It asks those that the controller takes to be down too, since they may be cut off from it and still serve.
-func (c *Client) awaitEverywhere(v config.Version) (unreachable []string, err error) {
+// awaitEverywhere waits until each server has a config version or cannot be reached.
+func (c *Client) awaitEverywhere(v config.Version) error {
 	status, err := c.Status()
 	if err != nil {
-		return nil, notAsked(err)
+		return notAsked(err)
 	}
-	unreachable = []string{}
-	servers := slices.DeleteFunc(status.Servers, func(s api.Server) bool { return s.Drained && s.Health == api.Down })
+	if behind := c.awaitVersion(status.Servers, v).behind; len(behind) > 0 {
+		return fmt.Errorf("%s have not heard of it after %v: they are cut off from the rest, and go on as before until they are reconnected or stopped",
+			strings.Join(behind, ", "), confirmPatience)
+	}
+	return nil
+}
+
+// spread names the servers that have a config version, those that answer with an older one, and the rest.
+type spread struct{ have, behind, unreachable []string }
+
+// awaitVersion gives the servers that answer confirmPatience to fetch a config version.
+// It asks those that the controller takes to be down too, since they may be cut off from it and still serve.
+func (c *Client) awaitVersion(servers []api.Server, v config.Version) spread {
+	found := spread{have: []string{}, unreachable: []string{}}
 	for began := c.rt.Elapsed(); ; env.Sleep(c.rt, 10*time.Millisecond) {
-		var behind []api.Server
-		var names []string
-		for i, reply := range c.askAll(servers, wire.Request{Ping: &wire.Ping{}}) {
-			s := servers[i]
-			if reply == nil {
-				unreachable = append(unreachable, s.Name)
-			} else if reply.From.Config < v {
-				behind, names = append(behind, s), append(names, s.Name)
+		asked := servers
+		servers, found.behind = nil, nil
+		for i, reply := range c.askAll(asked, wire.Request{Ping: &wire.Ping{}}) {
+			switch s := asked[i]; {
+			case reply == nil:
+				found.unreachable = append(found.unreachable, s.Name)
+			case reply.From.Config < v:
+				servers, found.behind = append(servers, s), append(found.behind, s.Name)
+			default:
+				found.have = append(found.have, s.Name)
 			}
 		}
-		servers = behind
-		if len(behind) == 0 {
-			return unreachable, nil
-		}
-		if c.rt.Elapsed()-began >= confirmPatience {
-			return nil, fmt.Errorf("%s have not heard of it after %v: they are cut off from the rest, and go on as before until they are reconnected or stopped",
-				strings.Join(names, ", "), confirmPatience)
+		if len(servers) == 0 || c.rt.Elapsed()-began >= confirmPatience {
+			return found
 		}
 	}
 }

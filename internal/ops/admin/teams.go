@@ -151,7 +151,7 @@ func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 	}
 	status, err := t.Client.Status()
 	if err == nil {
-		_, err = t.Client.awaitEverywhere(status.Version)
+		err = t.Client.awaitEverywhere(status.Version)
 	}
 	return &api.Imported{Buckets: len(export.Buckets), Keys: len(export.Keys) - len(ofKeys), Left: append(ofBuckets, ofKeys...)}, err
 }

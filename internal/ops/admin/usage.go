@@ -19,7 +19,7 @@ func (c *Client) SetQuota(s api.SetQuota) (*api.Quota, error) {
 	if s.Bytes == nil && s.Files == nil {
 		return &set.Quota, nil
 	}
-	if _, err := c.awaitEverywhere(set.Version); err != nil {
+	if err := c.awaitEverywhere(set.Version); err != nil {
 		return nil, fmt.Errorf("the quota is set, but %w", err)
 	}
 	return &set.Quota, nil

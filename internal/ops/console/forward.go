@@ -56,8 +56,6 @@ func screen(r *wire.Request) (*wire.Request, config.Role, error) {
 		return &wire.Request{Admin: r.Admin, Payload: r.Payload}, role, err
 	case r.Ping != nil:
 		return &wire.Request{To: r.To, Ping: &wire.Ping{}}, config.Watch, nil
-	case r.Witness != nil && r.To != 0:
-		return &wire.Request{To: r.To, Witness: r.Witness}, config.ManageTeams, nil
 	case r.Tally != nil:
 		return &wire.Request{To: r.To, Tally: r.Tally}, config.Watch, nil
 	case r.Locate != nil, r.HasPieces != nil, r.Audit != nil, r.Cover != nil, r.Retire != nil:

@@ -31,6 +31,10 @@ func (c *Console) serveTeams(mux *http.ServeMux) {
 	}))
 	mux.Handle("DELETE /api/v1/keys/{key}", c.allow(config.ManageTeams, func(w http.ResponseWriter, r *http.Request, v visitor) {
 		revoked, err := v.RevokeKey(r.PathValue("key"))
+		if err == nil && !revoked.Everywhere {
+			answer(w, http.StatusAccepted, revoked)
+			return
+		}
 		relay(w, revoked, err)
 	}))
 	mux.Handle("GET /api/v1/export", c.allow(config.ManageTeams, func(w http.ResponseWriter, _ *http.Request, v visitor) {

@@ -91,18 +91,27 @@ func (r RevokeKey) Arguments() (string, bool) { return r.Key.String(), true }
 // KeysTrustedFor is how long a server takes access keys after it has last heard from the controller, or from most servers.
 const KeysTrustedFor = 20 * time.Second
 
-// Away is the controller's verdict on the servers that a command cannot reach.
-type Away struct {
-	// MayBeMost are those that may take themselves for most servers, and so go on taking the keys that they know.
-	MayBeMost []string `json:"may_be_most"`
-	// Unlisted are the drained servers that the Status leaves out. They may still run behind a cut.
-	Unlisted []config.ServerID `json:"unlisted"`
-}
-
-// Revoked is the outcome of a revocation.
+// Revoked is the outcome of a revocation. The controller gives its Version and Repeated.
 type Revoked struct {
 	Key
 	Version config.Version `json:"version"` // a config that lacks the key
-	// Unreachable are the servers that could not be asked whether they know.
+	// Repeated says that the key had been revoked before. Only its AccessKey is then known.
+	Repeated bool `json:"repeated"`
+	// Everywhere says that no server is Unconfirmed.
+	Everywhere bool `json:"everywhere"`
+	// Confirmed are the servers that have said that they refuse the key. Nothing is known of the Unconfirmed.
+	Confirmed   []string `json:"confirmed"`
+	Unconfirmed []string `json:"unconfirmed"`
+	// Unreachable are those of the Unconfirmed that did not answer. The others answered with an older config.
 	Unreachable []string `json:"unreachable"`
+	// Drained are no longer servers of the cluster, and were not asked.
+	Drained []string `json:"drained"`
+}
+
+// Shortfall returns an error unless every server has confirmed the revocation.
+func (r *Revoked) Shortfall() error {
+	if r.Everywhere {
+		return nil
+	}
+	return fmt.Errorf("%s may still take the key: reconnect or stop them, and run this again", strings.Join(r.Unconfirmed, ", "))
 }

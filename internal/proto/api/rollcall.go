@@ -2,8 +2,6 @@ package api
 
 import (
 	"fmt"
-
-	"baton.example/baton/internal/proto/config"
 )
 
 // StatusQuery asks for a Status.
@@ -13,8 +11,6 @@ type StatusQuery struct {
 	RollCall uint64 `json:"roll_call,omitempty"`
 	// Since, unless it is nil, asks for the Status's History. It is an earlier Point, or empty.
 	Since *string `json:"since,omitempty"`
-	// Away has the servers that the command cannot reach, each with a config version that it is known to have had, or 0.
-	Away map[config.ServerID]config.Version `json:"away,omitzero"`
 }
 
 // Unanswered names the servers with routes or slots that have yet to answer a roll call.

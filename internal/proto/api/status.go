@@ -41,8 +41,8 @@ type Status struct {
 	Unanswered Unanswered `json:"unanswered,omitzero"`
 	// History answers the query's Since, unless the controller is of an older release.
 	History History `json:"history,omitzero"`
-	// Away is about the servers that the query says are away, if its map is not nil. An older controller leaves it out.
-	Away *Away `json:"away,omitempty"`
+	// Departed are the servers that Servers leaves out, since they hold nothing any more and have stopped.
+	Departed []Departed `json:"departed,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`
 	// Auditing says that a damaged piece had no other copy, and that the controller has yet to find out whether a file is lost.
@@ -277,4 +277,11 @@ func (s *Status) MigrationTroubles() (phrases []string) {
 		}
 	}
 	return phrases
+}
+
+// Departed is a server that has left the cluster.
+type Departed struct {
+	Name string `json:"name"`
+	// WrittenOff says that a salvage took its routes without it, and that it has not started since.
+	WrittenOff bool `json:"written_off"`
 }

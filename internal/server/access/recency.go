@@ -127,7 +127,7 @@ func (g *Gate) catchUpWithMost() bool {
 			newest, heard[a.From] = max(newest, a.Reply.From.Config), true
 		}
 	}
-	// Servers that have moved on to other Voters must lend no weight to the old ones: a revocation counts on that.
+	// Servers that have moved on to other Voters must lend no weight to the old ones.
 	cfg, ok := g.records.Feed.Await(newest, coord.ControlPatience)
 	return ok && config.Weigh(cfg.Voters(), isHeard) > 0
 }

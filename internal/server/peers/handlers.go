@@ -6,6 +6,6 @@ import "baton.example/baton/internal/proto/wire"
 func (p *Peers) Register(m *wire.Mux) {
 	m.On(wire.KindAskTime, func(*wire.Request) *wire.Reply { return &wire.Reply{Time: new(p.Clock.Read())} })
 	m.On(wire.KindWitness, func(req *wire.Request) *wire.Reply {
-		return &wire.Reply{Witness: new(p.Furthest(req.Witness.Server)), Version: p.NewestConfig(req.Witness.Server)}
+		return &wire.Reply{Witness: new(p.Furthest(req.Witness.Server))}
 	})
 }

@@ -60,8 +60,7 @@ type Peers struct {
 
 type peer struct {
 	furthest wire.Sender
-	config   config.Version // the newest that it has been seen to have
-	askedIn  uint64         // the last silence in which it was asked, plus one
+	askedIn  uint64 // the last silence in which it was asked, plus one
 	calls    [wire.ErrandCount]calls
 	// unansweredSince is when the first call since its last answer was sent, or zero.
 	unansweredSince time.Duration
@@ -102,7 +101,6 @@ func (p *Peers) Observe(from wire.Sender) {
 	p.mu.Lock()
 	p.heardFormat.Store(max(p.heardFormat.Load(), uint32(from.Format)))
 	k := p.peer(from.Server)
-	k.config = max(k.config, from.Config)
 	last := from.Last || from.Boot == k.furthest.Boot && k.furthest.Last
 	if cmp.Or(cmp.Compare(from.Boot, k.furthest.Boot), cmp.Compare(from.Log.Seq, k.furthest.Log.Seq)) > 0 {
 		k.furthest = from
@@ -129,16 +127,6 @@ func (p *Peers) Furthest(id config.ServerID) wire.Sender {
 		return k.furthest
 	}
 	return wire.Sender{}
-}
-
-// NewestConfig returns the newest config version that a server has been seen to have, or 0.
-func (p *Peers) NewestConfig(id config.ServerID) config.Version {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if k := p.known[id]; k != nil {
-		return k.config
-	}
-	return 0
 }
 
 // Send is wire.Network's Send, by server id. A call to this server skips the network and has no timeout.
