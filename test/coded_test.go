@@ -223,6 +223,7 @@ func TestSalvageAfterTwoZonesListsTheCodedFilesAsLost(t *testing.T) {
 	for _, name := range dead {
 		a.awaitHealth(name, api.Down)
 	}
+	a.prints("control recover --lost "+strings.Join(dead, ","), "is serving config")
 	found := scripted[struct{ Audit api.Audited }](a.cluster, "salvage --accept-data-loss "+strings.Join(dead, " ")).Audit
 	same(t, "the lost files", keysOf(found.Lost), codedBucket+"/"+strings.Join(slices.Sorted(maps.Keys(a.files)), " "+codedBucket+"/"))
 	a.expectLost("s1", codedBucket, "0")

@@ -205,7 +205,6 @@ func TestRevocationReachesAServerThatWasCutOff(t *testing.T) {
 
 	heal := links.partition(&cut{victim: "s4", pid: c.PID("s4"), deaf: true, mute: true})
 	cutAt := time.Now()
-	// The command would wait until even a group of servers had given the key up.
 	revoke := exec.Command(binary, "key", "revoke", revoked.AccessKey, "--cluster", c.File)
 	out, err := revoke.CombinedOutput()
 	if revoke.ProcessState.ExitCode() != 2 || !strings.Contains(string(out), "Not confirmed by:  s4\n") {

@@ -1,8 +1,6 @@
 package api
 
-import (
-	"fmt"
-)
+import "fmt"
 
 // StatusQuery asks for a Status.
 type StatusQuery struct {
