@@ -65,6 +65,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Replacement and salvage](replacement-and-salvage.md)
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
 - [The config rests on most servers](the-config-rests-on-most-servers.md)
+- [Any member passes a call on](any-member-passes-a-call-on.md)
 - [A revocation says who has confirmed it](who-has-confirmed-a-revocation.md)
 
 ## Operating and upgrading

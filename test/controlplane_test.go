@@ -151,6 +151,33 @@ func TestRecoverControlPlaneWithoutDeadServers(t *testing.T) {
 	tr.verify()
 }
 
+// With all six out of its reach, the controller does not even get the receipts for a version by itself.
+func TestTheControllerAloneIsCutOffFromServers(t *testing.T) {
+	t.Parallel()
+	for _, far := range []int{3, 6} {
+		t.Run(fmt.Sprint(far, " of 6"), func(t *testing.T) {
+			share(t)
+			links := &network{t: t}
+			c := startCluster(t, local.Options{Servers: 6, Adjust: links.adopt})
+			l, tr, controller := c.startLoad(), &trail{c: c}, c.controller()
+			only := map[string]func() int{}
+			for _, name := range c.serversBut()[:far] {
+				only[name] = func() int { return c.PID(name) }
+			}
+			heal := links.partition(&cut{victim: controller, pid: c.PID(controller), deaf: true, mute: true, only: only})
+			defer heal()
+			must(t, c.user("s1").createBucket("first"))
+			tr.extend(2)
+			c.kill("s2")
+			c.restart("s2")
+			c.awaitComplete() // which needs every server's reports
+			tr.verify()
+			l.serverFails = true
+			l.verifyUnharmed()
+		})
+	}
+}
+
 // Any set of members is killed, and each returns with its own disk, an old one or none, while the config changes.
 func TestControlPlaneChaos(t *testing.T) {
 	share(t)

@@ -32,6 +32,8 @@ type cut struct {
 	victim     string
 	pid        int
 	deaf, mute bool
+	// only has the ids of the processes that the victim is cut off from, by name. Nil means everyone.
+	only map[string]func() int
 
 	healed           chan struct{}
 	heldFrom, heldTo atomic.Bool // a connection that the victim dialled, and one that it accepted
@@ -71,6 +73,7 @@ func (n *network) partition(c *cut) (heal func()) {
 type link struct {
 	callee      string
 	victimCalls func() bool // only once there is a cut
+	farCalls    func() bool // likewise, for one of the cut's only
 }
 
 func (n *network) accept(listener net.Listener, name, hidden string) {
@@ -86,6 +89,7 @@ func (n *network) accept(listener net.Listener, name, hidden string) {
 		}
 		socket, _ := farSocket(caller) // a caller that has already gone is nobody; partition notices if all are
 		l := link{callee: name, victimCalls: sync.OnceValue(func() bool { return holds(n.cut.Load().pid, socket) })}
+		l.farCalls = sync.OnceValue(func() bool { return n.cut.Load().isFar(socket) })
 		go n.pump(l, caller, callee, true)
 		go n.pump(l, callee, caller, false)
 	}
@@ -111,12 +115,24 @@ func (c *cut) awaitPassage(l link, toCallee bool) {
 	if victimCalls == (l.callee == c.victim) || fromVictim && !c.mute || !fromVictim && !c.deaf {
 		return
 	}
+	if _, far := c.only[l.callee]; c.only != nil && !far && !l.farCalls() {
+		return
+	}
 	if victimCalls {
 		c.heldFrom.Store(true)
 	} else {
 		c.heldTo.Store(true)
 	}
 	<-c.healed
+}
+
+func (c *cut) isFar(socket uint32) bool {
+	for _, pid := range c.only {
+		if holds(pid(), socket) {
+			return true
+		}
+	}
+	return false
 }
 
 // farSocket returns the inode of the other end of a loopback connection, which is the only thing that tells callers

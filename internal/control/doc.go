@@ -36,7 +36,8 @@
 //
 // The config names the members, and those that were removed. Those begin nothing without the copy of a present member.
 //
-// The leader gives way if more servers reach another member for 6 s. A member whose disk hangs for 5 s leaves.
+// A member passes requests on for a caller that does not reach the controller, and collects the receipts that the
+// controller cannot. A member whose disk hangs for 5 s leaves.
 //
 // # The cluster's time
 //

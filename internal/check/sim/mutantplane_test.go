@@ -22,6 +22,11 @@ func planeMutants() []scriptedMutant {
 		{"start-trusts-format-4", dir, "TestMostServersAreNotEnoughUntilAnUpgradeHasEnded", forked,
 			one(witness, "case c.Format < quorumFormat &&", "case false &&")},
 
+		{"nothing-passed-on", "proto/wire", "TestRequestsArePassedOnForAsLongAsTheControllerIsOutOfReach", "no controller",
+			one("proto/wire/controlplane.go", "c.indirect.Store(true)", "")},
+		{"passing-on-hides-doubt", "proto/wire", "TestARequestThatWasPassedOnInVainMayHaveTakenEffect", "no effect",
+			one("proto/wire/controlplane.go", "Problem: WriteInDoubt}", "}")},
+
 		{"revocation-takes-silence-for-consent", "check/sim", "TestARevocationNamesTheServersThatHaveNotConfirmedIt", unconfirmed,
 			one("ops/admin/keys.go", "len(r.Unconfirmed) == 0", "len(r.Unconfirmed) < len(r.Confirmed)")},
 		{"revocation-takes-any-answer", "check/sim", "TestAServerThatAnswersWithAnOldConfigHasNotConfirmedARevocation", unconfirmed,

@@ -20,6 +20,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (
@@ -51,7 +52,6 @@ type member struct {
 	heardOnce  config.Version // before the last declaration
 	declared   time.Time
 	moved      map[string]string
-	audience   audience
 	lost       []string
 	problem    string
 	cluster    config.ClusterID // of the archive, when the last wait began
@@ -92,7 +92,7 @@ func Run(ctx context.Context, o Options) error {
 	client := rpc.NewClient(o.Secret.TLS())
 	context.AfterFunc(running, client.Close)
 
-	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, keyFile: keyFile, routes: map[string]wire.Handler{}, audience: audience{}, moved: map[string]string{}}
+	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, keyFile: keyFile, routes: map[string]wire.Handler{}, moved: map[string]string{}}
 	statusCommand().route(m.routes, m.status)
 	fetchCommand().route(m.routes, m.fetch)
 	foundCommand().route(m.routes, func(f founding) (bool, error) { return true, m.enter(f.Waiting, f.Ticket) })
@@ -139,7 +139,6 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		delete(m.moved, w.Name)
 	}
 	handler, problem, controller := m.handler, m.problem, m.controller
-	m.audience.hear(req, handler != nil && m.session.Leads())
 	if m.waiting != 0 {
 		m.heard = max(m.heard, req.From.Config)
 		if req.Watch != nil {
@@ -147,14 +146,14 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		}
 	}
 	m.mu.Unlock()
-	if handler == nil {
-		return &wire.Reply{Status: wire.NotLeader, Problem: problem, Controller: controller}
+	if handler != nil {
+		reply := handler(req)
+		if reply.Status != wire.NotLeader {
+			return reply
+		}
+		problem = reply.Problem
 	}
-	reply := handler(req)
-	if reply.Status == wire.NotLeader {
-		return &wire.Reply{Status: wire.NotLeader, Problem: reply.Problem, Controller: controller}
-	}
-	return reply
+	return wire.PassOn(env.Real(0), m.net, controller, req, problem)
 }
 
 // status fails while the disk hangs, so that the others count this member as absent.
@@ -181,7 +180,7 @@ func (m *member) status(lost []string) (status, error) {
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
 		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: problem, Formats: format.Spoken(), Cluster: m.cluster,
-		Standing: mayBeOld, Audience: m.audience.size(), Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
+		Standing: mayBeOld, Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
 		Unshown: m.session != nil && m.session.current().shown < c.version(),
 	}, nil
 }

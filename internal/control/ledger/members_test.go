@@ -143,20 +143,6 @@ func (p *plane) stopServers(servers ...int) {
 	}
 }
 
-func TestALeaderThatNoServerReachesGivesWay(t *testing.T) {
-	p := runningPlane(t, 3)
-	leader := p.leader()
-	heir := p.members[slices.IndexFunc(p.members, func(m *testMember) bool { return m.get() != leader })]
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	for l := heir.get(); l == nil || !l.Leads(); l = heir.get() {
-		_, _ = call(p.client, heir.address, &wire.Request{From: wire.Sender{Server: 1}, Report: &wire.Report{}}, time.Second) // it is sent again
-		if !sleep(ctx, pollEvery) {
-			t.Fatal("the only member that a server reaches does not lead")
-		}
-	}
-}
-
 func TestAnArchiveOpensWithTheNewSecretAlone(t *testing.T) {
 	both := must(secret.Generate().Extended())
 	path := filepath.Join(t.TempDir(), "config")

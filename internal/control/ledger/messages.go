@@ -54,7 +54,6 @@ type status struct {
 	Cluster  config.ClusterID  // of its archive, when it last began to wait
 	Standing uint8             // always mayBeOld
 	Moved    map[string]string // by name, where each server has last called from, if its config gives another address
-	Audience int               // how many servers have lately reported to it
 }
 
 // mayBeOld tells a founder of format 4 that an archive may have gone back. It would take zero for proof that it has not.

@@ -15,7 +15,6 @@ const leaderlessLimit = 3 * time.Second
 // watchEpoch returns why the member should leave. Leaving is always safe, whereas a member that stays in an epoch
 // without a quorum can keep the next one from being founded.
 func (m *member) watchEpoch(s *session) error {
-	lastBest := time.Now()
 	for lastHealthy := time.Now(); sleep(s.ctx, pollEvery); {
 		s.promote()
 		established := s.current().anyReleased // before that, members that wait may yet enter
@@ -30,12 +29,6 @@ func (m *member) watchEpoch(s *session) error {
 			s.end(errHangs)
 			s.etcd.Server.HardStop() // now, since the service may wait for the disk before it stops
 			return errHangs
-		}
-		if better, found := s.betterLeader(present); !found {
-			lastBest = time.Now()
-		} else if time.Since(lastBest) > outheardLimit {
-			m.Log.Warn("more servers reach another member, so this one gives way", "member", better, "error", s.giveWay(better))
-			lastBest = time.Now()
 		}
 		gone := count(present, isWaiting) + count(absent, isStopped)
 		if established && gone >= majority(m.Members) && len(present) >= majority(m.Members) {

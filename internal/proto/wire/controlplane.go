@@ -12,7 +12,8 @@ import (
 
 //msgp:ignore ControlPlane
 
-// ControlPlane sends requests to whichever control member is the controller.
+// ControlPlane sends requests to whichever control member is the controller. Once a call has got no answer, it
+// asks the members to pass its requests on, until the controller itself answers again. So any one member is enough to reach.
 type ControlPlane struct {
 	rt      env.Runtime
 	net     Network
@@ -20,6 +21,8 @@ type ControlPlane struct {
 	next    atomic.Uint32 // counts the members tried in vain
 	// hint is where a member has said that the controller is. It may be a member that has been added since.
 	hint atomic.Pointer[string]
+	// indirect is set while requests are to be passed on, and probing while the controller is being tried meanwhile.
+	indirect, probing atomic.Bool
 }
 
 // NewControlPlane takes the members' addresses, of which there is at least one.
@@ -46,7 +49,7 @@ func (c *ControlPlane) Order(req *Request, attempt, patience time.Duration) (_ *
 		if hint != nil {
 			address = *hint
 		}
-		reply, err := Call(c.rt, c.net, address, req, attempt)
+		reply, err := c.ask(address, req, attempt)
 		if err == nil && reply.Status != NotLeader {
 			return reply, doubt, nil
 		}
@@ -70,4 +73,56 @@ func (c *ControlPlane) Order(req *Request, attempt, patience time.Duration) (_ *
 			env.Sleep(c.rt, 50*time.Millisecond)
 		}
 	}
+}
+
+// ask makes one attempt at one member.
+func (c *ControlPlane) ask(address string, req *Request, attempt time.Duration) (*Reply, error) {
+	if c.indirect.Load() {
+		req = new(*req)
+		req.PassOnFor = attempt
+	}
+	reply, err := Call(c.rt, c.net, address, req, attempt)
+	switch {
+	case err != nil:
+		c.indirect.Store(true)
+	case reply.Status == NotLeader:
+	case reply.Controller == "":
+		c.indirect.Store(false)
+	default:
+		c.probe(reply.Controller, attempt)
+	}
+	return reply, err
+}
+
+// probe ends the passing on if the controller answers. No request waits for it.
+func (c *ControlPlane) probe(controller string, timeout time.Duration) {
+	if c.probing.Swap(true) {
+		return
+	}
+	c.net.Send(controller, &Request{Latest: &Latest{}}, timeout, func(_ *Reply, err error) {
+		if err == nil {
+			c.indirect.Store(false)
+		}
+		c.probing.Store(false)
+	})
+}
+
+// PassOn is a member's answer to a request that only the controller can serve. controller is empty if it is not known.
+// A request is passed on once at most, so members that take each other for the controller make no loop.
+func PassOn(rt env.Runtime, net Network, controller string, req *Request, problem string) *Reply {
+	if req.PassOnFor == 0 || controller == "" || problem == WriteInDoubt {
+		return &Reply{Status: NotLeader, Problem: problem, Controller: controller}
+	}
+	passed := *req
+	passed.PassOnFor = 0
+	reply, err := Call(rt, net, controller, &passed, req.PassOnFor)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return &Reply{Status: NotLeader, Problem: problem}
+	case err != nil:
+		return &Reply{Status: NotLeader, Problem: WriteInDoubt}
+	}
+	answer := *reply
+	answer.Controller = controller
+	return &answer
 }

@@ -115,6 +115,8 @@ type Request struct {
 	Bucket   *BucketChange `msg:",omitempty"`
 	Latest   *Latest       `msg:",omitempty"`
 	Admin    *Admin        `msg:",omitempty"`
+	// PassOnFor asks a member that is not the controller to pass the request on, and to wait so long for the answer.
+	PassOnFor time.Duration `msg:",omitempty"`
 
 	// Payload travels beside the message, uncopied.
 	Payload []byte `msg:"-"`
@@ -144,7 +146,7 @@ type Reply struct {
 	From    Sender `msg:"f"`
 	Status  Status `msg:"s,omitempty"`
 	Problem string `msg:",omitempty"`
-	// Controller comes with NotLeader: where the controller is thought to be, if that is known.
+	// Controller comes with NotLeader, or with an answer that was passed on: where the controller is thought to be.
 	Controller string `msg:",omitempty"`
 
 	Fence    record.WindowNum `msg:",omitempty"`  // with Redirect
