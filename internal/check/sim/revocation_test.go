@@ -51,7 +51,7 @@ func TestARevocationNamesTheServersThatHaveNotConfirmedIt(t *testing.T) {
 func TestAServerThatAnswersWithAnOldConfigHasNotConfirmedARevocation(t *testing.T) {
 	s := inZones(t, 6, 3)
 	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
-	s.laggard, s.lagsUntil = s.nodes[0], s.Elapsed()+time.Minute
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Reset || p.From == "s1" && p.Request.Watch != nil }
 	if r := s.revokeBut(t, key, "s1"); len(r.Unreachable) > 0 {
 		t.Errorf("it was not reached: %+v", r)
 	}

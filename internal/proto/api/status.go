@@ -282,6 +282,6 @@ func (s *Status) MigrationTroubles() (phrases []string) {
 // Departed is a server that has left the cluster.
 type Departed struct {
 	Name string `json:"name"`
-	// WrittenOff says that a salvage took its routes without it, and that it has not started since.
+	// WrittenOff says that a salvage has given it up, and that it has not started since.
 	WrittenOff bool `json:"written_off"`
 }
