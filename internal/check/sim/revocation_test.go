@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -52,6 +53,7 @@ func TestAServerThatAnswersWithAnOldConfigHasNotConfirmedARevocation(t *testing.
 	s := inZones(t, 6, 3)
 	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Reset || p.From == "s1" && p.Request.Watch != nil }
+	s.Run(5 * time.Second) // its last watch ends
 	if r := s.revokeBut(t, key, "s1"); len(r.Unreachable) > 0 {
 		t.Errorf("it was not reached: %+v", r)
 	}

@@ -64,7 +64,7 @@ func (m *member) joinOrFound(waiting nonce, waited time.Duration) error {
 	present, absent := m.poll()
 	promised := m.archive.contents().promised
 	admits := func(p answer[status]) bool {
-		return (p.value.Admits || p.value.Leads) && p.value.Rank.Epoch >= promised // an older program says only the latter
+		return p.value.Admits && p.value.Rank.Epoch >= promised
 	}
 	if i := slices.IndexFunc(present, admits); i >= 0 {
 		t, err := admitCommand().call(m.net, present[i].address, m.Self)
