@@ -113,6 +113,9 @@ func (p *plane) run() {
 		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1), Address: s.address})
 	}
 	p.appendDelta(d.Encode())
+	for i := range p.servers {
+		p.teach(i) // as each fetches the version that registers it
+	}
 	for i := range p.members {
 		p.expectConfig(i)
 	}
