@@ -29,7 +29,7 @@ func (s *sim) revokeBut(t *testing.T, key *config.Key, unconfirmed ...string) (r
 
 func TestARevocationNamesTheServersThatHaveNotConfirmedIt(t *testing.T) {
 	for cut := 1; cut <= 4; cut++ {
-		s := inZones(t, 6, 3)
+		s := inZones(t, 6)
 		key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
 		for _, n := range s.nodes[:cut] {
 			s.kill(n)
@@ -50,7 +50,7 @@ func TestARevocationNamesTheServersThatHaveNotConfirmedIt(t *testing.T) {
 }
 
 func TestAServerThatAnswersWithAnOldConfigHasNotConfirmedARevocation(t *testing.T) {
-	s := inZones(t, 6, 3)
+	s := inZones(t, 6)
 	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Reset || p.From == "s1" && p.Request.Watch != nil }
 	s.Run(5 * time.Second) // its last watch ends
@@ -88,10 +88,10 @@ func TestAServerThatWasReplacedDoesNotCountAmongMostServers(t *testing.T) {
 	}
 }
 
-// inZones has a bucket, and servers that take turns among some zones.
-func inZones(t *testing.T, servers, zones int) *sim {
+// inZones has a bucket, and servers that take turns among three zones.
+func inZones(t *testing.T, servers int) *sim {
 	w := newWorld(t, 1)
-	s := newSim(w, profile{servers: servers, zones: zones, controls: 1, syncTime: ms, settings: config.DefaultSettings(),
+	s := newSim(w, profile{servers: servers, zones: 3, controls: 1, syncTime: ms, settings: config.DefaultSettings(),
 		tuning: records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}})
 	s.startControlPlane()
 	s.startNodes()
@@ -101,7 +101,7 @@ func inZones(t *testing.T, servers, zones int) *sim {
 
 // lopsided has four servers in three zones, and returns the two that share one, and the others.
 func lopsided(t *testing.T) (s *sim, large, small []*node) {
-	s = inZones(t, 4, 3)
+	s = inZones(t, 4)
 	return s, []*node{s.nodes[0], s.nodes[3]}, s.nodes[1:3]
 }
 
@@ -167,7 +167,7 @@ func TestNoChangeOfTheFleetConfirmsARevocationThatMostServersHaveMissed(t *testi
 }
 
 func TestARevocationNamesADrainedServerAndDoesNotWaitForIt(t *testing.T) {
-	s := inZones(t, 6, 3)
+	s := inZones(t, 6)
 	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
 	orderDrain(t, s, "s6", 0)
 	s.Run(2 * time.Minute)

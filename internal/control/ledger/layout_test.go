@@ -103,7 +103,7 @@ func TestAMemberRestartsWhileTheLargestZoneIsDown(t *testing.T) {
 	// Three more servers, of which none runs, make the first zone four of seven.
 	var d config.Delta
 	for i, zone := range strings.Split("abccaaa", "") {
-		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1), Zone: zone, Address: fmt.Sprint("no port ", i)})
+		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1), Zone: zone, Address: fmt.Sprint("127.0.0.1:no port ", i)})
 		if i < len(p.servers) {
 			d.Boots[i].Address = p.servers[i].address
 		}
