@@ -20,7 +20,7 @@ The config keeps every server for ever. These were reasoned about, and the last 
 2. **Count none.** That keeps the old bug: most servers are cut off, a salvage writes them off, and the command succeeds while they take the key.
 3. **A third exit code.** It is the first option under another number.
 4. **A drained server has left, and one that was written off has not.** A drain hands routes over with a quorum's consent, and promises that the machine may be destroyed. Such a server is named, and not counted.
-   A salvage that wrote a server off did so without a quorum, so that server stays unconfirmed until one starts under its name.
+   A salvage rests only on an operator's word, so its server stays unconfirmed until one starts under its name.
 
 A process whose name another has taken is in no config, so nothing can ask it. It takes keys for over 20 s only if most servers are in that state.
 That now takes an operator's declaration, or new processes at their very addresses, because [the config does not change without half of the servers](the-config-rests-on-most-servers.md).

@@ -198,7 +198,7 @@ func splitDeparted(c *config.Config, all []api.Server) (present []api.Server, de
 			continue
 		}
 		s := c.Server(server.ID)
-		departed = append(departed, api.Departed{Name: s.Name, WrittenOff: s.Lost == s.Boot})
+		departed = append(departed, api.Departed{Name: s.Name, WrittenOff: s.GivenUp || s.SalvagedAt >= s.Boot})
 	}
 	return present, departed
 }

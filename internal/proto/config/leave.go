@@ -3,6 +3,8 @@ package config
 import (
 	"errors"
 	"slices"
+
+	"baton.example/baton/internal/proto/format"
 )
 
 func (e *editor) editServer(id ServerID, edit func(*Server)) error {
@@ -23,7 +25,10 @@ func (e *editor) leave(l Leaving) error {
 // giveUp is a boot that failed the disk check, of a process that does not exist. So whatever disk the server comes
 // back with, no vouch makes it count for a window fixed until now.
 func (e *editor) giveUp(id ServerID) error {
-	return e.editServer(id, func(s *Server) { s.Boot, s.Lost, s.HasStrays = e.Version, e.Version, false })
+	return e.editServer(id, func(s *Server) {
+		s.Boot, s.Lost, s.HasStrays = e.Version, e.Version, false
+		s.GivenUp = e.Format >= format.Five
+	})
 }
 
 func (e *editor) writeOff(w WriteOff) error {

@@ -52,6 +52,8 @@ type Server struct {
 	Reached record.Seq `msg:",omitempty"`
 	// HasStrays is set while it has turned up after a salvage, and has yet to show that it holds no last copy of anything.
 	HasStrays bool `msg:",omitempty"`
+	// GivenUp is set from a salvage that names it, in format 5 or later, until its next boot.
+	GivenUp bool `msg:",omitempty"`
 }
 
 // Server returns nil for an unknown id.
@@ -91,7 +93,7 @@ func (e *editor) boot(b Boot) error {
 	}
 	s.Zone, s.Weight, s.Address, s.Endpoint, s.Domains = b.Zone, b.Weight, b.Address, b.Endpoint, b.Domains
 	s.Build, s.Formats = b.Build, b.Formats
-	s.Boot, s.Log, s.Reached = e.Version, b.Log, 0
+	s.Boot, s.Log, s.Reached, s.GivenUp = e.Version, b.Log, 0, false
 	if !b.Intact {
 		s.Lost = e.Version
 	}

@@ -10,8 +10,8 @@ import (
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -36,6 +36,10 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.HasStrays == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.GivenUp == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -125,6 +129,11 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "HasStrays"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendBool(o, z.HasStrays)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "GivenUp"
+			o = append(o, 0xa7, 0x47, 0x69, 0x76, 0x65, 0x6e, 0x55, 0x70)
+			o = msgp.AppendBool(o, z.GivenUp)
 		}
 	}
 	return
@@ -307,6 +316,12 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasStrays")
 				return
 			}
+		case "GivenUp":
+			z.GivenUp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GivenUp")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -325,7 +340,7 @@ func (z *Server) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 
