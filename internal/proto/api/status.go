@@ -41,6 +41,8 @@ type Status struct {
 	Unanswered Unanswered `json:"unanswered,omitzero"`
 	// History answers the query's Since, unless the controller is of an older release.
 	History History `json:"history,omitzero"`
+	// UnknownHosts keep the format from rising: clients use them, and they are under none of the cluster's domains.
+	UnknownHosts []string `json:"unknown_hosts,omitempty"`
 	// Departed are the servers that Servers leaves out, since they hold nothing any more and have stopped.
 	Departed []Departed `json:"departed,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
