@@ -145,9 +145,9 @@ func (m *member) found(present, absent []answer[status]) error {
 	}
 	h.Members = m.Members
 	if q.copied {
-		m.Log.Warn("the members had lost config, and have copied it from a server", "had", best.value.Rank.Version, "config", h.version())
+		m.Log.Warn("the members had lost config, and have copied it from a server")
 	}
-	m.Log.Info("founding an epoch", "epoch", h.Epoch, "config", h.version(), "members", len(present))
+	m.Log.Info("founding an epoch", "epoch", h.Epoch, "had", best.value.Rank.Version, "config", h.version(), "members", len(present))
 
 	// An absent member gets an identity that never runs, and replaces it when it joins.
 	// The members start in turn, because an etcd that is starting makes the others' starts wait for it.
