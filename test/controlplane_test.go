@@ -116,7 +116,8 @@ func TestWholeControlPlaneLostUnderLoad(t *testing.T) {
 	l.verifyUnharmed()
 }
 
-func TestRecoverControlPlaneWithoutADeadServer(t *testing.T) {
+// Half of the servers are too few to confirm the config.
+func TestRecoverControlPlaneWithoutDeadServers(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 4})
 	tr := &trail{c: c}
@@ -126,7 +127,7 @@ func TestRecoverControlPlaneWithoutADeadServer(t *testing.T) {
 	for _, name := range append(c.controls(), "s4") {
 		c.wipe(name)
 	}
-	for _, name := range everything[:len(everything)-1] {
+	for _, name := range everything[:len(everything)-2] {
 		must(t, c.Restart(name))
 	}
 	recoverWith := func(args ...string) (string, error) {
@@ -136,18 +137,45 @@ func TestRecoverControlPlaneWithoutADeadServer(t *testing.T) {
 	c.eventually(func() error {
 		out, err := recoverWith("--timeout", "1s")
 		if err == nil {
-			t.Fatalf("it did not wait for s4: %s", out)
+			t.Fatalf("it did not wait for s3 or s4: %s", out)
 		}
-		if !strings.Contains(out, "missing: s4") {
+		if !strings.Contains(out, "s3 at") || !strings.Contains(out, "s4 at") {
 			return errors.New(out)
 		}
 		return nil
 	})
-	if out, err := recoverWith("--lost", "s4", "--timeout", patience.String()); err != nil {
+	if out, err := recoverWith("--lost", "s3,s4", "--timeout", patience.String()); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	c.restart("s4")
+	c.restart("s3", "s4")
 	tr.verify()
+}
+
+// With all six out of its reach, the controller does not even get the receipts for a version by itself.
+func TestTheControllerAloneIsCutOffFromServers(t *testing.T) {
+	t.Parallel()
+	for _, far := range []int{3, 6} {
+		t.Run(fmt.Sprint(far, " of 6"), func(t *testing.T) {
+			share(t)
+			links := &network{t: t}
+			c := startCluster(t, local.Options{Servers: 6, Adjust: links.adopt})
+			l, tr, controller := c.startLoad(), &trail{c: c}, c.controller()
+			only := map[string]func() int{}
+			for _, name := range c.serversBut()[:far] {
+				only[name] = func() int { return c.PID(name) }
+			}
+			heal := links.partition(&cut{victim: controller, pid: c.PID(controller), deaf: true, mute: true, only: only})
+			defer heal()
+			must(t, c.user("s1").createBucket("first"))
+			tr.extend(2)
+			c.kill("s2")
+			c.restart("s2")
+			c.awaitComplete() // which needs every server's reports
+			tr.verify()
+			l.serverFails = true
+			l.verifyUnharmed()
+		})
+	}
 }
 
 // Any set of members is killed, and each returns with its own disk, an old one or none, while the config changes.
