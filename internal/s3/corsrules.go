@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"net/http"
@@ -49,7 +50,12 @@ func (q *request) putBucketCORS() error {
 	}
 	rules := make([]config.CORSRule, len(document.Rules))
 	for i, r := range document.Rules {
-		if problem := r.normalize(); problem != "" {
+		problem := r.normalize()
+		// CheckBucket leaves this out, so that the rules which an earlier release took can be restored.
+		for _, origin := range r.AllowedOrigin {
+			problem = cmp.Or(problem, originProblem(origin))
+		}
+		if problem != "" {
 			return badRequest("InvalidRequest", fmt.Sprintf("CORS rule %d: %s.", i+1, problem))
 		}
 		rules[i] = config.CORSRule{
@@ -82,7 +88,7 @@ func CheckBucket(name string, rules []config.CORSRule) error {
 	return nil
 }
 
-// normalize trims the rule's values, and returns what is wrong with it. It refuses a value that no browser could match.
+// normalize trims the rule's values, and returns what is wrong with it.
 func (r *corsRule) normalize() (problem string) {
 	switch {
 	case r.Unknown != nil:
