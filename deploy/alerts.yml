@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} routes have no quorum, and refuse requests."}
 
+      - alert: BatonResumeNeeded
+        expr: max by (job) (baton_cluster_routes_resumable) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} routes refuse requests after a reboot. Start the servers that are down, or run `baton resume`."}
+
       - alert: BatonFilesLost
         expr: max by (job) (baton_cluster_files_lost) > 0
         labels: {severity: critical}

@@ -59,7 +59,7 @@ func rootCommand() *cobra.Command {
 	group("Run a cluster:", initCommand(), controlCommand(), serverCommand(), credentialCommand(), secretCommand())
 	group("Watch it:", statusCommand(), consoleCommand(), routesCommand(), locateCommand(), auditCommand(), changesCommand())
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
-		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand())
+		drainCommand(), rebalanceCommand(), splitCommand(), resumeCommand(), salvageCommand())
 	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand(), exportCommand(), importCommand())
 	group("Move in, back up and restore:", mirrorCommand())
 	root.AddCommand(versionCommand())

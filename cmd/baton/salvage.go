@@ -34,9 +34,16 @@ After going ahead it runs an audit, which names the files whose bytes are lost.`
 }
 
 func showSalvaged(w io.Writer, s *api.Salvaged) {
-	if len(s.Routes) == 0 {
+	left := s.Left.Advice()
+	for _, advice := range left {
+		fmt.Fprintf(w, "Not freed by this: %s.\n", advice)
+	}
+	switch {
+	case len(s.Routes) == 0 && len(s.Servers) > 0:
+		fmt.Fprintf(w, "No route is known to lose a record without %s.\n", strings.Join(s.Servers, " "))
+	case len(s.Routes)+len(left) == 0:
 		fmt.Fprintln(w, "No route needs salvaging.")
-	} else {
+	case len(s.Routes) > 0:
 		fmt.Fprintln(w, "BUCKET\tHASHES\tSIZE\tWHAT IS AT STAKE")
 	}
 	for _, r := range s.Routes {

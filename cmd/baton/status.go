@@ -25,11 +25,49 @@ func statusCommand() *cobra.Command {
 		Example: "  baton status\n  baton status --json",
 		Args:    cobra.NoArgs,
 	}
-	return operate(cmd, func(client *admin.Client, _ []string) (*api.Status, error) { return client.Status() }, showStatus)
+	return operate(cmd, func(client *admin.Client, _ []string) (wholeStatus, error) {
+		s, err := client.Status()
+		if err != nil {
+			return wholeStatus{}, err
+		}
+		cluster, err := loadCluster(cmd)
+		if err != nil || cluster.Token != "" { // a credential reaches only the console, whose page shows the members
+			return wholeStatus{Status: s}, err
+		}
+		return wholeStatus{s, client.Members()}, nil
+	}, func(w io.Writer, s wholeStatus) {
+		showMembers(w, s.Members)
+		showStatus(w, s.Status)
+	})
+}
+
+// wholeStatus is the controller's status, with what each control member says of itself.
+type wholeStatus struct {
+	*api.Status
+	Members []admin.Member `json:"members,omitempty"`
+}
+
+func showMembers(w io.Writer, members []admin.Member) {
+	var phrases []string
+	for _, m := range members {
+		state := "down"
+		if m.Controller {
+			state = "leads"
+		} else if m.Up {
+			state = "up"
+		}
+		phrases = append(phrases, m.Address+" "+state)
+	}
+	if len(phrases) > 0 {
+		fmt.Fprintf(w, "Control members:\t%s\n", strings.Join(phrases, ", "))
+	}
 }
 
 func showStatus(w io.Writer, s *api.Status) {
 	r := s.Routes
+	for _, advice := range s.Stopped.Advice() {
+		fmt.Fprintf(w, "Refusing:\t%s\n", advice)
+	}
 	fmt.Fprintf(w, "Config:\tversion %d, in format %d, at %s\n", s.Version, s.Format, timeText(s.Time))
 	fmt.Fprint(w, "Settings:\t")
 	for _, name := range slices.Sorted(maps.Keys(s.Settings)) {

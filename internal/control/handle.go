@@ -98,6 +98,8 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 		return order(t, from, payload, (*orders.Draft).Undrain)
 	case api.CommandRebalance:
 		return order(t, from, payload, (*orders.Draft).Rebalance)
+	case api.CommandResume:
+		return order(t, from, payload, (*orders.Draft).Resume)
 	case api.CommandSalvage:
 		return order(t, from, payload, (*orders.Draft).Salvage)
 	case api.CommandCancel:

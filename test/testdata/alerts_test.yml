@@ -61,6 +61,16 @@ tests:
           - {labels: '{alertname="BatonCodingBehind", job="a"}', value: 1}
           - {labels: '{alertname="BatonNoFailureTolerated", job="a"}', value: 1}
 
+  - name: machines have rebooted beside a dead server
+    interval: 1m
+    input_series:
+      - {series: 'baton_cluster_routes_resumable{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_routes_resumable{job="b"}', values: 0x60}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="BatonResumeNeeded", job="a"}', value: 1}]
+
   - name: all else goes wrong
     interval: 1m
     input_series:

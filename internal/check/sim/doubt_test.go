@@ -15,8 +15,13 @@ import (
 )
 
 // trio is a script on three servers, whose key has a small value on all of them.
-func trio(t *testing.T) (s *script, a, b, c *node) {
-	settings := config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour}
+func trio(t *testing.T) (s *script, a, b, c *node) { return trioWith(t, trioSettings()) }
+
+func trioSettings() config.Settings {
+	return config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour}
+}
+
+func trioWith(t *testing.T, settings config.Settings) (s *script, a, b, c *node) {
 	s = &script{sim: scriptedWith(t, 3, settings, filesBucket), t: t}
 	s.files, s.writes = 1, maxRequests
 	s.addKeys()

@@ -39,5 +39,11 @@ func (d *Draft) Salvage(order *api.Salvage) (*api.Salvaged, error) {
 			d.Delta.Leave = append(d.Delta.Leave, config.Leaving{Server: id, At: d.Now})
 		}
 	}
-	return &api.Salvaged{Servers: append([]string{}, order.Servers...), Routes: lostRoutes, Groups: lostGroups, Done: order.Confirm}, nil
+	return &api.Salvaged{
+		Servers: append([]string{}, order.Servers...), Routes: lostRoutes, Groups: lostGroups, Done: order.Confirm,
+		Left: d.Routes.LeftBySalvage(givenUp),
+	}, nil
 }
+
+// Resume lets the routes serve whose owners have rebooted beside one that is down.
+func (d *Draft) Resume(order *api.Resume) (*api.Resumed, error) { return d.Routes.Resume(order) }

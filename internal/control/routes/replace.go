@@ -26,7 +26,7 @@ func canServe(c *config.Config, r *config.Route, alive func(config.ServerID) boo
 	windows := r.Consulted(r.Last().Num)
 	voters := votersOf(c, config.OwnersOf(windows), alive)
 	for i, v := range voters {
-		voters[i].Since = c.Server(v.Server).Proven()
+		voters[i].Since = min(c.Server(v.Server).Proven(), c.Since(r, v.Server))
 	}
 	return c.Pulls(windows, voters)
 }

@@ -35,6 +35,7 @@ func (d *Draft) review(r *config.Route, windows []windowProgress) {
 		d.passed(r, d.Elapsed+core.Tick) // all that follows gives a window its start, so it waits for a later round
 		return
 	}
+	d.resumeUnasked(r)
 	if r.Last().Closed {
 		if d.lastedFor(r, ClosedFor) {
 			d.renewNow(r, false)

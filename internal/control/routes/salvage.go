@@ -134,3 +134,16 @@ func (d *Draft) PlanSalvage(givenUp []config.ServerID) (routes []api.LostRoute, 
 		}
 	}, nil
 }
+
+// LeftBySalvage returns the routes that refuse requests, and that giving up on the servers would not free.
+func (d *Draft) LeftBySalvage(givenUp []config.ServerID) (left api.Stopped) {
+	kept := func(id config.ServerID) bool { return !slices.Contains(givenUp, id) }
+	for r := range d.Config.Routes() {
+		// Disks in doubt need the word of no server that is given up.
+		freed := serves(d.Config, r, d.notDown) && canServe(d.Config, r, func(id config.ServerID) bool { return d.notDown(id) || !kept(id) })
+		if serves(d.Config, r, kept) && !freed {
+			CountStopped(&left, d.Config, r, d.notDown)
+		}
+	}
+	return left
+}

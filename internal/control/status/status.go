@@ -126,8 +126,11 @@ func (v *View) Status(c *config.Config) *api.Status {
 		}
 		if len(oldHolders) > 0 || !routes.AtRest(r, sound) {
 			unpulled := v.Routes.Unpulled(c, r)
-			for _, id := range unpulled {
-				s.Servers[id-1].Unpulled++
+			// The owners of a stopped route are not catching up. They wait for an operator.
+			if !routes.CountStopped(&s.Stopped, c, r, func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }) {
+				for _, id := range unpulled {
+					s.Servers[id-1].Unpulled++
+				}
 			}
 			routes.CountAwaited(s, c, r, unpulled)
 			routes.CountRisks(s, c, r, unpulled)
@@ -178,10 +181,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 		s.Plans[i].Complete = pending[p.ID] == 0 && !underWay[p.ID] && !holdsUpPlan(c, p, needed)
 	}
 	countLeavers(s, c, needed)
-	// Shorter names first puts s2 before s10.
-	slices.SortFunc(s.Servers, func(a, b api.Server) int {
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
-	})
+	slices.SortFunc(s.Servers, func(a, b api.Server) int { return api.CompareNames(a.Name, b.Name) })
 	return s
 }
 

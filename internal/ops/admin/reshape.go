@@ -101,3 +101,8 @@ func (c *Client) causes() []string {
 func (c *Client) Salvage(s api.Salvage) (*api.Salvaged, error) {
 	return call[api.Salvaged](c, api.CommandSalvage, s, patience)
 }
+
+// Resume lets the routes serve whose owners have rebooted beside one that is down.
+func (c *Client) Resume(r api.Resume) (*api.Resumed, error) {
+	return call[api.Resumed](c, api.CommandResume, r, patience)
+}

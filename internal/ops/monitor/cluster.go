@@ -44,6 +44,7 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_routes_planned", "Routes with a window that is not yet fixed.")(float64(s.Routes.Planned))
 	gauge("baton_cluster_routes_short", "Routes not known to have three copies on servers that are up and have room.")(float64(s.Routes.Short))
 	gauge("baton_cluster_routes_full", "Routes that refuse new files for lack of space.")(float64(s.Routes.Full))
+	gauge("baton_cluster_routes_resumable", "Routes that wait for `baton resume`.")(float64(s.Stopped.ForResume.Routes))
 	gauge("baton_cluster_routes_refusing", "Routes without a quorum.")(float64(s.Routes.Refusing))
 	gauge("baton_cluster_routes_migrating", "Routes that may still have bytes in format 1.")(float64(s.Routes.Migrating))
 	gauge("baton_cluster_groups", "Groups, in which the files' bytes live.")(float64(s.Groups.Total))

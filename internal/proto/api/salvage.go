@@ -19,6 +19,8 @@ type Salvaged struct {
 	Routes  []LostRoute `json:"routes"`
 	Groups  []LostGroup `json:"groups"`
 	Done    bool        `json:"done"`
+	// Left are the routes that refuse requests, and that this salvage does not free.
+	Left Stopped `json:"left"`
 }
 
 // LostRoute is a route that can never have a quorum again. Unless its Survivor has them, it loses

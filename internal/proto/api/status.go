@@ -37,6 +37,7 @@ type Status struct {
 	Groups   GroupCounts       `json:"groups"`
 	Storage  Storage           `json:"storage"`
 	Awaited  Awaited           `json:"awaited"`
+	Stopped  Stopped           `json:"stopped"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
 	// History answers the query's Since, unless the controller is of an older release.
@@ -214,6 +215,7 @@ func (s *Status) Causes() (phrases []string) {
 			phrases = append(phrases, fmt.Sprintf("plan %s is under way", p.Plan))
 		}
 	}
+	phrases = append(phrases, s.Stopped.Advice()...)
 	phrases = append(phrases, s.Troubles()...)
 	if s.Routes.Migrating > 0 {
 		phrases = append(phrases, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/assert"
 )
@@ -288,7 +289,7 @@ func (e *editor) vouch(v Vouching) error {
 		owners := OwnersOf(r.Windows)
 		r.Vouched = append(slices.DeleteFunc(slices.Clone(r.Vouched), func(old Vouch) bool {
 			return old.Server == s.ID || !slices.Contains(owners, old.Server)
-		}), Vouch{s.ID, s.Boot})
-		return nil
+		}), Vouch{s.ID, s.Boot, v.Resumed})
+		return require(!v.Resumed || e.Format >= format.Five, "resuming needs format 5")
 	})
 }

@@ -211,9 +211,13 @@ func (c *Config) Routes() iter.Seq[*Route] {
 func (c *Config) Since(r *Route, id ServerID) Version {
 	s := c.Server(id)
 	for _, v := range r.Vouched {
-		if v.Server == id && v.Boot == s.Boot {
-			return s.Proven()
+		if v.Server != id || v.Boot != s.Boot {
+			continue
 		}
+		if v.Resumed {
+			return s.Lost
+		}
+		return s.Proven()
 	}
 	return s.Boot
 }

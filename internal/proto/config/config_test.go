@@ -24,7 +24,7 @@ func history() []Delta {
 		{Unplan: []Unplanning{{1, 1, 20}}, Fix: []Fix{{Route: 1, Start: 20, Owners: second}, {Route: 2, Start: 5, Owners: first}}},
 		{Settle: []Progress{{2, 2}}, AllPulled: []Progress{{2, 2}}, Complete: []Progress{{2, 2}}, ForgetPlans: []PlanID{2}},
 		{Boots: []Boot{{Name: "s2", Intact: true}}, DeleteBuckets: []record.BucketID{3}},
-		{Vouch: []Vouching{{1, 2}}, Fix: []Fix{{Route: 2, Start: 50, Owners: second, Loan: true}}, Open: []Progress{{2, 3}}},
+		{Vouch: []Vouching{{Route: 1, Server: 2}}, Fix: []Fix{{Route: 2, Start: 50, Owners: second, Loan: true}}, Open: []Progress{{2, 3}}},
 	}
 }
 
@@ -85,7 +85,7 @@ func TestApplyRefuses(t *testing.T) {
 		"completing a loan":             {Settle: []Progress{{2, 3}}, AllPulled: []Progress{{2, 3}}, Complete: []Progress{{2, 3}}},
 		"unplanning what has been done": {Unplan: []Unplanning{{1, 1, 20}}},
 		"using a plan id again":         {PutPlans: []Plan{{ID: 2}}},
-		"vouching for a stranger":       {Vouch: []Vouching{{1, 9}}},
+		"vouching for a stranger":       {Vouch: []Vouching{{Route: 1, Server: 9}}},
 	} {
 		if _, _, err := sample(t).Apply(d.Encode()); err == nil {
 			t.Error("accepted", name)
@@ -139,7 +139,7 @@ func TestAVouchStopsAtALostDiskAndLapsesAtTheNextBoot(t *testing.T) {
 	expect(2, 6)
 	c = apply(t, c, Delta{Boots: []Boot{{Name: "s2"}}}, Delta{Boots: []Boot{{Name: "s2", Intact: true}}})
 	expect(1, 9)
-	c = apply(t, c, Delta{Vouch: []Vouching{{1, 2}}})
+	c = apply(t, c, Delta{Vouch: []Vouching{{Route: 1, Server: 2}}})
 	expect(1, 8)
 }
 

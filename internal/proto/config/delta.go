@@ -123,6 +123,7 @@ type Fix struct {
 
 // Vouching vouches for a server's present boot on one route.
 type Vouching struct {
-	Route  RouteID
-	Server ServerID
+	Route   RouteID
+	Server  ServerID
+	Resumed bool // see Vouch
 }

@@ -3345,10 +3345,11 @@ func (z Unplanning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Vouching) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Route))
 	o = msgp.AppendUint32(o, uint32(z.Server))
+	o = msgp.AppendBool(o, z.Resumed)
 	return
 }
 
@@ -3385,6 +3386,14 @@ func (z *Vouching) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Resumed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resumed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3399,7 +3408,7 @@ func (z *Vouching) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Vouching) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -19,7 +19,7 @@ type Reach struct {
 }
 
 // Proven returns the version since which the server's disk is known to hold all that it has acknowledged.
-// No vouch reaches behind it.
+// No vouch reaches behind it without an operator's word.
 func (s *Server) Proven() Version { return max(s.Lost, s.Doubted) }
 
 // Furthest returns the last position that the config has of the server's log.

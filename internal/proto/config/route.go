@@ -76,6 +76,8 @@ type Planned struct {
 type Vouch struct {
 	Server ServerID
 	Boot   Version
+	// Resumed means that the vouch reaches behind the boots whose disk was in doubt, on an operator's word.
+	Resumed bool
 }
 
 // Route is a span of keys and the chain of windows that own it.

@@ -29,6 +29,10 @@ type Settings struct {
 	SplitBytes    int64         // the size at which a route splits
 	SplitOps      int64         // the requests a second, at one owner, at which a route splits
 	UploadExpiry  time.Duration // how long a multipart upload may be sent nothing before it is aborted
+	// ResumeAfter is how long a route waits for `baton resume` before the controller does that itself. It lets a site
+	// come back from a power cut with no operator. It is off by default, since a disk that was put back to a snapshot
+	// can then undo writes: set it where that is never done. See journal/resuming-after-a-power-cut.md.
+	ResumeAfter time.Duration `msg:",omitempty"`
 
 	// EraseWithin is how soon what was deleted or replaced is in no file. Zero, as format 1 left it, means the default.
 	// It caps RenewEvery and Grace, so read those through RenewalPeriod and GracePeriod.
@@ -99,6 +103,7 @@ func (s *Settings) fields() []setting {
 		{"split-bytes", &s.SplitBytes, 0, sizes()},
 		{"split-ops", &s.SplitOps, 0, counts()},
 		{"upload-expiry", (*int64)(&s.UploadExpiry), 0, durations()},
+		{"resume-after", (*int64)(&s.ResumeAfter), 0, durations()},
 		{"erase-within", (*int64)(&s.EraseWithin), int64(time.Second), durations()},
 		{"code", (*int64)(&s.Code), 0, codes()},
 		{"code-after", (*int64)(&s.CodeAfter), int64(100 * time.Millisecond), durations()},
@@ -116,6 +121,9 @@ func (s Settings) spelledOut() Settings {
 
 // At returns the settings that a config of that format can hold.
 func (s Settings) At(level format.Level) Settings {
+	if level < format.Five {
+		s.ResumeAfter = 0
+	}
 	if level < CodingFormat {
 		s.Code, s.CodeAfter = NoCode, 0
 	}

@@ -10,16 +10,20 @@ import (
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
+	if z.ResumeAfter == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
 	if z.Code == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
 	}
 	if z.CodeAfter == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -50,15 +54,20 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "UploadExpiry"
 		o = append(o, 0xac, 0x55, 0x70, 0x6c, 0x6f, 0x61, 0x64, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79)
 		o = msgp.AppendDuration(o, z.UploadExpiry)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "ResumeAfter"
+			o = append(o, 0xab, 0x52, 0x65, 0x73, 0x75, 0x6d, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+			o = msgp.AppendDuration(o, z.ResumeAfter)
+		}
 		// string "EraseWithin"
 		o = append(o, 0xab, 0x45, 0x72, 0x61, 0x73, 0x65, 0x57, 0x69, 0x74, 0x68, 0x69, 0x6e)
 		o = msgp.AppendDuration(o, z.EraseWithin)
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Code"
 			o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
 			o = msgp.AppendInt64(o, int64(z.Code))
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "CodeAfter"
 			o = append(o, 0xa9, 0x43, 0x6f, 0x64, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
 			o = msgp.AppendDuration(o, z.CodeAfter)
@@ -137,6 +146,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UploadExpiry")
 				return
 			}
+		case "ResumeAfter":
+			z.ResumeAfter, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ResumeAfter")
+				return
+			}
 		case "EraseWithin":
 			z.EraseWithin, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
@@ -173,6 +188,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize
+	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize
 	return
 }

@@ -212,6 +212,8 @@ func (s *staging) reconsider() error {
 	case !rested && s.rounds > hastyMoves && s.fullSince == 0:
 	case fit.unfit < s.judge(present, len(s.data)).unfit:
 		s.restart(cfg, best)
+	case !s.hasHolders(present) && !slices.ContainsFunc(s.currentChoices(cfg).open, s.hasHolders):
+		return fmt.Errorf("%w: too many holders of every group are down", ErrUnavailable)
 	case present.Epoch != s.group.Epoch:
 		s.enter(present)
 	case s.count(refusedAsFull) >= config.Quorum:
@@ -220,6 +222,11 @@ func (s *staging) reconsider() error {
 		s.sendMissing()
 	}
 	return nil
+}
+
+// hasHolders reports whether a group has a quorum of holders of copies that are not known to be down.
+func (s *staging) hasHolders(g *config.Group) bool {
+	return len(slices.DeleteFunc(slices.Clone(g.Holders[:config.Copies]), s.Peers.Gone)) >= config.Quorum
 }
 
 // release drops blobs that no record has named (rule B4). A member that misses the message drops them in its sweep.

@@ -2,6 +2,7 @@ package coord
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -37,6 +38,8 @@ type phase struct {
 	request func(rank int) wire.Request
 	box     *env.Mailbox[peers.Answer]
 	calls   []call
+	// needs are the windows of which the phase must hear a quorum.
+	needs []config.Window
 	// abort, when set, ends a phase that is held up, so that the request queries again.
 	abort func() bool
 	// linger is the least time that it waits for answers that it would like.
@@ -65,7 +68,9 @@ func (o *op) start(servers []config.ServerID, eager int, request func(rank int) 
 
 // broadcast starts a phase that sends one request to all the window's owners.
 func (o *op) broadcast(req wire.Request) *phase {
-	return o.start(o.window.Owners[:], len(o.window.Owners), func(int) wire.Request { return req })
+	p := o.start(o.window.Owners[:], len(o.window.Owners), func(int) wire.Request { return req })
+	p.needs = o.chain.Windows[o.window.Num-o.chain.Floor():][:1]
+	return p
 }
 
 // tell sends a request that may be lost, and waits for no answer.
@@ -135,6 +140,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 				return fmt.Errorf("%w: %w", ErrUnavailable, problem)
 			case hedged && (o.outdated() || p.abort != nil && p.abort()):
 				return errAgain
+			case hedged && slices.ContainsFunc(p.needs, o.lacksQuorum):
+				return fmt.Errorf("%w: too many of the route's owners are down", ErrUnavailable)
 			}
 			p.askIdle(1 << 30)
 			hedged, wake = true, o.Runtime.Elapsed()+reconsider
@@ -174,6 +181,17 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			return errBelowMark
 		}
 	}
+}
+
+// lacksQuorum reports whether so many of a window's owners are known to be down that waiting would be in vain.
+func (o *op) lacksQuorum(w config.Window) bool {
+	left := 0
+	for _, id := range w.Owners {
+		if w.Counts(id, 0) && !o.Peers.Gone(id) {
+			left++
+		}
+	}
+	return left < w.Quorum()
 }
 
 // outdated reports whether a new pass would ask other servers.

@@ -71,6 +71,7 @@ func (o *op) consult(request func(spare, best bool) wire.Request, take func(conf
 
 	voters := make([]config.Voter, 0, len(servers))
 	p := o.start(servers, eager, func(rank int) wire.Request { return request(rank >= eager, rank == 0) })
+	p.needs = windows
 	return p.wait(func(id config.ServerID, r *wire.Reply) verdict {
 		// A server's own word says for which windows it counts: our config may predate its restart (rule 8).
 		voter, owned, counted := config.Voter{Server: id, Since: r.Since}, 0, 0

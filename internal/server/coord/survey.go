@@ -70,6 +70,9 @@ func (l *lister) survey() (*survey, error) {
 	p := l.start(servers, eager, func(rank int) wire.Request { return s.request(servers[rank]) })
 	p.abort = func() bool { return l.abandoned() || slices.ContainsFunc(s.routes, (*surveyedRoute).outdated) }
 	p.linger = lastOwnerWait
+	for _, r := range s.routes {
+		p.needs = append(p.needs, r.windows...)
+	}
 	var refusal error
 	err = p.wait(func(id config.ServerID, reply *wire.Reply) verdict {
 		var whole bool

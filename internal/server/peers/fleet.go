@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	listenEvery = time.Second
 	// unheardFor is how long a report that got no answer shows that this server still runs, and cannot reach the controller.
 	unheardFor = 3 * time.Second
+	// goneAfter lets a machine that has only stalled answer the calls that wait for it.
+	goneAfter = time.Second
 )
 
 // hearsay is guarded by Peers.mu.
@@ -25,8 +28,9 @@ type hearsay struct {
 
 // HearFleet takes the answer to a report, which is nil if there was none.
 func (p *Peers) HearFleet(fleet *wire.Fleet) {
+	now, wasDown := p.Runtime.Elapsed(), p.Fleet().Down
 	p.fleet.Store(fleet)
-	now := p.Runtime.Elapsed()
+	p.noteDown(wasDown, p.Fleet().Down, now)
 	if fleet == nil {
 		p.unheardUntil.Store(int64(now + unheardFor))
 		return
@@ -41,6 +45,33 @@ func (p *Peers) HearFleet(fleet *wire.Fleet) {
 	if listen {
 		p.ping(fleet.Down[p.Runtime.Uint64()%uint64(len(fleet.Down))], probeTimeout)
 	}
+}
+
+func (p *Peers) noteDown(before, after []config.ServerID, now time.Duration) {
+	if slices.Equal(before, after) {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range before {
+		if !slices.Contains(after, id) {
+			p.peer(id).downSince = 0
+		}
+	}
+	for _, id := range after {
+		k := p.peer(id)
+		k.downSince = cmp.Or(k.downSince, now)
+	}
+}
+
+// Gone reports whether a server is known to be down: for goneAfter, neither the controller nor this server has heard it.
+// Either alone may be the one that is cut off.
+func (p *Peers) Gone(id config.ServerID) bool {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	k := p.known[id]
+	return k != nil && k.downSince != 0 && k.unansweredSince != 0 && now-max(k.downSince, k.unansweredSince) >= goneAfter
 }
 
 func (p *Peers) ping(id config.ServerID, timeout time.Duration) {

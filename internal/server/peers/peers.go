@@ -65,6 +65,8 @@ type peer struct {
 	calls    [wire.ErrandCount]calls
 	// unansweredSince is when the first call since its last answer was sent, or zero.
 	unansweredSince time.Duration
+	// downSince is since when the controller has said that it is down, or zero.
+	downSince time.Duration
 	// room and full are what it last said to a copy.
 	room int64
 	full bool

@@ -1,0 +1,105 @@
+package routes
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+)
+
+// A machine that has rebooted cannot prove that its disk was not put back to a snapshot. Beside an owner that is down,
+// its route stops (rule 8). To resume the route is to vouch for the disk on an operator's word.
+
+// needsResume reports whether only the doubt about rebooted owners' disks keeps the servers that are alive from serving a route.
+func needsResume(c *config.Config, r *config.Route, alive func(config.ServerID) bool) bool {
+	return !canServe(c, r, alive) && serves(c, r, alive)
+}
+
+// inDoubt returns the owners that are alive, and would count for a further window of those consulted if their disks were proven.
+func inDoubt(c *config.Config, r *config.Route, alive func(config.ServerID) bool) (ids []config.ServerID) {
+	for _, w := range r.Consulted(r.Last().Num) {
+		for _, id := range w.Owners {
+			if s := c.Server(id); alive(id) && w.Counts(id, s.Lost) && !w.Counts(id, s.Proven()) && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// CountStopped adds a route that the servers which are alive cannot serve, and reports whether it is one.
+func CountStopped(stopped *api.Stopped, c *config.Config, r *config.Route, alive func(config.ServerID) bool) bool {
+	if canServe(c, r, alive) {
+		return false
+	}
+	var down, rebooted []string
+	for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
+		if !alive(id) {
+			down = append(down, c.Server(id).Name)
+		}
+	}
+	if !needsResume(c, r, alive) {
+		stopped.ForSalvage.Add(down, nil)
+		return true
+	}
+	for _, id := range inDoubt(c, r, alive) {
+		rebooted = append(rebooted, c.Server(id).Name)
+	}
+	stopped.ForResume.Add(down, rebooted)
+	return true
+}
+
+func (d *Draft) notDown(id config.ServerID) bool { return d.Health[id] != place.Down }
+
+// Resume frees the routes that need it. The operator's word is used for no other route, and for no later boot.
+func (d *Draft) Resume(order *api.Resume) (*api.Resumed, error) {
+	var stopped api.Stopped
+	var waiting []*config.Route
+	buckets := []string{}
+	for r := range d.Config.Routes() {
+		if CountStopped(&stopped, d.Config, r, d.notDown) && needsResume(d.Config, r, d.notDown) {
+			waiting, buckets = append(waiting, r), append(buckets, d.Config.Bucket(r.Span.Bucket).Name)
+		}
+	}
+	if len(waiting) > 0 && d.Config.Format < format.Five {
+		return nil, errors.New("the cluster's upgrade to format 5 has not ended: start the servers that are down, " +
+			"even with empty disks, or give them up with `baton salvage`")
+	}
+	if !order.DryRun {
+		for _, r := range waiting {
+			d.resume(r)
+			d.Claimed[r.ID] = struct{}{}
+		}
+	}
+	slices.Sort(buckets)
+	return &api.Resumed{Waiting: stopped.ForResume, Buckets: slices.Compact(buckets), DryRun: order.DryRun}, nil
+}
+
+func (d *Draft) resume(r *config.Route) {
+	for _, id := range inDoubt(d.Config, r, d.notDown) {
+		d.Delta.Vouch = append(d.Delta.Vouch, config.Vouching{Route: r.ID, Server: id, Resumed: true})
+	}
+}
+
+// resumeUnasked resumes a route once none of its owners has booted or gone down for resume-after.
+func (d *Draft) resumeUnasked(r *config.Route) {
+	wait := d.Config.Settings.ResumeAfter
+	if wait == 0 || !needsResume(d.Config, r, d.notDown) {
+		return
+	}
+	var changed time.Duration
+	for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
+		changed = max(changed, d.Term.Servers[id].Seen, d.Term.Servers[id].DownSince)
+	}
+	if !d.passed(r, changed+wait) {
+		return
+	}
+	d.resume(r)
+	if change := (config.Change{Time: d.Now, By: "resume-after", Order: api.CommandResume}); !slices.Contains(d.Delta.Changes, change) {
+		d.Delta.Changes = append(d.Delta.Changes, change)
+	}
+}
