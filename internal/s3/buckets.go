@@ -78,7 +78,7 @@ func (q *request) beginRestore(c access.Caller, name string) error {
 	if err != nil {
 		return err
 	}
-	mayBeDeleted := cfg.HasRemoved(config.WholeBucket, name) || cfg.Format >= config.RestoringFormat && !cfg.KnowsEveryRemoval()
+	mayBeDeleted := cfg.HasRemoved(config.WholeBucket, name) || !cfg.KnowsEveryRemoval()
 	if mayBeDeleted && cfg.BucketNamed(name) == nil {
 		return &apiError{http.StatusConflict, extension.BucketWasDeletedCode,
 			"This cluster has deleted a bucket of that name, or does not know all that it has deleted. To restore it all the same, add --accept-revival."}
@@ -90,7 +90,7 @@ func (q *request) headBucket() error {
 	if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
 		return err
 	}
-	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk && q.Backend.Config().Format >= config.RestoringFormat {
+	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk {
 		restoring, err := q.Backend.Restoring(q.caller, q.bucket)
 		if err != nil {
 			return err

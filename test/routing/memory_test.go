@@ -74,7 +74,6 @@ func inFakeTimeWith(t *testing.T, options client.Options, test func(*cluster)) {
 			listeners[p.address.String()] = p
 			return p
 		})
-		c.backend.RaiseFormat()
 		test(c)
 	})
 }

@@ -88,7 +88,7 @@ func (d *Draft) resume(r *config.Route) {
 // resumeUnasked resumes a route once none of its owners has booted or gone down for resume-after.
 func (d *Draft) resumeUnasked(r *config.Route) {
 	wait := d.Config.Settings.ResumeAfter
-	if wait == 0 || !needsResume(d.Config, r, d.notDown) {
+	if wait == 0 || d.Config.Format < format.Five || !needsResume(d.Config, r, d.notDown) {
 		return
 	}
 	var changed time.Duration
