@@ -17,13 +17,18 @@ import (
 // rebootWithout cuts every machine's power, and starts all but the dead.
 func (c *cluster) rebootWithout(dead ...string) {
 	c.t.Helper()
-	all := slices.Concat(c.controls(), c.serversBut())
-	c.cutPower(all...)
-	for _, name := range all {
-		if !slices.Contains(dead, name) {
-			must(c.t, c.Restart(name))
-		}
-	}
+	c.cutPower(slices.Concat(c.controls(), c.serversBut())...)
+	members := slices.DeleteFunc(c.controls(), func(name string) bool { return slices.Contains(dead, name) })
+	c.restart(slices.Concat(members, c.serversBut(dead...))...)
+}
+
+// loadedThroughAMove starts checked load, and returns once it has run through a handover.
+func (c *cluster) loadedThroughAMove() *load {
+	c.t.Helper()
+	l := c.startLoad()
+	c.move(api.Move{Routes: loadBuckets, In: time.Second})
+	c.awaitComplete()
+	return l
 }
 
 func TestThePageOnPowerCutsWorksAsTyped(t *testing.T) {
@@ -31,7 +36,7 @@ func TestThePageOnPowerCutsWorksAsTyped(t *testing.T) {
 	page, err := os.ReadFile("../docs/operate/power-cut.md")
 	must(t, err)
 	c := startCluster(t, local.Options{Servers: 6})
-	l := c.startLoad()
+	l := c.loadedThroughAMove()
 	dead := c.owners(l.hot)[0]
 	c.rebootWithout(dead, "c3")
 	c.eventually(func() error {
@@ -73,7 +78,7 @@ func TestThePageOnPowerCutsWorksAsTyped(t *testing.T) {
 func TestASiteResumesByItselfIfItIsSetTo(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 6, Settings: []string{"resume-after=2s"}})
-	l := c.startLoad()
+	l := c.loadedThroughAMove()
 	dead := c.owners(l.hot)[0]
 	c.rebootWithout(dead)
 	l.verify(powerCutLimit)
@@ -85,7 +90,7 @@ func TestASiteResumesByItselfIfItIsSetTo(t *testing.T) {
 func TestRoutesWithTwoDeadOwnersRefusePromptly(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 9})
-	l := c.startLoad()
+	l := c.loadedThroughAMove()
 	dead := c.owners(l.hot)[:2]
 	u := c.user(c.serversBut(dead...)[0])
 	c.kill(dead...)

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -248,7 +249,10 @@ func (s *Status) Troubles() (phrases []string) {
 	})
 	add("with a failed disk", func(v Server) bool { return v.Health != Down && v.FailedDisks() > 0 })
 	add("missing pieces", func(v Server) bool { return v.Health != Down && v.MissingPieces > 0 })
-	add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
+	// No server finishes comparing a group while one of its members is down, so the down one is then the cause.
+	if !slices.ContainsFunc(s.Servers, func(v Server) bool { return v.Health == Down && v.Slots > 0 }) {
+		add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
+	}
 	return append(phrases, s.Groups.Reasons()...)
 }
 
