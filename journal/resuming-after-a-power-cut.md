@@ -32,5 +32,9 @@ With two owners dead, each call waited its whole 20 s before its 503. Those call
 A server is now *gone* once the controller has called it down, and this server's own calls to it have gone unanswered, both for a second. A phase ends when a window that it needs has no quorum without the gone servers. So does the staging of a blob, if no group is left.
 
 Either witness alone is wrong under one fault. With only the controller's word, a controller that is cut off from two owners makes every slow call fail. With only the server's own, a coordinator that is cut off for a few seconds fails calls that it used to ride out. Both are mutants.
-The refusal comes 1 s after the controller's verdict reaches the server, and later calls are refused in about 50 ms. The cost: two owners that both restart, and take over 2.5 s to do so, now cause 503s where calls used to wait.
+
+The first version looked only when a phase reconsidered, after 50 ms. That passed in the simulator, and failed in one of six runs on nine real servers: a refusal took 9 s. The log showed `queue 7.145s, record 56ms`.
+The gate had marked the bucket as one that floods, and ran its calls about one at a time. At 56 ms each, they came faster than they ended. A phase now looks before it waits at all.
+
+The first refusal comes 1 s after the controller's verdict reaches the server, and later ones at once. The cost: two owners that both restart, and take over 2.5 s to do so, now cause 503s where calls used to wait.
 Without a controller nothing is known to be down, and a call waits 20 s as before. So does a call to a route that waits for `resume`.

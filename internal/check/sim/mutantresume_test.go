@@ -19,6 +19,8 @@ func resumeMutants() []scriptedMutant {
 			one("server/coord/phase.go", " && !o.Peers.Gone(id)", "")},
 		{"gone-by-the-controllers-word", dir, waited, "stuck: ", one(fleet,
 			"k.unansweredSince != 0 && now-max(k.downSince, k.unansweredSince)", "now-k.downSince")},
-		{"gone-by-ones-own-word", dir, waited, "stuck: ", one(fleet, "k.downSince != 0 && ", "")},
+		{"gone-by-ones-own-word", dir, waited, "stuck: ", []edit{
+			{fleet, "k.downSince != 0 && ", ""}, {fleet, "!slices.Contains(p.Fleet().Down, id)", "false"},
+		}},
 	}
 }

@@ -144,20 +144,21 @@ func TestARouteWithTwoDeadOwnersRefusesPromptly(t *testing.T) {
 		t.Fatalf("stuck: the first call ends with %v after %v", err, took)
 	}
 	for _, next := range []struct {
-		name string
-		call func(*session) error
+		name   string
+		within time.Duration
+		call   func(*session) error
 	}{
-		{"a read", getOf(filesBucket, "k")},
-		{"a small write", putOf(filesBucket, "k", 10)},
-		{"a large write", putOf(filesBucket, "k", 300_000)},
-		{"a listing", func(o *session) error {
+		{"a read", 5 * ms, getOf(filesBucket, "k")},
+		{"a small write", 5 * ms, putOf(filesBucket, "k", 10)},
+		{"a large write", time.Second, putOf(filesBucket, "k", 300_000)},
+		{"a listing", 5 * ms, func(o *session) error {
 			_, err := o.Records.List(filesBucket, coord.Selection{Limit: 10})
 			return err
 		}},
 	} {
 		began = s.Elapsed()
 		err := s.try(c, next.call)
-		if took := s.Elapsed() - began; !errors.Is(err, coord.ErrUnavailable) || took > time.Second {
+		if took := s.Elapsed() - began; !errors.Is(err, coord.ErrUnavailable) || took > next.within {
 			t.Errorf("stuck: %s ends with %v after %v", next.name, err, took)
 		}
 	}

@@ -122,6 +122,9 @@ func (p *phase) callTo(id config.ServerID) *call {
 // wait hands each good answer to take, each server's at most once unless take found it useless.
 func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 	o := p.op
+	if p.inVain() {
+		return errOwnersDown // at once, or such calls would queue for their turns faster than they end
+	}
 	problem, satisfied, began := wire.ErrTimeout, false, o.Runtime.Elapsed()
 	o.Peers.Pacer.CountRequest()
 	hedge := o.Peers.QueryHedge()
@@ -140,8 +143,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 				return fmt.Errorf("%w: %w", ErrUnavailable, problem)
 			case hedged && (o.outdated() || p.abort != nil && p.abort()):
 				return errAgain
-			case hedged && slices.ContainsFunc(p.needs, o.lacksQuorum):
-				return fmt.Errorf("%w: too many of the route's owners are down", ErrUnavailable)
+			case hedged && p.inVain():
+				return errOwnersDown
 			}
 			p.askIdle(1 << 30)
 			hedged, wake = true, o.Runtime.Elapsed()+reconsider
@@ -182,6 +185,10 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 		}
 	}
 }
+
+var errOwnersDown = fmt.Errorf("%w: too many of the route's owners are down", ErrUnavailable)
+
+func (p *phase) inVain() bool { return slices.ContainsFunc(p.needs, p.op.lacksQuorum) }
 
 // lacksQuorum reports whether so many of a window's owners are known to be down that waiting would be in vain.
 func (o *op) lacksQuorum(w config.Window) bool {

@@ -67,6 +67,9 @@ func (p *Peers) noteDown(before, after []config.ServerID, now time.Duration) {
 // Gone reports whether a server is known to be down: for goneAfter, neither the controller nor this server has heard it.
 // Either alone may be the one that is cut off.
 func (p *Peers) Gone(id config.ServerID) bool {
+	if !slices.Contains(p.Fleet().Down, id) {
+		return false // without the lock, since every phase asks
+	}
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
