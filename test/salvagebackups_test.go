@@ -26,6 +26,7 @@ func (c *cluster) backUp() (restore func(names ...string)) {
 	c.restart(c.serversBut()...)
 	return func(names ...string) {
 		c.kill(names...)
+		c.prints("control recover --lost "+strings.Join(names, ","), "is serving config") // or none could boot alone
 		for _, name := range names {
 			dir := c.Process(name).Dir
 			must(c.t, os.RemoveAll(dir))
