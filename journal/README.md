@@ -17,6 +17,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Conditional writers on slow disks](turns-on-slow-disks.md)
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
+- [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
+- [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
 
 ## Bytes and groups
 
