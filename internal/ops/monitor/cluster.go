@@ -46,6 +46,7 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_routes_full", "Routes that refuse new files for lack of space.")(float64(s.Routes.Full))
 	gauge("baton_cluster_routes_lent", "Routes with a stand-in for an owner.")(float64(s.Routes.Lent))
 	gauge("baton_cluster_routes_exposed", "Routes that serve, and that one more fault could stop.")(float64(s.Routes.Exposed))
+	gauge("baton_cluster_routes_resumable", "Routes that wait for `baton resume`.")(float64(s.Stopped.ForResume.Routes))
 	gauge("baton_cluster_routes_refusing", "Routes without a quorum.")(float64(s.Routes.Refusing))
 	gauge("baton_cluster_routes_migrating", "Routes that may still have bytes in format 1.")(float64(s.Routes.Migrating))
 	gauge("baton_cluster_groups", "Groups, in which the files' bytes live.")(float64(s.Groups.Total))

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,7 @@ type Status struct {
 	Groups   GroupCounts       `json:"groups"`
 	Storage  Storage           `json:"storage"`
 	Awaited  Awaited           `json:"awaited"`
+	Stopped  Stopped           `json:"stopped"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
 	// History answers the query's Since, unless the controller is of an older release.
@@ -220,6 +222,7 @@ func (s *Status) Causes() (phrases []string) {
 			phrases = append(phrases, fmt.Sprintf("plan %s is under way", p.Plan))
 		}
 	}
+	phrases = append(phrases, s.Stopped.Advice()...)
 	phrases = append(phrases, s.Troubles()...)
 	if s.Routes.Migrating > 0 {
 		phrases = append(phrases, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
@@ -252,7 +255,10 @@ func (s *Status) Troubles() (phrases []string) {
 	})
 	add("with a failed disk", func(v Server) bool { return v.Health != Down && v.FailedDisks() > 0 })
 	add("missing pieces", func(v Server) bool { return v.Health != Down && v.MissingPieces > 0 })
-	add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
+	// No server finishes comparing a group while one of its members is down, so the down one is then the cause.
+	if !slices.ContainsFunc(s.Servers, func(v Server) bool { return v.Health == Down && v.Slots > 0 }) {
+		add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
+	}
 	return append(phrases, s.Groups.Reasons()...)
 }
 
