@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -28,6 +29,10 @@ type Settings struct {
 	SplitBytes    int64         // the size at which a route splits
 	SplitOps      int64         // the requests a second, at one owner, at which a route splits
 	UploadExpiry  time.Duration // how long a multipart upload may be sent nothing before it is aborted
+	// ResumeAfter is how long a route waits for `baton resume` before the controller does that itself. It lets a site
+	// come back from a power cut with no operator. It is off by default, since a disk that was put back to a snapshot
+	// can then undo writes: set it where that is never done. See journal/resuming-after-a-power-cut.md.
+	ResumeAfter time.Duration `msg:",omitempty"`
 
 	// EraseWithin is how soon what was deleted or replaced is in no file. Zero, as format 1 left it, means the default.
 	// It caps RenewEvery and Grace, so read those through RenewalPeriod and GracePeriod.
@@ -37,6 +42,8 @@ type Settings struct {
 	Code CodeChoice `msg:",omitempty"`
 	// CodeAfter is zero for the default, so read it through CodingAge.
 	CodeAfter time.Duration `msg:",omitempty"`
+	// StandInAfter is zero for the default, so read it through StandInWait.
+	StandInAfter time.Duration `msg:",omitempty"`
 }
 
 // DefaultSettings returns the settings of a new cluster.
@@ -93,11 +100,13 @@ func (s *Settings) fields() []setting {
 		{"look-back", (*int64)(&s.LookBack), 0, durations()},
 		{"renew-every", (*int64)(&s.RenewEvery), int64(100 * time.Millisecond), durations()},
 		{"grace", (*int64)(&s.Grace), 0, durations()},
+		{"stand-in-after", (*int64)(&s.StandInAfter), int64(100 * time.Millisecond), durations()},
 		{"replace-after", (*int64)(&s.ReplaceAfter), 0, durations()},
 		{"replace-routes", &s.ReplaceRoutes, 0, counts()},
 		{"split-bytes", &s.SplitBytes, 0, sizes()},
 		{"split-ops", &s.SplitOps, 0, counts()},
 		{"upload-expiry", (*int64)(&s.UploadExpiry), 0, durations()},
+		{"resume-after", (*int64)(&s.ResumeAfter), 0, durations()},
 		{"erase-within", (*int64)(&s.EraseWithin), int64(time.Second), durations()},
 		{"code", (*int64)(&s.Code), 0, codes()},
 		{"code-after", (*int64)(&s.CodeAfter), int64(100 * time.Millisecond), durations()},
@@ -109,7 +118,15 @@ func (s Settings) check() error { return s.spelledOut().checkRanges() }
 
 // spelledOut puts the defaults where zero stands for them.
 func (s Settings) spelledOut() Settings {
-	s.EraseWithin, s.CodeAfter = s.EraseDeadline(), s.CodingAge()
+	s.EraseWithin, s.CodeAfter, s.StandInAfter = s.EraseDeadline(), s.CodingAge(), s.StandInWait()
+	return s
+}
+
+// At returns the settings that a config of that format can hold.
+func (s Settings) At(level format.Level) Settings {
+	if level < format.Five {
+		s.StandInAfter, s.ResumeAfter = 0, 0
+	}
 	return s
 }
 
