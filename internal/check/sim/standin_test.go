@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -181,5 +182,29 @@ func TestNobodyStandsInForAServerThatOnlyTheControllerCannotHear(t *testing.T) {
 	s.wait(time.Minute)
 	if len(s.chain().Windows) > 1 {
 		t.Errorf("the route was lent out\n%s", s.describeRoutes())
+	}
+}
+
+// The stand-in's own count has only the files that were written since it came.
+func TestAQuotaHoldsWithAStandInAndOneOwner(t *testing.T) {
+	const quota = 10
+	s := splitWithQuota(t, 0, quota, 0)
+	home := s.config.Route(1).Home()
+	through := s.node(home[2])
+	for i := range quota - 2 {
+		succeeds(t, s.try(through, putOf("b", fmt.Sprint("old", i), 10)))
+	}
+	s.kill(s.node(home[0]))
+	s.Run(standInLimit)
+	succeeds(t, s.try(through, putOf("b", "beside a stand-in", 10)))
+	s.stopLedger()
+	s.kill(s.node(home[1]))
+	succeeds(t, s.try(through, putOf("b", "the last that fits", 10)))
+	succeeds(t, s.try(through, putOf("b", "old0", 10)))
+	if s.try(through, putOf("b", "one too many", 10)) == nil {
+		t.Errorf("%v: a file has passed the quota", Quota)
+	}
+	if u := s.usageThrough(t, through); u.Files != quota {
+		t.Errorf("%v: the bucket has %d files, and counts %d", Usage, quota, u.Files)
 	}
 }
