@@ -18,6 +18,8 @@ import (
 	"baton.example/baton/internal/sys/secret"
 )
 
+var errNoCluster = errors.New("name the cluster with --cluster FILE or BATON_CLUSTER")
+
 func clusterFlag(cmd *cobra.Command) {
 	cmd.Flags().String("cluster", "", "the cluster.json `FILE` (default $BATON_CLUSTER)")
 }
@@ -29,7 +31,7 @@ func clusterFile(cmd *cobra.Command) string {
 // loadCluster reads the file that clusterFlag names.
 func loadCluster(cmd *cobra.Command) (*local.Cluster, error) {
 	if clusterFile(cmd) == "" {
-		return nil, errors.New("name the cluster with --cluster FILE or BATON_CLUSTER")
+		return nil, errNoCluster
 	}
 	return local.Load(clusterFile(cmd))
 }

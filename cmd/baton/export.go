@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"strings"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/proto/api"
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/typed"
 )
@@ -24,11 +25,11 @@ func exportCommand() *cobra.Command {
 		Example: "  baton export --to teams.json",
 		Args:    cobra.NoArgs,
 	}
-	to := cmd.Flags().String("to", "", "replace this `FILE`, unless it has keys or rules that this cluster has yet to import")
+	to := cmd.Flags().String("to", "", "write this `FILE`, and keep its earlier content beside it under a dated name")
 	return operateOn(cmd, func(c *connection, _ []string) (*api.Export, error) {
 		export, err := c.teams().Export()
 		if err == nil && *to != "" {
-			err = saveExport(c, *to, export)
+			err = saveExport(*to, export)
 		}
 		return export, err
 	}, func(w io.Writer, export *api.Export) {
@@ -38,49 +39,85 @@ func exportCommand() *cobra.Command {
 	})
 }
 
-func saveExport(c *connection, path string, export *api.Export) error {
-	var earlier api.Export
-	if err := typed.ReadJSON(path, &earlier, typed.KnownFields); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("kept a file that is not an export: %w", err)
-	}
-	status, err := c.operator.StatusSince(earlier.Point)
-	if err != nil {
-		return err
-	}
-	export.Cluster = status.Cluster
-	if !export.Continues(&earlier) {
-		return fmt.Errorf("kept %s, since this cluster has none of its keys or rules: run baton import on it, or remove it", path)
-	}
-	// The file's own cluster lacks something too if its machines have gone back. One of an older format cannot tell.
-	if status.Format >= config.RevokedFormat {
-		switch lacks, err := c.operator.Lacks(&earlier); {
-		case err != nil:
-			return fmt.Errorf("kept %s, which could not be compared with this cluster: %w", path, err)
-		case lacks:
-			return fmt.Errorf("kept %s, since this cluster lacks some of its keys or rules: run baton import on it, or remove it", path)
-		}
-	}
-	// A controller that gives no point may be of a snapshot from before the upgrade.
-	wentBack := status.History.WentBack || earlier.Point != "" && status.History.Point == ""
-	if undone := export.Undoes(&earlier); wentBack && len(undone) > 0 {
-		return fmt.Errorf("kept %s, since this cluster may have gone back to snapshots, and differs from it in %s: "+
-			"set those as the file has them, or move it away", path, strings.Join(undone, ", "))
-	}
-	if status.History.Point != "" {
-		if export.Point, err = c.operator.MarkHistory(); err != nil {
-			return err
-		}
-	}
+// keptLayout is the date that ends the name of an export which a later one has taken the place of.
+const keptLayout = ".20060102T150405.000000000Z"
+
+// saveExport keeps the file's earlier content under a dated name, unless that is the same.
+func saveExport(path string, export *api.Export) error {
 	var text bytes.Buffer
 	showJSON(&text, export)
+	earlier, err := os.ReadFile(path)
+	if err == nil && !bytes.Equal(earlier, text.Bytes()) {
+		err = durable.WriteFile(path+time.Now().UTC().Format(keptLayout), earlier)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("keeping the earlier export: %w", err)
+	}
 	return durable.WriteFile(path, text.Bytes())
+}
+
+// undated returns the name under which an export was first written.
+func undated(name string) string {
+	stem := max(len(name)-len(keptLayout), 0)
+	if _, err := time.Parse(keptLayout, name[stem:]); err != nil {
+		return name
+	}
+	return name[:stem]
+}
+
+func readExport(path string) (*api.Export, error) {
+	var export api.Export
+	if err := typed.ReadJSON(path, &export, typed.KnownFields); err != nil {
+		return nil, fmt.Errorf("this is not what baton export prints: %w", err)
+	}
+	return &export, nil
+}
+
+// revokedBeside returns the revoked keys that the earlier and later exports of a file list.
+func revokedBeside(path string) (revoked []api.KeyToken, _ error) {
+	files, err := os.ReadDir(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		if own := filepath.Base(path); file.Name() == own || undated(file.Name()) != undated(own) {
+			continue
+		}
+		other, err := readExport(filepath.Join(filepath.Dir(path), file.Name()))
+		if err != nil {
+			return nil, err
+		}
+		revoked = append(revoked, other.Revoked...)
+	}
+	return revoked, nil
+}
+
+// importTeams brings back none of the revoked keys.
+func importTeams(c *connection, export *api.Export, revoked []api.KeyToken) (*api.Imported, error) {
+	taken := export.Revoke(revoked)
+	imported, err := c.withSecret().Import(export)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range taken {
+		imported.Left = append(imported.Left, key.StaysRevoked())
+	}
+	return imported, nil
+}
+
+func showImported(w io.Writer, n *api.Imported) {
+	for _, left := range n.Left {
+		fmt.Fprintf(w, "Not imported: %s.\n", left)
+	}
+	fmt.Fprintf(w, "Imported %d buckets and %d keys.\n", n.Buckets, n.Keys)
 }
 
 func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "import FILE",
-		Short:   "Create the buckets, keys, quotas and CORS rules of an export that the cluster lacks",
-		Long:    "It needs the cluster's secret. It deletes and replaces nothing, brings back nothing that was revoked or removed here, and is safe to run again.",
+		Use:   "import FILE",
+		Short: "Create the buckets, keys, quotas and CORS rules of an export that the cluster lacks",
+		Long: `It needs the cluster's secret. It deletes and replaces nothing, and is safe to run again.
+It brings back nothing that was removed here, and no key that FILE or a dated export beside it lists as revoked.`,
 		Example: "  baton import teams.json",
 		Args:    arguments(1),
 	}
@@ -88,15 +125,14 @@ func importCommand() *cobra.Command {
 		if err := c.needSecret(); err != nil {
 			return nil, err
 		}
-		var export api.Export
-		if err := typed.ReadJSON(args[0], &export, typed.KnownFields); err != nil {
-			return nil, fmt.Errorf("this is not what baton export prints: %w", err)
+		export, err := readExport(args[0])
+		if err != nil {
+			return nil, err
 		}
-		return c.withSecret().Import(&export)
-	}, func(w io.Writer, n *api.Imported) {
-		for _, left := range n.Left {
-			fmt.Fprintf(w, "Not imported: %s.\n", left)
+		revoked, err := revokedBeside(args[0])
+		if err != nil {
+			return nil, err
 		}
-		fmt.Fprintf(w, "Imported %d buckets and %d keys.\n", n.Buckets, n.Keys)
-	})
+		return importTeams(c, export, revoked)
+	}, showImported)
 }

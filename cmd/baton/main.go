@@ -61,7 +61,7 @@ func rootCommand() *cobra.Command {
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
 		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand())
 	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand(), exportCommand(), importCommand())
-	group("Move in, back up and restore:", mirrorCommand())
+	group("Move in, back up and restore:", backupCommand(), mirrorCommand())
 	root.AddCommand(versionCommand())
 	completeNames(root)
 	takeTypedValues(root)

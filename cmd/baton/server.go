@@ -249,7 +249,7 @@ func (f *serverFlags) serveS3(
 	}
 	defer spooled.Close()
 	front := s3.NewServer(s3.Options{
-		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key),
+		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key), OldestSecret: key.All()[0].Digest(),
 		SecretOf: keySecrets(key), Confine: func(c object.Caller) (s3.Backend, s3.Multipart) {
 			confined := node.Objects().For(c)
 			return confined, confined

@@ -120,10 +120,8 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 		return query(m, payload, orders.ListCredentials)
 	case api.CommandCheckCredential:
 		return query(m, payload, orders.CheckCredential)
-	case api.CommandMarkHistory:
-		return markHistory(t, payload)
-	case api.CommandLacks:
-		return query(m, payload, orders.Lacks)
+	case api.CommandRevoked:
+		return query(m, payload, orders.ListRevoked)
 	case api.CommandBuckets:
 		return query(m, payload, orders.ListBuckets)
 	case api.CommandKeys:
@@ -142,20 +140,6 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 		return query(m, payload, t.PlanProgress)
 	}
 	return wire.Fail(fmt.Errorf("the controller has no command %q", from.Command))
-}
-
-// markHistory is no order: it waits for no free draft, and is not among the operators' changes.
-func markHistory(t *controller, payload []byte) *wire.Reply {
-	mark := wire.BucketChange{Action: wire.MarkHistory}
-	if err := json.Unmarshal(payload, &mark.Token); err != nil {
-		return wire.Fail(err)
-	}
-	return t.requests.submit(func(d *orders.Draft) *wire.Reply {
-		if d.Routes.ChangeBucket(&mark) == nil {
-			return nil
-		}
-		return result(&struct{}{}, nil)
-	})
 }
 
 // query runs a command that only reads.

@@ -81,6 +81,7 @@ func operations() []operation {
 		{onBucket, http.MethodDelete, "", needsAdmin, (*request).deleteBucket, nil, nil},
 		{onBucket, http.MethodPost, "delete", needsWrite, (*request).deleteObjects, nil, digests},
 		{onBucket, http.MethodPost, "", needsWrite, (*request).postObject, nil, digests},
+		{onService, http.MethodGet, extension.ExportParam, needsRead, (*request).getExport, nil, nil},
 		{onService, http.MethodGet, "", needsKey, (*request).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 	}...)
 }

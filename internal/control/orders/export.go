@@ -1,7 +1,6 @@
 package orders
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -18,16 +17,21 @@ const bucketsPage = 1000
 func ListBuckets(c *config.Config, query api.BucketsQuery) (*[]api.Bucket, error) {
 	page, size := []api.Bucket{}, 0
 	for b := range c.BucketsFrom(query.From) {
-		described := api.Bucket{Quota: api.Quota{Bucket: b.Name, MaxBytes: b.Quota.Bytes, MaxFiles: b.Quota.Files}}
-		for _, rule := range b.CORS {
-			described.CORS = append(described.CORS, api.CORSRule(rule))
-		}
-		page, size = append(page, described), size+1+len(b.CORS)
+		page, size = append(page, api.BucketOf(b)), size+1+len(b.CORS)
 		if size >= bucketsPage {
 			break
 		}
 	}
 	return &page, nil
+}
+
+// revokedPage is how many revoked keys one answer holds.
+const revokedPage = 20_000
+
+// ListRevoked returns a page of the keys that the cluster remembers revoking.
+func ListRevoked(c *config.Config, query api.RevokedQuery) (*[]api.KeyToken, error) {
+	later := slices.DeleteFunc(api.RevokedIn(c), func(token api.KeyToken) bool { return token <= query.After })
+	return new(later[:min(len(later), revokedPage)]), nil
 }
 
 // ImportBucket gives a bucket the quota and the CORS rules that it lacks, unless they were removed here.
@@ -120,23 +124,4 @@ func (d *Draft) ImportKey(order *api.ImportKey) (*api.Imported, error) {
 		k.Created = config.TimeOf(order.Created)
 	}
 	return result, d.addKey(k)
-}
-
-// Lacks reports whether the cluster is without one of the export's keys, quotas or CORS rules that it is sure not to have removed.
-// An import would refuse any other.
-func Lacks(c *config.Config, part api.Export) (*bool, error) {
-	deleted := func(bucket string) bool { return c.HasRemoved(config.WholeBucket, bucket) }
-	lacksKey := func(k api.Key) bool {
-		id, _ := config.ParseKeyID(k.AccessKey) // no key has a bad id
-		left := (*api.ImportKey)(&k).Order()
-		left.Read, left.Write = slices.DeleteFunc(left.Read, deleted), slices.DeleteFunc(left.Write, deleted)
-		return c.Key(id) == nil && c.KnowsEveryRevocation() && !c.HasRevoked(id) && left.Check() == nil
-	}
-	lacksRule := func(b api.Bucket) bool {
-		present := cmp.Or(c.BucketNamed(b.Bucket), &config.Bucket{})
-		quota := (b.MaxBytes != 0 || b.MaxFiles != 0) && present.Quota == config.Quota{} && !c.HasRemoved(config.ItsQuota, b.Bucket)
-		cors := len(b.CORS) > 0 && len(present.CORS) == 0 && !c.HasRemoved(config.ItsCORS, b.Bucket)
-		return (quota || cors) && c.KnowsEveryRemoval() && !deleted(b.Bucket)
-	}
-	return new(slices.ContainsFunc(part.Keys, lacksKey) || slices.ContainsFunc(part.Buckets, lacksRule)), nil
 }

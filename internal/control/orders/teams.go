@@ -19,7 +19,7 @@ const keysPage = 10000
 // CreateKey makes an access key. A repeated order returns the same one.
 func (d *Draft) CreateKey(order *api.CreateKey) (*api.Key, error) {
 	if k := d.keyWithToken(order.Token); k != nil {
-		return new(describeKey(d.Config, k)), nil
+		return new(api.KeyOf(d.Config, k)), nil
 	}
 	k, err := d.draftKey(order)
 	if err != nil {
@@ -28,7 +28,7 @@ func (d *Draft) CreateKey(order *api.CreateKey) (*api.Key, error) {
 	if d.Config.Format < 3 {
 		k.Secret = 0 // there is only one until then
 	}
-	return new(describeKey(d.Config, &k)), d.addKey(k)
+	return new(api.KeyOf(d.Config, &k)), d.addKey(k)
 }
 
 // keyWithToken also finds a key that this draft creates.
@@ -95,23 +95,6 @@ func (d *Draft) RevokeKey(order *api.RevokeKey) (*api.Revoked, error) {
 	return &api.Revoked{Version: d.Config.Version + 1}, nil
 }
 
-func describeKey(c *config.Config, k *config.Key) api.Key {
-	key := api.Key{
-		AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Secret: k.Secret,
-		Admin: k.Admin, ReadAll: k.ReadsAll, Read: []string{}, Write: []string{},
-	}
-	for _, g := range k.Grants {
-		if b := c.Bucket(g.Bucket); b != nil && g.Right == config.Write {
-			key.Write = append(key.Write, b.Name)
-		} else if b != nil {
-			key.Read = append(key.Read, b.Name)
-		}
-	}
-	slices.Sort(key.Read)
-	slices.Sort(key.Write)
-	return key
-}
-
 // ListKeys returns a page of access keys.
 func ListKeys(c *config.Config, query api.KeysQuery) (_ *api.KeysPage, err error) {
 	var bucket *config.Bucket
@@ -130,7 +113,7 @@ func ListKeys(c *config.Config, query api.KeysQuery) (_ *api.KeysPage, err error
 			break
 		}
 		if k.Role == config.NoRole && (query.Name == "" || k.Name == query.Name) && (bucket == nil || k.RightOn(bucket) != config.NoRight) {
-			page.Keys, size = append(page.Keys, describeKey(c, k)), size+1+len(k.Grants)
+			page.Keys, size = append(page.Keys, api.KeyOf(c, k)), size+1+len(k.Grants)
 		}
 	}
 	return page, nil

@@ -33,9 +33,6 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 		heard[server.ID], compared[server.ID] = v.Answered(server, call)
 	}
 	s := v.Status(c)
-	if query.Since != nil {
-		s.History = historySince(c, *query.Since)
-	}
 	for _, server := range s.Servers {
 		switch {
 		case query.RollCall == 0 || server.Routes+server.Slots == 0:
@@ -247,12 +244,4 @@ func (v *View) countFiles(s *api.Status, c *config.Config) {
 	for _, files := range lost {
 		s.Lost += files
 	}
-}
-
-// historySince takes another cluster's point for a predecessor's, unless this one is too old to have been restored:
-// a snapshot from before the cluster had an id gets a new one.
-func historySince(c *config.Config, earlier string) api.History {
-	since, ok := config.ParsePoint(earlier)
-	own := since.Cluster == c.Cluster.Random || c.Founded < config.FoundedFormat
-	return api.History{Point: c.Point().String(), WentBack: ok && own && !c.HasMarksOf(since)}
 }

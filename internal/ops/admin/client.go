@@ -99,11 +99,6 @@ func (c *Client) Status() (*api.Status, error) {
 	return call[api.Status](c, api.CommandStatus, struct{}{}, patience)
 }
 
-// StatusSince is Status with its History. point is that of an earlier one, or empty.
-func (c *Client) StatusSince(point string) (*api.Status, error) {
-	return call[api.Status](c, api.CommandStatus, api.StatusQuery{Since: &point}, patience)
-}
-
 // pollStatus is Status for a caller that asks again anyway, so it does not wait out an election.
 func (c *Client) pollStatus() (*api.Status, error) {
 	return call[api.Status](c, api.CommandStatus, struct{}{}, attempt)

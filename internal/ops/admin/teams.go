@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/s3"
 	"baton.example/baton/internal/sys/env"
@@ -96,41 +97,24 @@ func (t Teams) Export() (*api.Export, error) {
 		return nil, errors.New("some keys derive from a secret that may be newer than the one in use here: " +
 			"export with the present secret file, or restart the console with it")
 	}
-	export.Keys = slices.DeleteFunc(keys, func(k api.Key) bool { return ended(k) || (*api.ImportKey)(&k).Order().Check() != nil })
-	return export, nil
+	export.Keys = slices.DeleteFunc(keys, func(k api.Key) bool { return ended(k) || !k.HasRights() })
+	revoked, err := t.Client.revoked()
+	export.Revoke(revoked)
+	return export, err
 }
 
-// Lacks reports whether an import would still add a key, a quota or CORS rules, as after one that was interrupted.
-func (c *Client) Lacks(export *api.Export) (bool, error) {
-	const keysAtOnce = 16
-	var parts []api.Export
-	for keys := range slices.Chunk(export.Keys, keysAtOnce) {
-		parts = append(parts, api.Export{Keys: keys})
+// revoked lists the revoked keys. Until the cluster has format 5 it lists none, as the controller may not know how.
+func (c *Client) revoked() (tokens []api.KeyToken, _ error) {
+	if status, err := c.Status(); err != nil || status.Format < format.Five {
+		return nil, err
 	}
-	for _, b := range export.Buckets {
-		if b.IsRuled() {
-			parts = append(parts, api.Export{Buckets: []api.Bucket{b}})
+	for query := (api.RevokedQuery{}); ; query.After = tokens[len(tokens)-1] {
+		page, err := call[[]api.KeyToken](c, api.CommandRevoked, query, patience)
+		if err != nil || len(*page) == 0 {
+			return tokens, err
 		}
+		tokens = append(tokens, *page...)
 	}
-	for _, part := range parts {
-		lacks, err := call[bool](c, api.CommandLacks, part, patience)
-		if err != nil || *lacks {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
-// MarkHistory returns a point that no earlier snapshot has.
-func (c *Client) MarkHistory() (string, error) {
-	if _, err := call[struct{}](c, api.CommandMarkHistory, config.Token(c.rt.Uint64()), patience); err != nil {
-		return "", err
-	}
-	status, err := c.StatusSince("")
-	if err != nil {
-		return "", err
-	}
-	return status.History.Point, nil
 }
 
 // Import creates the buckets, keys, quotas and CORS rules that are missing, and were not removed here.

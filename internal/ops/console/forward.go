@@ -76,7 +76,7 @@ func roleFor(command string, payload []byte) (config.Role, error) {
 			return config.Watch, nil
 		}
 		return config.ManageTeams, nil
-	case api.CommandKeys, api.CommandRevokeKey, api.CommandLacks, api.CommandMarkHistory:
+	case api.CommandKeys, api.CommandRevokeKey, api.CommandRevoked:
 		return config.ManageTeams, nil
 	// A holder who could make credentials would outlast their own revocation. Keys are made by serveTeams.
 	case api.CommandCreateCredential, api.CommandCreateKey, api.CommandImportKey, api.CommandImportBucket:

@@ -24,6 +24,7 @@ type Cluster struct {
 	ConsolePassword string    `json:"console_password"`
 	Token           string    `json:"token,omitempty"`
 	Region          string    `json:"region,omitempty"` // only for another maker's store
+	Bucket          string    `json:"bucket,omitempty"` // only for a backup's vault
 	Servers         []Process `json:"servers,omitempty"`
 	Controls        []Process `json:"controls"`
 }

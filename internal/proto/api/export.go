@@ -1,8 +1,8 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
@@ -12,8 +12,7 @@ import (
 const (
 	CommandBuckets      = "bucket list"   // BucketsQuery to a list of Bucket, which is empty after the last
 	CommandImportBucket = "import bucket" // takes a Bucket
-	CommandLacks        = "import lacks"  // a part of an Export to a bool: whether an import would still add something of it
-	CommandMarkHistory  = "export mark"   // takes a random config.Token
+	CommandRevoked      = "key revoked"   // a RevokedQuery to a list of KeyToken, which is empty after the last
 	CommandImportKey    = "import key"    // takes an ImportKey
 )
 
@@ -22,55 +21,81 @@ const ExportFormat = 1
 
 // Export is all that a cluster knows of its teams but their files. It holds no secret.
 type Export struct {
-	Format  int      `json:"format"`
-	Cluster uint64   `json:"cluster,string,omitempty"` // as in Status; only a file that export has written has it
-	Point   string   `json:"point,omitempty"`          // likewise, as in History
+	Format int `json:"format"`
+	// Cluster and Point are in the files of earlier releases, and mean nothing now.
+	Cluster uint64   `json:"cluster,string,omitempty"`
+	Point   string   `json:"point,omitempty"`
 	Buckets []Bucket `json:"buckets"`
 	Keys    []Key    `json:"keys"`
+	// Revoked outlasts a cluster that has forgotten its revocations, by going back to snapshots of its disks.
+	Revoked []KeyToken `json:"revoked,omitempty"`
 }
 
-// Continues reports whether e is of an earlier export's cluster, or has anything of its teams. A cluster that is still being restored has not.
-func (e *Export) Continues(earlier *Export) bool {
-	if e.Cluster != 0 && e.Cluster == earlier.Cluster {
-		return true
-	}
-	if len(earlier.Keys) == 0 {
-		ruled := func(b Bucket) bool { return b.IsRuled() }
-		return !slices.ContainsFunc(earlier.Buckets, ruled) || slices.ContainsFunc(e.Buckets, ruled)
-	}
-	present := e.accessKeys()
-	return slices.ContainsFunc(earlier.Keys, func(k Key) bool { return present[k.AccessKey] })
+// KeyToken is the last 16 digits of an access key, which is all that a cluster remembers of a revoked one.
+type KeyToken string
+
+func tokenText(token uint64) KeyToken { return KeyToken(fmt.Sprintf("%016X", token)) }
+
+// RevokedQuery asks for a page of the revoked keys that sort above After.
+type RevokedQuery struct {
+	After KeyToken `json:"after"`
 }
 
-func (e *Export) accessKeys() map[string]bool {
-	present := map[string]bool{}
+// RevokedIn returns the keys that a config remembers revoking, in order.
+func RevokedIn(c *config.Config) (tokens []KeyToken) {
+	for _, token := range c.Revoked() {
+		tokens = append(tokens, tokenText(token))
+	}
+	return tokens
+}
+
+// ExportOf describes a config's teams. oldestSecret is the digest for which a key's zero Secret stands.
+// It leaves out the keys whose buckets have all been deleted.
+func ExportOf(c *config.Config, oldestSecret uint64) *Export {
+	export := &Export{Format: ExportFormat, Buckets: []Bucket{}, Keys: []Key{}, Revoked: RevokedIn(c)}
+	for b := range c.BucketsFrom("") {
+		export.Buckets = append(export.Buckets, BucketOf(b))
+	}
+	for k := range c.KeysFrom(0) {
+		key := KeyOf(c, k)
+		key.Secret = cmp.Or(key.Secret, oldestSecret)
+		if k.Role == config.NoRole && key.HasRights() {
+			export.Keys = append(export.Keys, key)
+		}
+	}
+	return export
+}
+
+// Revoke adds the revocations that another export lists. It takes those keys out of e, and returns them.
+func (e *Export) Revoke(tokens []KeyToken) (taken []Key) {
+	e.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.Revoked, tokens))))
+	return e.TakeKeys(func(k Key) bool {
+		id, _ := config.ParseKeyID(k.AccessKey) // an import refuses a bad id
+		_, revoked := slices.BinarySearch(e.Revoked, tokenText(id.Token))
+		return revoked
+	})
+}
+
+// TakeKeys takes the chosen keys out of e, and returns them.
+func (e *Export) TakeKeys(chosen func(Key) bool) (taken []Key) {
+	kept := []Key{}
 	for _, k := range e.Keys {
-		present[k.AccessKey] = true
+		if chosen(k) {
+			taken = append(taken, k)
+		} else {
+			kept = append(kept, k)
+		}
 	}
-	return present
+	e.Keys = kept
+	return taken
 }
 
-// Undoes names the keys, quotas and CORS rules that e does not have as an earlier export has them.
-func (e *Export) Undoes(earlier *Export) (names []string) {
-	keys, buckets := e.accessKeys(), map[string]Bucket{}
-	for _, k := range earlier.Keys {
-		if !keys[k.AccessKey] {
-			names = append(names, fmt.Sprintf("the key %s (%q)", k.AccessKey, k.Name))
-		}
-	}
-	for _, b := range e.Buckets {
-		buckets[b.Bucket] = b
-	}
-	for _, was := range earlier.Buckets {
-		is := buckets[was.Bucket]
-		if is.MaxBytes != was.MaxBytes || is.MaxFiles != was.MaxFiles {
-			names = append(names, "the quota of "+was.Bucket)
-		}
-		if !reflect.DeepEqual(is.Rules(), was.Rules()) {
-			names = append(names, "the CORS rules of "+was.Bucket)
-		}
-	}
-	return names
+// HasRights reports whether a key could be created again. One whose buckets have all been deleted could not.
+func (k Key) HasRights() bool { return (*ImportKey)(&k).Order().Check() == nil }
+
+// StaysRevoked is what an import says of a revoked key.
+func (k Key) StaysRevoked() string {
+	return fmt.Sprintf("the key %s (%q) stays revoked", k.AccessKey, k.Name)
 }
 
 // Imported is the result of an import, or of a part of one.
@@ -94,8 +119,14 @@ type Bucket struct {
 	CORS []CORSRule `json:"cors,omitempty"`
 }
 
-// IsRuled reports whether the bucket has a quota or CORS rules.
-func (b *Bucket) IsRuled() bool { return b.MaxBytes != 0 || b.MaxFiles != 0 || len(b.CORS) > 0 }
+// BucketOf describes a bucket.
+func BucketOf(b *config.Bucket) Bucket {
+	described := Bucket{Quota: Quota{Bucket: b.Name, MaxBytes: b.Quota.Bytes, MaxFiles: b.Quota.Files}}
+	for _, rule := range b.CORS {
+		described.CORS = append(described.CORS, CORSRule(rule))
+	}
+	return described
+}
 
 // Arguments implements Logged.
 func (b *Bucket) Arguments() (string, bool) { return b.Bucket, true }

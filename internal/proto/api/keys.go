@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -64,6 +65,24 @@ type Key struct {
 	Write     []string  `json:"write"`
 	ReadAll   bool      `json:"read_all"`
 	Secret    uint64    `json:"secret_digest,string,omitempty"` // as in a config.Key
+}
+
+// KeyOf describes an access key.
+func KeyOf(c *config.Config, k *config.Key) Key {
+	key := Key{
+		AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Secret: k.Secret,
+		Admin: k.Admin, ReadAll: k.ReadsAll, Read: []string{}, Write: []string{},
+	}
+	for _, g := range k.Grants {
+		if b := c.Bucket(g.Bucket); b != nil && g.Right == config.Write {
+			key.Write = append(key.Write, b.Name)
+		} else if b != nil {
+			key.Read = append(key.Read, b.Name)
+		}
+	}
+	slices.Sort(key.Read)
+	slices.Sort(key.Write)
+	return key
 }
 
 // KeysQuery picks keys. Its zero value picks all.

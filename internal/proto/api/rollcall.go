@@ -11,8 +11,6 @@ type StatusQuery struct {
 	// RollCall, unless it is zero, is a token that the command has drawn. When a controller first sees it, it asks every server
 	// to report anew, and to compare what it holds with its peers. The Status says who has yet to.
 	RollCall uint64 `json:"roll_call,omitempty"`
-	// Since, unless it is nil, asks for the Status's History. It is an earlier Point, or empty.
-	Since *string `json:"since,omitempty"`
 	// Away has the servers that the command cannot reach, each with a config version that it is known to have had, or 0.
 	Away map[config.ServerID]config.Version `json:"away,omitzero"`
 }

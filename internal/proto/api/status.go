@@ -39,8 +39,6 @@ type Status struct {
 	Awaited  Awaited           `json:"awaited"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
-	// History answers the query's Since, unless the controller is of an older release.
-	History History `json:"history,omitzero"`
 	// Away is about the servers that the query says are away, if its map is not nil. An older controller leaves it out.
 	Away *Away `json:"away,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
@@ -55,12 +53,6 @@ type Status struct {
 	FloorBucket string        `json:"floor_bucket,omitempty"`
 	Erasing     Erasing       `json:"erasing"`
 	MassOutage  bool          `json:"mass_outage"` // so many servers are down that none is replaced
-}
-
-// History says where the cluster is in its history, and whether it may have gone back from an earlier point.
-type History struct {
-	Point    string `json:"point"`
-	WentBack bool   `json:"went_back,omitempty"`
 }
 
 // Health is what the controller knows of a server.

@@ -12,6 +12,9 @@ const (
 // HasRevoked reports whether this cluster remembers revoking a key. An import must not bring that one back.
 func (c *Config) HasRevoked(id KeyID) bool { return c.revoked.Contains(id.Token) }
 
+// Revoked returns the tokens of the keys that HasRevoked knows, in order.
+func (c *Config) Revoked() []uint64 { return c.revoked.Keys() }
+
 // KnowsEveryRevocation reports whether a key that HasRevoked does not know is sure never to have been revoked here.
 func (c *Config) KnowsEveryRevocation() bool { return c.Format >= RevokedFormat && !c.forgotRevoked }
 

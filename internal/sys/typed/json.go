@@ -21,13 +21,22 @@ const (
 	KnownFields Fields = true
 )
 
-// ReadJSON decodes a file that holds one JSON value. It takes a byte-order mark, and the UTF-16 that PowerShell writes.
-func ReadJSON(path string, into any, fields Fields) error {
+// ReadText returns a file as UTF-8. It takes a byte-order mark, and the UTF-16 that PowerShell writes.
+func ReadText(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
+	return text, err
+}
+
+// ReadJSON decodes a file that holds one JSON value, in any encoding that ReadText takes.
+func ReadJSON(path string, into any, fields Fields) error {
+	text, err := ReadText(path)
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(transform.NewReader(bytes.NewReader(text), unicode.BOMOverride(transform.Nop)))
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	if fields == KnownFields {
 		decoder.DisallowUnknownFields()
 	}

@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/remote"
+)
+
+// stripeWith returns the index of the stripe that would have a key, or -1.
+func stripeWith(stripes []stripe, key string) int {
+	hash := extension.KeyHash(key)
+	return slices.IndexFunc(stripes, func(s stripe) bool { return s.has(hash) })
+}
+
+// restoreSelected writes those of the listed files that are absent, or whose bytes the cluster has lost.
+func (r *restoration) restoreSelected(ctx context.Context) error {
+	keys := map[string][]string{}
+	for file := range r.Only.Files {
+		if (r.Bucket == "" || r.Bucket == file.Bucket) && r.Shard.has(file.Key) {
+			keys[file.Bucket] = append(keys[file.Bucket], file.Key)
+			r.expect(Count{Files: 1})
+		}
+	}
+	buckets := slices.Sorted(maps.Keys(keys))
+	return r.sideBySide(ctx, len(buckets), func(i int) error {
+		r.restoreKeys(ctx, buckets[i], slices.Sorted(slices.Values(keys[buckets[i]])))
+		return nil
+	})
+}
+
+func (r *restoration) restoreKeys(ctx context.Context, bucket string, keys []string) {
+	stripes := r.snapshot.buckets[bucket]
+	cursors, err := r.vault.cursorsOn(ctx, stripes)
+	if !r.checkRead(ctx, bucket, "", err) {
+		return
+	}
+	var pending sync.WaitGroup
+	defer pending.Wait()
+	for _, key := range keys {
+		var e *entry
+		if i := stripeWith(stripes, key); i >= 0 {
+			if e, err = cursors[i].take(ctx, key); !r.checkRead(ctx, bucket, key, err) {
+				continue
+			}
+		}
+		r.transfer(&pending, func(buffer *bytes.Buffer) {
+			if err := r.restoreKey(ctx, remote.Write{Bucket: bucket, Key: key}, e, buffer); err != nil {
+				r.fail(ctx, bucket, key, err)
+			}
+		})
+	}
+}
+
+// restoreKey takes no entry for a file that the snapshot lacks.
+func (r *restoration) restoreKey(ctx context.Context, w remote.Write, e *entry, buffer *bytes.Buffer) error {
+	lost, lostErr := r.Cluster.LostFile(ctx, w.Bucket, w.Key)
+	present, headErr := r.Cluster.Head(ctx, w.Bucket, w.Key)
+	if err := errors.Join(lostErr, headErr); err != nil {
+		return fmt.Errorf("reading from the cluster: %w", err)
+	}
+	switch {
+	case r.Only.Audited && !lost.Exists(): // a user has saved or deleted it since the audit
+		r.count(present.Size, false)
+		return nil
+	case e == nil:
+		return errors.New("the snapshot lacks this file")
+	case lost.Exists() && !lost.HasBytesOf(e.look()):
+		return errors.New("the snapshot has another version than the one that is lost: " +
+			"to get it, delete the file and list its key in --only")
+	case lost.Exists():
+		// The headers were not lost, and may be newer than the snapshot's.
+		w.IfETag, w.Header = lost.ETag, lost.Headers(remote.IsStored)
+	case present.Exists():
+		r.leave(ctx, w.Bucket, e, present.Look)
+		return nil
+	default:
+		w.IfAbsent = true
+	}
+	w.Query = remote.ReplacingLost()
+	r.write(ctx, w, e, buffer)
+	return nil
+}

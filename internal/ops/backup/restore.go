@@ -1,0 +1,229 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+)
+
+// Restore orders a snapshot's files back into a cluster. It replaces no file that can be read.
+type Restore struct {
+	Cluster  *remote.Store
+	Snapshot string
+	// Bucket is empty for all.
+	Bucket string
+	// Revive creates the buckets that the cluster has deleted too. Naming a Bucket does so as well.
+	Revive bool
+	// AcceptLoss lets a bucket take deletes although some of its files could not be restored.
+	AcceptLoss bool
+	// NoFiles only creates the buckets.
+	NoFiles bool
+	// Only, unless it is nil, has the files to write into buckets that are in use.
+	Only *Selection
+}
+
+// Restored is the result.
+type Restored struct {
+	Tally
+	// Differing counts the files that stay as the cluster has them, with other bytes than the snapshot's.
+	Differing int64 `json:"differing"`
+	// Ready is set once the teams may be imported: every bucket exists, and has been filled unless NoFiles is set.
+	Ready bool `json:"-"`
+	// Teams is for the caller, which imports them.
+	Teams *api.Imported `json:"teams,omitempty"`
+}
+
+// restoration is one process's part in a restore.
+type restoration struct {
+	Restore
+	*job
+	snapshot  *contents
+	differing atomic.Int64
+}
+
+// Restore may be repeated until it succeeds. It writes nothing to the vault.
+func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Restored, err error) {
+	if order.AcceptLoss && o.Shard.count() > 1 {
+		return nil, errors.New("--accept-loss takes no --shard, since it must know that the other files are in: use --bucket")
+	}
+	r := &restoration{Restore: order}
+	if r.snapshot, err = v.open(ctx, order.Snapshot); err != nil {
+		return nil, err
+	}
+	if order.Bucket != "" {
+		if r.snapshot.buckets[order.Bucket] == nil {
+			return nil, fmt.Errorf("the snapshot %s has no bucket %s", order.Snapshot, order.Bucket)
+		}
+		maps.DeleteFunc(r.snapshot.buckets, func(bucket string, _ []stripe) bool { return bucket != order.Bucket })
+	}
+	result := new(Restored)
+	result.Tally, err = v.run(ctx, o, func(ctx context.Context, j *job) (err error) {
+		r.job = j
+		if n := r.snapshot.Failed; n > 0 {
+			r.say("the run that made this snapshot had %d failures, and has those files as the snapshot before it had", n)
+		}
+		if order.Only != nil {
+			return r.restoreSelected(ctx)
+		}
+		result.Ready, err = r.restoreBuckets(ctx)
+		return err
+	})
+	result.Differing = r.differing.Load()
+	return result, err
+}
+
+func (r *restoration) restoreBuckets(ctx context.Context) (ready bool, _ error) {
+	// A shard creates its own buckets first, and then any that are still missing. So nobody else can create one
+	// that takes deletes, once any shard has begun to copy.
+	var own []string
+	for _, portions := range r.snapshot.portionsOf(r.Shard) {
+		own = append(own, portions[0].Bucket)
+	}
+	slices.Sort(own)
+	all := slices.Sorted(maps.Keys(r.snapshot.buckets))
+	others := slices.DeleteFunc(slices.Clone(all), func(name string) bool {
+		_, isOwn := slices.BinarySearch(own, name)
+		return isOwn
+	})
+	existing, err := r.createBuckets(ctx, own, others)
+	if err != nil || r.NoFiles {
+		return err == nil && r.tally.Failures == 0, err
+	}
+	err = r.eachBucket(ctx, r.snapshot, func(name string, portions []portion) error {
+		if bucket, exists := existing[name]; exists {
+			(&filling{restoration: r, bucket: bucket}).run(ctx, portions)
+		}
+		return nil
+	})
+	if err != nil {
+		return false, err
+	}
+	return r.allFilled(ctx, all)
+}
+
+// createBuckets creates the missing ones of each batch, and returns the buckets that the cluster then has.
+func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (map[string]remote.Bucket, error) {
+	buckets, _, err := r.Cluster.Buckets(ctx, nil)
+	if err != nil {
+		return nil, fmt.Errorf("listing the cluster's buckets: %w", err)
+	}
+	existing := map[string]remote.Bucket{}
+	for _, b := range buckets {
+		existing[b.Name] = b
+	}
+	if len(batches) == 0 {
+		return existing, nil
+	}
+	var pending sync.WaitGroup
+	for _, name := range batches[0] {
+		if _, exists := existing[name]; !exists {
+			r.transfer(&pending, func(*bytes.Buffer) { r.createBucket(ctx, name) })
+		}
+	}
+	pending.Wait()
+	return r.createBuckets(ctx, batches[1:]...)
+}
+
+func (r *restoration) createBucket(ctx context.Context, name string) {
+	switch err := r.Cluster.BeginRestore(ctx, name, r.Revive || r.Bucket != ""); {
+	case remote.HasCode(err, extension.BucketWasDeletedCode):
+		r.fail(ctx, name, "", errors.New("this cluster may have deleted the bucket: "+
+			"to bring it back, name it with --bucket or add --accept-revival"))
+	case err != nil:
+		r.fail(ctx, name, "", r.clusterFault(fmt.Errorf("creating the bucket: %w", err)))
+	}
+}
+
+// allFilled reports whether every bucket exists and takes deletes. The last shard to end finds that they do.
+func (r *restoration) allFilled(ctx context.Context, buckets []string) (bool, error) {
+	var waiting atomic.Bool
+	err := r.sideBySide(ctx, len(buckets), func(i int) error {
+		if waiting.Load() {
+			return nil
+		}
+		restoring, _, err := r.Cluster.Restoring(ctx, buckets[i])
+		if restoring || remote.StatusOf(err) == http.StatusNotFound {
+			waiting.Store(true)
+		} else if err != nil {
+			return fmt.Errorf("asking the cluster about the bucket %s: %w", buckets[i], err)
+		}
+		return nil
+	})
+	return err == nil && !waiting.Load(), err
+}
+
+// write puts a file back, and reports whether the cluster then has a file of its key.
+func (r *restoration) write(ctx context.Context, w remote.Write, e *entry, buffer *bytes.Buffer) (present bool) {
+	var err error
+	if w.Header == nil {
+		w.Header, err = e.header()
+	}
+	if err == nil {
+		err = r.vault.putBack(ctx, r.Cluster, w, e, buffer)
+	}
+	if ofVault, ok := errors.AsType[vaultError](err); ok {
+		return r.checkRead(ctx, w.Bucket, e.Key, ofVault.cause)
+	}
+	// A user may have saved the file meanwhile, or an attempt whose answer was lost may have.
+	if err == nil || remote.StatusOf(err) != 0 && r.isSettled(ctx, w) {
+		r.count(e.Size, err == nil)
+		return true
+	}
+	r.fail(ctx, w.Bucket, e.Key, r.clusterFault(err))
+	return false
+}
+
+// isSettled reports whether a write that was refused has ceased to be needed.
+func (r *restoration) isSettled(ctx context.Context, w remote.Write) bool {
+	if w.IfAbsent {
+		present, err := r.Cluster.Head(ctx, w.Bucket, w.Key)
+		return err == nil && present.Exists()
+	}
+	lost, err := r.Cluster.LostFile(ctx, w.Bucket, w.Key)
+	return err == nil && !lost.Exists()
+}
+
+// leave accounts for a file that the cluster has. A key's date goes back only if the cluster has lost a write.
+func (r *restoration) leave(ctx context.Context, bucket string, e *entry, present remote.Look) {
+	r.count(e.Size, false)
+	if present.HasBytesOf(e.look()) {
+		return
+	}
+	r.differing.Add(1)
+	if present.Modified < e.Modified {
+		r.fail(ctx, bucket, e.Key, errors.New("the cluster's version is older than the snapshot's: "+
+			"to get the snapshot's, delete the file and list its key in --only"))
+	}
+}
+
+// Teams returns a snapshot's export, and the revoked keys that the export of any kept run lists.
+func (v *Vault) Teams(ctx context.Context, snapshot string) (_ *api.Export, revoked []api.KeyToken, _ error) {
+	c, err := v.open(ctx, snapshot)
+	if err != nil {
+		return nil, nil, err
+	}
+	names, err := v.names(ctx, exportsFolder)
+	if err != nil {
+		return nil, nil, err
+	}
+	var all api.Export
+	for _, name := range names {
+		if other, err := find[api.Export](ctx, v, exportsFolder+name); err != nil {
+			return nil, nil, fmt.Errorf("looking for revoked keys: %w", err)
+		} else if other != nil {
+			all.Revoke(other.Revoked)
+		}
+	}
+	export, err := load[*api.Export](ctx, v, c.Export)
+	return export, all.Revoked, err
+}

@@ -1,0 +1,89 @@
+package backup
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"baton.example/baton/internal/proto/api"
+)
+
+// Selection is the files that an operator has listed.
+type Selection struct {
+	Files map[api.File]bool
+	// Audited is set for the whole output of an audit. Each of its files was there, so an absent one has been deleted.
+	Audited bool
+}
+
+// beginsAsJSON matches no ordinary key, so a report that was cut short is not taken for a list of keys.
+var beginsAsJSON = regexp.MustCompile(`^\s*(\{\s*["}]|\[\s*["{\]])`)
+
+// ParseSelection reads what audit, restore or verify print with --json, a JSON list, or a key on each line.
+// Without a bucket, each key begins with its own bucket and a slash.
+func ParseSelection(text, bucket string) (*Selection, error) {
+	s := &Selection{Files: map[api.File]bool{}}
+	if beginsAsJSON.MatchString(text) {
+		return s, s.addJSON([]byte(strings.TrimSpace(text)), bucket)
+	}
+	if strings.TrimSpace(text) == "" {
+		return nil, errors.New("it is empty")
+	}
+	for line := range strings.Lines(text) {
+		if strings.TrimSpace(line) == "" {
+			continue
+		}
+		if err := s.addPath(strings.TrimRight(line, "\r\n"), bucket); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func (s *Selection) addPath(path, bucket string) error {
+	file := api.File{Bucket: bucket, Key: path}
+	if rest, isURL := strings.CutPrefix(path, "s3://"); isURL || bucket == "" {
+		file.Bucket, file.Key, _ = strings.Cut(rest, "/")
+	}
+	if file.Bucket == "" || file.Key == "" {
+		return fmt.Errorf("%q is not like BUCKET/KEY", path)
+	}
+	s.Files[file] = true
+	return nil
+}
+
+func (s *Selection) addJSON(text []byte, bucket string) (err error) {
+	var items []json.RawMessage
+	if text[0] == '[' {
+		err = json.Unmarshal(text, &items)
+	} else {
+		items, err = s.itemsOfReport(text)
+	}
+	for i := 0; i < len(items) && err == nil; i++ {
+		var path string
+		var file api.File
+		if json.Unmarshal(items[i], &path) == nil {
+			err = s.addPath(path, bucket)
+		} else if err = json.Unmarshal(items[i], &file); err == nil && file.Key != "" { // a bucket's failure has no key
+			err = s.addPath("s3://"+cmp.Or(file.Bucket, bucket)+"/"+file.Key, "")
+		}
+	}
+	return err
+}
+
+func (s *Selection) itemsOfReport(text []byte) ([]json.RawMessage, error) {
+	var report struct {
+		Lost, Failed []json.RawMessage
+		Unreachable  *int
+	}
+	if err := json.Unmarshal(text, &report); err != nil {
+		return nil, err
+	}
+	s.Audited = report.Unreachable != nil
+	if report.Lost == nil && report.Failed == nil && !s.Audited {
+		return nil, errors.New(`it has neither "lost" nor "failed"`)
+	}
+	return append(report.Lost, report.Failed...), nil
+}

@@ -1,0 +1,197 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"sync/atomic"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+)
+
+// walk backs up one stripe.
+type walk struct {
+	*creation
+	bucket string
+	span   span
+	// ofBase go through the base's lists, and ofRun through those that earlier processes of this shard have left.
+	ofBase, ofRun []*cursor
+	list          *listWriter
+	chunks        atomic.Int64
+}
+
+// run returns the zero stripe if the bucket has been deleted.
+func (w *walk) run(ctx context.Context, open chan struct{}) (stripe, error) {
+	w.list = &listWriter{job: w.job, prefix: w.listsPrefix() + string(w.writer) + "/", open: open}
+	if err := errors.Join(w.openBaseLists(ctx), w.openOwnLists(ctx)); err != nil {
+		return stripe{}, err
+	}
+	err := w.visitAll(ctx)
+	deleted := errors.Is(err, errBucketDeleted)
+	if !deleted {
+		w.stopFor(err)
+	}
+	index, count, err := w.list.close(ctx)
+	if deleted {
+		return stripe{}, err
+	}
+	return stripe{w.bucket, w.span, count, index}, err
+}
+
+var errBucketDeleted = errors.New("the bucket has been deleted")
+
+func (w *walk) listsPrefix() string { return listsFolder + folderOf(w.bucket) + "/" }
+
+func (w *walk) openBaseLists(ctx context.Context) error {
+	for _, s := range w.base.buckets[w.bucket] {
+		if !s.overlaps(w.span) {
+			continue
+		}
+		segments, err := w.vault.segmentsOf(ctx, s.Index)
+		if err == nil {
+			w.list.reusable.add(s.Index)
+		} else if err := w.doWithout(err); err != nil {
+			return err
+		}
+		w.ofBase = append(w.ofBase, &cursor{vault: w.vault, segments: segments, whole: &w.list.reusable})
+	}
+	return nil
+}
+
+// openOwnLists is all that resuming takes: the segments that were finished are one more source of equal entries.
+func (w *walk) openOwnLists(ctx context.Context) error {
+	prefix := w.listsPrefix() + w.shardPrefix()
+	names, err := w.vault.names(ctx, prefix)
+	byProcess := map[string]*cursor{}
+	for _, name := range names {
+		process, leaf := path.Split(name)
+		if byProcess[process] == nil {
+			byProcess[process] = &cursor{vault: w.vault}
+			w.ofRun = append(w.ofRun, byProcess[process])
+		}
+		if c := byProcess[process]; leaf != indexName {
+			c.segments = append(c.segments, segment{object: object{Name: prefix + name}})
+		}
+	}
+	return err
+}
+
+func (w *walk) has(key string) bool { return w.span.has(extension.KeyHash(key)) }
+
+func (w *walk) visitAll(ctx context.Context) error {
+	var last string
+	for file, err := range listing(ctx, w.Cluster, w.bucket, "") {
+		switch {
+		case remote.HasCode(err, "NoSuchBucket"):
+			return errBucketDeleted
+		case remote.StatusOf(err) != 0:
+			w.fail(ctx, w.bucket, "", fmt.Errorf("%w; the keys above %q are as in the snapshot before", err, last))
+			return w.keepRest(ctx, last)
+		case err != nil:
+			return err
+		case w.has(file.Key):
+			if err := w.visit(ctx, file); err != nil {
+				return err
+			}
+		}
+		last = file.Key
+	}
+	return nil
+}
+
+// earlier returns the key's entries that this run may reuse (rule V1): its own first, and then the base's.
+func (w *walk) earlier(ctx context.Context, key string) (entries []*entry, _ error) {
+	for _, c := range w.ofRun {
+		e, err := c.take(ctx, key)
+		if err := w.doWithout(err); err != nil {
+			return nil, err
+		}
+		// The earlier process may have had another plan, whose base nothing keeps.
+		if e != nil && e.writtenBy(w.plan.Name) {
+			entries = append(entries, e)
+		}
+	}
+	for _, c := range w.ofBase {
+		e, err := c.take(ctx, key)
+		if err := w.doWithout(err); err != nil {
+			return nil, err
+		}
+		if e != nil {
+			entries = append(entries, e)
+		}
+	}
+	return entries, ctx.Err()
+}
+
+func (e *entry) writtenBy(run string) bool {
+	for _, c := range e.Chunks {
+		if !strings.HasPrefix(string(c.Writer), run+"/") {
+			return false
+		}
+	}
+	return true
+}
+
+// isListedAs reports whether the listed file is sure to be the entry's version.
+func (e *entry) isListedAs(look remote.Look) bool { return e.look() == look && !e.Unripe }
+
+func (w *walk) visit(ctx context.Context, file remote.Listed) error {
+	earlier, err := w.earlier(ctx, file.Key)
+	if err != nil {
+		return err
+	}
+	reusable := earlier
+	if w.Again[api.File{Bucket: w.bucket, Key: file.Key}] {
+		reusable = nil
+	}
+	for _, e := range reusable {
+		if e.isListedAs(file.Look) {
+			w.count(e.Size, false)
+			w.list.add(ctx, e)
+			return nil
+		}
+	}
+	w.list.addLater(ctx, file, func(buffer *bytes.Buffer) *entry {
+		e, copied, err := (&fileCopy{walk: w, key: file.Key, reusable: reusable, buffer: buffer}).run(ctx)
+		if err != nil {
+			w.fail(ctx, w.bucket, file.Key, err)
+			if len(earlier) > 0 {
+				e = earlier[0]
+			}
+		}
+		if e != nil {
+			w.count(e.Size, copied)
+		}
+		return e
+	})
+	return nil
+}
+
+// keepRest takes over the base's entries above a key, for a bucket that the cluster has refused to list further.
+func (w *walk) keepRest(ctx context.Context, last string) error {
+	for {
+		var lowest *entry
+		for _, c := range w.ofBase {
+			e, err := c.peek(ctx, last+"\x00")
+			if err != nil {
+				return err
+			}
+			if e != nil && (lowest == nil || e.Key < lowest.Key) {
+				lowest = e
+			}
+		}
+		if lowest == nil {
+			return nil
+		}
+		last = lowest.Key
+		if w.has(last) {
+			w.count(lowest.Size, false)
+			w.list.add(ctx, lowest)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package remote
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+type attributes struct {
+	XMLName xml.Name `xml:"GetObjectAttributesResponse"`
+	More    bool     `xml:"ObjectParts>IsTruncated"`
+	Sizes   []int64  `xml:"ObjectParts>Part>Size"`
+}
+
+func (*attributes) check() error { return nil }
+
+// PartSizes asks Baton for the parts of the version that has this ETag. It returns ErrChanged if that version has gone.
+func (s *Store) PartSizes(ctx context.Context, bucket, key, etag string) (sizes []int64, _ error) {
+	c := Call{Method: http.MethodGet, Bucket: bucket, Key: key, Query: url.Values{"attributes": {""}}}
+	c.Header = http.Header{"X-Amz-Object-Attributes": {"ObjectParts"}, "If-Match": {`"` + etag + `"`}}
+	for {
+		c.Header.Set("X-Amz-Part-Number-Marker", strconv.Itoa(len(sizes)))
+		page, _, err := fetch[attributes](ctx, s, c)
+		if status := StatusOf(err); status == http.StatusPreconditionFailed || status == http.StatusNotFound {
+			return nil, ErrChanged
+		} else if err != nil {
+			return nil, err
+		}
+		sizes = append(sizes, page.Sizes...)
+		if !page.More || len(page.Sizes) == 0 {
+			return sizes, nil
+		}
+	}
+}
+
+// ETag returns the ETag that S3 gives to a file of the parts that the store has received.
+func (u *Upload) ETag() string {
+	sums := md5.New()
+	for _, part := range u.parts {
+		sum, _ := hex.DecodeString(strings.Trim(part.ETag, `"`)) // what is no MD5 gives an ETag that matches none
+		sums.Write(sum)
+	}
+	return fmt.Sprintf("%x-%d", sums.Sum(nil), len(u.parts))
+}
