@@ -1,13 +1,3 @@
-// Package holder is a server's part in the groups that keep blobs. It stores, serves and drops pieces (rules B1, B3
-// and B4), gets those that it lacks (B6), finishes epochs (B7), turns old copies into shards (B8), and drops what it no
-// longer needs (B9). It tells the controller of every disk that it loses, and of every one that comes back (D2 to D4).
-//
-// Each holder follows the order in which pieces arrived at every other member, with a cursor. One invariant makes that
-// a comparison. Take a piece that a member had at the cursor, and still has. Each piece that it may call for here is synced,
-// or is dead, or is in the piece store's list of lost pieces, or was not called for by the answers of all the members.
-//
-// A copy is simply fetched if this holder has no shard of its blob (fetch.go). Any other piece takes the joined answers of
-// the members (shown.go, rebuild.go). docs/internals/bytes.md has the rules, and doc.go the design.
 package holder
 
 import (
@@ -70,6 +60,7 @@ type Holder struct {
 	fetchedPieces, fetchedBytes, codedBlobs, codedBytes atomic.Int64
 	// carefulUntil is for how long its coding asks the holders for room first. It is a time.Duration.
 	carefulUntil atomic.Int64
+	own          wire.Mux // the holder's handlers alone, with no cache in front
 
 	// mu puts dropping a group in one order with the answers that depend on the config.
 	mu sync.Mutex
@@ -103,6 +94,7 @@ func Open(o Options) (*Holder, error) {
 		dropped:   recentDrops{limit: int(o.Memory / memoryPerDrop)},
 		newShards: recent[storedShard]{limit: int(o.Memory / memoryPerDrop / 4)},
 	}
+	h.Register(&h.own)
 	o.Peers.Pacer.LimitTurns(int(o.Memory / record.MaxBlobSize))
 	return h, errors.Join(stripe.SelfTest(), h.loadInventory())
 }
@@ -156,41 +148,4 @@ func (h *Holder) checkDisks() {
 		failures = append(failures, d.Err)
 	}
 	h.Diskless(errors.Join(failures...))
-}
-
-// Handle returns nil for a request that is not a holder's to answer.
-func (h *Holder) Handle(req *wire.Request) *wire.Reply {
-	switch {
-	case req.PutCopy != nil:
-		return h.putCopy(req.PutCopy, req.Payload)
-	case req.GetCopy != nil:
-		return h.getCopy(req.GetCopy)
-	case req.Drop != nil:
-		return h.drop(req.Drop)
-	case req.Compare != nil:
-		return h.compare(req.Compare)
-	case req.FetchPiece != nil:
-		return h.fetchPiece(req.FetchPiece)
-	case req.Show != nil:
-		return h.show(req.Show)
-	case req.PutShard != nil:
-		return h.putShard(req.PutShard, req.Payload)
-	case req.ShardRoom != nil:
-		return h.shardRoom(req.ShardRoom)
-	case req.Coded != nil:
-		return h.dropCoded(req.Coded)
-	case req.Arrived != nil:
-		return h.arrived(req.From.Server, req.Arrived)
-	case req.HasPieces != nil:
-		return h.hasPieces(req.HasPieces)
-	case req.Census != nil:
-		return h.census(req.Census)
-	case req.Mend != nil:
-		return h.mendShort(req.Mend)
-	case req.Retire != nil:
-		return h.retire(req.Retire)
-	case req.CatchUp != nil:
-		return h.catchUp(req.CatchUp)
-	}
-	return nil
 }
