@@ -99,6 +99,9 @@ func (c *creation) checkBase(ctx context.Context, p *plan) error {
 	if err != nil || !baseClosed {
 		return err
 	}
+	if finished, err := c.vault.has(ctx, snapshotsFolder+p.Name); finished || err != nil {
+		return cmp.Or(err, errOvertaken)
+	}
 	if err := c.vault.mark(ctx, closedFolder+p.Name); err != nil {
 		return err
 	}

@@ -1,0 +1,225 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+)
+
+func TestEachSnapshotKeepsItsOwnStateAndCopiesOnlyWhatHasChanged(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 300)
+	s.cluster.save("b.versions/empty", "")
+	s.cluster.save("b.versions/large", strings.Repeat("x", chunkBytes)+"tail")
+	first := s.cluster.files()
+	same(t, "copied at first", s.create("s1").Copied, 302)
+
+	s.cluster.remove("a/00007")
+	s.cluster.save("a/00008", "changed")
+	s.cluster.save("b.versions/large", strings.Repeat("x", chunkBytes)+"other tail")
+	var reads atomic.Int64
+	s.createShard("s2", Shard{}, func(r *http.Request) error {
+		if isOfFile(r) {
+			reads.Add(1)
+		}
+		return nil
+	})
+	same(t, "files read", reads.Load(), 2)
+	same(t, "chunks in the vault", len(s.objects(dataFolder)), 302+2)
+	same(t, "the first snapshot", s.contents("s1"), first)
+	same(t, "the second snapshot", s.contents("s2"), s.cluster.files())
+
+	s.create("s3")
+	lists := len(s.objects(listsFolder))
+	s.create("s4")
+	same(t, "lists after a run with no change", len(s.objects(listsFolder)), lists)
+}
+
+func TestAChangeOfHeadersWithinAFilesSecondIsCopiedByTheNextRun(t *testing.T) {
+	s, next := newSite(t), newFakeStore(3)
+	for i, title := range []string{"draft", "latin-1: \xe9 & = %"} {
+		header := http.Header{"Content-Disposition": {title}}
+		s.cluster.edit("a/k", func(f *fakeFile) { *f = s.cluster.fileOf("same", header) })
+		same(t, "copied", s.create(fmt.Sprint("s", i)).Copied, 1)
+	}
+	s.restore(next, Restore{Snapshot: "s1"}, Shard{})
+	same(t, "the headers", next.buckets["a"]["k"].header, s.cluster.buckets["a"]["k"].header)
+	same(t, "chunks in the vault", len(s.objects(dataFolder)), 1)
+}
+
+func TestAFileIsCopiedAsItsOneDownloadFindsIt(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 10)
+	var reads atomic.Int64
+	created := s.createShard("s1", Shard{}, func(r *http.Request) error {
+		if isOfFile(r) {
+			s.cluster.save(r.URL.Path[1:], fmt.Sprint("autosave ", reads.Add(1)))
+			s.cluster.remove("a/00003")
+		}
+		return nil
+	})
+	same(t, "reads, files and failures", []int64{reads.Load(), created.Files, int64(created.Failures)}, []int64{10, 9, 0})
+	same(t, "the snapshot", s.contents("s1"), s.cluster.files())
+}
+
+func TestWhatCannotBeReadIsNamedAndKeepsItsEarlierEntry(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 3)
+	s.fill("b", 250)
+	want := s.cluster.files()
+	for i := range 3 {
+		s.createShard("s1", Shard{i, 3}, nil)
+	}
+	s.cluster.save("a/00000", "lost")
+	s.cluster.edit("a/00000", func(f *fakeFile) { f.lost = true })
+	s.cluster.save("a/00001", "sound")
+	s.cluster.edit("a/00001", func(f *fakeFile) { f.body = "wrong" })
+	s.cluster.save("a/00002", strings.Repeat("x", chunkBytes+1))
+	s.cluster.edit("a/00002", func(f *fakeFile) { f.body = "y" + f.body[1:] })
+	created := s.createShard("s2", Shard{}, func(r *http.Request) error {
+		if r.URL.Query().Has("continuation-token") {
+			return &remote.Error{Status: http.StatusServiceUnavailable}
+		}
+		return nil
+	})
+	same(t, "the failures", named(created.Failed), []string{"a/00000", "a/00001", "a/00002", "b/"})
+	_, err := s.prune(Prune{})
+	must(t, err)
+	same(t, "the snapshot", s.contents("s2"), want)
+}
+
+func TestTheMetricIsOfTheLastSnapshotWithNoFailure(t *testing.T) {
+	s, file := newSite(t), filepath.Join(t.TempDir(), "backup.prom")
+	s.create("good")
+	s.cluster.edit("a/k", func(f *fakeFile) { f.lost = true })
+	s.create("failed")
+	s.createShard("unfinished", Shard{0, 2}, nil)
+	list, err := s.vault(nil).List(t.Context())
+	must(t, errors.Join(err, s.vault(nil).WriteMetrics(file, list)))
+	text, err := os.ReadFile(file)
+	must(t, err)
+	lastGood := fmt.Sprintf("timestamp_seconds{vault=\"vault\"} %d\n", list[0].Time.Unix())
+	if !strings.Contains(string(text), lastGood) || !strings.Contains(string(text), "runs{vault=\"vault\"} 1\n") {
+		t.Errorf("for %+v the metrics are\n%s", list, text)
+	}
+}
+
+func TestARunThatIsCutShortAnywhereResumes(t *testing.T) {
+	whole := newSite(t)
+	whole.fill("a", 150)
+	for cut, ended := int64(0), false; !ended; cut++ {
+		s := whole.clone(t)
+		ctx, kill := context.WithCancel(t.Context())
+		var calls atomic.Int64
+		_, err := s.vault(func(*http.Request) error {
+			if calls.Add(1) > cut {
+				kill()
+			}
+			return ctx.Err()
+		}).Create(ctx, Create{Cluster: s.cluster.client(nil)}, s.options(Shard{}))
+		kill()
+		ended = err == nil
+		var listed int64
+		for _, path := range s.objects(listsFolder) {
+			if entries, _ := load[[]entry](t.Context(), s.vault(nil), object{Name: path[len("vault/"):]}); entries[0].Key != "" {
+				listed += int64(len(entries))
+			}
+		}
+		s.cluster.save("a/00000", "saved since")
+		s.cluster.save("newer/k", "in a bucket that the plan lacks")
+		created := s.create("")
+		if most := 150 - listed + 2; created.Copied > most {
+			t.Fatalf("cut after %d calls: %d files were copied, though only %d were left", cut, created.Copied, most)
+		}
+		same(t, "the snapshot", s.contents(created.Snapshot), s.cluster.files())
+		pruned, err := s.prune(Prune{})
+		must(t, err)
+		same(t, "unfinished runs", pruned.Unfinished, []string{})
+	}
+}
+
+func TestShardsShareUnequalBucketsEvenlyInAnyOrder(t *testing.T) {
+	s := newSite(t)
+	s.fill("giant", 3000)
+	for i := range 10 {
+		s.fill(fmt.Sprint("small", i), i)
+	}
+	s.cluster.buckets["empty"] = map[string]fakeFile{}
+	for _, i := range []int{2, 0, 3, 1} {
+		created := s.createShard("s1", Shard{i, 4}, nil)
+		same(t, "whether the snapshot is complete", created.Complete, i == 1)
+		if created.Files < 600 || created.Files > 900 {
+			t.Errorf("shard %d has %d of 3045 files", i, created.Files)
+		}
+	}
+	s.cluster.save("giant/new", "new")
+	var copied int64
+	for i := range 7 {
+		copied += s.createShard("s2", Shard{i, 7}, nil).Copied
+	}
+	same(t, "copied with another number of shards", copied, 1)
+
+	next := newFakeStore(3)
+	for _, i := range []int{4, 1, 0, 3, 2} {
+		restored := s.restore(next, Restore{Snapshot: "s1"}, Shard{i, 5})
+		same(t, "whether the giant refuses deletes", next.restoring["giant"], i != 2)
+		same(t, "whether the teams may come", restored.Ready, i == 2)
+	}
+	next.save("giant/new", "new")
+	same(t, "the restored files", next.files(), s.cluster.files())
+	same(t, "the restored buckets", len(next.buckets), len(s.cluster.buckets))
+	same(t, "the second snapshot", s.contents("s2"), s.cluster.files())
+}
+
+func TestDamageToAnyObjectIsFoundAndTheNextRunMendsIt(t *testing.T) {
+	whole := newSite(t)
+	whole.fill("a", 3)
+	whole.create("s1")
+	for _, folder := range []string{dataFolder, listsFolder, endsFolder, exportsFolder} {
+		for _, path := range whole.objects(folder) {
+			for _, missing := range []bool{false, true} {
+				s := whole.clone(t)
+				s.store.edit(path, func(f *fakeFile) { f.body = f.body[:len(f.body)-1] + "??" })
+				if missing {
+					s.store.remove(path)
+				}
+				order := Create{Cluster: s.cluster.client(nil), Name: "s2", Again: map[api.File]bool{}}
+				verified, err := s.vault(nil).Verify(t.Context(), "s1", Options{})
+				if err == nil && len(verified.Failed) > 0 {
+					err, order.Again[verified.Failed[0].File] = verified.Failed.Err(), true
+				}
+				fails(t, err, strings.TrimPrefix(path, "vault/"))
+				_, err = s.vault(nil).Create(t.Context(), order, Options{})
+				must(t, err)
+				same(t, "the next snapshot", s.contents("s2"), s.cluster.files())
+			}
+		}
+	}
+}
+
+func TestCreateRefuses(t *testing.T) {
+	s := newSite(t)
+	s.create("done")
+	s.createShard("halves", Shard{0, 2}, nil)
+	s.createShard("abandoned", Shard{0, 2}, nil)
+	_, err := s.prune(Prune{Abandon: []string{"abandoned"}})
+	must(t, err)
+	for name, want := range map[string]string{
+		"done": "complete already", "halves": "began with 2 shards", "abandoned": "cannot be used again",
+		"": "needs --snapshot", "a/b": "letters, digits",
+	} {
+		_, err := s.vault(nil).Create(t.Context(), Create{Cluster: s.cluster.client(nil), Name: name}, s.options(Shard{1, 3}))
+		fails(t, err, want)
+	}
+	_, err = s.vault(nil).Create(t.Context(), Create{Cluster: s.store.client(nil)}, Options{})
+	fails(t, err, "would be lost with it")
+}

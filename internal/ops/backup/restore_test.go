@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/api"
+)
+
+func selection(t *testing.T, text string) *Selection {
+	s, err := ParseSelection(text, "")
+	must(t, err)
+	return s
+}
+
+func TestARestoreWritesIntoABucketInUseOnlyWhatIsListed(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 5)
+	s.create("s1")
+	s.cluster.remove("a/00000")
+	s.cluster.remove("a/00001")
+	s.cluster.save("a/00002", "newer")
+	s.cluster.save("a/00003", "rolled back")
+	s.cluster.edit("a/00003", func(f *fakeFile) { f.modified = f.modified.Add(-time.Hour) })
+	want := s.cluster.files()
+
+	compared := s.restore(s.cluster, Restore{Snapshot: "s1"}, Shard{})
+	same(t, "the files after a comparison", s.cluster.files(), want)
+	same(t, "what it names", named(compared.Failed), []string{"a/00000", "a/00001", "a/00003"})
+
+	restored := s.restore(s.cluster, Restore{Snapshot: "s1", Only: selection(t, "a/00001\na/00002\na/none\nb/k")}, Shard{})
+	want["a/00001"] = "a1"
+	same(t, "the files", s.cluster.files(), want)
+	same(t, "the failures", named(restored.Failed), []string{"a/none", "b/k"})
+	same(t, "the files that differ", restored.Differing, 1)
+}
+
+func TestARestoreByAnAuditWritesOnlyWhatIsStillLost(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 4)
+	s.create("s1")
+	s.cluster.remove("a/00001")
+	s.cluster.save("a/00002", "saved again")
+	s.cluster.save("a/00003", "a version that the snapshot lacks")
+	want := s.cluster.files()
+	s.cluster.edit("a/00000", func(f *fakeFile) { f.lost, f.body = true, "??" })
+	s.cluster.edit("a/00003", func(f *fakeFile) { f.lost = true })
+	audit := selection(t, `{"unreachable": 0, "lost": ["a/00000", "a/00001", "a/00002", "a/00003"]}`)
+	restored := s.restore(s.cluster, Restore{Snapshot: "s1", Only: audit}, Shard{})
+	same(t, "the files", s.cluster.files(), want)
+	same(t, "the failures", named(restored.Failed), []string{"a/00003"})
+}
+
+func TestABucketRefusesDeletesWhileADamagedFileIsOut(t *testing.T) {
+	s, next := newSite(t), newFakeStore(3)
+	s.cluster.save("a/large", strings.Repeat("x", chunkBytes)+"tail")
+	s.cluster.save("a/small", "sound")
+	s.create("s1")
+	for _, path := range s.objects(dataFolder) {
+		s.store.edit(path, func(f *fakeFile) { f.body = strings.Replace(f.body, "tail", "rot!", 1) })
+	}
+	for _, acceptLoss := range []bool{false, true} {
+		restored := s.restore(next, Restore{Snapshot: "s1", AcceptLoss: acceptLoss}, Shard{})
+		fails(t, restored.Failed.Err(), "does not match its SHA-256")
+		same(t, "the files", next.files(), map[string]string{"a/small": "sound"})
+		same(t, "whether the bucket refuses deletes", next.restoring["a"], !acceptLoss)
+	}
+}
+
+func TestNoSnapshotBringsBackAKeyThatAnyHasSeenRevoked(t *testing.T) {
+	s := newSite(t)
+	live := api.Export{Keys: []api.Key{{AccessKey: "BK000000000100000000000000AB"}}}
+	for i, export := range []api.Export{live, {Revoked: []api.KeyToken{"00000000000000AB"}}, live} {
+		s.cluster.export = export
+		s.create(fmt.Sprint("s", i))
+	}
+	for _, snapshot := range []string{"s0", "s2"} {
+		export, revoked, err := s.vault(nil).Teams(t.Context(), snapshot)
+		must(t, err)
+		export.Revoke(revoked)
+		same(t, "the keys of "+snapshot, len(export.Keys), 0)
+		_, err = s.prune(Prune{})
+		must(t, err)
+	}
+}
+
+func TestSelections(t *testing.T) {
+	for _, c := range []struct{ text, bucket, want string }{
+		{"a/k\r\n\r\ns3://b/x/ y \n", "", "[{a k} {b x/ y }]"},
+		{"a/k\n[draft] 1\n", "b", "[{b [draft] 1} {b a/k}]"},
+		{"{id}.png", "b", "[{b {id}.png}]"},
+		{` ["a/k", {"bucket": "b", "key": "l\n"}]`, "", "[{a k} {b l\n}]"},
+		{`{"failed": [{"bucket": "a", "key": "k", "why": ""}, {"bucket": "b"}]}`, "", "[{a k}]"},
+		{`{"lost": [], "unreachable": 0}`, "", "[]"},
+		{`{"lost": [{"bucket": "a", "ke`, "b", "unexpected end"},
+		{`{"servers": []}`, "", "neither"},
+		{"key", "", "BUCKET/KEY"},
+		{"\n", "", "empty"},
+	} {
+		s, err := ParseSelection(c.text, c.bucket)
+		got := fmt.Sprint(err)
+		if err == nil {
+			byPath := func(a, b api.File) int { return strings.Compare(a.Bucket+a.Key, b.Bucket+b.Key) }
+			got = fmt.Sprint(slices.SortedFunc(maps.Keys(s.Files), byPath))
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%q: got %s, want %s", c.text, got, c.want)
+		}
+	}
+}
