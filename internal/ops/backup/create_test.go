@@ -47,7 +47,7 @@ func TestEachSnapshotKeepsItsOwnStateAndCopiesOnlyWhatHasChanged(t *testing.T) {
 func TestAChangeOfHeadersWithinAFilesSecondIsCopiedByTheNextRun(t *testing.T) {
 	s, next := newSite(t), newFakeStore(3)
 	for i, title := range []string{"draft", "latin-1: \xe9 & = %"} {
-		header := http.Header{"Content-Disposition": {title}}
+		header := http.Header{"Content-Disposition": {title}, "Content-Type": {"image/png"}}
 		s.cluster.edit("a/k", func(f *fakeFile) { *f = s.cluster.fileOf("same", header) })
 		same(t, "copied", s.create(fmt.Sprint("s", i)).Copied, 1)
 	}

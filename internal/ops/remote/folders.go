@@ -8,16 +8,11 @@ import (
 	"strings"
 )
 
-type folderPage struct {
-	listPage
-	Folders []string `xml:"CommonPrefixes>Prefix"`
-}
-
 // Folders returns the names of the folders right under a prefix, without slashes. The names must be valid in XML.
 func (s *Store) Folders(ctx context.Context, bucket, prefix string) (names []string, _ error) {
 	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "delimiter": {"/"}}
 	for {
-		page, _, err := fetch[folderPage](ctx, s, Call{Method: http.MethodGet, Bucket: bucket, Query: query})
+		page, _, err := fetch[listPage](ctx, s, Call{Method: http.MethodGet, Bucket: bucket, Query: query})
 		if err != nil {
 			return nil, err
 		}
