@@ -192,6 +192,25 @@ func TestARunAndAPruneAtEveryStep(t *testing.T) {
 	racingSite(t).atEveryStepOf(2, 1, commands, turn{0, toTheEnd})
 }
 
+// The run has chosen its base before the prune begins, writes its plan at each step of the prune, and reuses the
+// base's entries. It ends only after the prune.
+func TestARunThatBeginsInsideAPruneAndOutlastsIt(t *testing.T) {
+	s := racingSite(t)
+	var calls []string
+	creates("run", Shard{})(s, s.clone(t).vault(func(r *http.Request) error {
+		s.store.mu.Lock()
+		defer s.store.mu.Unlock()
+		calls = append(calls, r.Method+" "+strings.Split(r.URL.Path+"/", "/")[2])
+		return nil
+	}))
+	toPlan, toReceipt := slices.Index(calls, "PUT runs"), slices.Index(calls, "PUT ends")
+	commands := []command{createsWithout("b/kept", "other", Shard{}), prunes(0), creates("run", Shard{})}
+	for i, more := 0, true; more; i++ {
+		turns := []turn{{2, toPlan}, {0, toTheEnd}, {1, i}, {2, toReceipt - toPlan}, {1, toTheEnd}}
+		more = i < s.race(commands, turns...)[1]
+	}
+}
+
 func TestARunAndItsAbandoningAtEveryStep(t *testing.T) {
 	racingSite(t).atEveryStepOf(0, 1, []command{creates("run", Shard{}), prunes(0, "run")})
 }
@@ -216,7 +235,7 @@ func TestAPruneThatOthersOvertake(t *testing.T) {
 	must(t, err)
 	commands := []command{prunes(0), creates("s3", Shard{}), prunes(0), creates("s4", Shard{}), prunes(0)}
 	for i := range s.race(commands)[0] {
-		for j := range 3 {
+		for j := range 12 {
 			s.race(commands, turn{0, i}, turn{1, toTheEnd}, turn{2, toTheEnd}, turn{0, j}, turn{3, toTheEnd}, turn{4, toTheEnd})
 		}
 	}
