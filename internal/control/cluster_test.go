@@ -10,16 +10,23 @@ import (
 	"testing/synctest"
 	"time"
 
+	"baton.example/baton/internal/check/harness"
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
 
 const reportEvery = 250 * time.Millisecond
+
+func TestMain(m *testing.M) {
+	harness.Yield()
+	m.Run()
+}
 
 // cluster is two control members on a fake ledger and a fake clock, with servers that only register and report.
 type cluster struct {
@@ -49,6 +56,7 @@ func withCluster(t *testing.T, servers int, opts Options, test func(*cluster)) {
 
 // withClusterAfter is withCluster on a ledger that already holds some deltas.
 func withClusterAfter(t *testing.T, deltas [][]byte, servers int, opts Options, test func(*cluster)) {
+	harness.Parallel(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, rt: env.Real(0), log: &fakeLog{grown: make(chan struct{})}, silent: map[config.ServerID]bool{}, disks: map[config.ServerID]wire.Usage{}}
 		c.holders, c.stored = map[config.ServerID]*holder{}, map[record.GroupID]int64{}
@@ -128,6 +136,7 @@ func (c *cluster) failAppends(faults ...appendFault) {
 func (c *cluster) registration(id config.ServerID, intact bool) *wire.Request {
 	req := &wire.Register{Boot: config.Boot{
 		Name: fmt.Sprint("s", id), Zone: fmt.Sprint("z", id%3), Intact: intact, Log: record.Position{Run: record.Run(c.rt.Uint64())},
+		Formats: format.Spoken(),
 	}}
 	if s := c.config().Server(id); s != nil {
 		req.Previous = s.Boot
@@ -203,6 +212,7 @@ func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wi
 	report := &wire.Report{Term: 1, Progress: progress, Usage: c.diskOf(id), Clock: config.TimeOf(time.Now())}
 	c.addGroups(cfg, id, report)
 	report.Old = c.oldBytesOf(id)
+	c.answerRollCall(id, &report.Standing)
 	reply := c.call(&wire.Request{From: from, Report: report})
 	c.hearTerm(id, reply)
 	return reply

@@ -19,12 +19,13 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return slices.Concat(backupMutants(), piecesMutants(), identityMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), []scriptedMutant{
+	return slices.Concat(backupMutants(), lateMutants(), piecesMutants(), identityMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
 		{"round-skips-its-turn", "check/sim", "TestWithNoStallAConditionalWriteLearnsItsOutcome", "hides the outcome",
-			one("server/coord/round.go", "o.config.Format < 3", "true")},
+			one("server/coord/round.go", "t, err := o.query(question{intent: wire.Turn,",
+				"if true { return new(findings), nil }; t, err := o.query(question{intent: wire.Turn,")},
 		{"ballot-dropped-at-a-boundary", "check/sim", "TestAConditionalWriteKeepsItsBallotAtABoundary", "the conditional write",
 			one("server/coord/round.go", "w.next = plainCommit", "")},
 		{"promises-not-pulled", "check/sim", "TestAPullBringsPromises", "history: ", one("server/owner/merge.go", "e.Promise.Window < h.Mark", "true")},
@@ -94,7 +95,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/handover/heal.go", "return h.Displace(e.Key, e.Record.Ballot, scanTimeout)", "return nil")},
 
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
-			one("server/upload/claim.go", "case held.alone && !inDoubt:", "case true:")},
+			one("server/upload/claim.go", "if held.alone && !inDoubt {", "if true {")},
 		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.* 1048577 bytes in all, <nil>`,
 			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
 	})

@@ -25,9 +25,6 @@ func (d *Draft) CreateKey(order *api.CreateKey) (*api.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.Config.Format < 3 {
-		k.Secret = 0 // there is only one until then
-	}
 	return new(api.KeyOf(d.Config, &k)), d.addKey(k)
 }
 
@@ -66,8 +63,6 @@ func (d *Draft) draftKey(order *api.CreateKey) (config.Key, error) {
 
 func (d *Draft) addKey(k config.Key) error {
 	switch {
-	case d.Config.Format < 3 && (k.ReadsAll || k.Imported || k.Role != config.NoRole):
-		return errors.New("this works once every process has been upgraded, and baton status shows format 3")
 	case d.Config.KeyCount()+len(d.Delta.CreateKeys) >= config.MaxKeys:
 		return fmt.Errorf("the cluster has %d keys, the most that it can have", config.MaxKeys)
 	case d.keyWithToken(k.ID.Token) != nil:
@@ -125,21 +120,16 @@ func (d *Draft) SetQuota(order *api.SetQuota) (*api.QuotaSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	old := b.Quota
-	for _, change := range d.Delta.Quotas {
-		if change.Bucket == b.ID {
-			old = change.Quota
-		}
-	}
+	old := d.Delta.OptionsOf(b).Quota
 	quota := config.Quota{Bytes: *cmp.Or(order.Bytes, &old.Bytes), Files: *cmp.Or(order.Files, &old.Files)}
 	if quota.Bytes < 0 || quota.Files < 0 {
 		return nil, errors.New("a quota cannot be negative")
 	}
 	version := d.Config.Version
 	if quota != old {
-		d.Delta.Quotas = append(d.Delta.Quotas, config.QuotaChange{Bucket: b.ID, Quota: quota})
+		d.Delta.ChangeOptions(d.Config, b, config.ItsQuota, func(o *config.Options) { o.Quota = quota })
 	}
-	if len(d.Delta.Quotas) > 0 {
+	if quota != old || quota != b.Quota {
 		version++
 	}
 	return &api.QuotaSet{Quota: api.Quota{Bucket: b.Name, MaxBytes: quota.Bytes, MaxFiles: quota.Files}, Version: version}, nil

@@ -11,7 +11,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -114,14 +113,6 @@ func (s Settings) spelledOut() Settings {
 	return s
 }
 
-// At returns the settings that a config of that format can hold.
-func (s Settings) At(level format.Level) Settings {
-	if level < CodingFormat {
-		s.Code, s.CodeAfter = NoCode, 0
-	}
-	return s
-}
-
 func (s Settings) checkRanges() error {
 	for _, f := range s.fields() {
 		if *f.value < f.least || *f.value > f.most {
@@ -183,4 +174,12 @@ func (o Overrides) On(s Settings) Settings {
 		}
 	}
 	return s
+}
+
+func (e *editor) set(s *Settings) error {
+	if s == nil {
+		return nil
+	}
+	e.Settings = *s
+	return s.check()
 }

@@ -88,6 +88,7 @@ func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *Tic
 			e.Promise = record.Ballot{}
 		}
 		if !e.Record.Ballot.IsZero() || !e.Promise.IsZero() {
+			o.noteChange(e.Key)
 			kept = append(kept, e)
 		}
 	}
