@@ -39,8 +39,10 @@ type Status struct {
 	Awaited  Awaited           `json:"awaited"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
-	// Away is about the servers that the query says are away, if its map is not nil. An older controller leaves it out.
-	Away *Away `json:"away,omitempty"`
+	// UnknownHosts keep the format from rising: clients use them, and they are under none of the cluster's domains.
+	UnknownHosts []string `json:"unknown_hosts,omitempty"`
+	// Departed are the servers that Servers leaves out, since they hold nothing any more and have stopped.
+	Departed []Departed `json:"departed,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`
 	// Auditing says that a damaged piece had no other copy, and that the controller has yet to find out whether a file is lost.
@@ -269,4 +271,11 @@ func (s *Status) MigrationTroubles() (phrases []string) {
 		}
 	}
 	return phrases
+}
+
+// Departed is a server that has left the cluster.
+type Departed struct {
+	Name string `json:"name"`
+	// WrittenOff says that a salvage has given it up, and that it has not started since.
+	WrittenOff bool `json:"written_off"`
 }
