@@ -160,3 +160,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Deleted files may outlast erase-within."}
+
+      # node_exporter has this from the file that baton backup create --metrics writes.
+      - alert: BatonBackupIsOld
+        expr: time() - max by (vault) (baton_backup_last_good_timestamp_seconds) > 2 * 24 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The vault {{ $labels.vault }} has no good snapshot from the last two days."}

@@ -1,53 +1,226 @@
 package test
 
 import (
-	"encoding/json"
+	"bytes"
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"baton.example/baton/internal/ops/backup"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 )
 
-// The import of a part of the file plays one that was interrupted.
-func TestAnExportAfterHalfAnImportKeepsTheBackupsTeams(t *testing.T) {
-	share(t)
-	c, file, half := startCluster(t, local.Options{Servers: 3}), filepath.Join(t.TempDir(), "teams.json"), filepath.Join(t.TempDir(), "half.json")
-	must(t, c.user("s1").createBucket("designs"))
-	ask[api.Quota](c, "quota", "designs", "--files", "5")
-	ask[keyPair](c, "key", "create", "ink", "--write", "designs")
-	leaked := ask[keyPair](c, "key", "create", "leaked", "--write", "designs")
-	same(t, "the first export", c.tries("export --to "+file), "")
-	export := ask[api.Export](c, "export")
-	export.Keys = export.Keys[:1]
-	text, err := json.Marshal(export)
-	must(t, errors.Join(err, os.WriteFile(half, text, 0o600)))
-
-	next := c.successor()
-	next.prints("import "+half, "1 buckets and 1 keys")
-	next.expectRefusal("export --to "+file, "lacks some of its keys")
-	next.prints("import "+file, "1 buckets and 2 keys")
-	same(t, "the revocation", next.tries("key revoke "+leaked.AccessKey), "")
-	ask[api.Quota](next, "quota", "designs", "--files", "none")
-	same(t, "the export after the import and some removals", next.tries("export --to "+file), "")
+func tempFile(t *testing.T, content []byte) string {
+	path := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(path, content, 0o600))
+	return path
 }
 
-// A key and a quota of another cluster, put into this one's file, play those that it has lost by going back.
-func TestAnExportKeepsWhatItsOwnClusterHasLost(t *testing.T) {
-	share(t)
-	c, file := startCluster(t, local.Options{Servers: 3}), filepath.Join(t.TempDir(), "teams.json")
-	other := c.successor()
-	ask[keyPair](other, "key", "create", "lost", "--read-all")
-	must(t, c.user("s1").createBucket("designs"))
-	export := ask[api.Export](other, "export")
-	for _, lost := range []api.Export{{Keys: export.Keys}, {Buckets: []api.Bucket{{Quota: api.Quota{Bucket: "designs", MaxFiles: 5}}}}} {
-		lost.Format, lost.Cluster = api.ExportFormat, c.status().Cluster
-		text, err := json.Marshal(lost)
-		must(t, errors.Join(err, os.WriteFile(file, text, 0o600)))
-		c.expectRefusal("export --to "+file, "lacks some of its keys")
-		same(t, "the import", c.tries("import "+file), "")
-		same(t, "the export after the import", c.tries("export --to "+file), "")
+// addVaultBucket makes a store's file that of a vault.
+func addVaultBucket(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	must(t, errors.Join(err, os.WriteFile(path, bytes.Replace(text, []byte("{"), []byte(`{"bucket": "vault",`), 1), 0o600)))
+	return path
+}
+
+// startVault starts another cluster, and returns the flag that makes it the vault.
+func startVault(t *testing.T) string {
+	v := startCluster(t, local.Options{Servers: 3})
+	file := writeStoreFile(t, tempFile(t, nil), keyPair{v.AccessKey, v.SecretKey}, v.Endpoints()[0])
+	return "--vault=" + addVaultBucket(t, file)
+}
+
+func (c *cluster) backUpTo(vault string) backup.Created {
+	c.t.Helper()
+	return ask[backup.Created](c, "backup", "create", vault)
+}
+
+// backupFails runs a command of the backup that must fail for a reason, and returns a file with what it has printed.
+func (c *cluster) backupFails(reason string, args ...string) string {
+	c.t.Helper()
+	cmd := exec.CommandContext(c.t.Context(), binary, append(append([]string{"backup"}, args...), "--json")...)
+	cmd.Env = append(os.Environ(), "BATON_CLUSTER="+c.File)
+	out, err := cmd.Output()
+	if exit, failed := errors.AsType[*exec.ExitError](err); !failed || !bytes.Contains(exit.Stderr, []byte(reason)) {
+		c.t.Fatalf("backup %s should fail with %q. It ended with %#v, and printed %s", args, reason, err, out)
 	}
+	return tempFile(c.t, out)
+}
+
+func TestABackupRestoresEveryFileAndTeamExactly(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), u.createBucket("empty")))
+	keys := []string{"a//b", "/lead", "x/../y", "folder/", "..", "caf\u00e9", "cafe\u0301", "a+b c%2F", "line\r\n\x01", " "}
+	for i, key := range keys {
+		_, err := u.sdk.PutObject(t.Context(), &s3.PutObjectInput{
+			Bucket: new("designs"), Key: &key, Body: bytes.NewReader(content(i, i*i*60_000)), ContentEncoding: new("gzip"),
+			ChecksumAlgorithm: types.ChecksumAlgorithmSha256, Metadata: map[string]string{"mtime": "1"},
+		})
+		must(t, err)
+	}
+	store, err := remote.New(c.Cluster)
+	must(t, err)
+	for key, header := range map[string]http.Header{
+		"odd":  {"Content-Disposition": {"filename=\xe9"}, "Content-Type": {"text/plain\u00a0"}, "Expires": {"0"}},
+		"long": {"Content-Disposition": {strings.Repeat("a", 6000)}, "X-Amz-Meta-Title": {strings.Repeat("\u00a0", 1000)}},
+	} {
+		_, err := store.Put(t.Context(), remote.Write{Bucket: "designs", Key: key, Header: header}, strings.NewReader(key), nil)
+		must(t, err)
+	}
+	parts, err := u.sendParts("designs", "film", content(1, minPart+1), content(2, minPart), nil)
+	must(t, errors.Join(err, u.complete(parts)))
+	keys = append(keys, "odd", "long", "film")
+	ink := ask[keyPair](c, "key", "create", "ink", "--write", "designs")
+	reader := ask[keyPair](c, "key", "create", "backup", "--read-all")
+	ask[api.Quota](c, "quota", "designs", "--files", "1")
+
+	c.backupFails("--read-all", "create", vault, "--cluster", writeStoreFile(t, tempFile(t, nil), ink, c.Endpoints()[0]))
+	next, from := c.successor(), writeStoreFile(t, tempFile(t, nil), reader, c.Endpoints()[0])
+	for _, args := range [][]string{{"create", "--snapshot=s1", "--cluster", from}, {"restore", "s1", "--cluster", next.File}} {
+		results := make(chan error)
+		for i := range 3 {
+			cmd := exec.CommandContext(t.Context(), binary, append([]string{"backup"}, args...)...)
+			cmd.Args, cmd.Stderr = append(cmd.Args, vault, fmt.Sprintf("--shard=%d/3", i)), t.Output()
+			go func() { results <- cmd.Run() }()
+		}
+		must(t, errors.Join(<-results, <-results, <-results))
+	}
+	team := next.as(ink).user("s2")
+	for _, key := range keys {
+		source, restored := u.describe(t, "designs", key, nil), team.describe(t, "designs", key, nil)
+		source.Headers.Del("Last-Modified")
+		restored.Headers.Del("Last-Modified")
+		same(t, "the restored file", restored, source)
+	}
+	head, err := team.sdk.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("designs"), Key: new(" "), ChecksumMode: "ENABLED"})
+	must(t, err)
+	same(t, "whether a file has kept its checksum", head.ChecksumSHA256 != nil, true)
+	same(t, "the teams", ask[api.Export](next, "export"), ask[api.Export](c, "export"))
+	c.backupFails("no complete snapshot", "verify", "s2", vault)
+}
+
+// The proxy saves a file again after each call on it, so no two calls find the same version.
+func TestABackupCopiesFilesThatNeverStopChanging(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
+	u := c.user("s1")
+	var version, lastRead atomic.Int64
+	save := func() error {
+		parts, err := u.sendParts("designs", "autosaved", content(int(version.Add(1)), 100_000))
+		return errors.Join(err, u.complete(parts))
+	}
+	must(t, errors.Join(u.createBucket("designs"), save()))
+	from := c.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/autosaved") {
+			if err := save(); err != nil {
+				t.Error(err)
+			}
+			if r.URL.RawQuery == "" {
+				lastRead.Store(version.Load())
+			}
+		}
+		return false
+	})
+	must(t, exec.CommandContext(t.Context(), binary, "backup", "create", "--snapshot=s1", "--cluster", from, vault).Run())
+	must(t, errors.Join(u.delete("designs", "autosaved"), u.deleteBucket("designs")))
+	ask[backup.Restored](c, "backup", "restore", "s1", vault, "--bucket", "designs")
+	must(t, u.expect("designs", "autosaved", content(int(lastRead.Load()), 100_000)))
+}
+
+func TestAWipeCostsTheVaultNothingAndARestoreUndoesNoDeleteUnasked(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
+	u, saved := c.user("s1"), []byte("saved")
+	for _, bucket := range []string{"designs", "gone"} {
+		must(t, errors.Join(u.createBucket(bucket), u.put(bucket, "wanted", saved), u.put(bucket, "deleted", saved)))
+	}
+	ask[keyPair](c, "key", "create", "ink", "--write", "designs")
+	before := c.backUpTo(vault).Snapshot
+	for _, bucket := range []string{"designs", "gone"} {
+		must(t, errors.Join(u.delete(bucket, "wanted"), u.delete(bucket, "deleted")))
+	}
+	must(t, u.deleteBucket("gone"))
+	after := c.backUpTo(vault).Snapshot
+
+	ask[backup.Restored](c, "backup", "restore", after, vault)
+	c.backupFails("failures: 3", "restore", before, vault)
+	same(t, "buckets", c.status().Buckets, 1)
+	ask[backup.Restored](c, "backup", "restore", before, vault, "--only", tempFile(t, []byte("\ufeffdesigns/wanted\r\n")))
+	must(t, errors.Join(u.expect("designs", "wanted", saved), u.expect("designs", "deleted", nil)))
+
+	stranger := startCluster(t, local.Options{Servers: 3})
+	restored := ask[backup.Restored](stranger, "backup", "restore", before, vault)
+	same(t, "files restored without the old secret, and keys left out", []int{int(restored.Copied), len(restored.Teams.Left)}, []int{4, 1})
+}
+
+// One file is saved again with the bytes that the vault has already, and another with new bytes of the same size.
+func TestABackupKeepsAllThatWasLostWhenEveryDiskWentBack(t *testing.T) {
+	share(t)
+	c, vault, teams := startCluster(t, local.Options{Servers: 3}), startVault(t), filepath.Join(t.TempDir(), "teams.json")
+	u, saved, later := c.user("s1"), []byte("saved"), []byte("later")
+	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "again", saved), u.put("designs", "changed", saved)))
+	leaked := ask[keyPair](c, "key", "create", "leaked", "--read-all")
+	first := c.backUpTo(vault).Snapshot
+	must(t, u.delete("designs", "again"))
+	goBack := c.snapshot()
+	must(t, errors.Join(u.put("designs", "again", saved), u.put("designs", "changed", later)))
+	must(t, errors.Join(u.createBucket("newer"), u.put("newer", "k", saved)))
+	ask[api.Quota](c, "quota", "newer", "--files", "9")
+	same(t, "the revocation", c.tries("key revoke "+leaked.AccessKey), "")
+	same(t, "the export", c.tries("export --to "+teams), "")
+	last := c.backUpTo(vault)
+	same(t, "the break after a mere restart", last.Break, "")
+
+	goBack()
+	after := c.backUpTo(vault)
+	same(t, "the break", after.Break, "the cluster has gone back to earlier disks")
+	same(t, "the export", c.tries("export --to "+teams), "")
+	next := c.successor()
+	for _, snapshot := range []string{last.Snapshot, first, after.Snapshot} {
+		ask[backup.Restored](next, "backup", "restore", snapshot, vault)
+	}
+	next.prints("import "+teams, "stays revoked")
+	same(t, "the restored keys", len(ask[api.Export](next, "export").Keys), 0)
+	must(t, next.user("s1").expect("designs", "changed", later))
+
+	c.backupFails("stopped at "+last.Snapshot, "prune", vault, "--keep", "0s")
+	missing := c.backupFails("the bucket is in use", "restore", last.Snapshot, vault)
+	must(t, u.delete("designs", "changed"))
+	ask[backup.Restored](c, "backup", "restore", last.Snapshot, vault, "--only", missing)
+	ask[backup.Restored](c, "backup", "restore", last.Snapshot, vault, "--teams")
+	must(t, errors.Join(u.expect("designs", "again", saved), u.expect("newer", "k", saved)))
+	same(t, "the lost bucket's quota", ask[api.Quota](c, "quota", "newer").MaxFiles, 9)
+}
+
+func TestABackupKeepsAllThatASalvageHasLost(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 6}), startVault(t)
+	must(t, errors.Join(c.user("s1").createBucket("designs"), c.user("s1").put("designs", "lost", []byte("saved"))))
+	before := c.backUpTo(vault).Snapshot
+	dead := c.owners("designs")
+	c.kill(dead...)
+	c.eventually(func() error {
+		if problem := c.tries("salvage --accept-data-loss " + strings.Join(dead, " ")); problem != "" {
+			return errors.New(problem)
+		}
+		return nil
+	})
+	after := c.backUpTo(vault)
+	same(t, "the files and the break", fmt.Sprint(after.Files, " ", after.Break), "0 the cluster has been salvaged")
+	c.backupFails("stopped at "+before, "prune", vault, "--keep", "0s")
+	ask[backup.Restored](c, "backup", "restore", before, vault, "--only", c.backupFails("in use", "restore", before, vault))
+	must(t, c.user(c.serversBut(dead...)[0]).expect("designs", "lost", []byte("saved")))
 }

@@ -117,20 +117,28 @@ func TestAnExportLeavesOutTheKeysThatEndedWithTheirSecret(t *testing.T) {
 	same(t, "imported keys", result.Keys, 1)
 }
 
-func TestAnExportDuringARestoreKeepsTheBackupsTeams(t *testing.T) {
+// The next cluster plays one that is being restored, or has gone back to before the teams.
+func TestAnExportKeepsEveryEarlierFileAndTheirRevocationsHold(t *testing.T) {
 	share(t)
 	c, file := startCluster(t, local.Options{Servers: 3}), filepath.Join(t.TempDir(), "teams.json")
 	must(t, c.user("s1").createBucket("designs"))
+	ask[api.Quota](c, "quota", "designs", "--files", "5")
+	ask[keyPair](c, "key", "create", "ink", "--write", "designs")
 	leaked := ask[keyPair](c, "key", "create", "leaked", "--write", "designs")
 	same(t, "the first export", c.tries("export --to "+file), "")
-	ask[keyPair](c, "key", "create", "ink", "--write", "designs")
 	same(t, "the revocation", c.tries("key revoke "+leaked.AccessKey), "")
-	same(t, "the export once every key has been replaced", c.tries("export --to "+file), "")
-
 	next := c.successor()
-	next.expectRefusal("export --to "+file, "none of its keys")
-	next.prints("import "+file, "1 buckets and 1 keys")
-	same(t, "the export after the import", next.tries("export --to "+file), "")
+	for _, exporter := range []*cluster{c, next, next} {
+		same(t, "a later export", exporter.tries("export --to "+file), "")
+	}
+
+	kept, err := filepath.Glob(file + ".*")
+	must(t, err)
+	same(t, "the earlier files", len(kept), 2)
+	next.prints("import "+kept[0], "stays revoked")
+	want := ask[api.Export](c, "export")
+	want.Revoked = nil
+	same(t, "the teams", ask[api.Export](next, "export"), want)
 }
 
 func TestAnImportBringsBackNothingThatWasRemoved(t *testing.T) {

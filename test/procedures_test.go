@@ -43,6 +43,21 @@ func (d *desk) use(c *cluster, key keyPair) {
 	d.env = append(d.env, "BATON_CLUSTER="+c.File)
 }
 
+// setUpBackup writes the files of the manual's set-up, given that of the vault's store.
+func (d *desk) setUpBackup(c *cluster) {
+	d.remote("reader", c.Endpoints()[0], ask[keyPair](c, "key", "create", "backup", "--read-all"))
+	vault := addVaultBucket(d.t, filepath.Join(d.dir, "vault.json"))
+	must(d.t, os.Link(vault, filepath.Join(d.dir, "pruner.json")))
+}
+
+// chooseNewest sets SNAPSHOT.
+func (d *desk) chooseNewest() {
+	out, err := exec.CommandContext(d.t.Context(), binary, "backup", "list", "--vault", filepath.Join(d.dir, "vault.json")).Output()
+	must(d.t, err)
+	lines := strings.Split(strings.TrimSpace(string(out)), "\n")
+	d.env = append(d.env, "SNAPSHOT="+strings.Fields(lines[len(lines)-1])[0])
+}
+
 // otherStore serves a directory as an S3 store that is not Baton. Each folder is a bucket.
 func (d *desk) otherStore(name, dir string) {
 	port, release, err := local.FreePorts(1)
@@ -97,12 +112,13 @@ func (u user) expectAll(t *testing.T, bucket string, files map[string][]byte) {
 	}
 }
 
+// The vault is rclone's, which would change the name of a key with two slashes.
 func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	share(t)
 	tree, files := writeTree(t)
 	source := t.TempDir()
 	must(t, os.Rename(tree, filepath.Join(source, "designs")))
-	c, vault, d := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), newDesk(t)
+	c, d := startCluster(t, local.Options{Servers: 3}), newDesk(t)
 	d.otherStore("old", source)
 	d.use(c, ask[keyPair](c, "key", "create", "mover", "--admin"))
 	d.follow("Move in")
@@ -117,8 +133,12 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	must(t, err)
 	ink := ask[keyPair](c, "key", "create", "ink", "--write", "designs")
 	ask[api.Quota](c, "quota", "designs", "--bytes", "1GiB")
-	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
-	d.use(c, ask[keyPair](c, "key", "create", "backup", "--read-all"))
+	files["img//logo"], files["img/logo"] = []byte("two slashes"), []byte("one slash")
+	must(t, root.put("designs", "img//logo", files["img//logo"]))
+	must(t, root.put("designs", "img/logo", files["img/logo"]))
+	d.otherStore("vault", t.TempDir())
+	d.setUpBackup(c)
+	d.follow("Back up")
 	// The same size, and no MD5 to tell it by.
 	const film = "films/final cut.mov"
 	files[film] = content(99, len(files[film]))
@@ -126,14 +146,18 @@ func TestMovingInBackingUpAndRestoring(t *testing.T) {
 	must(t, err)
 	must(t, root.complete(up))
 	must(t, root.delete("designs", "mistake"))
-	d.follow("Back up")
-	must(t, vault.user("s1").expect("designs", "mistake", nil))
+	d.follow("Use many machines")
+	d.chooseNewest()
+	d.run([]string{"baton backup prune --vault pruner.json --keep 0s"})
+	d.follow("Check the vault")
 
 	next := c.successor()
 	c.Stop()
 	d.use(next, keyPair{next.AccessKey, next.SecretKey})
-	d.follow("Restore")
+	d.follow("Restore a whole cluster")
 	team := next.as(ink).user("s2")
+	must(t, team.delete("designs", film))
+	d.follow("Restore some files")
 	files["mistake"] = nil
 	team.expectAll(t, "designs", files)
 	page, err := team.sdk.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("designs"), Key: new("page")})
@@ -161,7 +185,9 @@ func TestLosingTwoZones(t *testing.T) {
 	must(t, c.user("s1").complete(parts))
 	files["in parts"] = append(content(2, minPart), content(3, 300_000)...)
 	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
+	d.setUpBackup(c)
 	d.follow("Back up")
+	d.chooseNewest()
 	files["after the backup"] = []byte("a small file is in its record")
 	must(t, c.user("s1").put("designs", "after the backup", files["after the backup"]))
 	time.Sleep(time.Second) // for every blob to be due

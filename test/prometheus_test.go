@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
@@ -33,10 +34,19 @@ func TestPrometheusAlertsFireWhenTheyShould(t *testing.T) {
 	promtool(t, "", "test", "rules", "testdata/alerts_test.yml")
 }
 
-// startPrometheus scrapes the cluster, and returns a function that fails unless a query has results.
+// serveBackupMetrics makes a backup, plays node_exporter for its metrics, and returns that one's address.
+func (c *cluster) serveBackupMetrics() string {
+	dir := c.t.TempDir()
+	same(c.t, "the backup", c.tries("backup create "+startVault(c.t)+" --metrics "+filepath.Join(dir, "metrics")), "")
+	exporter := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	c.t.Cleanup(exporter.Close)
+	return exporter.Listener.Addr().String()
+}
+
+// startPrometheus scrapes the cluster and its backup, and returns a function that fails unless a query has results.
 func (c *cluster) startPrometheus() (answers func(query string) error) {
 	t, dir := c.t, c.t.TempDir()
-	var targets []string
+	targets := []string{fmt.Sprintf("%q", c.serveBackupMetrics())}
 	for _, p := range slices.Concat(c.Servers, c.Controls) {
 		targets = append(targets, fmt.Sprintf("%q", strings.TrimPrefix(p.Monitor, "http://")))
 	}
@@ -66,8 +76,8 @@ func (c *cluster) startPrometheus() (answers func(query string) error) {
 func TestPrometheusAnswersTheDashboardAndKnowsEveryDocumentedMetric(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})
-	defer c.startLoad().running.Stop()
 	answers := c.startPrometheus()
+	defer c.startLoad().running.Stop()
 	read := func(path string) string {
 		text, err := os.ReadFile(path)
 		must(t, err)

@@ -13,6 +13,7 @@ func quickTests() []string {
 		"TestMultipartCalls", "TestKeyCommands", "TestOneServersDomainHoldsOnAll", "TestSpecimensStillOpen", "TestRotIsNeverServed",
 		"TestOneCopyIsNeverEnough", "TestALostDiskDoesNotOutvoteTheLastCopy", "TestDrainedServersCanBeDestroyed",
 		"TestARestoreAndAMirrorOutOfBatonUndoNothing", "TestUpOutlivesAChildAndReopensItsCluster",
+		"TestABackupRestoresEveryFileAndTeamExactly",
 	}
 }
 

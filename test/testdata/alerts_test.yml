@@ -92,3 +92,16 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{}', value: 19}]
+
+  - name: the backup stops, and one shard's machine has an older file
+    interval: 1m
+    input_series:
+      - {series: 'baton_backup_last_good_timestamp_seconds{vault="v", instance="a"}', values: 0x3100}
+      - {series: 'baton_backup_last_good_timestamp_seconds{vault="v", instance="b"}', values: 7200x3100}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BatonBackupIsOld"})
+        eval_time: 49h
+        exp_samples: []
+      - expr: count(ALERTS{alertname="BatonBackupIsOld", alertstate="firing"})
+        eval_time: 51h
+        exp_samples: [{labels: '{}', value: 1}]

@@ -33,7 +33,7 @@ func backupMutants() []scriptedMutant {
 			" && !e.Unripe", ""),
 		of("unreadable-file-dropped", unreadable, "the snapshot: ", "walk.go", "if len(earlier) > 0 {", "if false {"),
 		of("unlisted-files-dropped", unreadable, "the snapshot: ", "walk.go", "return w.keepRest(ctx, last)", "return nil"),
-		of("large-file-unchecked", unreadable, "the failures: ", "copy.go", "tagger.etag() != e.ETag", "false"),
+		of("large-file-unchecked", unreadable, "the failures: ", "copy.go", "tagger.ETag() != e.ETag", "false"),
 		of("first-shard-ends-the-restore", "TestShardsShareUnequalBucketsEvenlyInAnyOrder", "refuses deletes", "fill.go",
 			"if !alone {", "if !alone && false {"),
 		of("audit-revives", "TestARestoreByAnAuditWritesOnlyWhatIsStillLost", "the files: ", "only.go",

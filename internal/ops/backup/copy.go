@@ -85,7 +85,7 @@ func (j *job) clusterFault(err error) error {
 func (f *fileCopy) saveBytes(ctx context.Context, e *entry, body io.Reader) error {
 	wholeMD5 := md5In(e.ETag)
 	vaultChecks := wholeMD5 != nil && e.Size <= chunkBytes
-	tagger := newETagger(e.Parts)
+	tagger := remote.NewETagger(e.Parts)
 	for left := e.Size; left > 0; left -= chunkBytes {
 		f.buffer.Grow(int(min(left, chunkBytes)))
 		data := f.buffer.AvailableBuffer()[:min(left, chunkBytes)]
@@ -94,7 +94,7 @@ func (f *fileCopy) saveBytes(ctx context.Context, e *entry, body io.Reader) erro
 		}
 		sum := wholeMD5
 		if !vaultChecks {
-			tagger.write(data)
+			_, _ = tagger.Write(data) // it never fails
 			sum = md5Of(data)
 		}
 		saved, err := f.saveChunk(ctx, len(e.Chunks), data, sum)
@@ -103,7 +103,7 @@ func (f *fileCopy) saveBytes(ctx context.Context, e *entry, body io.Reader) erro
 		}
 		e.Chunks = append(e.Chunks, saved)
 	}
-	if knowsParts := wholeMD5 != nil || e.Parts != nil; !vaultChecks && knowsParts && tagger.etag() != e.ETag {
+	if knowsParts := wholeMD5 != nil || e.Parts != nil; !vaultChecks && knowsParts && tagger.ETag() != e.ETag {
 		return errWrongBytes
 	}
 	return nil

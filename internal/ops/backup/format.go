@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -133,6 +134,14 @@ type entry struct {
 	// Parts has the sizes of a multipart file's parts, which give it the same ETag again.
 	Parts  []int64 `json:"parts,omitempty"`
 	Chunks []chunk `json:"chunks,omitempty"`
+}
+
+// md5In returns the MD5 that the ETag of a file which was sent whole is, and nil for any other ETag.
+func md5In(etag string) []byte {
+	if sum, err := hex.DecodeString(etag); err == nil && len(sum) == md5.Size {
+		return sum
+	}
+	return nil
 }
 
 func (e *entry) look() remote.Look {

@@ -76,7 +76,8 @@ func (r *restoration) restoreKey(ctx context.Context, w remote.Write, e *entry, 
 			"to get it, delete the file and list its key in --only")
 	case lost.Exists():
 		// The headers were not lost, and may be newer than the snapshot's.
-		w.IfETag, w.Header = lost.ETag, lost.Headers(remote.IsStored)
+		w.Header = lost.Headers(remote.IsStored)
+		w.IfETag, w.IfVersion = lost.ETag, lost.Header.Get(extension.VersionHeader)
 	case present.Exists():
 		r.leave(ctx, w.Bucket, e, present.Look)
 		return nil

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 
 	"baton.example/baton/internal/ops/remote"
 )
@@ -23,8 +22,6 @@ type stored struct {
 	bucket string
 	entry  *entry
 
-	// mu is for an attempt that goes on reading after it has failed.
-	mu     sync.Mutex
 	buffer *bytes.Buffer
 	loaded int // the chunk that data is, counted from 1
 	data   []byte
@@ -48,8 +45,6 @@ func (s *stored) chunk(i int) (_ []byte, err error) {
 
 // ReadAt is called within the file's size.
 func (s *stored) ReadAt(p []byte, offset int64) (n int, _ error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for n < len(p) {
 		at := offset + int64(n)
 		data, err := s.chunk(int(at / chunkBytes))
@@ -61,19 +56,11 @@ func (s *stored) ReadAt(p []byte, offset int64) (n int, _ error) {
 	return n, nil
 }
 
-// release returns once nothing can write to the buffer any more.
-func (s *stored) release() {
-	s.stop(nil)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.buffer = nil
-}
-
 // putBack writes an entry's bytes to the cluster, in the parts that give it the same ETag.
 func (v *Vault) putBack(ctx context.Context, to *remote.Store, w remote.Write, e *entry, buffer *bytes.Buffer) error {
 	s := &stored{vault: v, bucket: w.Bucket, entry: e, buffer: buffer}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
-	defer s.release()
+	defer s.stop(nil)
 	var err error
 	if len(e.Parts) > 0 || e.Size > largestPut {
 		err = s.putParts(to, w)

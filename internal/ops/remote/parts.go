@@ -2,10 +2,8 @@ package remote
 
 import (
 	"context"
-	"crypto/md5"
 	"encoding/hex"
 	"encoding/xml"
-	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -41,10 +39,10 @@ func (s *Store) PartSizes(ctx context.Context, bucket, key, etag string) (sizes 
 
 // ETag returns the ETag that S3 gives to a file of the parts that the store has received.
 func (u *Upload) ETag() string {
-	sums := md5.New()
+	var sums []byte
 	for _, part := range u.parts {
 		sum, _ := hex.DecodeString(strings.Trim(part.ETag, `"`)) // what is no MD5 gives an ETag that matches none
-		sums.Write(sum)
+		sums = append(sums, sum...)
 	}
-	return fmt.Sprintf("%x-%d", sums.Sum(nil), len(u.parts))
+	return ETagOfParts(sums)
 }

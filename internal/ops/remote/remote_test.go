@@ -147,3 +147,42 @@ func TestACompleteThatFailsAfterIts200IsAFailure(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestARefusalArrivesThoughTheStoreHasNotReadTheBody(t *testing.T) {
+	s := serve(t, func(_ int, w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	_, err := s.Put(t.Context(), Write{Bucket: "files", Key: "a"}, bytes.NewReader(make([]byte, 32<<20)), nil)
+	if StatusOf(err) != http.StatusForbidden {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAConnectionIsUsedAgainOnlyOnceItsAnswerHasBeenRead(t *testing.T) {
+	s := serve(t, func(_ int, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Caller", r.RemoteAddr)
+		fmt.Fprint(w, "body")
+	})
+	var callers []string
+	for _, read := range []int64{4, 3, 0} {
+		download, err := s.Get(t.Context(), Read{Bucket: "files", Key: "a"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.CopyN(io.Discard, download, read)
+		_ = download.Close()
+		callers = append(callers, download.Header.Get("Caller"))
+	}
+	if callers[0] != callers[1] || callers[1] == callers[2] {
+		t.Errorf("the calls came from %q", callers)
+	}
+}
+
+func TestACallEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	s := serve(t, func(_ int, _ http.ResponseWriter, r *http.Request) {
+		cancel()
+		<-r.Context().Done()
+	})
+	if _, err := s.Head(ctx, "files", "a"); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
