@@ -30,12 +30,12 @@ func creates(name string, shard Shard) command {
 	}
 }
 
-// createsWithout sees a cluster that lacks a file, so that its snapshot does not keep the file's object for another.
-func createsWithout(path, name string, shard Shard) command {
+// createsWithoutKept sees a cluster that lacks b/kept, so its snapshot does not keep that object for another run.
+func createsWithoutKept(name string, shard Shard) command {
 	return func(s *site, v *Vault) string {
 		other := *s
 		other.cluster = s.cluster.clone()
-		other.cluster.remove(path)
+		other.cluster.remove("b/kept")
 		return creates(name, shard)(&other, v)
 	}
 }
@@ -186,7 +186,7 @@ func racingSite(t *testing.T) *site {
 
 // While the first command is stopped, another snapshot is made, so the run's base expires.
 func TestARunAndAPruneAtEveryStep(t *testing.T) {
-	commands := []command{creates("run", Shard{}), prunes(0), createsWithout("b/kept", "other", Shard{})}
+	commands := []command{creates("run", Shard{}), prunes(0), createsWithoutKept("other", Shard{})}
 	// The other snapshot begins first, so the run is the newer one and stays.
 	slices.Reverse(commands)
 	racingSite(t).atEveryStepOf(2, 1, commands, turn{0, toTheEnd})
@@ -204,7 +204,7 @@ func TestARunThatBeginsInsideAPruneAndOutlastsIt(t *testing.T) {
 		return nil
 	}))
 	toPlan, toReceipt := slices.Index(calls, "PUT runs"), slices.Index(calls, "PUT ends")
-	commands := []command{createsWithout("b/kept", "other", Shard{}), prunes(0), creates("run", Shard{})}
+	commands := []command{createsWithoutKept("other", Shard{}), prunes(0), creates("run", Shard{})}
 	for i, more := 0, true; more; i++ {
 		turns := []turn{{2, toPlan}, {0, toTheEnd}, {1, i}, {2, toReceipt - toPlan}, {1, toTheEnd}}
 		more = i < s.race(commands, turns...)[1]
@@ -217,7 +217,7 @@ func TestARunAndItsAbandoningAtEveryStep(t *testing.T) {
 
 // While the first command is stopped, a second process finishes the same run.
 func TestASlowTwinOfARunAndAPruneAtEveryStep(t *testing.T) {
-	commands := []command{createsWithout("b/kept", "run", Shard{}), prunes(0), creates("run", Shard{})}
+	commands := []command{createsWithoutKept("run", Shard{}), prunes(0), creates("run", Shard{})}
 	s := racingSite(t)
 	s.atEveryStepOf(2, 1, commands, turn{0, toTheEnd})
 	// Now the slow one has begun first, so the quick one's head does not name its receipt.
@@ -244,9 +244,9 @@ func TestAPruneThatOthersOvertake(t *testing.T) {
 func TestManyCommandsInRandomTurns(t *testing.T) {
 	s := racingSite(t)
 	all := []command{
-		creates("", Shard{}), createsWithout("b/kept", "", Shard{}), createsWithout("b/kept", "other", Shard{}),
+		creates("", Shard{}), createsWithoutKept("", Shard{}), createsWithoutKept("other", Shard{}),
 		creates("run", Shard{0, 2}), creates("run", Shard{1, 2}),
-		createsWithout("b/kept", "run", Shard{0, 2}), createsWithout("b/kept", "run", Shard{1, 2}),
+		createsWithoutKept("run", Shard{0, 2}), createsWithoutKept("run", Shard{1, 2}),
 		prunes(0), prunes(0), prunes(time.Hour, "run"),
 	}
 	for seed := range uint64(*raceSeeds) {
