@@ -41,8 +41,6 @@ type Status struct {
 	Stopped  Stopped           `json:"stopped"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
-	// History answers the query's Since, unless the controller is of an older release.
-	History History `json:"history,omitzero"`
 	// UnknownHosts keep the format from rising: clients use them, and they are under none of the cluster's domains.
 	UnknownHosts []string `json:"unknown_hosts,omitempty"`
 	// Departed are the servers that Servers leaves out, since they hold nothing any more and have stopped.
@@ -59,12 +57,6 @@ type Status struct {
 	FloorBucket string        `json:"floor_bucket,omitempty"`
 	Erasing     Erasing       `json:"erasing"`
 	MassOutage  bool          `json:"mass_outage"` // so many servers are down that none is replaced
-}
-
-// History says where the cluster is in its history, and whether it may have gone back from an earlier point.
-type History struct {
-	Point    string `json:"point"`
-	WentBack bool   `json:"went_back,omitempty"`
 }
 
 // Health is what the controller knows of a server.
