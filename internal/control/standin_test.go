@@ -162,6 +162,23 @@ func TestAControllerThatHearsTooFewServersLendsNothing(t *testing.T) {
 	})
 }
 
+func TestAZoneWithMostOfTheServersGetsStandIns(t *testing.T) {
+	withCluster(t, 0, Options{}, func(c *cluster) {
+		for i, zone := range "aaaaabbcc" {
+			req := c.registration(config.ServerID(i+1), true)
+			req.Register.Boot.Zone = string(zone)
+			equal(c, "the answer to Register", c.call(req).Status, wire.OK)
+		}
+		time.Sleep(5 * time.Second)
+		c.create(50)
+		c.work(true)
+		c.kill(1, 2, 3, 4, 5)
+		c.awaitStandIns()
+		counts := c.routeCounts()
+		equal(c, "lent and exposed", [2]int{counts.Lent, counts.Exposed}, [2]int{50, 0})
+	})
+}
+
 func TestARouteWithNoQuorumGetsNoStandIn(t *testing.T) {
 	withFleet(t, 9, 1, func(f *fleet) {
 		f.kill(f.route().Last().Owners[:2]...)

@@ -38,7 +38,7 @@ func standInMutants() []scriptedMutant {
 			one(presence, " t.Heartbeats.overheardAt(s.ID),", "")},
 
 		{"stand-in-by-a-deaf-controller", "control", "TestAControllerThatHearsTooFewServersLendsNothing", "loans: got",
-			one(presence, "return lead > 0", "return lead >= 0")},
+			one(presence, "isUp) <= 0", "isUp) < 0")},
 		{"stand-in-for-every-flap", "control", "TestAFlappingServerSoonCausesNoWindows", "flaps have made",
 			one(presence, "2*f.holdDown", "f.holdDown")},
 		{"stand-in-without-a-quorum", "control", "TestARouteWithNoQuorumGetsNoStandIn", "windows: got",

@@ -55,7 +55,7 @@ func drawStandInProfile(w *world.World) profile {
 	p := drawPlainProfile(w).varied(w)
 	p.isDrill, p.prefilled, p.files, p.ahead = w.Chance(0.4), true, world.Pick(w, 2, 3, 5), 0
 	p.settings.StandInAfter = world.Pick(w, 100*ms, 100*ms, 0)
-	p.settings.ReplaceAfter = world.Pick(w, 3*time.Second, time.Hour, time.Hour)
+	p.settings.ReplaceAfter = world.Pick(w, time.Second, 3*time.Second, time.Hour)
 	p.length, p.long, p.faultGap = 15*time.Second, 8*time.Second, world.Pick(w, 2*time.Second, 5*time.Second)
 	p.faults = append(p.faults, crash, pause, partition)
 	if p.isDrill {
@@ -114,7 +114,7 @@ func (p *prober) secondFault(n *node) {
 	}
 	p.reach(secondServerReboots)
 	p.cutPower(n)
-	if p.Chance(0.3) {
+	if p.Chance(0.5) {
 		p.reach(secondDiskLost)
 		p.loseDisk(n)
 	}

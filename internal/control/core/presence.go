@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 )
 
@@ -52,7 +53,7 @@ func (f *flaps) noteSilence(downSince time.Duration) {
 // checkPresence judges every server's presence from the health that has just been judged.
 func (t *Term) checkPresence(health place.Healths, now time.Duration) {
 	// A controller that hears too few servers may be the one that is cut off, so that time is nobody's silence.
-	if !t.hearsMost(health) {
+	if t.isDeaf(health) {
 		t.deafAt = now
 	}
 	for s := range t.Config.Servers() {
@@ -72,18 +73,16 @@ func (t *Term) checkPresence(health place.Healths, now time.Duration) {
 	}
 }
 
-// hearsMost reports whether more servers are up than are missed. The config keeps those that have been replaced.
-func (t *Term) hearsMost(health place.Healths) bool {
-	lead := 0
+// isDeaf reports whether some route's server is down, and the controller does not hear most servers. Zones weigh the same
+// in that, so the loss of the largest one is no deafness.
+func (t *Term) isDeaf(health place.Healths) bool {
+	isUp := func(s *config.Server) bool { return health[s.ID] == place.Up }
 	for s := range t.Config.Servers() {
-		switch state := &t.Servers[s.ID]; {
-		case health[s.ID] == place.Up:
-			lead++
-		case len(state.Routes) > 0 || state.IsMember:
-			lead--
+		if !isUp(s) && len(t.Servers[s.ID].Routes) > 0 {
+			return config.Weigh(t.Config.Voters(), isUp) <= 0
 		}
 	}
-	return lead > 0
+	return false
 }
 
 // Presences returns each server's presence, by id.
