@@ -44,6 +44,7 @@ func (s *sim) acknowledged(k *key, bucket record.BucketID, v record.Ballot) {
 	if f := s.fact(record.Key{Bucket: bucket, Name: k.Name}); v.Above(f.acknowledged) {
 		f.acknowledged = v
 		s.checkKey(k)
+		s.checkWithinQuota()
 	}
 }
 

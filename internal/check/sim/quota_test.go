@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
@@ -99,7 +98,7 @@ func TestAFullBucketTakesNoWriteWhileItsCountIsSlow(t *testing.T) {
 	s.do(t, s.nodes[0], putOf("b", "only", 10))
 	n := s.nonOwners()[0]
 	slowUntil := s.Now().Add(5 * time.Second)
-	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Request.Measure != nil && s.Now().Before(slowUntil) }
+	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Request.Count != nil && s.Now().Before(slowUntil) }
 	if err := s.try(n, putOf("b", "more", 10)); !errors.Is(err, quota.ErrOverQuota) {
 		t.Errorf("a second file got the error %v", err)
 	}
@@ -114,7 +113,7 @@ func TestRacingOverwritesKeepToTheQuota(t *testing.T) {
 	s.do(t, quick, putOf("b", "a", size))
 	delays := map[string]time.Duration{shrinker.name: 30 * ms, replacer.name: 150 * ms}
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.Commit != nil && p.Reply == nil {
+		if commitsFile(p) && p.Reply == nil {
 			p.Delay += delays[p.From]
 		}
 	}
@@ -130,13 +129,13 @@ func TestRacingOverwritesKeepToTheQuota(t *testing.T) {
 	}
 }
 
-// Its claim lapses while its commit is on the way, and another write wants the room.
+// Its hold is settled while its commit is on the way, and another write wants the room.
 func TestAWriteThatStallsKeepsToTheQuota(t *testing.T) {
 	s := splitWithQuota(t, 0, 1, 0)
 	stalled, other := s.nonOwners()[0], s.nonOwners()[1]
 	sent := false
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.Commit != nil && p.Reply == nil && p.From == stalled.name {
+		if commitsFile(p) && p.Reply == nil && p.From == stalled.name {
 			p.Delay, sent = p.Delay+5*time.Second, true
 		}
 	}
@@ -158,7 +157,7 @@ func TestAWriteThatResumesTakesItsRoomAgain(t *testing.T) {
 		stalled, other := s.nonOwners()[0], s.nonOwners()[1]
 		sent, outcome := false, errors.New("stuck")
 		s.net.Meddle = func(p *world.Packet) {
-			if p.Request.Commit != nil && p.From == stalled.name {
+			if commitsFile(p) && p.From == stalled.name {
 				p.Reset, sent = true, true
 			}
 		}
@@ -184,7 +183,7 @@ func TestAWriteWhoseServerDiesKeepsToTheQuota(t *testing.T) {
 	dying, other, lone := s.nonOwners()[0], s.nonOwners()[1], s.node(s.config.Route(1).Last().Owners[0])
 	sent := false
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.Commit != nil && p.From == dying.name {
+		if commitsFile(p) && p.From == dying.name {
 			p.Lost, sent = p.To != lone.name, true
 		}
 		p.Lost = p.Lost || p.Request.Scan != nil
@@ -201,17 +200,17 @@ func TestAWriteWhoseServerDiesKeepsToTheQuota(t *testing.T) {
 	}
 }
 
-func TestAClaimOutlastsARestartOfItsKeepers(t *testing.T) {
+func TestAHoldOutlastsARestartOfItsKeepers(t *testing.T) {
 	s := splitWithQuota(t, 2, 1, 0)
 	s.Run(5 * time.Second)
 	keepers := s.config.RouteOf(record.Key{Bucket: 1}).Last().Owners
 	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return keepers.Has(n.id) })
 	slow, other, sent := others[0], others[1], false
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.Commit != nil && p.From == slow.name {
+		if commitsFile(p) && p.From == slow.name {
 			p.Reset, sent = true, true
 		}
-		p.Reset = p.Reset || sent && p.Request.Claim != nil && p.From == slow.name
+		p.Reset = p.Reset || sent && storesHolds(p) && p.From == slow.name
 	}
 	s.on(slow, func(c *session) { _ = putOf("b", "first", 10)(c) }) // either may be refused
 	s.awaitOrFail(t, "the commit", func() bool { return sent })
@@ -251,7 +250,7 @@ func TestSteadyReplacementsKeepOutNoFileThatFits(t *testing.T) {
 }
 
 // The file's own route stays where it is, so nothing refuses the record that is on its way.
-func TestAClaimOutlastsAHandoverOfItsKeepers(t *testing.T) {
+func TestAHoldOutlastsAHandoverOfItsKeepers(t *testing.T) {
 	s := splitWithQuota(t, 1, 1, 0)
 	keepers, name := s.config.RouteOf(record.Key{Bucket: 1}), "first"
 	for s.config.RouteOf(record.Key{Bucket: 1, Name: name}).ID == keepers.ID {
@@ -259,10 +258,10 @@ func TestAClaimOutlastsAHandoverOfItsKeepers(t *testing.T) {
 	}
 	stalled, other, sent, heldUntil := s.nodes[0], s.nodes[1], false, s.Now().Add(2500*ms)
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.Commit != nil && p.Reply == nil && p.From == stalled.name {
+		if commitsFile(p) && p.Reply == nil && p.From == stalled.name {
 			p.Delay, sent = p.Delay+2500*ms, true
 		}
-		p.Lost = sent && p.Request.Claim != nil && p.From == stalled.name && s.Now().Before(heldUntil)
+		p.Lost = sent && storesHolds(p) && p.From == stalled.name && s.Now().Before(heldUntil)
 	}
 	s.on(stalled, func(c *session) { _ = putOf("b", name, 10)(c) }) // either may be refused
 	s.awaitOrFail(t, "the commit", func() bool { return sent })
@@ -306,7 +305,7 @@ func TestASplitBucketIsCountedRightJustAfterARestart(t *testing.T) {
 	}
 }
 
-// Claims are kept in memory, and a keeper's 3 s of silence outlast only those whose records arrive in that time.
+// The keepers are the owners of the route that stores the holds. The file is on another.
 func TestAStalledRecordKeepsToTheQuotaThoughItsKeepersRestart(t *testing.T) {
 	s := splitWithQuota(t, 1, 1, 0)
 	keepers, name := s.config.RouteOf(record.Key{Bucket: 1}), "first"
@@ -316,7 +315,7 @@ func TestAStalledRecordKeepsToTheQuotaThoughItsKeepersRestart(t *testing.T) {
 	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return keepers.Last().Owners.Has(n.id) })
 	stalled, other, sent := others[0], others[1], false
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.Commit != nil && p.Reply == nil && p.From == stalled.name {
+		if commitsFile(p) && p.Reply == nil && p.From == stalled.name {
 			p.Delay, sent = p.Delay+8*time.Second, true
 		}
 	}
@@ -330,9 +329,7 @@ func TestAStalledRecordKeepsToTheQuotaThoughItsKeepersRestart(t *testing.T) {
 	s.Run(4 * time.Second)
 	_ = s.try(other, putOf("b", "second", 10))
 	s.Run(15 * time.Second)
-	var broken error
 	if u := s.usageThrough(t, other); u.Files > 1 {
-		broken = fmt.Errorf("a quota of one file holds %d", u.Files)
+		t.Errorf("a quota of one file holds %d", u.Files)
 	}
-	known.Bug(t, broken)
 }

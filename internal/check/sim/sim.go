@@ -49,10 +49,13 @@ type sim struct {
 	biases
 
 	// config is the ledger's latest, which no process need have seen yet.
-	config   *config.Config
-	configs  map[config.Version]*config.Config // all that it has held
-	keys     []*key
-	teams    []*team
+	config  *config.Config
+	configs map[config.Version]*config.Config // all that it has held
+	keys    []*key
+	teams   []*team
+
+	quotaWatch *quotaWatch // nil except in RunQuotas
+
 	orders   int // the commands on keys and quotas that have not returned
 	calls    []*call
 	uploads  []*multipart

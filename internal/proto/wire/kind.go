@@ -23,7 +23,9 @@ const (
 	KindLocate
 	KindMeasure
 	KindTally
-	KindClaim
+	KindCount
+	KindChanges
+	KindOldHold
 	KindCover
 	KindAskTime
 	KindAudit
@@ -79,7 +81,9 @@ var kinds = [kindCount]traits{
 	KindLocate:     {name: "Locate"},
 	KindMeasure:    {name: "Measure"},
 	KindTally:      {name: "Tally"},
-	KindClaim:      {name: "Claim"},
+	KindCount:      {name: "Count"},
+	KindChanges:    {name: "Changes"},
+	KindOldHold:    {name: "OldHold"},
 	KindCover:      {name: "Cover", bulk: true},
 	KindAskTime:    {name: "AskTime"},
 	KindAudit:      {name: "Audit", bulk: true},
@@ -156,12 +160,16 @@ func (r *Request) Kind() Kind {
 		return KindPing
 	case r.Locate != nil:
 		return KindLocate
+	case r.Count != nil: // it may come with a Measure, for a program of format 4
+		return KindCount
+	case r.Changes != nil:
+		return KindChanges
 	case r.Measure != nil:
 		return KindMeasure
 	case r.Tally != nil:
 		return KindTally
-	case r.Claim != nil:
-		return KindClaim
+	case r.OldHold != nil:
+		return KindOldHold
 	case r.Cover != nil:
 		return KindCover
 	case r.AskTime != nil:

@@ -5,83 +5,47 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Held Reach RouteCount Recent Intake BucketUsage Claim
+//msgp:vartuple Merged Weighed BucketUsage
 
-// Measure asks a server what it holds of some buckets. The reply has a Held for each that it can speak for.
-type Measure struct{ Buckets []record.BucketID }
+// Count asks a server what it holds of some routes. The reply has a verdict for each in Scan, and its Counts.
+type Count struct{ Routes []CountRoute }
 
-// Held is one server's part of a bucket.
-type Held struct {
-	Bucket record.BucketID
-	// Files and Bytes count its live records, which come from this Share of the bucket's hashes.
-	Files, Bytes int64
-	Share        float64
-	Routes       []Reach
-	Parts        int64 // of multipart uploads and files
-	// Counts has the routes of a split bucket that the server has counted one by one. They may be there when the rest is not.
-	Counts []RouteCount
-	// Counting says that the server is reading the bucket's records, and will have Counts when it is done.
-	Counting bool
-	// Recent has every route that the server holds, even one that it has yet to catch up with.
-	Recent []Recent
+// CountRoute is one route of a Count, with the names whose records are wanted.
+type CountRoute struct {
+	Under Under
+	Names []string
 }
 
-// Recent is what a server has lately taken of one route. All of it is in the server's counts.
-type Recent struct {
-	Route   config.RouteID
-	Fence   record.WindowNum
-	Intakes []Intake
-}
-
-// Intake is the commits that a server has taken under one window, with versions from one span of time.
-type Intake struct {
-	Window record.WindowNum
-	Span   uint64
-	// Digest is the sum of the commits' hashes.
-	Digest uint64
-	// The commits add at most this much. What they replace is not taken off.
-	Files, Bytes, Parts int64
-	// Old says that repair has had its time to spread them.
-	Old bool
-}
-
-// Same reports whether two servers' intakes are of the same commits.
-func (in Intake) Same(o Intake) bool {
-	o.Old = in.Old
-	return in == o
-}
-
-// Plus returns an intake of the commits of both.
-func (in Intake) Plus(o Intake) Intake {
-	in.Window, in.Digest = max(in.Window, o.Window), in.Digest+o.Digest
-	in.Files, in.Bytes, in.Parts = in.Files+o.Files, in.Bytes+o.Bytes, in.Parts+o.Parts
-	return in
-}
-
-// RouteCount is what a server holds of one route. Its window is zero if the server has yet to catch up after a restart.
+// RouteCount is what a server holds of one route at one instant.
 type RouteCount struct {
-	Reach               Reach
-	Files, Bytes, Parts int64
+	// Weight is the route's if Exact is set. Otherwise it comes from this Share of the bucket's hashes, and is no less.
+	Weight record.Weight
+	Exact  bool
+	Share  float64
+	// Grown rises by every rise in the exact Weight of a route of a split bucket.
+	Grown record.Weight
+	// Values has the record of each name that was asked for.
+	Values []Weighed
+	// Merged is how much of other servers' logs the count is sure to have.
+	Merged []Merged
+	// CatchingUp says that the server has not pulled the route since it started (rule 8).
+	CatchingUp bool
 }
 
-// Claim tells a server of the room that one write holds in a bucket. One for no room releases the claim with its ID.
-// The reply has the sum of the bucket's other claims in Claimed.
-type Claim struct {
-	Bucket                record.BucketID
-	ID                    uint64 // random
-	Files, Bytes, Records int64
-	// Name is the key that the write is for. Of the room, it frees so much again if the file that it replaces is still there.
-	Name                                 string
-	FreesFiles, FreesBytes, FreesRecords int64
+// Merged is a cursor in another server's log.
+type Merged struct {
+	Source config.ServerID
+	Log    record.Position
 }
 
-// Reach says that a server owns a window of a route, and has every record from before it.
-type Reach struct {
-	Route  config.RouteID
-	Window record.WindowNum
+// Weighed is what one record counts for. The Size of a file of parts is in its parts' Weight, and not in its own.
+type Weighed struct {
+	Ballot record.Ballot
+	Weight record.Weight
+	Size   int64
 }
 
-// Tally asks a server to measure buckets across their owners, in order of name. The reply has their Usage,
+// Tally asks a server to count buckets across their owners, in order of name. The reply has their Usage,
 // and More unless it reaches the last bucket.
 type Tally struct {
 	From  string
@@ -102,7 +66,7 @@ type Certainty uint8
 // The certainties.
 const (
 	Unknown   Certainty = iota // no owner answered
-	Estimated                  // some did not, or a handover is under way
+	Estimated                  // the count is not proven current, or a write is under way
 	Counted
 )
 

@@ -3,7 +3,6 @@
 package wire
 
 import (
-	"baton.example/baton/internal/proto/record"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -124,482 +123,33 @@ func (z Certainty) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
-	o, err = z.Bucket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	o = msgp.AppendUint64(o, z.ID)
-	o = msgp.AppendInt64(o, z.Files)
-	o = msgp.AppendInt64(o, z.Bytes)
-	o = msgp.AppendInt64(o, z.Records)
-	o = msgp.AppendString(o, z.Name)
-	o = msgp.AppendInt64(o, z.FreesFiles)
-	o = msgp.AppendInt64(o, z.FreesBytes)
-	o = msgp.AppendInt64(o, z.FreesRecords)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Bucket.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bucket")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Files")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Records, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Records")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Name, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Name")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.FreesFiles, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FreesFiles")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.FreesBytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FreesBytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.FreesRecords, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FreesRecords")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Claim) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
-	o, err = z.Bucket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Bucket")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Files)
-	o = msgp.AppendInt64(o, z.Bytes)
-	o = msgp.AppendFloat64(o, z.Share)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
-	for za0001 := range z.Routes {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Routes[za0001].Route.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Routes", za0001, "Route")
-			return
-		}
-		o, err = z.Routes[za0001].Window.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Routes", za0001, "Window")
-			return
-		}
-	}
-	o = msgp.AppendInt64(o, z.Parts)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
-	for za0002 := range z.Counts {
-		o, err = z.Counts[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Counts", za0002)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.Counting)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Recent)))
-	for za0003 := range z.Recent {
-		o, err = z.Recent[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Recent", za0003)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Bucket.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bucket")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Files")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Share, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Share")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Routes")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Routes) >= int(zb0002) {
-			z.Routes = (z.Routes)[:zb0002]
-		} else {
-			z.Routes = make([]Reach, zb0002)
-		}
-		for za0001 := range z.Routes {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Routes", za0001)
-				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Routes[za0001].Route.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Routes", za0001, "Route")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Routes[za0001].Window.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Routes", za0001, "Window")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Parts, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Parts")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Counts")
-			return
-		}
-		if zb0004 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Counts) >= int(zb0004) {
-			z.Counts = (z.Counts)[:zb0004]
-		} else {
-			z.Counts = make([]RouteCount, zb0004)
-		}
-		for za0002 := range z.Counts {
-			bts, err = z.Counts[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Counts", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Counting, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Counting")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Recent")
-			return
-		}
-		if zb0005 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Recent) >= int(zb0005) {
-			z.Recent = (z.Recent)[:zb0005]
-		} else {
-			z.Recent = make([]Recent, zb0005)
-		}
-		for za0003 := range z.Recent {
-			bts, err = z.Recent[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Recent", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Held) Msgsize() (s int) {
-	s = 1 + z.Bucket.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Routes {
-		s += 1 + z.Routes[za0001].Route.Msgsize() + z.Routes[za0001].Window.Msgsize()
-	}
-	s += msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Counts {
-		s += z.Counts[za0002].Msgsize()
-	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Recent {
-		s += z.Recent[za0003].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Intake) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o, err = z.Window.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Window")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Span)
-	o = msgp.AppendUint64(o, z.Digest)
-	o = msgp.AppendInt64(o, z.Files)
-	o = msgp.AppendInt64(o, z.Bytes)
-	o = msgp.AppendInt64(o, z.Parts)
-	o = msgp.AppendBool(o, z.Old)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Intake) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Window.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Window")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Span, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Span")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Digest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Files")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Parts, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Parts")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Old, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Old")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Intake) Msgsize() (s int) {
-	s = 1 + z.Window.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Measure) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Count) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
-	// string "Buckets"
-	o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
-	for za0001 := range z.Buckets {
-		o, err = z.Buckets[za0001].MarshalMsg(o)
+	// string "Routes"
+	o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+	for za0001 := range z.Routes {
+		// map header, size 2
+		// string "Under"
+		o = append(o, 0x82, 0xa5, 0x55, 0x6e, 0x64, 0x65, 0x72)
+		o, err = z.Routes[za0001].Under.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Buckets", za0001)
+			err = msgp.WrapError(err, "Routes", za0001, "Under")
 			return
+		}
+		// string "Names"
+		o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Routes[za0001].Names)))
+		for za0002 := range z.Routes[za0001].Names {
+			o = msgp.AppendString(o, z.Routes[za0001].Names[za0002])
 		}
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Measure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Count) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -620,26 +170,171 @@ func (z *Measure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Buckets":
+		case "Routes":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Buckets")
+				err = msgp.WrapError(err, "Routes")
 				return
 			}
 			if zb0002 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Buckets) >= int(zb0002) {
-				z.Buckets = (z.Buckets)[:zb0002]
+			if cap(z.Routes) >= int(zb0002) {
+				z.Routes = (z.Routes)[:zb0002]
 			} else {
-				z.Buckets = make([]record.BucketID, zb0002)
+				z.Routes = make([]CountRoute, zb0002)
 			}
-			for za0001 := range z.Buckets {
-				bts, err = z.Buckets[za0001].UnmarshalMsg(bts)
+			for za0001 := range z.Routes {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Buckets", za0001)
+					err = msgp.WrapError(err, "Routes", za0001)
+					return
+				}
+				if zb0003 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Routes", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Under":
+						bts, err = z.Routes[za0001].Under.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Routes", za0001, "Under")
+							return
+						}
+					case "Names":
+						var zb0004 uint32
+						zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Routes", za0001, "Names")
+							return
+						}
+						if zb0004 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Routes[za0001].Names) >= int(zb0004) {
+							z.Routes[za0001].Names = (z.Routes[za0001].Names)[:zb0004]
+						} else {
+							z.Routes[za0001].Names = make([]string, zb0004)
+						}
+						for za0002 := range z.Routes[za0001].Names {
+							z.Routes[za0001].Names[za0002], bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Routes", za0001, "Names", za0002)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Routes", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Count) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Routes {
+		s += 1 + 6 + z.Routes[za0001].Under.Msgsize() + 6 + msgp.ArrayHeaderSize
+		for za0002 := range z.Routes[za0001].Names {
+			s += msgp.StringPrefixSize + len(z.Routes[za0001].Names[za0002])
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CountRoute) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Under"
+	o = append(o, 0x82, 0xa5, 0x55, 0x6e, 0x64, 0x65, 0x72)
+	o, err = z.Under.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Under")
+		return
+	}
+	// string "Names"
+	o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		o = msgp.AppendString(o, z.Names[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CountRoute) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Under":
+			bts, err = z.Under.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Under")
+				return
+			}
+		case "Names":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Names) >= int(zb0002) {
+				z.Names = (z.Names)[:zb0002]
+			} else {
+				z.Names = make([]string, zb0002)
+			}
+			for za0001 := range z.Names {
+				z.Names[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Names", za0001)
 					return
 				}
 			}
@@ -656,34 +351,34 @@ func (z *Measure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Measure) Msgsize() (s int) {
-	s = 1 + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Buckets {
-		s += z.Buckets[za0001].Msgsize()
+func (z *CountRoute) Msgsize() (s int) {
+	s = 1 + 6 + z.Under.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Reach) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Merged) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Route.MarshalMsg(o)
+	o, err = z.Source.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Route")
+		err = msgp.WrapError(err, "Source")
 		return
 	}
-	o, err = z.Window.MarshalMsg(o)
+	o, err = z.Log.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Window")
+		err = msgp.WrapError(err, "Log")
 		return
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Reach) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Merged) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -691,17 +386,17 @@ func (z *Reach) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Route.UnmarshalMsg(bts)
+		bts, err = z.Source.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Route")
+			err = msgp.WrapError(err, "Source")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Window.UnmarshalMsg(bts)
+		bts, err = z.Log.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Window")
+			err = msgp.WrapError(err, "Log")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -720,199 +415,235 @@ func (z *Reach) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Reach) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Window.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Recent) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Route.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Route")
-		return
-	}
-	o, err = z.Fence.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Intakes)))
-	for za0001 := range z.Intakes {
-		o, err = z.Intakes[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Intakes", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Recent) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Route.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Route")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Fence.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Intakes")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Intakes) >= int(zb0002) {
-			z.Intakes = (z.Intakes)[:zb0002]
-		} else {
-			z.Intakes = make([]Intake, zb0002)
-		}
-		for za0001 := range z.Intakes {
-			bts, err = z.Intakes[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Intakes", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Recent) Msgsize() (s int) {
-	s = 1 + z.Route.Msgsize() + z.Fence.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Intakes {
-		s += z.Intakes[za0001].Msgsize()
-	}
+func (z *Merged) Msgsize() (s int) {
+	s = 1 + z.Source.Msgsize() + z.Log.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RouteCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Reach.Route.MarshalMsg(o)
+	// map header, size 7
+	// string "Weight"
+	o = append(o, 0x87, 0xa6, 0x57, 0x65, 0x69, 0x67, 0x68, 0x74)
+	o, err = z.Weight.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Reach", "Route")
+		err = msgp.WrapError(err, "Weight")
 		return
 	}
-	o, err = z.Reach.Window.MarshalMsg(o)
+	// string "Exact"
+	o = append(o, 0xa5, 0x45, 0x78, 0x61, 0x63, 0x74)
+	o = msgp.AppendBool(o, z.Exact)
+	// string "Share"
+	o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x65)
+	o = msgp.AppendFloat64(o, z.Share)
+	// string "Grown"
+	o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x77, 0x6e)
+	o, err = z.Grown.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Reach", "Window")
+		err = msgp.WrapError(err, "Grown")
 		return
 	}
-	o = msgp.AppendInt64(o, z.Files)
-	o = msgp.AppendInt64(o, z.Bytes)
-	o = msgp.AppendInt64(o, z.Parts)
+	// string "Values"
+	o = append(o, 0xa6, 0x56, 0x61, 0x6c, 0x75, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+	for za0001 := range z.Values {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Values[za0001].Ballot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Values", za0001, "Ballot")
+			return
+		}
+		o, err = z.Values[za0001].Weight.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Values", za0001, "Weight")
+			return
+		}
+		o = msgp.AppendInt64(o, z.Values[za0001].Size)
+	}
+	// string "Merged"
+	o = append(o, 0xa6, 0x4d, 0x65, 0x72, 0x67, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
+	for za0002 := range z.Merged {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Merged[za0002].Source.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Merged", za0002, "Source")
+			return
+		}
+		o, err = z.Merged[za0002].Log.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Merged", za0002, "Log")
+			return
+		}
+	}
+	// string "CatchingUp"
+	o = append(o, 0xaa, 0x43, 0x61, 0x74, 0x63, 0x68, 0x69, 0x6e, 0x67, 0x55, 0x70)
+	o = msgp.AppendBool(o, z.CatchingUp)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *RouteCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Reach")
+			err = msgp.WrapError(err)
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.Reach.Route.UnmarshalMsg(bts)
+		switch msgp.UnsafeString(field) {
+		case "Weight":
+			bts, err = z.Weight.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Reach", "Route")
+				err = msgp.WrapError(err, "Weight")
 				return
 			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Reach.Window.UnmarshalMsg(bts)
+		case "Exact":
+			z.Exact, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Reach", "Window")
+				err = msgp.WrapError(err, "Exact")
 				return
 			}
-			if zb0002--; zb0002 == 0 {
-				break
+		case "Share":
+			z.Share, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Share")
+				return
 			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
+		case "Grown":
+			bts, err = z.Grown.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grown")
+				return
+			}
+		case "Values":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Values")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Values) >= int(zb0002) {
+				z.Values = (z.Values)[:zb0002]
+			} else {
+				z.Values = make([]Weighed, zb0002)
+			}
+			for za0001 := range z.Values {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err)
+					err = msgp.WrapError(err, "Values", za0001)
 					return
 				}
+				for zb0003 > 0 {
+					bts, err = z.Values[za0001].Ballot.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Values", za0001, "Ballot")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Values[za0001].Weight.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Values", za0001, "Weight")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					z.Values[za0001].Size, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Values", za0001, "Size")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
 			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Files, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Files")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Parts, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Parts")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
+		case "Merged":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Merged")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Merged) >= int(zb0004) {
+				z.Merged = (z.Merged)[:zb0004]
+			} else {
+				z.Merged = make([]Merged, zb0004)
+			}
+			for za0002 := range z.Merged {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Merged", za0002)
+					return
+				}
+				for zb0005 > 0 {
+					bts, err = z.Merged[za0002].Source.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Merged", za0002, "Source")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					bts, err = z.Merged[za0002].Log.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Merged", za0002, "Log")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "CatchingUp":
+			z.CatchingUp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatchingUp")
+				return
+			}
+		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -926,7 +657,15 @@ func (z *RouteCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RouteCount) Msgsize() (s int) {
-	s = 1 + 1 + z.Reach.Route.Msgsize() + z.Reach.Window.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + 7 + z.Weight.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.Float64Size + 6 + z.Grown.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Values {
+		s += 1 + z.Values[za0001].Ballot.Msgsize() + z.Values[za0001].Weight.Msgsize() + msgp.Int64Size
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Merged {
+		s += 1 + z.Merged[za0002].Source.Msgsize() + z.Merged[za0002].Log.Msgsize()
+	}
+	s += 11 + msgp.BoolSize
 	return
 }
 
@@ -992,5 +731,75 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Tally) Msgsize() (s int) {
 	s = 1 + 5 + msgp.StringPrefixSize + len(z.From) + 6 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Weighed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	o, err = z.Weight.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Weight")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Size)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Weighed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Weight.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Weight")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Weighed) Msgsize() (s int) {
+	s = 1 + z.Ballot.Msgsize() + z.Weight.Msgsize() + msgp.Int64Size
 	return
 }

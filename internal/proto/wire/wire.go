@@ -77,7 +77,9 @@ type Request struct {
 	Locate   *Locate   `msg:",omitempty"`
 	Measure  *Measure  `msg:",omitempty"`
 	Tally    *Tally    `msg:",omitempty"`
-	Claim    *Claim    `msg:",omitempty"`
+	Count    *Count    `msg:",omitempty"`
+	Changes  *Scan     `msg:",omitempty"` // a Scan for a count, which merges nothing
+	OldHold  *OldHold  `msg:"Claim,omitempty"`
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
 	Audit    *Audit    `msg:",omitempty"`
@@ -159,15 +161,18 @@ type Reply struct {
 	Version  config.Version   `msg:",omitempty"`
 	Changed  record.Seq       `msg:",omitempty"`
 
-	Scan    *ScanReply       `msg:",omitempty"`
-	List    *ListReply       `msg:",omitempty"`
-	Watch   *WatchReply      `msg:",omitempty"`
-	Witness *Sender          `msg:",omitempty"`
-	Report  *ReportReply     `msg:",omitempty"`
-	Locate  *LocateReply     `msg:",omitempty"`
-	Held    []Held           `msg:",omitempty"`
-	Usage   []BucketUsage    `msg:",omitempty"`
-	Claimed *Claim           `msg:",omitempty"`
+	Scan    *ScanReply    `msg:",omitempty"`
+	List    *ListReply    `msg:",omitempty"`
+	Watch   *WatchReply   `msg:",omitempty"`
+	Witness *Sender       `msg:",omitempty"`
+	Report  *ReportReply  `msg:",omitempty"`
+	Locate  *LocateReply  `msg:",omitempty"`
+	Held    []Held        `msg:",omitempty"`
+	Usage   []BucketUsage `msg:",omitempty"`
+	Counts  []RouteCount  `msg:",omitempty"`
+
+	OldHolds *OldHold `msg:"Claimed,omitempty"`
+
 	Inspect *InspectReply    `msg:",omitempty"`
 	Cover   *CoverReply      `msg:",omitempty"`
 	Time    *ClusterTime     `msg:",omitempty"` // answers AskTime, Report and Latest

@@ -18,8 +18,8 @@ const (
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -89,61 +89,65 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Claimed == nil {
+	if z.Counts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Inspect == nil {
+	if z.OldHolds == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Cover == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Time == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Cluster.IsZero() {
+	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Arrivals == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Key == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Has == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Codes == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Shown == nil {
+	if z.Codes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Lags == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Presence == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Audit == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Disk == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -352,19 +356,31 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "Claimed"
-			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
-			if z.Claimed == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.Claimed.MarshalMsg(o)
+			// string "Counts"
+			o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
+			for za0005 := range z.Counts {
+				o, err = z.Counts[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Claimed")
+					err = msgp.WrapError(err, "Counts", za0005)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Claimed"
+			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
+			if z.OldHolds == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.OldHolds.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "OldHolds")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -377,7 +393,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -387,12 +403,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Routes"
 				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Cover.Routes)))
-				for za0005 := range z.Cover.Routes {
-					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0005]))
+				for za0006 := range z.Cover.Routes {
+					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0006]))
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -411,7 +427,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -420,7 +436,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -433,7 +449,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -446,69 +462,69 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
-			for za0006 := range z.Has {
-				o = msgp.AppendBool(o, z.Has[za0006])
+			for za0007 := range z.Has {
+				o = msgp.AppendBool(o, z.Has[za0007])
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
-			for za0007 := range z.Codes {
+			for za0008 := range z.Codes {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.Codes[za0007].Group.MarshalMsg(o)
+				o, err = z.Codes[za0008].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0007, "Group")
+					err = msgp.WrapError(err, "Codes", za0008, "Group")
 					return
 				}
 				// string "Code"
 				o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
-				o, err = z.Codes[za0007].Code.MarshalMsg(o)
+				o, err = z.Codes[za0008].Code.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0007, "Code")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
-			// string "Shown"
-			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
-			for za0008 := range z.Shown {
-				o, err = z.Shown[za0008].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Shown", za0008)
+					err = msgp.WrapError(err, "Codes", za0008, "Code")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
-			// string "Lags"
-			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0009 := range z.Lags {
-				o, err = z.Lags[za0009].MarshalMsg(o)
+			// string "Shown"
+			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
+			for za0009 := range z.Shown {
+				o, err = z.Shown[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0009)
+					err = msgp.WrapError(err, "Shown", za0009)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
-			// string "Presence"
-			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
-			for za0010 := range z.Presence {
-				o = msgp.AppendUint8(o, uint8(z.Presence[za0010]))
+			// string "Lags"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
+			for za0010 := range z.Lags {
+				o, err = z.Lags[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0010)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+			// string "Presence"
+			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
+			for za0011 := range z.Presence {
+				o = msgp.AppendUint8(o, uint8(z.Presence[za0011]))
+			}
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -521,7 +537,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -901,20 +917,43 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Counts":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts")
+				return
+			}
+			if zb0010 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Counts) >= int(zb0010) {
+				z.Counts = (z.Counts)[:zb0010]
+			} else {
+				z.Counts = make([]RouteCount, zb0010)
+			}
+			for za0005 := range z.Counts {
+				bts, err = z.Counts[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Counts", za0005)
+					return
+				}
+			}
 		case "Claimed":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
 					return
 				}
-				z.Claimed = nil
+				z.OldHolds = nil
 			} else {
-				if z.Claimed == nil {
-					z.Claimed = new(Claim)
+				if z.OldHolds == nil {
+					z.OldHolds = new(OldHold)
 				}
-				bts, err = z.Claimed.UnmarshalMsg(bts)
+				bts, err = z.OldHolds.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claimed")
+					err = msgp.WrapError(err, "OldHolds")
 					return
 				}
 			}
@@ -946,18 +985,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cover == nil {
 					z.Cover = new(CoverReply)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cover")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cover")
@@ -965,30 +1004,30 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Routes":
-						var zb0011 uint32
-						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0012 uint32
+						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Cover", "Routes")
 							return
 						}
-						if zb0011 > zf88ce922limitArrays {
+						if zb0012 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Cover.Routes) >= int(zb0011) {
-							z.Cover.Routes = (z.Cover.Routes)[:zb0011]
+						if cap(z.Cover.Routes) >= int(zb0012) {
+							z.Cover.Routes = (z.Cover.Routes)[:zb0012]
 						} else {
-							z.Cover.Routes = make([]Coverage, zb0011)
+							z.Cover.Routes = make([]Coverage, zb0012)
 						}
-						for za0005 := range z.Cover.Routes {
+						for za0006 := range z.Cover.Routes {
 							{
-								var zb0012 uint8
-								zb0012, bts, err = msgp.ReadUint8Bytes(bts)
+								var zb0013 uint8
+								zb0013, bts, err = msgp.ReadUint8Bytes(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "Cover", "Routes", za0005)
+									err = msgp.WrapError(err, "Cover", "Routes", za0006)
 									return
 								}
-								z.Cover.Routes[za0005] = Coverage(zb0012)
+								z.Cover.Routes[za0006] = Coverage(zb0013)
 							}
 						}
 					default:
@@ -1011,18 +1050,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Time == nil {
 					z.Time = new(ClusterTime)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Time")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0014 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Time")
@@ -1091,155 +1130,155 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Has":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Has")
-				return
-			}
-			if zb0014 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Has) >= int(zb0014) {
-				z.Has = (z.Has)[:zb0014]
-			} else {
-				z.Has = make([]bool, zb0014)
-			}
-			for za0006 := range z.Has {
-				z.Has[za0006], bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Has", za0006)
-					return
-				}
-			}
-		case "Codes":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Codes")
+				err = msgp.WrapError(err, "Has")
 				return
 			}
 			if zb0015 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Codes) >= int(zb0015) {
-				z.Codes = (z.Codes)[:zb0015]
+			if cap(z.Has) >= int(zb0015) {
+				z.Has = (z.Has)[:zb0015]
 			} else {
-				z.Codes = make([]GroupCode, zb0015)
+				z.Has = make([]bool, zb0015)
 			}
-			for za0007 := range z.Codes {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Has {
+				z.Has[za0007], bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0007)
+					err = msgp.WrapError(err, "Has", za0007)
 					return
 				}
-				if zb0016 > zf88ce922limitMaps {
+			}
+		case "Codes":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Codes")
+				return
+			}
+			if zb0016 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Codes) >= int(zb0016) {
+				z.Codes = (z.Codes)[:zb0016]
+			} else {
+				z.Codes = make([]GroupCode, zb0016)
+			}
+			for za0008 := range z.Codes {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Codes", za0008)
+					return
+				}
+				if zb0017 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Codes", za0007)
+						err = msgp.WrapError(err, "Codes", za0008)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.Codes[za0007].Group.UnmarshalMsg(bts)
+						bts, err = z.Codes[za0008].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0007, "Group")
+							err = msgp.WrapError(err, "Codes", za0008, "Group")
 							return
 						}
 					case "Code":
-						bts, err = z.Codes[za0007].Code.UnmarshalMsg(bts)
+						bts, err = z.Codes[za0008].Code.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0007, "Code")
+							err = msgp.WrapError(err, "Codes", za0008, "Code")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0007)
+							err = msgp.WrapError(err, "Codes", za0008)
 							return
 						}
 					}
 				}
 			}
 		case "Shown":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shown")
-				return
-			}
-			if zb0017 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Shown) >= int(zb0017) {
-				z.Shown = (z.Shown)[:zb0017]
-			} else {
-				z.Shown = make([]record.PieceKinds, zb0017)
-			}
-			for za0008 := range z.Shown {
-				bts, err = z.Shown[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Shown", za0008)
-					return
-				}
-			}
-		case "Lags":
 			var zb0018 uint32
 			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lags")
+				err = msgp.WrapError(err, "Shown")
 				return
 			}
 			if zb0018 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lags) >= int(zb0018) {
-				z.Lags = (z.Lags)[:zb0018]
+			if cap(z.Shown) >= int(zb0018) {
+				z.Shown = (z.Shown)[:zb0018]
 			} else {
-				z.Lags = make([]GroupLag, zb0018)
+				z.Shown = make([]record.PieceKinds, zb0018)
 			}
-			for za0009 := range z.Lags {
-				bts, err = z.Lags[za0009].UnmarshalMsg(bts)
+			for za0009 := range z.Shown {
+				bts, err = z.Shown[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0009)
+					err = msgp.WrapError(err, "Shown", za0009)
 					return
 				}
 			}
-		case "Presence":
+		case "Lags":
 			var zb0019 uint32
 			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Presence")
+				err = msgp.WrapError(err, "Lags")
 				return
 			}
 			if zb0019 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Presence) >= int(zb0019) {
-				z.Presence = (z.Presence)[:zb0019]
+			if cap(z.Lags) >= int(zb0019) {
+				z.Lags = (z.Lags)[:zb0019]
 			} else {
-				z.Presence = make([]Presence, zb0019)
+				z.Lags = make([]GroupLag, zb0019)
 			}
-			for za0010 := range z.Presence {
+			for za0010 := range z.Lags {
+				bts, err = z.Lags[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0010)
+					return
+				}
+			}
+		case "Presence":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Presence")
+				return
+			}
+			if zb0020 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Presence) >= int(zb0020) {
+				z.Presence = (z.Presence)[:zb0020]
+			} else {
+				z.Presence = make([]Presence, zb0020)
+			}
+			for za0011 := range z.Presence {
 				{
-					var zb0020 uint8
-					zb0020, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0021 uint8
+					zb0021, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Presence", za0010)
+						err = msgp.WrapError(err, "Presence", za0011)
 						return
 					}
-					z.Presence[za0010] = Presence(zb0020)
+					z.Presence[za0011] = Presence(zb0021)
 				}
 			}
 		case "Audit":
@@ -1342,11 +1381,15 @@ func (z *Reply) Msgsize() (s int) {
 	for za0004 := range z.Usage {
 		s += z.Usage[za0004].Msgsize()
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0005 := range z.Counts {
+		s += z.Counts[za0005].Msgsize()
+	}
 	s += 8
-	if z.Claimed == nil {
+	if z.OldHolds == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Claimed.Msgsize()
+		s += z.OldHolds.Msgsize()
 	}
 	s += 8
 	if z.Inspect == nil {
@@ -1379,16 +1422,16 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Key.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize
-	for za0007 := range z.Codes {
-		s += 1 + 6 + z.Codes[za0007].Group.Msgsize() + 5 + z.Codes[za0007].Code.Msgsize()
+	for za0008 := range z.Codes {
+		s += 1 + 6 + z.Codes[za0008].Group.Msgsize() + 5 + z.Codes[za0008].Code.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0008 := range z.Shown {
-		s += z.Shown[za0008].Msgsize()
+	for za0009 := range z.Shown {
+		s += z.Shown[za0009].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0009 := range z.Lags {
-		s += z.Lags[za0009].Msgsize()
+	for za0010 := range z.Lags {
+		s += z.Lags[za0010].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + 6
 	if z.Audit == nil {
@@ -1409,8 +1452,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(43)
-	var zb0001Mask uint64 /* 43 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -1464,117 +1507,125 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Claim == nil {
+	if z.Count == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Cover == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.AskTime == nil {
+	if z.OldHold == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Audit == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Inspect == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Downloads == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Notes == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Compare == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.FetchPiece == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Arrived == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.HasPieces == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.CatchUp == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Census == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Mend == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Retire == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Show == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.PutShard == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Coded == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.ShardRoom == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.FetchOld == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.DropOld == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Watch == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Witness == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Register == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Report == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Bucket == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Latest == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Admin == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1803,19 +1854,60 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "Claim"
-			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
-			if z.Claim == nil {
+			// string "Count"
+			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+			if z.Count == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.Claim.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Claim")
-					return
+				// map header, size 1
+				// string "Routes"
+				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Count.Routes)))
+				for za0003 := range z.Count.Routes {
+					// map header, size 2
+					// string "Under"
+					o = append(o, 0x82, 0xa5, 0x55, 0x6e, 0x64, 0x65, 0x72)
+					o, err = z.Count.Routes[za0003].Under.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Count", "Routes", za0003, "Under")
+						return
+					}
+					// string "Names"
+					o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+					o = msgp.AppendArrayHeader(o, uint32(len(z.Count.Routes[za0003].Names)))
+					for za0004 := range z.Count.Routes[za0003].Names {
+						o = msgp.AppendString(o, z.Count.Routes[za0003].Names[za0004])
+					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Changes"
+			o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+			if z.Changes == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Changes.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Claim"
+			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
+			if z.OldHold == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.OldHold.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "OldHold")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -1828,7 +1920,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "AskTime"
 			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
 			if z.AskTime == nil {
@@ -1839,7 +1931,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -1852,7 +1944,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -1865,7 +1957,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -1878,7 +1970,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -1888,16 +1980,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Adopt"
 				o = append(o, 0x81, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Notes.Adopt)))
-				for za0003 := range z.Notes.Adopt {
-					o, err = z.Notes.Adopt[za0003].MarshalMsg(o)
+				for za0005 := range z.Notes.Adopt {
+					o, err = z.Notes.Adopt[za0005].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Notes", "Adopt", za0003)
+						err = msgp.WrapError(err, "Notes", "Adopt", za0005)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -1927,7 +2019,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -1950,7 +2042,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -1960,16 +2052,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Groups"
 				o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Arrived.Groups)))
-				for za0004 := range z.Arrived.Groups {
-					o, err = z.Arrived.Groups[za0004].MarshalMsg(o)
+				for za0006 := range z.Arrived.Groups {
+					o, err = z.Arrived.Groups[za0006].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Arrived", "Groups", za0004)
+						err = msgp.WrapError(err, "Arrived", "Groups", za0006)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -1979,16 +2071,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.HasPieces.Blobs)))
-				for za0005 := range z.HasPieces.Blobs {
-					o, err = z.HasPieces.Blobs[za0005].MarshalMsg(o)
+				for za0007 := range z.HasPieces.Blobs {
+					o, err = z.HasPieces.Blobs[za0007].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "HasPieces", "Blobs", za0005)
+						err = msgp.WrapError(err, "HasPieces", "Blobs", za0007)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2001,7 +2093,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2014,7 +2106,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2024,16 +2116,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Mend.Blobs)))
-				for za0006 := range z.Mend.Blobs {
-					o, err = z.Mend.Blobs[za0006].MarshalMsg(o)
+				for za0008 := range z.Mend.Blobs {
+					o, err = z.Mend.Blobs[za0008].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Mend", "Blobs", za0006)
+						err = msgp.WrapError(err, "Mend", "Blobs", za0008)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2051,7 +2143,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2064,7 +2156,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2077,7 +2169,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2090,7 +2182,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2109,7 +2201,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2122,7 +2214,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2138,7 +2230,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2151,7 +2243,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2167,7 +2259,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2190,7 +2282,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2203,7 +2295,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2216,7 +2308,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2227,7 +2319,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2716,20 +2808,148 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Count":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Count = nil
+			} else {
+				if z.Count == nil {
+					z.Count = new(Count)
+				}
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Count")
+					return
+				}
+				if zb0010 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0010 > 0 {
+					zb0010--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Count")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Routes":
+						var zb0011 uint32
+						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Count", "Routes")
+							return
+						}
+						if zb0011 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.Count.Routes) >= int(zb0011) {
+							z.Count.Routes = (z.Count.Routes)[:zb0011]
+						} else {
+							z.Count.Routes = make([]CountRoute, zb0011)
+						}
+						for za0003 := range z.Count.Routes {
+							var zb0012 uint32
+							zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Count", "Routes", za0003)
+								return
+							}
+							if zb0012 > zf88ce922limitMaps {
+								err = msgp.ErrLimitExceeded
+								return
+							}
+							for zb0012 > 0 {
+								zb0012--
+								field, bts, err = msgp.ReadMapKeyZC(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Count", "Routes", za0003)
+									return
+								}
+								switch msgp.UnsafeString(field) {
+								case "Under":
+									bts, err = z.Count.Routes[za0003].Under.UnmarshalMsg(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Count", "Routes", za0003, "Under")
+										return
+									}
+								case "Names":
+									var zb0013 uint32
+									zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Count", "Routes", za0003, "Names")
+										return
+									}
+									if zb0013 > zf88ce922limitArrays {
+										err = msgp.ErrLimitExceeded
+										return
+									}
+									if cap(z.Count.Routes[za0003].Names) >= int(zb0013) {
+										z.Count.Routes[za0003].Names = (z.Count.Routes[za0003].Names)[:zb0013]
+									} else {
+										z.Count.Routes[za0003].Names = make([]string, zb0013)
+									}
+									for za0004 := range z.Count.Routes[za0003].Names {
+										z.Count.Routes[za0003].Names[za0004], bts, err = msgp.ReadStringBytes(bts)
+										if err != nil {
+											err = msgp.WrapError(err, "Count", "Routes", za0003, "Names", za0004)
+											return
+										}
+									}
+								default:
+									bts, err = msgp.Skip(bts)
+									if err != nil {
+										err = msgp.WrapError(err, "Count", "Routes", za0003)
+										return
+									}
+								}
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Count")
+							return
+						}
+					}
+				}
+			}
+		case "Changes":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Changes = nil
+			} else {
+				if z.Changes == nil {
+					z.Changes = new(Scan)
+				}
+				bts, err = z.Changes.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Changes")
+					return
+				}
+			}
 		case "Claim":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
 					return
 				}
-				z.Claim = nil
+				z.OldHold = nil
 			} else {
-				if z.Claim == nil {
-					z.Claim = new(Claim)
+				if z.OldHold == nil {
+					z.OldHold = new(OldHold)
 				}
-				bts, err = z.Claim.UnmarshalMsg(bts)
+				bts, err = z.OldHold.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claim")
+					err = msgp.WrapError(err, "OldHold")
 					return
 				}
 			}
@@ -2761,18 +2981,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AskTime == nil {
 					z.AskTime = new(AskTime)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AskTime")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0014 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AskTime")
@@ -2850,18 +3070,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Notes == nil {
 					z.Notes = new(Notes)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Notes")
 					return
 				}
-				if zb0011 > zf88ce922limitMaps {
+				if zb0015 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Notes")
@@ -2869,25 +3089,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Adopt":
-						var zb0012 uint32
-						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0016 uint32
+						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Notes", "Adopt")
 							return
 						}
-						if zb0012 > zf88ce922limitArrays {
+						if zb0016 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Notes.Adopt) >= int(zb0012) {
-							z.Notes.Adopt = (z.Notes.Adopt)[:zb0012]
+						if cap(z.Notes.Adopt) >= int(zb0016) {
+							z.Notes.Adopt = (z.Notes.Adopt)[:zb0016]
 						} else {
-							z.Notes.Adopt = make([]record.Note, zb0012)
+							z.Notes.Adopt = make([]record.Note, zb0016)
 						}
-						for za0003 := range z.Notes.Adopt {
-							bts, err = z.Notes.Adopt[za0003].UnmarshalMsg(bts)
+						for za0005 := range z.Notes.Adopt {
+							bts, err = z.Notes.Adopt[za0005].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Notes", "Adopt", za0003)
+								err = msgp.WrapError(err, "Notes", "Adopt", za0005)
 								return
 							}
 						}
@@ -2911,18 +3131,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Compare == nil {
 					z.Compare = new(Compare)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Compare")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0017 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Compare")
@@ -2967,18 +3187,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FetchPiece == nil {
 					z.FetchPiece = new(FetchPiece)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FetchPiece")
 					return
 				}
-				if zb0014 > zf88ce922limitMaps {
+				if zb0018 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FetchPiece")
@@ -3017,18 +3237,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Arrived == nil {
 					z.Arrived = new(Arrived)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Arrived")
 					return
 				}
-				if zb0015 > zf88ce922limitMaps {
+				if zb0019 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Arrived")
@@ -3036,25 +3256,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Groups":
-						var zb0016 uint32
-						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0020 uint32
+						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Arrived", "Groups")
 							return
 						}
-						if zb0016 > zf88ce922limitArrays {
+						if zb0020 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Arrived.Groups) >= int(zb0016) {
-							z.Arrived.Groups = (z.Arrived.Groups)[:zb0016]
+						if cap(z.Arrived.Groups) >= int(zb0020) {
+							z.Arrived.Groups = (z.Arrived.Groups)[:zb0020]
 						} else {
-							z.Arrived.Groups = make([]record.GroupID, zb0016)
+							z.Arrived.Groups = make([]record.GroupID, zb0020)
 						}
-						for za0004 := range z.Arrived.Groups {
-							bts, err = z.Arrived.Groups[za0004].UnmarshalMsg(bts)
+						for za0006 := range z.Arrived.Groups {
+							bts, err = z.Arrived.Groups[za0006].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Arrived", "Groups", za0004)
+								err = msgp.WrapError(err, "Arrived", "Groups", za0006)
 								return
 							}
 						}
@@ -3078,18 +3298,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.HasPieces == nil {
 					z.HasPieces = new(HasPieces)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HasPieces")
 					return
 				}
-				if zb0017 > zf88ce922limitMaps {
+				if zb0021 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HasPieces")
@@ -3097,25 +3317,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0018 uint32
-						zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0022 uint32
+						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "HasPieces", "Blobs")
 							return
 						}
-						if zb0018 > zf88ce922limitArrays {
+						if zb0022 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.HasPieces.Blobs) >= int(zb0018) {
-							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0018]
+						if cap(z.HasPieces.Blobs) >= int(zb0022) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0022]
 						} else {
-							z.HasPieces.Blobs = make([]record.BlobID, zb0018)
+							z.HasPieces.Blobs = make([]record.BlobID, zb0022)
 						}
-						for za0005 := range z.HasPieces.Blobs {
-							bts, err = z.HasPieces.Blobs[za0005].UnmarshalMsg(bts)
+						for za0007 := range z.HasPieces.Blobs {
+							bts, err = z.HasPieces.Blobs[za0007].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HasPieces", "Blobs", za0005)
+								err = msgp.WrapError(err, "HasPieces", "Blobs", za0007)
 								return
 							}
 						}
@@ -3173,18 +3393,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Mend == nil {
 					z.Mend = new(Mend)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Mend")
 					return
 				}
-				if zb0019 > zf88ce922limitMaps {
+				if zb0023 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Mend")
@@ -3192,25 +3412,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0020 uint32
-						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0024 uint32
+						zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Mend", "Blobs")
 							return
 						}
-						if zb0020 > zf88ce922limitArrays {
+						if zb0024 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Mend.Blobs) >= int(zb0020) {
-							z.Mend.Blobs = (z.Mend.Blobs)[:zb0020]
+						if cap(z.Mend.Blobs) >= int(zb0024) {
+							z.Mend.Blobs = (z.Mend.Blobs)[:zb0024]
 						} else {
-							z.Mend.Blobs = make([]record.BlobID, zb0020)
+							z.Mend.Blobs = make([]record.BlobID, zb0024)
 						}
-						for za0006 := range z.Mend.Blobs {
-							bts, err = z.Mend.Blobs[za0006].UnmarshalMsg(bts)
+						for za0008 := range z.Mend.Blobs {
+							bts, err = z.Mend.Blobs[za0008].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Mend", "Blobs", za0006)
+								err = msgp.WrapError(err, "Mend", "Blobs", za0008)
 								return
 							}
 						}
@@ -3234,18 +3454,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retire == nil {
 					z.Retire = new(Retire)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retire")
 					return
 				}
-				if zb0021 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Retire")
@@ -3341,18 +3561,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ShardRoom == nil {
 					z.ShardRoom = new(ShardRoom)
 				}
-				var zb0022 uint32
-				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ShardRoom")
 					return
 				}
-				if zb0022 > zf88ce922limitMaps {
+				if zb0026 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0022 > 0 {
-					zb0022--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ShardRoom")
@@ -3408,18 +3628,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DropOld == nil {
 					z.DropOld = new(DropOld)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropOld")
 					return
 				}
-				if zb0023 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropOld")
@@ -3469,18 +3689,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0024 > zf88ce922limitMaps {
+				if zb0028 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0024 > 0 {
-					zb0024--
+				for zb0028 > 0 {
+					zb0028--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -3513,18 +3733,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0025 > zf88ce922limitMaps {
+				if zb0029 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0029 > 0 {
+					zb0029--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -3597,18 +3817,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0026 > zf88ce922limitMaps {
+				if zb0030 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0030 > 0 {
+					zb0030--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -3635,18 +3855,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0031 uint32
+				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0027 > zf88ce922limitMaps {
+				if zb0031 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0027 > 0 {
-					zb0027--
+				for zb0031 > 0 {
+					zb0031--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -3773,10 +3993,28 @@ func (z *Request) Msgsize() (s int) {
 		s += 1 + 5 + msgp.StringPrefixSize + len(z.Tally.From) + 6 + msgp.IntSize
 	}
 	s += 6
-	if z.Claim == nil {
+	if z.Count == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Claim.Msgsize()
+		s += 1 + 7 + msgp.ArrayHeaderSize
+		for za0003 := range z.Count.Routes {
+			s += 1 + 6 + z.Count.Routes[za0003].Under.Msgsize() + 6 + msgp.ArrayHeaderSize
+			for za0004 := range z.Count.Routes[za0003].Names {
+				s += msgp.StringPrefixSize + len(z.Count.Routes[za0003].Names[za0004])
+			}
+		}
+	}
+	s += 8
+	if z.Changes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Changes.Msgsize()
+	}
+	s += 6
+	if z.OldHold == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OldHold.Msgsize()
 	}
 	s += 6
 	if z.Cover == nil {
@@ -3813,8 +4051,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0003 := range z.Notes.Adopt {
-			s += z.Notes.Adopt[za0003].Msgsize()
+		for za0005 := range z.Notes.Adopt {
+			s += z.Notes.Adopt[za0005].Msgsize()
 		}
 	}
 	s += 8
@@ -3834,8 +4072,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0004 := range z.Arrived.Groups {
-			s += z.Arrived.Groups[za0004].Msgsize()
+		for za0006 := range z.Arrived.Groups {
+			s += z.Arrived.Groups[za0006].Msgsize()
 		}
 	}
 	s += 10
@@ -3843,8 +4081,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0005 := range z.HasPieces.Blobs {
-			s += z.HasPieces.Blobs[za0005].Msgsize()
+		for za0007 := range z.HasPieces.Blobs {
+			s += z.HasPieces.Blobs[za0007].Msgsize()
 		}
 	}
 	s += 8
@@ -3864,8 +4102,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0006 := range z.Mend.Blobs {
-			s += z.Mend.Blobs[za0006].Msgsize()
+		for za0008 := range z.Mend.Blobs {
+			s += z.Mend.Blobs[za0008].Msgsize()
 		}
 	}
 	s += 7

@@ -17,6 +17,7 @@ type access uint8
 
 const (
 	follow access = iota // pre-copy, repair and completion obey the fence without raising it
+	look                 // a count does the same, but a request waits for it
 	pull                 // raises the fence
 	serve                // a query or commit raises the fence, and waits for the pull after a restart
 )
@@ -78,7 +79,7 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 		}
 		return a
 	}
-	if how == follow && u.Floor > v.route.Floor() {
+	if how < pull && u.Floor > v.route.Floor() {
 		// A planned owner that has yet to hear of the floor still has records that it is about to drop,
 		// and the reader may have forgotten the tombstones that cancel them.
 		a.Status = wire.NotReady
@@ -90,7 +91,7 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 		return a
 	}
 	o.hold(&v)
-	if how != follow && u.Window > v.Fence {
+	if how >= pull && u.Window > v.Fence {
 		v.raiseFence(u.Window)
 		o.save(v.holding)
 		o.Fenced(u.Route)

@@ -30,7 +30,7 @@ func (s *scan) passOnIfClaimed(e *record.Entry) {
 		return
 	}
 	i := slices.IndexFunc(s.spans, func(span record.Span) bool { return span.Has(e.Key) })
-	if i >= 0 && e.Record.Stamp < s.under[i].Floor && s.owner.hasClaim(e.Key) {
+	if i >= 0 && e.Record.Stamp < s.under[i].Floor && s.owner.keeps(e.Key) {
 		e.Record.Stamp = s.under[i].Floor
 	}
 }

@@ -59,7 +59,7 @@ func (o *Owner) raiseMarkOf(k record.Key, floor record.WindowNum) *Ticket {
 // Forget drops the tombstones and promises that some keys have from before the floors that a config gives their routes.
 // A delayed write could bring a file back once its tombstone is gone, so each route's mark is synced first.
 func (o *Owner) Forget(keys []record.Key, under *config.Config) error {
-	keys = slices.DeleteFunc(slices.Clone(keys), func(k record.Key) bool { return o.keepsTombstoneOf(k) || o.hasClaim(k) })
+	keys = slices.DeleteFunc(slices.Clone(keys), func(k record.Key) bool { return o.keepsTombstoneOf(k) || o.keeps(k) })
 	marked := map[config.RouteID]bool{}
 	for _, k := range keys {
 		r := under.RouteOf(k)

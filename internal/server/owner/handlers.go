@@ -12,5 +12,6 @@ func (o *Owner) Register(m *wire.Mux) {
 	m.On(wire.KindCollect, func(req *wire.Request) *wire.Reply { return o.Collect(req.Collect) })
 	m.On(wire.KindInspect, func(req *wire.Request) *wire.Reply { return o.Inspect(req.Inspect) })
 	m.On(wire.KindDownloads, func(req *wire.Request) *wire.Reply { return o.RenewHolds(req.Downloads) })
-	m.On(wire.KindMeasure, func(req *wire.Request) *wire.Reply { return o.Measure(req.Measure) })
+	m.On(wire.KindCount, func(req *wire.Request) *wire.Reply { return o.Count(req.Count) })
+	m.On(wire.KindChanges, func(req *wire.Request) *wire.Reply { return o.Changes(req.Changes) })
 }

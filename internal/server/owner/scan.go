@@ -20,6 +20,7 @@ const (
 // scan is one page of a scan, as its source builds it.
 type scan struct {
 	owner   *Owner
+	page    int // how many keys the answer holds
 	urgency pace.Urgency
 	under   []wire.Under
 	spans   []record.Span
@@ -29,7 +30,7 @@ type scan struct {
 
 // begin admits every route, and waits once for all their fences.
 func (o *Owner) begin(under []wire.Under, how access) (*scan, error) {
-	s := &scan{owner: o, urgency: how == pull, under: under, places: map[record.Key]int{}}
+	s := &scan{owner: o, urgency: how != follow, under: under, places: map[record.Key]int{}}
 	var newest config.Version
 	for _, u := range under {
 		newest = max(newest, u.Config)
@@ -64,18 +65,23 @@ func (s *scan) end() *wire.Reply {
 
 // Scan is the source's side of rules 5 and 6: it says which entries have changed since each route's cursor.
 func (o *Owner) Scan(req *wire.Scan) *wire.Reply {
-	under := make([]wire.Under, len(req.Routes))
-	for i, r := range req.Routes {
-		under[i] = r.Under
-	}
 	how := follow
 	if req.Pull {
 		how = pull
+	}
+	return o.scan(req, how, o.Page)
+}
+
+func (o *Owner) scan(req *wire.Scan, how access, page int) *wire.Reply {
+	under := make([]wire.Under, len(req.Routes))
+	for i, r := range req.Routes {
+		under[i] = r.Under
 	}
 	s, err := o.begin(under, how)
 	if err != nil {
 		return Failure(err)
 	}
+	s.page = page
 	// The fences are synced, so every commit admitted under an earlier window lies at or before head.
 	head := o.Store.Head()
 	s.placeCursors(req, head)
@@ -127,8 +133,8 @@ func (s *scan) add(d record.Digest) {
 // readByName carries on the routes that are being read whole. One that is behind in the log catches up there first,
 // since it must begin again if the log is trimmed past its cursor.
 func (s *scan) readByName(head record.Position) error {
-	examined, limit := 0, len(s.reply.Digests)+s.owner.Page
-	full := func() bool { return len(s.reply.Digests) >= limit || examined >= s.owner.Page*examinedPerKey }
+	examined, limit := 0, len(s.reply.Digests)+s.page
+	full := func() bool { return len(s.reply.Digests) >= limit || examined >= s.page*examinedPerKey }
 	for i, span := range s.spans {
 		v := &s.reply.Routes[i]
 		if v.Status != wire.OK || !v.Cursor.Partial || v.Cursor.Log.Seq < head.Seq || full() {
@@ -175,7 +181,7 @@ func (s *scan) readLog(head record.Position) error {
 			s.add(d)
 		}
 		examined++
-		if len(s.reply.Digests) < s.owner.Page && examined < s.owner.Page*examinedPerKey {
+		if len(s.reply.Digests) < s.page && examined < s.page*examinedPerKey {
 			return true
 		}
 		reached = seq

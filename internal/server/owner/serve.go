@@ -68,7 +68,6 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 		return a.reply()
 	}
 	o.committed(c.Under.Route, c.Key, c.Record.Ballot)
-	o.noteIntake(c)
 	if !o.accepted(c, a.synced.Refused()) {
 		a.Status = wire.BelowPromise
 	}

@@ -28,7 +28,6 @@ func (o *Owner) inherit(c *config.Config, bucket record.BucketID) {
 			}
 			child := &holding{state: parent.state, loaded: parent.loaded, pulled: parent.pulled, proposals: parent.proposals.clone()}
 			child.Route, child.Span, child.Cursors = ref.ID, c.Route(ref.ID).Span, slices.Clone(parent.Cursors)
-			child.intakes = slices.Clone(parent.intakes)
 			children, values = append(children, child), append(values, child.value())
 		}
 		saved := o.Store.Submit(records.Batch{Values: values})

@@ -51,7 +51,6 @@ type holding struct {
 	cursorsMoved bool
 	loaded       bool // it was on the disk at the boot
 	proposals    proposals
-	intakes      intakes
 
 	// since is when this server began to hold the route, or booted. floorSince is when Floor last rose, if that is later.
 	since, floorSince time.Duration

@@ -3,157 +3,206 @@ package quota
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
-var errNoRoomYet = fmt.Errorf("%w: other writes hold the rest of the quota, or the bucket has yet to be counted", coord.ErrUnavailable)
+var errNoRoomYet = fmt.Errorf("%w: other writes hold the rest of the quota, or the bucket has yet to be counted",
+	coord.ErrUnavailable)
 
-// Charge is the room that a write holds until it ends: out of the allowance, by a claim, or none if there is no quota.
+// Charge is the room that a write has until it ends: out of the allowance, by a hold, or none if there is no quota.
 type Charge struct {
-	quota
+	service *Service
+	bucket  record.BucketID
+	// meter is nil while the bucket has no quota.
 	meter *meter
-	spent growth
-	claim *roomClaim
-	// used is set once a record may have been sent under the claim.
-	used bool
+	// hold says under which ballots and windows the record may be sent, once admitted is set.
+	hold     record.Hold
+	admitted bool
+	spent    weight
+	// sent is the highest ballot under which the record may have left, and sentUnder the Config of the hold then.
+	sent      record.Ballot
+	sentUnder uint64
+	// releaseOld, when set, ends what programs of format 4 have been told of the hold.
+	releaseOld func(inDoubt bool)
 }
 
-// Charge returns a Charge that holds nothing yet. It is for a write of a file or a part: neither a delete, nor a Complete,
-// nor a change to an upload's record adds anything.
-func (s *Service) Charge(k record.Key, size int64) *Charge { return &Charge{quota: quota{s, k, size}} }
+// Charge returns a Charge that has no room yet. It is for a write of a file or a part: neither a delete,
+// nor a Complete, nor a change to an upload's record adds anything.
+func (s *Service) Charge(k record.Key, size int64) *Charge {
+	return &Charge{service: s, bucket: k.Bucket, hold: record.Hold{Name: k.Name, Size: size}}
+}
 
-// Take holds the write to its bucket's quota. It goes by the owners' counts, which move with the records,
-// so it depends on no control plane. It calls beforeClaim each time that the write has to ask for room.
-func (c *Charge) Take(beforeClaim func() error) (err error) {
-	began := c.rt.Elapsed()
-	var backoff env.Backoff
-	for first := true; c.rt.Elapsed()-began < coord.Patience; first = false {
-		m, most := c.metered() // the quota may change while the write waits
-		switch {
-		case m == nil:
-			return nil
-		case m.spend(most):
-			c.meter, c.spent = m, most
-			return nil
-		}
-		if err := beforeClaim(); err != nil {
-			return err
-		}
-		tried, b := c.rt.Elapsed(), &bid{quota: c.quota, meter: m, demand: demand{most, most}, began: began}
-		c.claim, err = b.try(first && m.likelyFits(most))
-		if errors.Is(err, coord.ErrNoSuchBucket) {
-			return nil // the write will find that out, or find the bucket's heir
-		}
-		if c.claim != nil || err != nil {
-			return err
-		}
-		backoff.Wait(c.rt, min(c.rt.Elapsed()-tried, claimRenewal/4))
+// Check fails if a file or a part could not fit now. It takes no room.
+func (s *Service) Check(k record.Key, size int64) error {
+	c := s.Charge(k, size)
+	defer c.End(nil)
+	if !c.findMeter() || c.meter.allows(whole(k.Name, size)) {
+		return nil
 	}
-	return errNoRoomYet
+	_, err := c.try(standBack)
+	return err
 }
 
-// Confirm comes before each sending of the record, and takes the room again if the claim has lapsed.
-func (c *Charge) Confirm() error {
-	if c.claim != nil && !c.claim.holds() {
-		if c.used {
-			c.claim.leave()
-		} else {
-			c.claim.release()
-		}
-		c.claim = nil
-		if err := c.Take(func() error { return nil }); err != nil {
+// Take waits for room. It calls beforeAsking each time that the write has to ask other servers.
+func (c *Charge) Take(beforeAsking func() error) error { return c.take(record.Ballot{}, beforeAsking) }
+
+// Confirm comes before each sending of the record. It takes the room again if the ballot or the window has outrun it.
+func (c *Charge) Confirm(bucket record.BucketID, ballot record.Ballot) error {
+	c.bucket = bucket // it is another if the bucket has been made again
+	if !c.findMeter() {
+		return nil
+	}
+	if !c.admitted || ballot.Above(c.hold.Ceiling) || c.lastFixedAt() > config.Version(c.hold.Config) {
+		if err := c.take(ballot, func() error { return nil }); err != nil {
 			return err
 		}
 	}
-	c.used = true
+	assert.True(c.meter == nil || !ballot.Above(c.hold.Ceiling), "a record is sent only below its hold's ceiling")
+	c.sent, c.sentUnder = c.sent.Max(ballot), c.hold.Config
 	return nil
 }
 
-// End takes the write's outcome.
+// End takes the write's outcome. The room of a record that may still land stays held.
 func (c *Charge) End(outcome error) {
-	b := c.records.Config().Bucket(c.key.Bucket)
-	switch {
-	case c.spent != growth{}:
+	if c.meter == nil {
+		return
+	}
+	if !errors.Is(outcome, coord.ErrIndeterminate) {
+		c.sent = record.Ballot{}
+	}
+	if c.giveUp() { // otherwise the write stays uncounted, and so keeps its part of the allowance
 		c.meter.end(c.spent)
-	case c.claim == nil:
-	case errors.Is(outcome, coord.ErrIndeterminate):
-		c.claim.leave()
-	case b == nil || len(b.Routes) == 1:
-		c.claim.release()
-	default:
-		// A split bucket's count may have only two thirds of the write until the third owner has it too.
-		c.rt.Go(func() {
-			env.Sleep(c.rt, splitGrace)
-			c.claim.release()
-		})
+	}
+	if c.sent.IsZero() {
+		c.meter.drop(c.hold.ID)
 	}
 }
 
-// bid is one try at a claim.
-type bid struct {
-	quota
-	demand
-	meter *meter
-	began time.Duration
+// findMeter reports whether the bucket has a quota. Room that was taken under another quota is no good.
+func (c *Charge) findMeter() bool {
+	s := c.service
+	if m := s.meterOf(c.bucket); m != c.meter {
+		c.End(coord.ErrIndeterminate)
+		hold := record.Hold{ID: s.rt.Uint64(), Name: c.hold.Name, Size: c.hold.Size, Since: s.records.Now().UnixNano()}
+		*c = Charge{service: s, bucket: c.bucket, meter: m, hold: hold}
+	}
+	return c.meter != nil
 }
 
-// try claims first and counts second. So any other write is among the claims, or is in the count, or will hear of this one.
-// Rivals that keep each other out all withdraw. It returns nil, with no error, if the write should try again.
-func (b *bid) try(likelyFits bool) (_ *roomClaim, err error) {
-	if !likelyFits {
-		// A write that cannot fit makes no claim, which could keep out one that can.
-		if b.adds, err = b.addition(b.meter, b.most, b.count()); err != nil {
-			return nil, err
+func (c *Charge) key() record.Key { return record.Key{Bucket: c.bucket, Name: c.hold.Name} }
+
+func (c *Charge) lastFixedAt() config.Version {
+	if r := c.service.records.Config().RouteOf(c.key()); r != nil {
+		return r.Last().FixedAt
+	}
+	return 0
+}
+
+// take gets room for the record under a ballot, which is zero if the write has yet to choose one.
+func (c *Charge) take(ballot record.Ballot, beforeAsking func() error) (err error) {
+	rt := c.service.rt
+	var backoff env.Backoff
+	next := standBack
+	for began, first := rt.Elapsed(), true; c.findMeter() && !c.spend(); first = false {
+		tried := rt.Elapsed()
+		if tried-began >= coord.Patience {
+			return errNoRoomYet
+		}
+		if err := beforeAsking(); err != nil {
+			return err
+		}
+		// A write that is unlikely to fit asks first, since its hold could keep out one that does.
+		if asNewFile := whole("", c.hold.Size); (first || next == hold) && c.meter.likelyFits(asNewFile) {
+			next, c.hold.Adds = hold, asNewFile
+		}
+		c.hold.Ceiling, c.hold.Config = c.service.ceiling(c.key(), ballot.Max(c.sent), headroom)
+		was := next
+		if next, err = c.try(was); err != nil || next == admit {
+			return err
+		}
+		if was == hold && next == standBack {
+			c.giveUp()
+			c.meter.storing.Start(rt, c.meter.store) // a rival is waiting for this
+		}
+		if was == hold || next == standBack {
+			backoff.Wait(rt, min(rt.Elapsed()-tried, upkeepEvery)/4)
 		}
 	}
-	claim, rivals, heard := b.claimFor(b.key, b.demand)
-	if heard && b.wins(claim, rivals) && claim.holds() {
-		return claim, nil
-	}
-	claim.release()
-	return nil, nil
+	return nil
 }
 
-func (b *bid) patient() bool { return b.rt.Elapsed()-b.began < coord.Patience }
-
-func (b *bid) count() measurement {
-	seen := b.measureFor(b.meter, b.key.Bucket)
-	if b.rt.Elapsed()-b.began > doubtFor {
-		seen.outwaited, seen.doubt = seen.doubt, growth{}
+// ceiling returns the Ceiling and the Config of a hold that is made now, for at least a ballot.
+func (s *Service) ceiling(k record.Key, least record.Ballot, ahead time.Duration) (record.Ballot, uint64) {
+	cfg := s.records.Config()
+	ceiling := record.Ballot{Window: least.Window, Counter: max(s.counterIn(ahead), least.Counter+1)}
+	if r := cfg.RouteOf(k); r != nil {
+		ceiling.Window = r.Current(s.peers.Now(), least.Window).Num
 	}
-	return seen
+	return ceiling, uint64(cfg.Version)
 }
 
-// wins decides on a claim that has been made. If only replacements are in its way, it stands until they have ended.
-func (b *bid) wins(claim *roomClaim, rivals demand) bool {
-	if b.adds.plus(rivals.adds) == (growth{}) {
-		return b.stillAdds()
+// spend tries the allowance, which is good for any ballot.
+func (c *Charge) spend() bool {
+	w := whole(c.hold.Name, c.hold.Size)
+	var under config.Version
+	if under, c.admitted = c.meter.spend(w, c.lastFixedAt()); c.admitted {
+		c.spent, c.hold.Ceiling, c.hold.Config = c.spent.Plus(w), record.Ballot{Window: math.MaxUint32}, uint64(under)
 	}
-	for err := error(nil); err == nil && b.patient(); rivals, err = claim.renew() {
-		seen := b.count()
-		switch {
-		case !seen.usable():
-			return false
-		case b.meter.admit(b.demand, rivals, seen):
-			return b.stillAdds()
-		case b.adds == growth{}, rivals.adds != growth{}, rivals.most == growth{}, b.meter.refusal(b.adds, seen) != nil:
-			return false
+	return c.admitted
+}
+
+// try stores the write's hold if that is the step, then reads the holds, and counts last.
+func (c *Charge) try(step verdict) (verdict, error) {
+	m := c.meter
+	var own stored
+	var old oldHolds
+	if step == hold && m.set(entry{c.hold, holding}) {
+		if own = m.storing.Await(m.rt, m.store); own.err == nil {
+			old, own.err = c.tellFormat4()
 		}
-		env.Sleep(b.rt, quotaGrace/4)
+	} else {
+		c.giveUp()
 	}
-	return false
+	if errors.Is(own.err, coord.ErrFull) {
+		return standBack, coord.ErrFull
+	}
+	r := m.reading.Await(m.rt, m.read)
+	if r == nil || own.err != nil {
+		return standBack, nil //nolint:nilerr // the write tries again
+	}
+	next, adds, refusal := m.judge(r, c.hold, own, old)
+	if refusal != nil {
+		m.records.Feed.Await(r.newest, askTimeout)
+		if m.meterOf(c.bucket) != m { // the quota has been changed
+			return standBack, nil
+		}
+		return standBack, refusal
+	}
+	if c.admitted = next == admit; !c.admitted {
+		c.hold.Adds = adds
+	}
+	if next == standBack {
+		m.confirm(r.count)
+	}
+	return next, nil
 }
 
-// stillAdds reports whether the write adds no more than it has claimed. It reads the file after the count, which may have been
-// taken with the file deleted.
-func (b *bid) stillAdds() bool {
-	if b.adds == b.most {
-		return true
+// giveUp leaves the write only the room of what it has sent. It reports false if the meter has too many holds for that.
+func (c *Charge) giveUp() bool {
+	e := entry{c.hold, asking}
+	if !c.sent.IsZero() {
+		e.state, e.Ceiling, e.Config, e.Adds = left, c.sent, c.sentUnder, whole(e.Name, e.Size)
 	}
-	adds, err := b.beyondPresent(b.most)
-	return err == nil && adds.within(b.adds)
+	if c.releaseOld != nil {
+		c.releaseOld(e.state == left)
+		c.releaseOld = nil
+	}
+	return c.meter.set(e)
 }

@@ -25,12 +25,6 @@ const (
 // Count is the live records of a span. Bytes are those of files and of parts.
 type Count struct{ Files, Bytes, Parts int64 }
 
-// CountOfRecord returns what one record adds to a count.
-func CountOfRecord(k record.Key, r *record.Record) (c Count) {
-	c.add(sizeOf(k, r), +1)
-	return c
-}
-
 func (c *Count) add(r sizeRow, sign int64) {
 	*c = Count{c.Files + sign*r.Files, c.Bytes + sign*r.Bytes, c.Parts + sign*r.Parts}
 }
@@ -38,6 +32,7 @@ func (c *Count) add(r sizeRow, sign int64) {
 // slicedBucket counts the rows that no range delete hides, up to the key next. That is nil once the scan has ended.
 type slicedBucket struct {
 	slices [1 << sliceBits]Count
+	grown  [1 << sliceBits]record.Weight
 	next   []byte
 }
 
@@ -164,6 +159,8 @@ func (t *txn) reslice(k record.Key, old, next *entryRow) {
 	if b := t.s.sliced.all[k.Bucket]; b != nil && (b.next == nil || bytes.Compare(entries.key(k), b.next) < 0) {
 		b.add(t.view, k, old, -1)
 		b.add(t.view, k, next, +1)
+		grown, was := &b.grown[record.Hash(k.Name)>>sliceShift], WeightOf(k, &old.Record)
+		*grown = grown.Plus(WeightOf(k, &next.Record).Max(was).Minus(was))
 	}
 }
 

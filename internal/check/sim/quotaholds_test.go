@@ -4,13 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/quota"
 )
+
+func storesHolds(p *world.Packet) bool {
+	return p.Request.Commit != nil && strings.HasPrefix(p.Request.Commit.Key.Name, record.HoldsPrefix)
+}
+
+func commitsFile(p *world.Packet) bool { return p.Request.Commit != nil && !storesHolds(p) }
 
 func (s *script) limit(bytes int64) {
 	s.setQuota(config.Quota{Bytes: bytes})
@@ -73,7 +81,7 @@ func TestRacingWritesOfOneFileAllFit(t *testing.T) {
 func (s *script) holdUp(n *node) (lift func()) {
 	held, reached := true, false
 	s.net.Meddle = func(p *world.Packet) {
-		if held && commits().from(n)(p) {
+		if held && commits().from(n)(p) && commitsFile(p) {
 			p.Reset, reached = true, true
 		}
 	}
@@ -110,7 +118,7 @@ func TestWritesFarFromAQuotaAskNobody(t *testing.T) {
 		s := withQuota(t, quota)
 		n, asked := s.outsider(), 0
 		s.net.Meddle = func(p *world.Packet) {
-			if p.Reply == nil && (p.Request.Claim != nil || p.Request.Measure != nil) {
+			if p.Reply == nil && (storesHolds(p) || p.Request.Count != nil) {
 				asked++
 			}
 		}

@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/quota"
 	"baton.example/baton/internal/sys/env"
@@ -52,7 +50,7 @@ func TestOwnersThatMissedDifferentWritesKeepToTheQuota(t *testing.T) {
 		other, repairs := s.nonOwners()[0], false
 		s.cutBetweenOwners(t, func(p *world.Packet, third *node) {
 			p.Lost = p.Lost || p.Request.Scan != nil && !repairs
-			if p.Request.Measure != nil && p.From == other.name && p.To == third.name {
+			if p.Request.Count != nil && p.From == other.name && p.To == third.name {
 				p.Delay += delay
 			}
 		})
@@ -158,11 +156,9 @@ func TestOwnersThatRepairCannotReachKeepToTheQuota(t *testing.T) {
 	for stored <= 12 && s.try(s.nonOwners()[0], putOf("b", fmt.Sprint(stored), 10)) == nil {
 		stored++
 	}
-	var broken error
 	if stored > 12 {
-		broken = fmt.Errorf("a quota of 12 files took %d", stored)
+		t.Errorf("a quota of 12 files took %d", stored)
 	}
-	known.Bug(t, broken)
 }
 
 // The bucket never holds more than 9 of its 12 files.
@@ -179,7 +175,7 @@ func TestOverwritesBesideACutLinkHoldUpNoFileThatFits(t *testing.T) {
 		})
 	}
 	s.Run(10 * time.Second)
-	known.Bug(t, only(t, coord.ErrUnavailable, s.try(third, putOf("b", "new", 10))))
+	s.do(t, third, putOf("b", "new", 10))
 }
 
 // The two owners that are left disagree, and only the one with the lower count is right.
@@ -219,7 +215,7 @@ func TestAWriteThatFitsOutlastsTwoCountsThatEachLackADelete(t *testing.T) {
 	silentUntil := s.Elapsed() + time.Hour
 	s.net.Meddle = func(p *world.Packet) {
 		cut := p.From == a.name && p.To == b.name || p.From == b.name && p.To == a.name
-		p.Lost = cut || s.Elapsed() < silentUntil && (p.Request.Scan != nil || p.Request.Measure != nil && p.To == c.name)
+		p.Lost = cut || s.Elapsed() < silentUntil && (p.Request.Scan != nil || p.Request.Count != nil && p.To == c.name)
 	}
 	s.do(t, a, putOf("b", "f0", -1))
 	s.do(t, b, putOf("b", "f1", -1))
@@ -241,5 +237,5 @@ func TestAWriteThatFitsOutlastsThreeCountsThatEachLackADelete(t *testing.T) {
 		s.do(t, n, putOf("b", fmt.Sprint("f", i), -1))
 	}
 	mended = s.Elapsed() + 300*ms
-	known.Bug(t, only(t, quota.ErrOverQuota, s.try(s.node(owners[0]), putOf("b", "new", 3000))))
+	s.do(t, s.node(owners[0]), putOf("b", "new", 3000))
 }

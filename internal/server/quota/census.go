@@ -1,0 +1,236 @@
+package quota
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/env"
+)
+
+const (
+	askTimeout = time.Second
+	// lastOwnerWait is how long a second try at a count waits for the owners beyond a quorum.
+	lastOwnerWait = 100 * time.Millisecond
+)
+
+// census counts some buckets. Each of its steps sends a server one request, for all its routes.
+type census struct {
+	*Service
+	buckets []record.BucketID
+	// names are the keys whose values are wanted. There are none unless one bucket is counted.
+	names []string
+	// suffices, when set, reports whether a count that is only a bound will do.
+	suffices func(count) bool
+
+	config *config.Config
+	routes map[record.BucketID][]*route
+	opened map[config.RouteID]record.WindowNum
+	// newest is the highest version of the config that an owner has named.
+	newest config.Version
+}
+
+// take counts the buckets, and tries again for those whose count is not good. The first try goes by the quickest quorum.
+func (c *census) take(good func(count) bool) {
+	c.routes, c.opened = map[record.BucketID][]*route{}, map[config.RouteID]record.WindowNum{}
+	c.try(c.buckets, 0)
+	again := slices.DeleteFunc(slices.Clone(c.buckets), func(id record.BucketID) bool { return good(c.of(id)) })
+	if len(again) > 0 {
+		c.records.Feed.Await(c.newest, askTimeout)
+		c.try(again, lastOwnerWait)
+	}
+}
+
+// of returns a bucket's count, which says nothing if the bucket has been deleted.
+func (c *census) of(id record.BucketID) count {
+	if len(c.routes[id]) == 0 {
+		return count{}
+	}
+	return sum(c.routes[id])
+}
+
+func (c *census) try(buckets []record.BucketID, linger time.Duration) {
+	routes := c.plan(buckets)
+	c.poll(routes, linger)
+	if c.suffices != nil && c.suffices(c.of(buckets[0])) {
+		return
+	}
+	c.compare(routes)
+	c.weigh(routes)
+	if c.config.Format < format.Five {
+		c.proveBesideFormat4(slices.DeleteFunc(routes, func(r *route) bool { return r.count.current }))
+	}
+}
+
+func (c *census) plan(buckets []record.BucketID) (all []*route) {
+	c.config = c.records.Config()
+	for _, id := range buckets {
+		c.routes[id] = nil
+		for _, chain := range c.config.RoutesIn(record.Span{Bucket: id, To: math.MaxUint64}) {
+			w := chain.Current(c.peers.Now(), c.opened[chain.ID])
+			r := &route{Route: chain, under: wire.NewUnder(chain, w), windows: chain.Consulted(w.Num)}
+			for _, name := range c.names {
+				if chain.Span.Has(record.Key{Bucket: id, Name: name}) {
+					r.names = append(r.names, name)
+				}
+			}
+			c.routes[id] = append(c.routes[id], r)
+		}
+		all = append(all, c.routes[id]...)
+	}
+	return all
+}
+
+// errands are the routes that each server is asked about.
+type errands map[config.ServerID][]*route
+
+func errandsOf(routes []*route, servers func(*route) []config.ServerID) errands {
+	all := errands{}
+	for _, r := range routes {
+		for _, id := range servers(r) {
+			all[id] = append(all[id], r)
+		}
+	}
+	return all
+}
+
+func (r *route) memberIDs() (ids []config.ServerID) {
+	for _, a := range r.members {
+		ids = append(ids, a.from.Server)
+	}
+	return ids
+}
+
+// ask hands take each good reply. take returns how much longer the others are worth waiting for.
+func (c *census) ask(all errands, request func(config.ServerID) wire.Request, take func(*wire.Reply) time.Duration) {
+	answers := env.NewMailbox[peers.Answer](c.rt)
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		c.peers.Post(answers, id, request(id), askTimeout)
+	}
+	deadline := c.rt.Elapsed() + askTimeout
+	for range all {
+		a, ok := answers.Take(max(deadline-c.rt.Elapsed(), 0))
+		if !ok {
+			return
+		}
+		if a.Problem() == nil {
+			c.newest = max(c.newest, a.Reply.From.Config)
+			deadline = min(deadline, c.rt.Elapsed()+take(a.Reply))
+		}
+	}
+}
+
+func countRequest(routes []*route, withNames bool) wire.Request {
+	req := &wire.Count{Routes: make([]wire.CountRoute, len(routes))}
+	for i, r := range routes {
+		req.Routes[i].Under = r.under
+		if withNames {
+			req.Routes[i].Names = r.names
+		}
+	}
+	return wire.Request{Count: req}
+}
+
+// answersIn yields the routes that the reply to a Count has answered for.
+func (c *census) answersIn(reply *wire.Reply, asked errands) iter.Seq2[*route, *answer] {
+	return func(yield func(*route, *answer) bool) {
+		for i, r := range asked[reply.From.Server] {
+			v := reply.Scan.Routes[i]
+			c.opened[r.ID] = max(c.opened[r.ID], v.Fence)
+			if v.Status == wire.OK && !yield(r, &answer{reply.Counts[i], reply.From, v.Since}) {
+				return
+			}
+		}
+	}
+}
+
+// poll asks every owner for its weight and its cursors.
+func (c *census) poll(routes []*route, linger time.Duration) {
+	asked := errandsOf(routes, func(r *route) []config.ServerID { return config.OwnersOf(r.windows) })
+	request := func(id config.ServerID) wire.Request { return countRequest(asked[id], false) }
+	c.ask(asked, request, func(reply *wire.Reply) time.Duration {
+		for r, a := range c.answersIn(reply, asked) {
+			r.hear(a)
+			r.bound()
+		}
+		if slices.ContainsFunc(routes, func(r *route) bool { return !r.count.bounded }) {
+			return askTimeout
+		}
+		return linger
+	})
+}
+
+// compare finds the keys on which each route's members may differ.
+func (c *census) compare(routes []*route) {
+	for _, r := range routes {
+		r.chooseMembers()
+	}
+	asked, logs := errandsOf(routes, (*route).memberIDs), map[*answer][]record.Digest{}
+	c.ask(asked, func(id config.ServerID) wire.Request {
+		req := &wire.Scan{}
+		for _, r := range asked[id] {
+			member := r.members[slices.Index(r.memberIDs(), id)]
+			req.Routes = append(req.Routes, wire.ScanRoute{Under: r.under, Cursor: r.cursorFor(member)})
+		}
+		return wire.Request{Changes: req}
+	}, func(reply *wire.Reply) time.Duration {
+		byRoute := map[*config.Route][]record.Digest{}
+		for _, d := range reply.Scan.Digests {
+			chain := c.config.RouteOf(d.Key)
+			byRoute[chain] = append(byRoute[chain], d)
+		}
+		for i, r := range asked[reply.From.Server] {
+			if v := reply.Scan.Routes[i]; v.Status == wire.OK && v.Done {
+				logs[answerOf(r.members, reply.From)] = byRoute[r.Route]
+			}
+		}
+		return askTimeout
+	})
+	for _, r := range routes {
+		wanted := len(r.names)
+		r.addDiffering(keepMembers(r, logs))
+		if len(r.names) > wanted+maxDiffering {
+			r.members, r.names = nil, nil
+		}
+	}
+}
+
+// keepMembers drops the members that have not answered a step, and returns what the others have said.
+// It drops them all if the base is not among those, or they are too few.
+func keepMembers[T any](r *route, said map[*answer]T) (kept []T) {
+	var members []*answer
+	for _, a := range r.members {
+		if value, ok := said[a]; ok {
+			members, kept = append(members, a), append(kept, value)
+		}
+	}
+	if !r.covered(members) || members[0] != r.members[0] {
+		members, kept = nil, nil
+	}
+	r.members = members
+	return kept
+}
+
+// weigh has each member weigh its routes again, and the keys that may differ in the same instant.
+func (c *census) weigh(routes []*route) {
+	asked, weighed := errandsOf(routes, (*route).memberIDs), map[*answer]*answer{}
+	request := func(id config.ServerID) wire.Request { return countRequest(asked[id], true) }
+	c.ask(asked, request, func(reply *wire.Reply) time.Duration {
+		for r, a := range c.answersIn(reply, asked) {
+			weighed[answerOf(r.members, a.from)] = a
+		}
+		return askTimeout
+	})
+	for _, r := range routes {
+		if last := keepMembers(r, weighed); last != nil && last[0].Exact {
+			r.prove(last)
+		}
+	}
+}
