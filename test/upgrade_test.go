@@ -45,6 +45,12 @@ func buildNextRelease(t *testing.T) string {
 	_, fields, _ := strings.Cut(string(source), "\ntype Record struct {")
 	fields, _, _ = strings.Cut(fields, "\n}")
 	edit("record/record.go", fields, fields+"\nLater []string")
+	generated, err := fs.Glob(os.DirFS(dir), "record/*_gen.go")
+	must(t, err)
+	for _, file := range generated {
+		must(t, os.Remove(filepath.Join(dir, file)))
+		replace[filepath.Join(internal, file)] = "" // the build does without it
+	}
 	generate := exec.Command("go", "tool", "msgp", "-io=false", "-tests=false",
 		"-file", filepath.Join(dir, "record"), "-o", filepath.Join(dir, "record/codec_gen.go"))
 	if out, err := generate.CombinedOutput(); err != nil {

@@ -220,8 +220,13 @@ func TestAReservationHoldsItsPlaceForOneKey(t *testing.T) {
 		raw[i]--
 	}
 	for i, r := range refused {
-		if r.code != "InvalidArgument" {
+		want := "InvalidArgument"
+		if i >= len(refused)-keyTagBytes { // the token names another key, as after a rotation of the secret
+			want = "ReservationExpired"
+		}
+		if r.code != want {
 			t.Errorf("misuse %d: %+v", i, r)
 		}
 	}
+	f.holds("k", "later")
 }

@@ -1,17 +1,12 @@
 package object
 
 import (
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/access"
 )
 
 // BeginRestore creates a bucket that refuses deletes. It is marked from its birth, so no server knows it without the mark.
-// Below config.RestoringFormat it is CreateBucket.
 func (s *Service) BeginRestore(c access.Caller, name string) error {
-	if s.Config().Format < config.RestoringFormat {
-		return s.CreateBucket(c, name)
-	}
 	return s.createBucket(s.Gate.Pass(c), name, wire.BeginRestore)
 }
 
