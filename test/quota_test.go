@@ -136,8 +136,7 @@ func TestQuotaOfASplitBucketUnderLoad(t *testing.T) {
 	total := stored.Load() * size
 	c.awaitUsage("ink", stored.Load(), total)
 	t.Logf("%d bytes were stored under a quota of %d", total, quota)
-	// When owners are slow to answer, the size is estimated from a quarter of the files, which is good to some percent.
-	if total < quota*80/100 || total > quota*120/100 {
+	if total < quota || total > quota*101/100 {
 		t.Errorf("%d bytes were stored under a quota of %d", total, quota)
 	}
 }

@@ -40,6 +40,8 @@ func (m mutant) hunter() (test string, run simulation) {
 		return "^TestDownloads$", sim.RunDownloads
 	case strings.HasPrefix(m.name, "coding-"):
 		return "^TestCoding$", sim.RunCoding
+	case strings.HasPrefix(m.name, "quota-"):
+		return "^TestQuotas$", sim.RunQuotas
 	case strings.HasPrefix(m.name, "disks-"):
 		return "^TestDisks$", sim.RunDisks
 	}

@@ -19,7 +19,7 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return slices.Concat(lateMutants(), piecesMutants(), identityMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), []scriptedMutant{
+	return slices.Concat(lateMutants(), piecesMutants(), identityMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), quotaMutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
@@ -44,8 +44,6 @@ func scriptedMutants() []scriptedMutant {
 			one("server/owner/proposals.go", "q.Under.FixedAt <= o.Boot", "false")},
 		{"split-forgets-proposals", "server/owner", "TestBothHalvesOfASplitKeepTheProposals", "shows the proposal 0",
 			one("server/owner/split.go", ", proposals: parent.proposals.clone()", "")},
-		{"teams-split-count-lags", "server/owner", "TestTheCountOfASplitBucketWaitsForAWriteThatIsSyncing", "the count lags",
-			one("server/owner/measure.go", "if len(shares) > 0 {", "if false {")},
 		{"resent-part-may-lose", "server/owner", "TestAttemptsAtOnePartCountPastEachOther", "shows the proposal 0",
 			one("server/owner/proposals.go", "if !record.IsPart(k.Name) {", "if true {")},
 
@@ -61,7 +59,6 @@ func scriptedMutants() []scriptedMutant {
 		{"list-trusts-the-new-owners", "check/sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",
 			one("server/coord/candidates.go", " && config.Covered(r.windows, t.holders)", "")},
 		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
-		{"claim-never-renewed", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it", one("server/quota/claims.go", "_, _ = c.renew()", "")},
 
 		{"complete-without-bodies", "check/sim", "TestAMoveToTwoFullServersSettlesAndServes", "the floor rose although",
 			one("server/handover/finish.go", "if !h.hasBytes(a) {", "if false {")},

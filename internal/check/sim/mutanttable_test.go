@@ -16,7 +16,7 @@ const (
 
 func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
-		redeployMutants(), downloadMutants(), diskMutants(), codingSeedMutants())
+		redeployMutants(), downloadMutants(), diskMutants(), codingSeedMutants(), quotaSeedMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }
@@ -138,7 +138,7 @@ func teamMutants() []mutant {
 		{"teams-key-checked-only-at-the-door", teams, usual, one("server/access/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
 		{"teams-configs-never-compared", teams, usual, one("server/access/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1, Records:", "sizeRow{Files: 1, Bytes: r.Size, Records:")},
-		{"teams-writes-under-way-ignored", teams, usual, one("server/quota/quota.go", ".minus(rivals)", ".minus(rivals.minus(rivals))")},
-		{"teams-replacement-counts-in-full", teams, usual, one("server/quota/quota.go", "if present.Live {", "if present.Live && false {")},
+		{"teams-writes-under-way-ignored", teams, usual, one(quotaVerdict, "if among(h) {", "if false {")},
+		{"teams-replacement-counts-in-full", teams, usual, one(quotaVerdict, "if v.Weight.Records == 0 {", "if true {")},
 	}
 }

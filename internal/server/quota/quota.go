@@ -75,8 +75,7 @@ func divided(w weight, by int64) weight {
 // shareOf returns what each server may admit without asking. A quarter of the margin is left for the shares of servers
 // that have restarted, whose last writes may still be on their way.
 func shareOf(limit weight, servers int) weight {
-	all := divided(limit, margin)
-	share := divided(all.Minus(divided(all, 4)), int64(servers))
+	share := divided(limit, (4*margin*int64(servers)+2)/3)
 	if min(share.Files, share.Bytes, share.Records) == 0 {
 		return weight{}
 	}
