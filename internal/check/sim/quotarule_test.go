@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +59,10 @@ func TestADeleteOnOneOwnerMakesNoRoom(t *testing.T) {
 func TestAHoldOutlastsTheFloorOfItsRoute(t *testing.T) {
 	s := splitWithQuota(t, 1, 1, 0)
 	beside, apart := s.onEachRoute()
-	before, stalled, other, sent := s.config.RouteOf(record.Key{Bucket: 1}), s.nodes[0], s.nodes[1], false
+	before, sent := s.config.RouteOf(record.Key{Bucket: 1}), false
+	owners := s.config.RouteOf(record.Key{Bucket: 1, Name: apart}).Last().Owners
+	others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return owners.Has(n.id) })
+	stalled, other := others[0], others[1]
 	s.net.Meddle = func(p *world.Packet) {
 		if commitsFile(p) && p.Reply == nil && p.From == stalled.name {
 			p.Delay, sent = p.Delay+time.Minute, true
