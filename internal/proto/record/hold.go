@@ -10,6 +10,19 @@ import (
 // Weight is what records count for under a quota. Files and parts both count as records.
 type Weight struct{ Files, Bytes, Records int64 }
 
+// WeightOf counts a multipart file's bytes with its parts, so that they count from their upload on, and only once.
+func WeightOf(name string, r *Record) Weight {
+	switch {
+	case !r.Live:
+		return Weight{}
+	case IsPart(name):
+		return Weight{Bytes: r.Size, Records: 1}
+	case r.Manifest != nil:
+		return Weight{Files: 1, Records: 1}
+	}
+	return Weight{Files: 1, Bytes: r.Size, Records: 1}
+}
+
 // Plus returns the sum.
 func (w Weight) Plus(o Weight) Weight {
 	return Weight{w.Files + o.Files, w.Bytes + o.Bytes, w.Records + o.Records}

@@ -7,7 +7,7 @@ import (
 
 // These are the messages by which programs of format 4 keep quotas. They go when no such program can be a peer.
 
-//msgp:vartuple Held Reach HeldRoute OldHold
+//msgp:vartuple Held Reach HeldRoute HeldFence OldHold
 
 // Measure asks a server what it holds of some buckets. The reply has a Held for each that it can speak for.
 type Measure struct{ Buckets []record.BucketID }
@@ -22,6 +22,15 @@ type Held struct {
 	Parts        int64 // of multipart uploads and files
 	// Counts has the routes that the server has counted one by one. They may be there when the rest is not.
 	Counts []HeldRoute
+	// Counting says that the server is reading the bucket's records, and will have Counts when it is done.
+	Counting bool
+	Fences   []HeldFence
+}
+
+// HeldFence is a server's fence for one route.
+type HeldFence struct {
+	Route config.RouteID
+	Fence record.WindowNum
 }
 
 // HeldRoute is what a server holds of one route.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Bucket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
@@ -41,6 +41,22 @@ func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Counts[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Counts", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Counting)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fences)))
+	for za0003 := range z.Fences {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Fences[za0003].Route.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fences", za0003, "Route")
+			return
+		}
+		o, err = z.Fences[za0003].Fence.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fences", za0003, "Fence")
 			return
 		}
 	}
@@ -172,6 +188,65 @@ func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Counting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fences")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Fences) >= int(zb0005) {
+			z.Fences = (z.Fences)[:zb0005]
+		} else {
+			z.Fences = make([]HeldFence, zb0005)
+		}
+		for za0003 := range z.Fences {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fences", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Fences[za0003].Route.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fences", za0003, "Route")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Fences[za0003].Fence.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fences", za0003, "Fence")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -194,6 +269,71 @@ func (z *Held) Msgsize() (s int) {
 	for za0002 := range z.Counts {
 		s += z.Counts[za0002].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Fences {
+		s += 1 + z.Fences[za0003].Route.Msgsize() + z.Fences[za0003].Fence.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HeldFence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	o, err = z.Fence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HeldFence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fence.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HeldFence) Msgsize() (s int) {
+	s = 1 + z.Route.Msgsize() + z.Fence.Msgsize()
 	return
 }
 

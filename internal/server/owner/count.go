@@ -8,7 +8,6 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/store/records"
 )
 
 // changesPage is how many keys the answer to one request for Changes holds.
@@ -38,7 +37,7 @@ func (o *Owner) Count(req *wire.Count) *wire.Reply {
 		c.Weight, c.Exact, c.Grown = w.Weight, w.Exact, w.Grown
 		for n, name := range r.Names {
 			stored := &w.Records[n]
-			weight := records.WeightOf(record.Key{Name: name}, stored)
+			weight := record.WeightOf(name, stored)
 			c.Values = append(c.Values, wire.Weighed{Ballot: stored.Ballot, Weight: weight, Size: stored.Size})
 		}
 		counts[i] = c

@@ -127,13 +127,16 @@ func (c *census) ask(all errands, request func(config.ServerID) wire.Request, ta
 	}
 }
 
-func countRequest(routes []*route, withNames bool) wire.Request {
+func (c *census) countRequest(routes []*route, withNames bool) wire.Request {
 	req := &wire.Count{Routes: make([]wire.CountRoute, len(routes))}
 	for i, r := range routes {
 		req.Routes[i].Under = r.under
 		if withNames {
 			req.Routes[i].Names = r.names
 		}
+	}
+	if c.config.Format < format.Five {
+		return wire.Request{Count: req, Measure: measureOf(routes)}
 	}
 	return wire.Request{Count: req}
 }
@@ -142,9 +145,15 @@ func countRequest(routes []*route, withNames bool) wire.Request {
 func (c *census) answersIn(reply *wire.Reply, asked errands) iter.Seq2[*route, *answer] {
 	return func(yield func(*route, *answer) bool) {
 		for i, r := range asked[reply.From.Server] {
-			v := reply.Scan.Routes[i]
-			c.opened[r.ID] = max(c.opened[r.ID], v.Fence)
-			if v.Status == wire.OK && !yield(r, &answer{reply.Counts[i], reply.From, v.Since}) {
+			var a *answer
+			if reply.Scan == nil {
+				a = c.oldAnswer(r, reply)
+			} else if v := reply.Scan.Routes[i]; v.Status == wire.OK {
+				a = &answer{reply.Counts[i], reply.From, v.Since}
+			} else {
+				c.opened[r.ID] = max(c.opened[r.ID], v.Fence)
+			}
+			if a != nil && !yield(r, a) {
 				return
 			}
 		}
@@ -154,7 +163,7 @@ func (c *census) answersIn(reply *wire.Reply, asked errands) iter.Seq2[*route, *
 // poll asks every owner for its weight and its cursors.
 func (c *census) poll(routes []*route, linger time.Duration) {
 	asked := errandsOf(routes, func(r *route) []config.ServerID { return config.OwnersOf(r.windows) })
-	request := func(id config.ServerID) wire.Request { return countRequest(asked[id], false) }
+	request := func(id config.ServerID) wire.Request { return c.countRequest(asked[id], false) }
 	c.ask(asked, request, func(reply *wire.Reply) time.Duration {
 		for r, a := range c.answersIn(reply, asked) {
 			r.hear(a)
@@ -221,7 +230,7 @@ func keepMembers[T any](r *route, said map[*answer]T) (kept []T) {
 // weigh has each member weigh its routes again, and the keys that may differ in the same instant.
 func (c *census) weigh(routes []*route) {
 	asked, weighed := errandsOf(routes, (*route).memberIDs), map[*answer]*answer{}
-	request := func(id config.ServerID) wire.Request { return countRequest(asked[id], true) }
+	request := func(id config.ServerID) wire.Request { return c.countRequest(asked[id], true) }
 	c.ask(asked, request, func(reply *wire.Reply) time.Duration {
 		for r, a := range c.answersIn(reply, asked) {
 			weighed[answerOf(r.members, a.from)] = a

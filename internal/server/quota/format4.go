@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -24,6 +25,8 @@ const (
 	oldHoldLife = 3 * time.Second
 	// coverPatience is how long a count waits for an owner of format 4 to merge its fellows' logs.
 	coverPatience = 400 * time.Millisecond
+	listPatience  = 5 * time.Second
+	listPage      = 1000
 )
 
 // oldHolds is the sum of the holds that owners of format 4 keep.
@@ -145,10 +148,29 @@ func partsIn(w weight) int64 { return w.Records - w.Files }
 // The keys that are wanted are read before and after.
 func (c *census) proveBesideFormat4(routes []*route) {
 	for _, r := range routes {
-		r.first, r.members, r.inexact = nil, nil, nil
-		r.count = count{likely: r.count.likely, heard: r.count.heard, keys: map[string]keyCount{}}
+		r.first, r.members, r.count.keys = nil, nil, map[string]keyCount{}
 	}
 	c.readKeys(routes)
+	inFirstWindow := func(r *route) bool { return r.under.Window == 1 }
+	c.awaitMerges(slices.DeleteFunc(slices.Clone(routes), inFirstWindow))
+	giveUp := c.rt.Elapsed() + listPatience
+	env.Each(c.rt, routes, settlers, func(r *route) {
+		if inFirstWindow(r) && r.count.bounded {
+			c.list(r, giveUp)
+		}
+	})
+	c.readKeys(routes)
+	for _, r := range routes {
+		maps.DeleteFunc(r.count.keys, func(_ string, k keyCount) bool { return len(k.values) < 2 })
+		if !r.count.current { // its bound is from before the keys were read, so it may lack a hold's write
+			for name, k := range r.count.keys {
+				r.count.keys[name] = keyCount{values: k.values, apart: true}
+			}
+		}
+	}
+}
+
+func (c *census) awaitMerges(routes []*route) {
 	owners := errandsOf(routes, func(r *route) []config.ServerID { return r.Window(r.under.Window).Owners[:] })
 	var heads []wire.Sender
 	c.cover(routes, owners, nil, func(r *route, from wire.Sender, _ wire.Coverage) {
@@ -174,7 +196,6 @@ func (c *census) proveBesideFormat4(routes []*route) {
 		}
 	}
 	c.weighBases(routes)
-	c.readKeys(routes)
 }
 
 // hasQuorum reports whether the first answers come from a quorum of the open window.
@@ -224,35 +245,69 @@ func (c *census) cover(routes []*route, owners errands, logs []wire.Sender,
 	})
 }
 
-// weighBases asks each route's base in both ways, since a program of format 4 passes over the Count.
+// weighBases takes the weight of each route's base, unless that has restarted.
 func (c *census) weighBases(routes []*route) {
 	asked := errandsOf(routes, (*route).memberIDs)
-	c.ask(asked, func(id config.ServerID) wire.Request {
-		req := countRequest(asked[id], false)
-		req.Measure = &wire.Measure{}
-		for _, r := range asked[id] {
-			req.Measure.Buckets = append(req.Measure.Buckets, r.Span.Bucket)
-		}
-		req.Measure.Buckets = slices.Compact(req.Measure.Buckets)
-		return req
-	}, func(reply *wire.Reply) time.Duration {
-		if reply.Scan != nil {
-			for r, a := range c.answersIn(reply, asked) {
-				r.believe(a)
-			}
-		}
-		for _, held := range reply.Held {
-			for _, r := range c.routes[held.Bucket] {
-				if count, ok := r.countIn(held); ok && slices.Contains(asked[reply.From.Server], r) {
-					r.believe(&answer{RouteCount: count, from: reply.From})
-				}
+	request := func(id config.ServerID) wire.Request { return c.countRequest(asked[id], false) }
+	c.ask(asked, request, func(reply *wire.Reply) time.Duration {
+		for r, base := range c.answersIn(reply, asked) {
+			if answerOf(r.members, base.from) != nil {
+				r.boundBy(base)
+				r.count.least, r.count.current = base.Weight, base.Exact
 			}
 		}
 		return askTimeout
 	})
 }
 
+// list counts a route by listing it. No owner has pulled for a route's first window, so none says what it has merged.
+func (c *census) list(r *route, giveUp time.Duration) {
+	var total weight
+	for _, prefix := range []string{record.UploadsPrefix(""), record.AllParts, ""} { // an upload may become a file
+		which := coord.Selection{Prefix: prefix, Limit: listPage, Spans: []record.Span{r.Span}}
+		for last := false; !last; {
+			if c.rt.Elapsed() > giveUp {
+				return
+			}
+			page, err := c.records.ListBlobs(r.Span.Bucket, which)
+			if err != nil {
+				return
+			}
+			for _, f := range page.Files {
+				total = total.Plus(record.WeightOf(f.Name, &f.Record))
+			}
+			which.From, last = page.Next, page.Last
+		}
+	}
+	r.count.most, r.count.least, r.count.bounded, r.count.current, r.inexact = total, total, true, true, nil
+}
+
+// measureOf returns the question that a program of format 4 answers in place of a Count, which it passes over.
+func measureOf(routes []*route) *wire.Measure {
+	var buckets []record.BucketID
+	for _, r := range routes {
+		buckets = append(buckets, r.Span.Bucket)
+	}
+	return &wire.Measure{Buckets: slices.Compact(buckets)}
+}
+
+// oldAnswer returns what the reply to a Measure says of a route, or nil.
+func (c *census) oldAnswer(r *route, reply *wire.Reply) *answer {
+	i := slices.IndexFunc(reply.Held, func(held wire.Held) bool { return held.Bucket == r.Span.Bucket })
+	if i < 0 || c.config.Server(reply.From.Server).Boot != reply.From.Boot {
+		return nil
+	}
+	if count, ok := r.countIn(reply.Held[i]); ok {
+		return &answer{count, reply.From, c.config.Since(r.Route, reply.From.Server)}
+	}
+	return nil
+}
+
 func (r *route) countIn(held wire.Held) (wire.RouteCount, bool) {
+	overtaken := func(f wire.HeldFence) bool { return f.Route == r.ID && f.Fence > r.under.Window }
+	if slices.ContainsFunc(held.Fences, overtaken) {
+		return wire.RouteCount{}, false
+	}
 	for _, c := range held.Counts {
 		if c.Reach == (wire.Reach{Route: r.ID, Window: r.under.Window}) {
 			w := weight{Files: c.Files, Bytes: c.Bytes, Records: c.Files + c.Parts}
@@ -264,16 +319,8 @@ func (r *route) countIn(held wire.Held) (wire.RouteCount, bool) {
 	return wire.RouteCount{Weight: w, Exact: r.Span.Whole(), Share: held.Share}, has
 }
 
-// believe takes the weight of the base, unless that has restarted.
-func (r *route) believe(base *answer) {
-	if answerOf(r.members, base.from) != nil {
-		r.hear(base)
-		r.boundBy(base)
-		r.count.least, r.count.current = base.Weight, base.Exact
-	}
-}
-
-// readKeys adds the present value of each key that is wanted. A key that cannot be read counts as unknown.
+// readKeys adds the present value of each key that is wanted. Only a ballot from before the count shows
+// that the count has the write of a hold, so the first one stays.
 func (c *census) readKeys(routes []*route) {
 	var mu sync.Mutex
 	env.Each(c.rt, slices.Compact(slices.Clone(c.names)), settlers, func(name string) {
@@ -283,21 +330,16 @@ func (c *census) readKeys(routes []*route) {
 			return
 		}
 		present, err := c.records.Confirmed(key, askTimeout)
-		value := wire.Weighed{Ballot: present.Ballot, Size: present.Size}
-		if present.Live {
-			value.Weight = whole(name, present.Size)
+		if err != nil {
+			return
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		count := &routes[i].count
-		switch k, known := count.keys[name]; {
-		case err != nil:
-			delete(count.keys, name)
-		case known:
-			k.values = append(k.values, value)
-			count.keys[name] = k
-		case routes[i].first == nil: // only a ballot from before the count shows that the count has a hold's write
-			count.keys[name] = keyCount{values: []wire.Weighed{value}, confirmed: present.Ballot, apart: true}
+		k, w := routes[i].count.keys[name], record.WeightOf(name, &present)
+		if k.values == nil {
+			k = keyCount{confirmed: present.Ballot, apart: true}
 		}
+		k.values = append(k.values, wire.Weighed{Ballot: present.Ballot, Weight: w, Size: present.Size})
+		routes[i].count.keys[name] = k
 	})
 }

@@ -67,17 +67,12 @@ func (s *Store) Erasing(b record.BucketID) bool {
 	return len(rangeDeletes) > 0
 }
 
-// sizeOf counts a multipart file's bytes with its parts, so that they count from their upload on, and only once.
 func sizeOf(k record.Key, r *record.Record) sizeRow {
-	switch {
-	case !r.Live:
+	if !r.Live {
 		return sizeRow{}
-	case record.IsPart(k.Name):
-		return sizeRow{Bytes: r.Size, Parts: 1, Records: onDisk(r)}
-	case r.Manifest != nil:
-		return sizeRow{Files: 1, Records: onDisk(r)}
 	}
-	return sizeRow{Files: 1, Bytes: r.Size, Records: onDisk(r)}
+	w := record.WeightOf(k.Name, r)
+	return sizeRow{Files: w.Files, Bytes: w.Bytes, Parts: w.Records - w.Files, Records: onDisk(r)}
 }
 
 func onDisk(r *record.Record) int64 {

@@ -159,8 +159,8 @@ func (t *txn) reslice(k record.Key, old, next *entryRow) {
 	if b := t.s.sliced.all[k.Bucket]; b != nil && (b.next == nil || bytes.Compare(entries.key(k), b.next) < 0) {
 		b.add(t.view, k, old, -1)
 		b.add(t.view, k, next, +1)
-		grown, was := &b.grown[record.Hash(k.Name)>>sliceShift], WeightOf(k, &old.Record)
-		*grown = grown.Plus(WeightOf(k, &next.Record).Max(was).Minus(was))
+		grown, was := &b.grown[record.Hash(k.Name)>>sliceShift], record.WeightOf(k.Name, &old.Record)
+		*grown = grown.Plus(record.WeightOf(k.Name, &next.Record).Max(was).Minus(was))
 	}
 }
 

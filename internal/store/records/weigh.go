@@ -14,9 +14,6 @@ type Weighing struct {
 	Records []record.Record
 }
 
-// WeightOf returns what one record adds to a Weighing.
-func WeightOf(k record.Key, r *record.Record) record.Weight { return sizeOf(k, r).weight() }
-
 func (r sizeRow) weight() record.Weight {
 	return record.Weight{Files: r.Files, Bytes: r.Bytes, Records: r.Files + r.Parts}
 }
