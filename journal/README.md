@@ -98,6 +98,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Rotating the secret](rotating-the-secret.md)
 - [Quotas](quotas.md)
 - [Claims: one winner for the last of a quota](claims-on-a-quota.md)
+- [The rule of quotas: durable holds and proven counts](the-rule-of-quotas.md)
+- [Splitting `server/object`](splitting-server-object.md)
 - [The routing client](routing-client.md)
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)

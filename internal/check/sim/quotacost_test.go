@@ -42,7 +42,8 @@ func TestTheCostOfAQuota(t *testing.T) {
 				s.on(servers[w%len(servers)], func(co *session) {
 					for i := range puts / writers {
 						began := s.Elapsed()
-						if err := putOf(filesBucket, fmt.Sprint(w, "-", i), 1000)(co); errors.Is(err, quota.ErrOverQuota) {
+						err := putOf(filesBucket, fmt.Sprint(w, "-", i), 1000)(co)
+						if errors.Is(err, quota.ErrOverQuota) {
 							refused++
 						} else if err != nil {
 							t.Error(err)
@@ -53,8 +54,9 @@ func TestTheCostOfAQuota(t *testing.T) {
 			}
 			s.until("the puts", func() bool { return len(took) == puts })
 			slices.Sort(took)
-			t.Logf("%-22s %2d writers: %5.1f requests, %4.1f commits, %3d refused, median %v, longest %v", c.name, writers,
-				requests/puts, commits/puts, refused, took[puts/2].Round(ms/10), took[puts-1].Round(ms))
+			t.Logf("%-22s %2d writers: %5.1f requests, %4.1f commits, %3d refused, median %v, longest %v",
+				c.name, writers, requests/puts, commits/puts, refused,
+				took[puts/2].Round(ms/10), took[puts-1].Round(ms))
 			if writers == 1 && requests/puts > c.mostRequests {
 				t.Errorf("%s: that is over %v requests", c.name, c.mostRequests)
 			}

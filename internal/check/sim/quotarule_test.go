@@ -109,14 +109,16 @@ func TestAWriteThatEndsInDoubtKeepsItsRoom(t *testing.T) {
 func TestAFileThatMovesBetweenRoutesCountsOnce(t *testing.T) {
 	s := splitWithQuota(t, 1, 2, 0)
 	from, to := s.onEachRoute()
-	early, late := s.config.RouteOf(record.Key{Bucket: 1, Name: from}), s.config.RouteOf(record.Key{Bucket: 1, Name: to})
+	early := s.config.RouteOf(record.Key{Bucket: 1, Name: from})
+	late := s.config.RouteOf(record.Key{Bucket: 1, Name: to})
 	asker, mover := s.node(early.Last().Owners[0]), s.node(early.Last().Owners[1])
 	s.do(t, mover, putOf("b", from, 10))
 	s.Run(15 * time.Second)
 	compared := false
 	s.net.Meddle = func(p *world.Packet) {
 		compared = compared || p.Request.Changes != nil
-		if compared && p.From == asker.name && p.Reply == nil && p.Request.Count != nil && p.Request.Count.Routes[0].Under.Route == late.ID {
+		weighs := compared && p.From == asker.name && p.Reply == nil && p.Request.Count != nil
+		if weighs && p.Request.Count.Routes[0].Under.Route == late.ID {
 			p.Delay += 500 * ms
 		}
 	}
@@ -127,4 +129,20 @@ func TestAFileThatMovesBetweenRoutesCountsOnce(t *testing.T) {
 		}
 	})
 	s.do(t, asker, putOf("b", "new", 10))
+}
+
+// The borrower has only what is written during the loan, and nobody follows its log.
+func TestAQuotaIsExactBesideAStandInWithAnOwnerDead(t *testing.T) {
+	s := splitWithQuota(t, 0, 10, 0)
+	stored, home := s.putNew(t, s.nodes[0], "before", 6), s.config.Route(1).Last().Owners
+	s.commandAndRun(t, 8*time.Second, func(c *admin.Client) error {
+		_, err := c.Move(api.Move{Bucket: "b", Replace: 1, In: time.Second, For: 50 * time.Second})
+		return err
+	})
+	lent, through := s.config.Route(1).Last().Owners, s.nonOwners()[0]
+	s.kill(s.node(lent[slices.IndexFunc(lent[:], home.Has)]))
+	s.do(t, through, putOf("b", "before0", -1))
+	if stored += s.putNew(t, through, "lent", 10) - 1; stored != 10 {
+		t.Errorf("a quota of 10 files took %d", stored)
+	}
 }

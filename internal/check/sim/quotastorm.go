@@ -122,7 +122,8 @@ func (s *sim) checkRefusal(c *call, before map[string]record.Ballot) {
 	if w == nil || before == nil {
 		return
 	}
-	if own, _ := w.bounds(map[string]record.Ballot{c.Key.Name: before[c.Key.Name]}); own.Files > 0 && own.Bytes >= c.size {
+	own, _ := w.bounds(map[string]record.Ballot{c.Key.Name: before[c.Key.Name]})
+	if own.Files > 0 && own.Bytes >= c.size {
 		s.failf(Quota, "%v is no larger than the file that it replaces, and was refused", writeText{c})
 	}
 	delete(before, c.Key.Name)

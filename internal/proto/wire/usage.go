@@ -18,7 +18,8 @@ type CountRoute struct {
 
 // RouteCount is what a server holds of one route at one instant.
 type RouteCount struct {
-	// Weight is the route's if Exact is set. Otherwise it comes from this Share of the bucket's hashes, and is no less.
+	// Weight is the route's if Exact is set. Otherwise it comes from this Share of the bucket's hashes, and is no
+	// less.
 	Weight record.Weight
 	Exact  bool
 	Share  float64

@@ -37,7 +37,8 @@ type census struct {
 	newest config.Version
 }
 
-// take counts the buckets, and tries again for those whose count is not good. The first try goes by the quickest quorum.
+// take counts the buckets, and tries again for those whose count is not good. The first try goes by the
+// quickest quorum.
 func (c *census) take(good func(count) bool) {
 	c.routes, c.opened = map[record.BucketID][]*route{}, map[config.RouteID]record.WindowNum{}
 	c.try(c.buckets, 0)
@@ -162,6 +163,9 @@ func (c *census) answersIn(reply *wire.Reply, asked errands) iter.Seq2[*route, *
 
 // poll asks every owner for its weight and its cursors.
 func (c *census) poll(routes []*route, linger time.Duration) {
+	if slices.ContainsFunc(routes, func(r *route) bool { return r.Window(r.under.Window).Loan }) {
+		linger = max(linger, lastOwnerWait/4) // a quorum with a stand-in in it costs far more to compare
+	}
 	asked := errandsOf(routes, func(r *route) []config.ServerID { return config.OwnersOf(r.windows) })
 	request := func(id config.ServerID) wire.Request { return c.countRequest(asked[id], false) }
 	c.ask(asked, request, func(reply *wire.Reply) time.Duration {
@@ -203,11 +207,19 @@ func (c *census) compare(routes []*route) {
 		return askTimeout
 	})
 	for _, r := range routes {
-		wanted := len(r.names)
-		r.addDiffering(keepMembers(r, logs))
-		if len(r.names) > wanted+maxDiffering {
-			r.members, r.names = nil, nil
+		r.addDiffering(logs)
+	}
+}
+
+// addDiffering does without the members whose logs differ the most, while the names are too many.
+func (r *route) addDiffering(logs map[*answer][]record.Digest) {
+	for kept := keepMembers(r, logs); kept != nil; kept = keepMembers(r, logs) {
+		if names := differing(kept); len(names) <= maxDiffering {
+			r.names = slices.Compact(slices.Sorted(slices.Values(append(names, r.names...))))
+			return
 		}
+		gap := func(a *answer) int { return max(len(logs[a])-len(kept[0]), len(kept[0])-len(logs[a])) }
+		delete(logs, slices.MaxFunc(r.members[1:], func(a, b *answer) int { return gap(a) - gap(b) }))
 	}
 }
 

@@ -194,7 +194,8 @@ func (c *Charge) try(step verdict) (verdict, error) {
 	return next, nil
 }
 
-// giveUp leaves the write only the room of what it has sent. It reports false if the meter has too many holds for that.
+// giveUp leaves the write only the room of what it has sent. It reports false if the meter has too many holds
+// for that.
 func (c *Charge) giveUp() bool {
 	e := entry{c.hold, asking}
 	if !c.sent.IsZero() {

@@ -95,7 +95,8 @@ type route struct {
 	windows []config.Window // those to consult (rule 2)
 	// first has the first answers of the owners that may vote.
 	first []*answer
-	// base is the owner whose weight is corrected by the records of the other members, and is itself the first of them.
+	// base is the owner whose weight is corrected by the records of the other members, and is itself the first of
+	// them.
 	members []*answer
 	names   []string
 
@@ -152,18 +153,19 @@ func (r *route) boundBy(answers ...*answer) {
 }
 
 // chooseMembers picks the base that is least behind enough other owners.
-// An owner in whose log the base has no cursor is read whole, so it must hold little.
+// An owner in whose log the base has no cursor is read whole, so it must be needed, and hold little.
 func (r *route) chooseMembers() {
 	const wholeRead = 1 << 40
 	least := int64(math.MaxInt64)
 	for _, base := range r.first {
 		members, behind := []*answer{base}, int64(0)
 		for _, other := range r.first {
-			switch at, follows := base.cursorIn(other); {
-			case other == base:
-			case follows:
+			if at, follows := base.cursorIn(other); follows {
 				members, behind = append(members, other), behind+int64(other.from.Log.Seq)-int64(at.Seq)
-			case other.Weight.Records <= maxDiffering:
+			}
+		}
+		for _, other := range r.first {
+			if !r.covered(members) && !slices.Contains(members, other) && other.Weight.Records <= maxDiffering {
 				members, behind = append(members, other), behind+wholeRead*(1+other.Weight.Records)
 			}
 		}
@@ -186,11 +188,11 @@ func (r *route) cursorFor(member *answer) wire.Cursor {
 			at = merged
 		}
 	}
-	return wire.Cursor{Log: cmp.Or(at, base.from.Log)} // only a stand-in follows nobody, and it has no older value
+	return wire.Cursor{Log: cmp.Or(at, base.from.Log)}
 }
 
-// addDiffering adds the names that the members' logs do not all show with the same ballot.
-func (r *route) addDiffering(logs [][]record.Digest) {
+// differing returns the names that the members' logs do not all show with the same ballot.
+func differing(logs [][]record.Digest) (names []string) {
 	shown := map[record.Digest]int{}
 	for _, d := range slices.Concat(logs...) {
 		d.Promise = record.Ballot{}
@@ -198,14 +200,15 @@ func (r *route) addDiffering(logs [][]record.Digest) {
 	}
 	for d, n := range shown {
 		if n < len(logs) {
-			r.names = append(r.names, d.Key.Name)
+			names = append(names, d.Key.Name)
 		}
 	}
-	slices.Sort(r.names)
-	r.names = slices.Compact(r.names)
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
-// prove corrects the base's weight by the members' records of the names. The base has every other record that they had.
+// prove corrects the base's weight by the members' records of the names. The base has every other record that
+// they had.
 // last has the members' answers to that question, the base's first.
 func (r *route) prove(last []*answer) {
 	base := last[0]
@@ -223,8 +226,8 @@ func (r *route) prove(last []*answer) {
 	}
 }
 
-// grownBy returns what the route has gained since the first answers. Routes are weighed at different instants, so their
-// sum could have both a file that was deleted and one that then took its room.
+// grownBy returns what the route has gained since the first answers. Routes are weighed at different instants,
+// so their sum could have both a file that was deleted and one that then took its room.
 func (r *route) grownBy(last []*answer) (grown weight) {
 	for _, a := range last {
 		grown = grown.Max(a.Grown.Minus(answerOf(r.members, a.from).Grown))
@@ -249,7 +252,8 @@ func (r *route) keyCount(last []*answer, name int) (k keyCount) {
 	for _, a := range slices.SortedStableFunc(slices.Values(last), highestFirst) {
 		k.values = append(k.values, a.Values[name])
 		voters = append(voters, config.Voter{Server: a.from.Server, Since: a.since})
-		if slices.ContainsFunc(r.windows, func(w config.Window) bool { return w.Votes(voters) >= max(w.Quorum(), 1) }) {
+		reached := func(w config.Window) bool { return w.Votes(voters) >= max(w.Quorum(), 1) }
+		if slices.ContainsFunc(r.windows, reached) {
 			k.confirmed = a.Values[name].Ballot
 			break
 		}

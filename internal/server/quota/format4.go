@@ -16,8 +16,9 @@ import (
 
 // This file keeps quotas beside programs of format 4, and goes when none can be a peer.
 //
-// Such a program tells the owners of a bucket's first route of each hold, and they keep it in memory. So until the format
-// is 5 a write tells them too, and an owner of this program turns what it is told into a hold of its own.
+// Such a program tells the owners of a bucket's first route of each hold, and they keep it in memory. So until
+// the format is 5 a write tells them too, and an owner of this program turns what it is told into a hold of
+// its own.
 // Such a program also trusts an owner's count without a proof. So this one answers it only with a proven count.
 
 const (

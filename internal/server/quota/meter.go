@@ -41,7 +41,8 @@ type meter struct {
 	entries map[uint64]entry
 	// stale is set while the record is known to be behind the entries, and kept while a task sees to that.
 	stale, kept bool
-	// allowance is what this server may admit without a hold or a count, under windows that were fixed by allowedUnder.
+	// allowance is what this server may admit without a hold or a count, under windows that were fixed by
+	// allowedUnder.
 	allowance    weight
 	allowedUnder config.Version
 	// share is the most that the allowance has ever been allowed to be.
@@ -316,8 +317,9 @@ func (m *meter) confirm(c count) {
 	})
 }
 
-// judge is reading.judge with this server's own uncounted writes. A write that it admits, and that has announced growth
-// of every kind, also renews the allowance. own is what was stored with the write's hold, or zero if it has none.
+// judge is reading.judge with this server's own uncounted writes. A write that it admits, and that has
+// announced growth of every kind, also renews the allowance. own is what was stored with the write's hold, or
+// zero if it has none.
 func (m *meter) judge(shared *meterReading, h record.Hold, own stored, old oldHolds) (verdict, weight, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -27,17 +27,17 @@ func TestJudge(t *testing.T) {
 	for name, c := range map[string]struct {
 		own    record.Hold
 		asks   bool
-		rivals []record.Hold
+		rival  record.Hold
 		change func(*reading)
 		want   verdict
 	}{
 		"a file that just fits":          {own: newFile("a", 40, 5), want: admit},
 		"one byte more":                  {own: newFile("a", 41, 5), want: refuse},
 		"a file with no hold yet":        {own: newFile("a", 40, 5), asks: true, want: hold},
-		"an earlier rival":               {own: newFile("a", 40, 5), rivals: []record.Hold{newFile("b", 1, 4)}, want: standBack},
-		"a later rival":                  {own: newFile("a", 40, 5), rivals: []record.Hold{newFile("b", 1, 6)}, want: hold},
-		"a rival for the same key":       {own: newFile("a", 40, 5), rivals: []record.Hold{newFile("a", 40, 4)}, want: admit},
-		"a rival that only replaces":     {own: newFile("a", 40, 5), rivals: []record.Hold{replacement}, want: admit},
+		"an earlier rival":               {own: newFile("a", 40, 5), rival: newFile("b", 1, 4), want: standBack},
+		"a later rival":                  {own: newFile("a", 40, 5), rival: newFile("b", 1, 6), want: hold},
+		"a rival for the same key":       {own: newFile("a", 40, 5), rival: newFile("a", 40, 4), want: admit},
+		"a rival that only replaces":     {own: newFile("a", 40, 5), rival: replacement, want: admit},
 		"a count that is not current":    {own: newFile("a", 41, 5), change: unproven, want: standBack},
 		"a file that fits under a bound": {own: newFile("a", 40, 5), change: unproven, want: admit},
 		"no bound":                       {own: newFile("a", 1, 5), change: uncounted, want: standBack},
@@ -45,10 +45,13 @@ func TestJudge(t *testing.T) {
 		"a replacement over the quota":   {own: replacement, change: overfull, want: admit},
 		"a replacement with no bound":    {own: replacement, change: uncounted, want: admit},
 		"a replacement whose file goes":  {own: replacement, change: beingDeleted, want: hold},
-		"a replacement beside a rival":   {own: replacement, rivals: []record.Hold{newFile("a", 60, 6)}, want: hold},
+		"a replacement beside a rival":   {own: replacement, rival: newFile("a", 60, 6), want: hold},
 	} {
 		stored := file(60)
-		r := reading{limit: limitOf(config.Quota{Bytes: 100}), holds: c.rivals}
+		r := reading{limit: limitOf(config.Quota{Bytes: 100})}
+		if c.rival.Name != "" {
+			r.holds = []record.Hold{c.rival}
+		}
 		r.count = count{most: stored.Weight, least: stored.Weight, bounded: true, current: true}
 		absent := keyCount{values: []wire.Weighed{{}}}
 		r.keys = map[string]keyCount{"old": {values: []wire.Weighed{stored}}, "a": absent, "b": absent}

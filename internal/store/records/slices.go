@@ -73,14 +73,6 @@ func (s *Store) CountOf(span record.Span) (sum Count, known bool) {
 	return sum, b.of(span) != nil
 }
 
-// Counting reports whether a bucket's scan is under way. It does not block.
-func (s *Store) Counting(id record.BucketID) bool {
-	s.sliced.mu.Lock()
-	defer s.sliced.mu.Unlock()
-	b := s.sliced.all[id]
-	return b != nil && b.next != nil
-}
-
 // CountBySlices makes CountOf work for a bucket until the store is closed. It does not block, and may be called often.
 func (s *Store) CountBySlices(id record.BucketID) {
 	if s.sliced.get(id) != nil {
