@@ -17,6 +17,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Conditional writers on slow disks](turns-on-slow-disks.md)
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
+- [Stand-ins: serving through a second fault](stand-ins.md)
+- [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
+- [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
 
 ## Bytes and groups
 
@@ -64,6 +67,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Rebalancing and splits](rebalancing.md)
 - [Replacement and salvage](replacement-and-salvage.md)
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
+- [The config rests on most servers](the-config-rests-on-most-servers.md)
+- [Any member passes a call on](any-member-passes-a-call-on.md)
+- [A revocation says who has confirmed it](who-has-confirmed-a-revocation.md)
 
 ## Operating and upgrading
 

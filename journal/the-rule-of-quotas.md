@@ -45,7 +45,7 @@ The record is a tombstone because an owner of 0.4.0 would count a live one as a 
 
 Both designs refused exactly the 230 PUTs that did not fit, and gave no 503. So a write that must ask pays one more sync and half as much time again, and a refusal takes over twice as long.
 
-It deleted `claims.go`, `keeper.go`, `unseen.go`, `owner/intake.go`, `owner/measure.go` and most of `usage.go`, about 920 lines. **It is not shorter.** LINES
+It deleted `claims.go`, `keeper.go`, `unseen.go`, `owner/intake.go`, `owner/measure.go` and most of `usage.go`. **It is not shorter.** About 1,400 lines of the product went and 2,000 came. Of those, 400 are only for serving beside 0.4.0, and go with it.
 
 ## Wrong guesses, and what the tests found
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,7 @@ func newController(m *Member) *controller {
 	c, term := m.Config(), core.NewTerm(m.rt, m.opts.Log, m.heartbeats)
 	t := &controller{
 		View: status.View{
-			Term: term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c), Electorates: &m.electorates,
+			Term: term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c),
 			Audits: m.opts.Audit != nil, Audited: &m.audited,
 		},
 		member: m, requests: &queue{rt: m.rt, wake: m.wake}, settings: c.Settings,
@@ -109,7 +110,9 @@ func (t *controller) round() {
 		t.polled = m.rt.Elapsed() - rivalPoll
 	}
 	for _, r := range decided {
-		if err != nil {
+		if frozen, is := errors.AsType[FrozenError](err); is {
+			r.reply = core.NotReady(frozen.Error())
+		} else if err != nil {
 			// The sender asks again. Every request is harmless to repeat, so it does not matter what was written.
 			r.reply = &wire.Reply{Status: wire.NotLeader, Problem: wire.WriteInDoubt}
 		} else if r.reply.Version == 0 {

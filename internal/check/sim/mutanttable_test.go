@@ -16,7 +16,7 @@ const (
 
 func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
-		redeployMutants(), downloadMutants(), diskMutants(), codingSeedMutants(), quotaSeedMutants())
+		redeployMutants(), standInSeedMutants(), downloadMutants(), diskMutants(), codingSeedMutants(), quotaSeedMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }
@@ -139,6 +139,6 @@ func teamMutants() []mutant {
 		{"teams-configs-never-compared", teams, usual, one("server/access/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1, Records:", "sizeRow{Files: 1, Bytes: r.Size, Records:")},
 		{"teams-writes-under-way-ignored", teams, usual, one(quotaVerdict, "if among(h) {", "if false {")},
-		{"teams-replacement-counts-in-full", teams, usual, one(quotaVerdict, "if v.Weight.Records == 0 {", "if true {")},
+		{"teams-replacement-counts-in-full", teams, usual, one(quotaVerdict, "v.Weight.Records == 0", "true")},
 	}
 }
