@@ -34,7 +34,7 @@ func quotaMutants() []scriptedMutant {
 		{"quota-holds-are-forgotten", "check/sim", "TestAHoldOutlastsTheFloorOfItsRoute", passed,
 			one("server/owner/count.go", " || o.holdsRoom(k)", "")},
 		{"quota-lone-delete-makes-room", "check/sim", "TestADeleteOnOneOwnerMakesNoRoom", passed,
-			one(quotaCount, "w.Votes(voters) >= max(w.Quorum(), 1)", "w.Votes(voters) >= 1")},
+			one(quotaCount, "max(open.Quorum(), 1)", "1")},
 		{"quota-counted-by-one-owner", "check/sim", "TestOwnersThatRepairCannotReachKeepToTheQuota", passed,
 			one(quotaCount, " && config.Covered(r.windows, voters)", "")},
 		{"quota-routes-summed-as-of-one-instant", "check/sim", "TestAFileThatMovesBetweenRoutesCountsOnce", refused,

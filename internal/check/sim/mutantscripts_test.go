@@ -19,7 +19,7 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return slices.Concat(standInMutants(), lateMutants(), piecesMutants(), identityMutants(), resumeMutants(), planeMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), quotaMutants(), []scriptedMutant{
+	return slices.Concat(standInMutants(), lateMutants(), dateMutants(), piecesMutants(), identityMutants(), resumeMutants(), planeMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), quotaMutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
@@ -39,7 +39,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/coord/ballot.go", "\tt, err = o.query(q)\n", "")},
 		{"reservation-unannounced", "check/sim", "TestAWriteCountsPastAnEarlierReservation", "the reserved put has won",
 			one("server/coord/write.go", "ballot, _, err := o.announce(id, 0, question{})",
-				"_, err := o.query(question{intent: wire.Propose})\nversion := o.choose(id, 0)")},
+				"_, err := o.query(question{intent: wire.Propose})\nballot := o.choose(id, 0)")},
 		{"restart-forgets-proposals", "server/owner", "TestARestartedOwnerTakesNoWriteUnderTheOldWindow", "got ok .*want not ready",
 			one("server/owner/proposals.go", "q.Under.FixedAt <= o.Boot", "false")},
 		{"split-forgets-proposals", "server/owner", "TestBothHalvesOfASplitKeepTheProposals", "shows the proposal 0",

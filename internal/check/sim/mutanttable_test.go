@@ -121,7 +121,7 @@ func restartMutants() []mutant {
 // multipartMutants break what uploads add to the rules.
 func multipartMutants() []mutant {
 	return []mutant{
-		{"abort-ignores-the-claim", safety, usual, one("proto/record/multipart.go", `return state.Meta.ETag != ""`, "return false")},
+		{"abort-ignores-the-claim", safety, usual, one("server/upload/complete.go", "if claimOf(&state).Claimed() {", "if false {")},
 		{"complete-outlives-its-upload", safety, usual, one("server/upload/complete.go", "return m.stillHolds(held)", "return nil")},
 		{"tidy-ignores-the-manifest", safety, usual, one("server/upload/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Ballot.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("server/upload/tidy.go", "if state.Live {\n\t\tif !s.Expired(", "if false {\n\t\tif !s.Expired(")},
@@ -137,7 +137,8 @@ func teamMutants() []mutant {
 			"key.RightOn(b) < needed && (b == nil || b.ID <= 2)")},
 		{"teams-key-checked-only-at-the-door", teams, usual, one("server/access/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
 		{"teams-configs-never-compared", teams, usual, one("server/access/recency.go", "case left > recentFor/2:", "case true:")},
-		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1, Records:", "sizeRow{Files: 1, Bytes: r.Size, Records:")},
+		{"teams-parts-counted-twice", teams, usual,
+			one("proto/record/hold.go", "Weight{Files: 1, Records:", "Weight{Files: 1, Bytes: r.Size, Records:")},
 		{"teams-writes-under-way-ignored", teams, usual, one(quotaVerdict, "if among(h) {", "if false {")},
 		{"teams-replacement-counts-in-full", teams, usual, one(quotaVerdict, "v.Weight.Records == 0", "true")},
 	}

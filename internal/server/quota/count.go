@@ -245,15 +245,15 @@ func answerOf(answers []*answer, from wire.Sender) *answer {
 	return nil
 }
 
-// keyCount goes down the members' records of one name until a quorum of a window has that ballot or a higher one.
+// keyCount goes down the members' records of one name until a quorum of the open window has that ballot
+// or a higher one (rule 4).
 func (r *route) keyCount(last []*answer, name int) (k keyCount) {
 	highestFirst := func(a, b *answer) int { return b.Values[name].Ballot.Compare(a.Values[name].Ballot) }
 	var voters []config.Voter
 	for _, a := range slices.SortedStableFunc(slices.Values(last), highestFirst) {
 		k.values = append(k.values, a.Values[name])
 		voters = append(voters, config.Voter{Server: a.from.Server, Since: a.since})
-		reached := func(w config.Window) bool { return w.Votes(voters) >= max(w.Quorum(), 1) }
-		if slices.ContainsFunc(r.windows, reached) {
+		if open := r.Window(r.under.Window); open.Votes(voters) >= max(open.Quorum(), 1) {
 			k.confirmed = a.Values[name].Ballot
 			break
 		}
