@@ -1,7 +1,6 @@
 package record
 
 import (
-	"encoding/binary"
 	"fmt"
 )
 
@@ -67,16 +66,7 @@ type Holds struct {
 	Config uint64
 }
 
-const (
-	// HoldsPrefix starts the names of a bucket's Holds. They all hash as the empty name does.
-	HoldsPrefix = FirstInternal + "h" + endOfFile
-	holdsHeader = "holds"
-)
-
-// HoldsName returns the name of the record that one writer of Holds has to itself.
-func HoldsName(writer uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte(HoldsPrefix), writer))
-}
+const holdsHeader = "holds"
 
 // Record returns the tombstone that stores h.
 func (h *Holds) Record() (Record, error) {

@@ -13,6 +13,7 @@ import (
 //	upload:   0xFF 'u'  FILE  0x00 0x01  id
 //	part:     0xFF 'p'  FILE  0x00 0x01  id  number  attempt
 //	verdict:  0xFF 'v'  the version of the config that closed the bucket, in decimal
+//	holds:    0xFF 'h'  0x00 0x01  writer
 //
 // FILE is the file's name with each 0x00 written as 0x00 0xFF, so that internal names sort as their files' do.
 const (
@@ -22,9 +23,15 @@ const (
 	uploadMark  = FirstInternal + "u"
 	partMark    = FirstInternal + "p"
 	verdictMark = FirstInternal + "v"
+	holdsMark   = FirstInternal + "h"
 	markBytes   = len(uploadMark)
 	escapedZero = "\x00\xff"
 	endOfFile   = "\x00\x01"
+
+	// AllParts starts the names of all parts.
+	AllParts = partMark
+	// HoldsPrefix starts the names of a bucket's Holds. They hash as the empty name does, also in format 4.
+	HoldsPrefix = holdsMark + endOfFile
 )
 
 // NameKind says what a record is for.
@@ -36,6 +43,7 @@ const (
 	UploadName
 	PartName
 	VerdictName
+	HoldsName
 	UnknownName // internal, and of no kind that this program writes
 )
 
@@ -51,6 +59,8 @@ func KindOf(name string) NameKind {
 		return PartName
 	case verdictMark:
 		return VerdictName
+	case holdsMark:
+		return HoldsName
 	}
 	return UnknownName
 }
@@ -84,7 +94,7 @@ func ParseName(name string) Name {
 		if part := []byte(rest[copy(n.Upload.ID[:], rest):]); len(part) == 2+8 {
 			n.Part = Part{Number: binary.BigEndian.Uint16(part), Attempt: binary.BigEndian.Uint64(part[2:])}
 		}
-	case VerdictName, UnknownName:
+	case VerdictName, HoldsName, UnknownName:
 	}
 	return n
 }
@@ -94,7 +104,7 @@ func hashedAs(name string) string {
 	switch KindOf(name) {
 	case FileName:
 		return name
-	case UploadName, PartName:
+	case UploadName, PartName, HoldsName:
 		return ParseName(name).File
 	default:
 		return name[min(markBytes, len(name)):]
@@ -103,6 +113,11 @@ func hashedAs(name string) string {
 
 // VerdictOn returns the name of the verdict on a bucket's closing, given the version of the config that closed it.
 func VerdictOn(closedAt uint64) string { return verdictMark + strconv.FormatUint(closedAt, 10) }
+
+// HoldsBy returns the name of the record that one writer of Holds has to itself.
+func HoldsBy(writer uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(HoldsPrefix), writer))
+}
 
 // Upload names a multipart upload within its bucket.
 type Upload struct {

@@ -40,3 +40,11 @@ func TestAVerdictIsNoUploadAndKeepsItsRoute(t *testing.T) {
 		t.Errorf("%q is read as %+v, or is out of place", name, got)
 	}
 }
+
+func TestAllHoldsOfABucketShareARoute(t *testing.T) {
+	for _, name := range []string{HoldsPrefix, HoldsBy(0), HoldsBy(1<<64 - 1)} {
+		if KindOf(name) != HoldsName || Hash(name) != Hash("") {
+			t.Errorf("%q is of kind %d, or is out of place", name, KindOf(name))
+		}
+	}
+}

@@ -3,7 +3,6 @@ package owner
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -73,7 +72,7 @@ func (o *Owner) describe(u wire.Under) (c wire.RouteCount) {
 // holdsRoom reports whether a key's tombstone stores holds on a quota that still matter, or this server cannot tell.
 // They matter until the floor of each of the bucket's routes has passed every window that their writes may use.
 func (o *Owner) holdsRoom(k record.Key) bool {
-	if !strings.HasPrefix(k.Name, record.HoldsPrefix) {
+	if record.KindOf(k.Name) != record.HoldsName {
 		return false
 	}
 	e, err := o.Store.Get(k, false)

@@ -84,7 +84,7 @@ type meterReading struct {
 }
 
 func newMeter(s *Service, b *config.Bucket) *meter {
-	key, limit := record.Key{Bucket: b.ID, Name: record.HoldsName(s.rt.Uint64())}, limitOf(b.Quota)
+	key, limit := record.Key{Bucket: b.ID, Name: record.HoldsBy(s.rt.Uint64())}, limitOf(b.Quota)
 	return &meter{Service: s, key: key, limit: limit, lastRoom: limit, entries: map[uint64]entry{}}
 }
 
