@@ -35,7 +35,7 @@ func handoverMutants() []mutant {
 			one("server/owner/scan.go", "s.owner.Feed.Current().Settings.LookBack", "3600e9"))},
 		{"no-fence", safety + ",fence", usual, noFence},
 		{"volatile-fence", "fence", usual, one("server/owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
-		{"only-pulls-fence", safety + ",fence", usual, one("server/owner/admit.go", "how != follow &&", "how == pull &&")},
+		{"only-pulls-fence", safety + ",fence", usual, one("server/owner/admit.go", "how >= pull &&", "how == pull &&")},
 		{"fence-overtakes-commit", safety + ",fence", usual, one("server/owner/admit.go", "a.synced = o.Store.Submit(*b)",
 			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(records.Batch{Values: []records.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
 				"a.synced = o.Store.Submit(*b)")},
@@ -98,7 +98,7 @@ func forgettingMutants() []mutant {
 			one("store/records/tombstones.go", "return r.Record.Stamp + 1", "return r.Record.Ballot.Window + 1"),
 			one("store/records/tombstones.go", "old.Record.Stamp < floor", "old.Record.Ballot.Window < floor"))},
 		{"complete-no-merge", safety, usual, one("server/handover/collect.go", "return h.Owner.Merge(", "if a.first == merging { entries = nil }\nreturn h.Owner.Merge(")},
-		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
+		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how < pull && u.Floor > v.route.Floor()", "false")},
 		{"forgotten-merged-back", liveness, usual, one("server/owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
 }
