@@ -43,7 +43,12 @@ func call[Result, Args any](c *Client, command string, args Args, patience time.
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.plane.Call(&wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Payload: payload}, attempt, patience)
+	req := &wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Payload: payload}
+	reply, doubt, err := c.plane.Order(req, attempt, patience)
+	// The version that waits for the servers may be an earlier attempt at this very order.
+	if err == nil && doubt && strings.HasPrefix(reply.Problem, wire.ConfigFrozen) {
+		return nil, fmt.Errorf("this order may have been recorded, and then takes effect later: %s", reply.Problem)
+	}
 	if err = refusal(reply, err); err != nil {
 		return nil, err
 	}

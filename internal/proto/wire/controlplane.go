@@ -12,6 +12,9 @@ import (
 
 //msgp:ignore ControlPlane
 
+// ConfigFrozen begins the Problem of a request that is refused because too few servers answer.
+const ConfigFrozen = "the config cannot change"
+
 // ControlPlane sends requests to whichever control member is the controller. Once a call has got no answer, it
 // asks the members to pass its requests on, until the controller itself answers again. So any one member is enough to reach.
 type ControlPlane struct {
