@@ -84,8 +84,12 @@ func TestADownloadThatOnlyASilentServerCanEndFailsInTime(t *testing.T) {
 		out, err := c.sdk.GetObject(c.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("k")})
 		c.must(err)
 		defer func() { _ = out.Body.Close() }()
+		began := time.Now()
 		if got, err := io.ReadAll(out.Body); err == nil || len(got) != smallDownload/2 {
 			c.Errorf("got %d bytes, %v", len(got), err)
+		}
+		if late := time.Since(began); late > 8*quietSpan { // the silence itself was skipped
+			c.Errorf("it failed %v late", late)
 		}
 	})
 }
