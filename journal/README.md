@@ -143,6 +143,10 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Checking histories with hot keys](history-checker.md)
 - [A load generator that checks every answer and stays cheap](load-generator.md)
 - [Faults on real processes](fault-tests.md)
+- [CI in half an hour](ci-in-half-an-hour.md)
+- [All mutants in one program](mutants-in-one-program.md)
+- [Seeds in processes of their own](seeds-in-processes.md)
+- [Tests that could fail by chance](failures-by-chance.md)
 - [Power cuts, lost disks and real clocks on separate machines](separate-machines.md)
 
 ## Reading and arranging the code

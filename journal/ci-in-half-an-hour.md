@@ -1,0 +1,56 @@
+# CI in half an hour
+
+**Problem.** At `f375ef6`, `.ci/run` took 4,043 s on a 32-vCPU AMD EPYC VM, and lint reported in its last minutes. The goal was 30 minutes, with every test, seed, mutant, limit and workload kept.
+
+## Before
+
+That run's output was not kept, and there was no free hour to repeat it. So these times are a model: unit costs, times counts from the source. They add up to the total.
+
+| Step | Minutes |
+|---|---|
+| Tools, and generated code | 1 to 2 |
+| The README's command | 4 to 6 |
+| Race and fuzz, race on sockets, install | 8 to 10 |
+| Tests on processes that ran alone | 13 to 16 |
+| The other tests on processes, ten at once | 10 to 12 |
+| Seeds, mutants, the controller's race tests and lint: 36,000 CPU-s | 22 to 25 |
+
+## What each change saves by itself
+
+All figures are from such a VM. Those marked "busy" were taken beside other work, and are only indicative.
+
+| Change | Before | After | How |
+|---|---|---|---|
+| [All mutants in one program](mutants-in-one-program.md) | 8,700 CPU-s to build them, from a sample of 18 | 287 | Busy |
+| [The invariants ask once whether the cluster is whole](seeds-in-processes.md) | 97 and 99 CPU-s for 90 seeds | 82 and 75 | Busy |
+| [Seeds run in processes](seeds-in-processes.md) | 276 to 301 CPU-s for 128 seeds | 141 to 149 | Quiet |
+| The controller's tests are parallel | About 13 minutes under the race detector, by the model | 178 s on eight threads, for the same CPU time | Busy: `.ci/run race-in-fake-time` |
+| The simulator's scripts are parallel | About 200 s in series, by the model | 96 s for the whole package, on eight threads | Busy: `go test ./internal/check/sim` |
+| Fake time runs beside the tests on processes | In series | 1,680 CPU-s of seeds end 26 to 55 s after 162 to 194 s of tests | Quiet: see below |
+| Twelve more tests share the machine, each variant of the program is built once, and the soaks start first | | Not measured apart | |
+
+On a new machine with empty caches, `mutants-apply` reported after 109 s, and `lint` after 156 s. Fuzzing then shared those minutes, and ended last, at 225 s, so it moved to the background.
+
+## Sharing the machine
+
+The tests on processes mostly wait, so the largest saving is to run fake time beside them. An earlier attempt [failed](tests-that-were-changed.md), with 16 clusters and all cores shared.
+
+- **Fixed lanes, with 14 cores for ten clusters,** was the plan. It rested on 1.1 cores for each cluster, measured on two cores. On 32, ten clusters use 19, so the lane would have been too small. It was not run.
+- **Chosen: fake time keeps to one half, at idle priority, and the tests may use every core.** They have 16 cores to themselves, and take the others when they want them. Their number of threads and clusters is the same as before.
+
+The trial ran four faults on a lived-in fleet, and then 43 of the more sensitive tests, beside 1,600 seeds of `TestDisks`. The tests were those of
+`-run 'TestOneFaultAtABoundary/^(old-disk|partition)|^TestClients$|TestCachesAndBuffers|TestSlowClientsAll|TestRotatingTheSecret|TestOneFaultWhileCoding'`. The two settings ran alternately, three times each, on a quiet VM.
+
+| Clusters at once | The 43 tests took | Median of the tests' longest calls | Result |
+|---|---|---|---|
+| 10 | 124, 120 and 121 s | 306, 306 and 219 ms | All passed |
+| 14, with `-clusters 14` | 109, 110 and 105 s | 1,225, 961 and 682 ms | `TestSlowClientsAllSucceedInLittleMemoryAndShutNobodyOut` failed each time, with syncs of up to 0.7 s |
+
+Fourteen gain a tenth and triple the longest waits, so CI keeps ten. That test's own message was not kept. With six clusters on six cores its sibling, `TestCachesAndBuffersFitTheMemoryLimit`, got a `SlowDown`,
+which is the right answer from a starved server. Both send one server all that it can take, so they now have a step of their own.
+
+The three storms still have the whole machine. They scale to the capacity that they measure, so on half of it their load would have been smaller.
+
+The other steps in real time draw from one list, one to each half, as the halves fall free. So nobody has to balance two lanes as tests are added.
+
+**Cost.** The scripts have doubled in length. The step `build` compiles some packages that `lint` is compiling at the same moment.

@@ -1,0 +1,23 @@
+# Tests that could fail by chance
+
+**Problem.** CI had [failed on tests that depend on timing](tests-that-were-changed.md). A reading of the tests found more of the kind. None of these was seen to fail.
+
+| Test | What it rested on | Now |
+|---|---|---|
+| The storms | The kill and the second move had a timer each, and the first move had to be incomplete at the second | The second move waits for the fault. No route that moves to the victim completes without it. The times and checks are the same |
+| `TestAnOldFleet` | A rebalance had to outlast the call that asked after it | The slow server's disk is frozen from before the order until the redeploy has begun. The check is made then, which is later |
+| `TestAFixedWindowOpensWithTheWholeControlPlaneDown` | Every server heard of a config within 200 ms | It waits until each has that config |
+| `TestADownloadFromAServerThatSeemsSilentEndsWhole`, `TestADownloadThatOnlyASilentServerCanEndFailsInTime`, `TestNoHedgesHoldsForServersThatLookUnhealthy`, `TestAPausedServerIsAvoidedUntilItWakes` | A probe happened during a sleep | They run in fake time, with the same pauses and checks |
+| The ledger's tests | Up to 32 clusters of etcd ran at once, under the race detector | One runs for every two cores |
+| The tests on sockets, under `go test ./...` | They ran beside the simulator's and the controller's | Those two packages have the lowest priority |
+
+**Fake time made one test weaker.** Five faults were put into the Go client to check the four tests. A client that waited 20 minutes for a silent server, in place of 30 s, passed.
+In real time `go test` would have timed out, and that had been the test's only limit. It now has one of its own, and each of the five faults fails its test.
+
+**Stalls.** A test on processes that fails now logs the longest delay of a timer and of a sync, and the kernel's pressure figures. In [a trial with 14 clusters](ci-in-half-an-hour.md#sharing-the-machine) that showed syncs of 0.7 s.
+
+**Left as they are.**
+
+- The matrix's holder cases must order their moves within 17 s. Choosing the victim before the order would lose the certainty that it holds a blob, and a stall of that length breaks the limit of 5 s anyway.
+- The tests of `s3` and `connlimit` with short idle limits use real sockets, and several depend on the kernel's buffers. They are only kept apart from heavy work.
+- Every test in which no call may fail still needs a machine that does not stall for seconds. That is the promise that it checks.
