@@ -26,7 +26,7 @@ All figures are from such a VM. Those marked "busy" were taken beside other work
 | [Seeds run in processes](seeds-in-processes.md) | 276 to 301 CPU-s for 128 seeds | 141 to 149 | Quiet |
 | The controller's tests are parallel | About 13 minutes under the race detector, by the model | 178 s on eight threads, for the same CPU time | Busy: `.ci/run race-in-fake-time` |
 | The simulator's scripts are parallel | About 200 s in series, by the model | 96 s for the whole package, on eight threads | Busy: `go test ./internal/check/sim` |
-| Fake time runs beside the tests on processes | In series | 1,680 CPU-s of seeds end 26 to 55 s after 162 to 194 s of tests | Quiet: see below |
+| Fake time runs beside the tests on processes | In series | 1,700 to 1,900 CPU-s of seeds end 25 to 55 s after 162 to 194 s of tests | Quiet: see below |
 | Twelve more tests share the machine, each variant of the program is built once, and the soaks start first | | Not measured apart | |
 
 On a new machine with empty caches, `mutants-apply` reported after 109 s, and `lint` after 156 s. Fuzzing then shared those minutes, and ended last, at 225 s, so it moved to the background.
@@ -53,4 +53,4 @@ The three storms still have the whole machine. They scale to the capacity that t
 
 The other steps in real time draw from one list, one to each half, as the halves fall free. So nobody has to balance two lanes as tests are added.
 
-**Cost.** The scripts have doubled in length. The step `build` compiles some packages that `lint` is compiling at the same moment.
+**Cost.** The scripts have more than doubled in length. The step `build` compiles some packages that `lint` is compiling at the same moment.

@@ -1,6 +1,6 @@
 # Tests that could fail by chance
 
-**Problem.** CI had [failed on tests that depend on timing](tests-that-were-changed.md). A reading of the tests found more of the kind. None of these was seen to fail.
+**Problem.** CI had [failed on tests that depend on timing](tests-that-were-changed.md). A reading of the tests found more of the kind. No such failure was reproduced.
 
 | Test | What it rested on | Now |
 |---|---|---|

@@ -12,7 +12,7 @@
 
 One mutant edits text outside a function, and keeps a build of its own. So would one whose function calls `recover`.
 
-**Result.** `go test -tags mutants ./internal/check/sim -run MutantsCompile` builds all 282 in 287 CPU-s, on a busy 32-vCPU AMD EPYC VM. Once built, 256 scripted mutants were caught in 314 CPU-s.
+**Result.** `go test -tags mutants ./internal/check/sim -run MutantsCompile` builds all 282 in 287 CPU-s, on a busy 32-vCPU AMD EPYC VM. Later, 256 scripted mutants were built and caught in 314 CPU-s.
 
 **Hunts.** Each had four cores, so a short hunt ran seeds for nothing, and a catch at seed 2,299 took seven minutes. Starting the longest first would need a table that every change to the product reshuffles.
 A hunt now begins with ten seeds on one core, and doubles each round, in processes that share one bound. This was not timed apart.
