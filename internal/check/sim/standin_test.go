@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // doWithoutStandIns is for a script in which a silent server must go on owning its routes.
@@ -181,5 +183,40 @@ func TestNobodyStandsInForAServerThatOnlyTheControllerCannotHear(t *testing.T) {
 	s.wait(time.Minute)
 	if len(s.chain().Windows) > 1 {
 		t.Errorf("the route was lent out\n%s", s.describeRoutes())
+	}
+}
+
+// A controller of format 4 may take over until then, and would take the hand-back for a redeploy's.
+func TestNobodyStandsInUntilEveryProcessHasFormat5(t *testing.T) {
+	s := newScriptAt(t, format.Five-1, config.DefaultSettings())
+	a, _, _ := s.owners()
+	s.kill(a)
+	s.wait(time.Minute)
+	if s.config.Format >= format.Five || len(s.chain().Windows) > 1 {
+		t.Errorf("the route was lent out in format %d\n%s", s.config.Format, s.describeRoutes())
+	}
+}
+
+// The stand-in's own count has only the files that were written since it came.
+func TestAQuotaHoldsWithAStandInAndOneOwner(t *testing.T) {
+	const quota = 10
+	s := splitWithQuota(t, 0, quota, 0)
+	home := s.config.Route(1).Home()
+	through := s.node(home[2])
+	for i := range quota - 2 {
+		succeeds(t, s.try(through, putOf("b", fmt.Sprint("old", i), 10)))
+	}
+	s.kill(s.node(home[0]))
+	s.Run(standInLimit)
+	succeeds(t, s.try(through, putOf("b", "beside a stand-in", 10)))
+	s.stopLedger()
+	s.kill(s.node(home[1]))
+	succeeds(t, s.try(through, putOf("b", "the last that fits", 10)))
+	succeeds(t, s.try(through, putOf("b", "old0", 10)))
+	if s.try(through, putOf("b", "one too many", 10)) == nil {
+		t.Errorf("%v: a file has passed the quota", Quota)
+	}
+	if u := s.usageThrough(t, through); u.Files != quota {
+		t.Errorf("%v: the bucket has %d files, and counts %d", Usage, quota, u.Files)
 	}
 }
