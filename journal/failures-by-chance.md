@@ -8,6 +8,7 @@
 | `TestAnOldFleet` | A rebalance had to outlast the call that asked after it | The slow server's disk is frozen from before the order until the redeploy has begun. The check is made then, which is later |
 | `TestAFixedWindowOpensWithTheWholeControlPlaneDown` | Every server heard of a config within 200 ms | It waits until each has that config |
 | `TestADownloadFromAServerThatSeemsSilentEndsWhole`, `TestADownloadThatOnlyASilentServerCanEndFailsInTime`, `TestNoHedgesHoldsForServersThatLookUnhealthy`, `TestAPausedServerIsAvoidedUntilItWakes` | A probe happened during a sleep | They run in fake time, with the same pauses and checks |
+| The simulator's suites, with `-all` | Their usual seeds reached every rare state. One state of `TestCoding` comes in 9 of 300 seeds, so 60 miss it after one reshuffle in six | A suite that has missed a state runs further seeds, up to five times as many. It must still reach every state, and every seed must pass. With `-seeds` it runs just those |
 | The ledger's tests | Up to 32 clusters of etcd ran at once, under the race detector | One runs for every two cores |
 | The tests on sockets, under `go test ./...` | They ran beside the simulator's and the controller's | Those two packages have the lowest priority |
 

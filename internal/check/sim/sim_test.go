@@ -31,6 +31,9 @@ const (
 	diskSeeds     = 60
 )
 
+// maxBatches is how many times its usual seeds a simulation may run, with -all, to reach every state that it must.
+const maxBatches = 5
+
 type options struct {
 	first, seeds, replay uint64
 	failures             int
@@ -166,6 +169,13 @@ func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, r
 	}
 	b := batch{size: seeds, reached: sim.Reached{}}
 	b.run(t, run)
+	// Any change to the product reshuffles the seeds, so the usual number can miss a rare state by chance.
+	missed := func(m sim.Mark) bool { return b.reached[m] == 0 }
+	for !seedsGiven() && b.size < maxBatches*seeds && slices.ContainsFunc(expected, missed) {
+		b.taken.Store(b.size)
+		b.size += seeds
+		b.run(t, run)
+	}
 
 	t.Logf("%d seeds from %d: %d events, %v of fake time", b.seeds, flags.first, b.steps, b.elapsed.Round(time.Second))
 	if len(b.failed) > 0 {
