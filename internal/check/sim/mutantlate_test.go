@@ -7,6 +7,7 @@ func lateMutants() []scriptedMutant {
 	const (
 		sim      = "check/sim"
 		late     = "server/coord/late.go"
+		decide   = "server/coord/decide.go"
 		undone   = "a read finds|history: "
 		heldUp   = "TestAWriteThatWasHeldUpUndoesNoLaterOne"
 		underWay = "TestALateWriteThatHasLookedHidesNoLaterOneThatIsUnderWay"
@@ -23,14 +24,14 @@ func lateMutants() []scriptedMutant {
 			one("server/owner/age.go", "a.floorSince", "0")},
 
 		{"l2-announced-ballot-given-up", sim, "TestAWriteThatWaitsForItsBytesKeepsItsBallot", "the slow put",
-			one("server/coord/write.go", "w.placedIn == w.key.Bucket &&", "false &&")},
+			one("server/coord/pass.go", "w.placedIn == w.key.Bucket &&", "false &&")},
 
 		{"l3-any-value-replaced", sim, "TestAConditionalWriteThatIsHeldUpInItsTurnUndoesNoLaterOne", undone,
-			one(late, "winner.Origin == s.value ||", "true ||")},
-		{"l3-no-round", sim, underWay, undone, one("server/coord/write.go", "err == nil && w.late()", "false")},
-		{"l3-no-lineage", sim, underWay, undone, one("server/coord/round.go", "w.If != nil || late", "w.If != nil")},
+			one(decide, "!origin.Above(p.value) ||", "true ||")},
+		{"l3-no-round", sim, underWay, undone, one(decide, "s.step == announcing && s.late", "false")},
+		{"l3-no-lineage", sim, underWay, undone, one("server/coord/pass.go", "w.If != nil || late", "w.If != nil")},
 		{"l3-forgotten-delete-unasked", sim, "TestALateWriteTakesNoForgottenDeleteForWhatItSaw", "ends with <nil>",
-			one(late, "w.floor <= since", "true")},
+			one(decide, "d.deletesFrom = s.place.window", "")},
 
 		{"l4-hidden-by-an-earlier-write", sim, "TestALateWriteIsNotAcknowledgedBeneathOneFromBeforeItsLook", undone,
 			one(late, "return v.Origin.Above(s.ceiling)", "return true")},

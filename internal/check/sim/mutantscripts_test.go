@@ -27,7 +27,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/coord/round.go", "t, err := o.query(question{intent: wire.Turn,",
 				"if true { return new(findings), nil }; t, err := o.query(question{intent: wire.Turn,")},
 		{"ballot-dropped-at-a-boundary", "check/sim", "TestAConditionalWriteKeepsItsBallotAtABoundary", "the conditional write",
-			one("server/coord/round.go", "w.next = plainCommit", "")},
+			one("server/coord/pass.go", "w.next = keeping", "")},
 		{"promises-not-pulled", "check/sim", "TestAPullBringsPromises", "history: ", one("server/owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 
 		{"coordinator-waits-for-its-disk", "check/sim", "TestAServerWithAHungDiskCoordinatesByTheNewConfig", "a put took|for their coordinator's disk",

@@ -34,18 +34,13 @@ func (c *Coordinator) Amend(k record.Key, a Amendment) (winner record.Record, se
 				return err
 			}
 		}
-		ballot := o.choose(o.newWriteID(), 0)
-		if winner, err = o.prepare(ballot); err != nil {
-			return err
-		}
-		if winner.LacksInline() {
-			return errAgain
-		}
-		winner.Ballot = ballot
-		if a.Bytes != nil && a.Attach(&winner, blobs) {
-			o.pinned = true
-		}
-		return o.recommit(winner)
+		winner, err = o.rewrite(nil, fromAll, func(found *record.Record) error {
+			if a.Bytes != nil && a.Attach(found, blobs) {
+				o.pinned = true
+			}
+			return nil
+		})
+		return err
 	})
 	return winner, o.pinned, err
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/wire"
 )
 
 // MarkLost sets or clears the Lost mark of the file that was first written as origin, if that is still the key's winner.
@@ -12,43 +11,44 @@ import (
 // To the rules this is a round that commits the value which it finds. So the mark is kept, handed over and
 // replaced with the record, and users see no change.
 func (c *Coordinator) MarkLost(k record.Key, origin record.Ballot, lost bool, timeout time.Duration) error {
-	o := c.newOp(ByID(k)).within(timeout)
-	return o.run(func() error {
-		ballot := o.choose(o.newWriteID(), 0)
-		winner, err := o.prepare(ballot)
-		if err != nil {
-			return err
-		}
-		if winner.LacksInline() {
-			return errAgain
-		}
-		winner.Ballot = ballot
+	return c.newOp(ByID(k)).within(timeout).runRewrite(func(winner *record.Record) error {
 		if winner.Origin == origin && !winner.IsInline() {
 			winner.Lost = lost
 		}
-		return o.recommit(winner)
+		return nil
 	})
 }
 
 // MarkBodyLost commits a small file again as lost, with no body, if the ballot whose body is gone is still the key's winner.
 func (c *Coordinator) MarkBodyLost(k record.Key, bodiless record.Ballot, timeout time.Duration) error {
-	o := c.newOp(ByID(k)).within(timeout)
-	o.counter, o.opened = bodiless.Counter, bodiless.Window
+	o := c.newOp(ByID(k)).within(timeout).above(bodiless)
+	mark := func(winner *record.Record) error {
+		if winner.Ballot != bodiless {
+			return errAgain
+		}
+		winner.Lost = true
+		return nil
+	}
 	return o.run(func() error {
 		if t, err := o.query(question{}); err != nil || t.winner.Ballot != bodiless {
 			return err
 		}
-		ballot := o.choose(o.newWriteID(), 0)
-		t, err := o.query(question{intent: wire.Promise, ballot: ballot})
-		if err == nil && t.passes(ballot) {
-			err = errBelowPromise
-		}
-		if err != nil || t.winner.Ballot != bodiless {
-			o.withdraw(ballot)
-			return err
-		}
-		t.winner.Ballot, t.winner.Lost = ballot, true
-		return o.recommit(t.winner)
+		_, err := o.rewrite(nil, fromNobody, mark)
+		return err
+	})
+}
+
+// Displace commits a key's winner again, above a ballot whose body has been lost. If that ballot was never confirmed,
+// no other server can supply it, and this is the only way to be rid of it.
+func (c *Coordinator) Displace(k record.Key, lost record.Ballot, timeout time.Duration) error {
+	return c.newOp(ByID(k)).within(timeout).above(lost).runRewrite(unchanged)
+}
+
+// runRewrite runs rounds until one has committed the winner, as edit has left it.
+func (o *op) runRewrite(edit func(winner *record.Record) error) error {
+	return o.run(func() error {
+		_, err := o.rewrite(nil, fromAll, edit)
+		return err
 	})
 }
 

@@ -10,8 +10,6 @@ import (
 type reader struct {
 	*op
 	inline inline
-	// displace commits the winner under a new ballot even if it is confirmed.
-	displace bool
 	rivalry
 }
 
@@ -21,20 +19,13 @@ func (r *reader) pass() (record.Record, error) {
 	if err != nil {
 		return record.Record{}, err
 	}
-	winner, confirmed := t.winner, t.confirmed(r.window)
-	if r.displace || t.contested() {
-		if !r.displace && r.giveWay(r.Coordinator, t.promise) {
+	if t.contested() {
+		if r.giveWay(r.Coordinator, t.promise) {
 			return record.Record{}, errAgain
 		}
-		ballot := r.choose(r.newWriteID(), 0)
-		if r.displace {
-			t = nil
-		}
-		if winner, err = r.prepareOrYield(ballot, t); err != nil {
-			return record.Record{}, err
-		}
-		winner.Ballot, confirmed = ballot, false
+		return r.rewrite(t, fromAll, unchanged)
 	}
+	winner, confirmed := t.winner, t.confirmed(r.window)
 	if winner.LacksInline() && (r.inline != fromNobody || !confirmed) {
 		r.inline = fromAll
 		return winner, errAgain
@@ -71,13 +62,4 @@ func (c *Coordinator) Get(ref Ref, withBody bool) (record.Entry, error) {
 func (c *Coordinator) Confirmed(k record.Key, timeout time.Duration) (record.Record, error) {
 	r := reader{op: c.newOp(ByID(k)).within(timeout)}
 	return r.resolve()
-}
-
-// Displace commits a key's winner again, above a ballot whose body has been lost. If that ballot was never confirmed,
-// no other server can supply it, and this is the only way to be rid of it.
-func (c *Coordinator) Displace(k record.Key, lost record.Ballot, timeout time.Duration) error {
-	r := reader{op: c.newOp(ByID(k)).within(timeout), inline: fromAll, displace: true}
-	r.counter, r.opened = lost.Counter, lost.Window
-	_, err := r.resolve()
-	return err
 }

@@ -1,0 +1,132 @@
+package coord
+
+import (
+	"slices"
+	"testing"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// rival is another write's ballot in window 2, and own is one of the attempt under test.
+func rival(counter uint64) record.Ballot { return record.Ballot{Window: 2, Counter: counter, Write: 9} }
+func own(counter uint64) record.Ballot {
+	return record.Ballot{Window: 2, Counter: counter, Write: 1, Attempt: 1}
+}
+
+func file(origin record.Ballot, lineage ...record.Ballot) *record.Record {
+	return &record.Record{Live: true, Ballot: origin, Origin: origin, Lineage: lineage}
+}
+
+// A trait sets one side of a situation. The write has announced own(20), and has seen rival(10) in time.
+type trait func(*situation)
+
+func conditional(s *situation) { s.conditional = true }
+func withBlobs(s *situation)   { s.hasBlobs = true }
+func aDelete(s *situation)     { s.live = false }
+func noRetry(s *situation)     { s.noRetry = true }
+func late(s *situation)        { s.late = true }
+func sawNothing(s *situation)  { s.place = place{} }
+func steady(s *situation)      { s.steady = true }
+func floorRisen(s *situation)  { s.floor = 3 }
+func sent(s *situation)        { s.exposure, s.first = inDoubt, s.ballot }
+func kept(s *situation)        { s.step = keeping }
+func inRound(s *situation)     { s.step = promising }
+func outbid(s *situation)      { s.step, s.outbid = promising, true }
+func unconfirmed(s *situation) { s.confirmed = false }
+func promised(s *situation)    { s.promise = rival(50) }
+
+func looked(s *situation) {
+	s.step, s.conditional = looking, true
+	if s.exposure != inDoubt {
+		s.ballot = record.Ballot{}
+	}
+}
+
+func reservedPlain(s *situation) {
+	s.shared, s.exposure, s.first, s.late = &Reservation{Ballot: own(20)}, reserved, own(20), true
+}
+
+func reservedSwap(s *situation) {
+	s.shared = &Reservation{Ballot: own(20), Swap: true, Base: rival(10)}
+	s.exposure, s.first, s.late, s.conditional = reserved, rival(10), true, true
+}
+
+func TestAWritesDecisions(t *testing.T) {
+	type is = []trait
+	const inR, onLook = promisedWinner, confirmedWinner
+	absent, seen, newer := new(record.Record), file(rival(10)), file(rival(15))
+	plain, swapped := file(rival(30)), file(rival(30), rival(10))
+	endless := file(rival(40), slices.Repeat([]record.Ballot{rival(30)}, keptLineage)...)
+	earlierAttempt := record.Ballot{Window: 2, Counter: 12, Write: 1, Attempt: 7}
+	expired := func(b basis, noAttempt bool) decision {
+		return decision{askCondition: true, outcome: ErrReservationExpired, basis: b, noAttempt: noAttempt}
+	}
+	for _, test := range []struct {
+		name   string
+		traits is
+		winner *record.Record
+		want   decision
+	}{
+		{"in time, it replaces anything", nil, newer, decision{move: commitValue}},
+		{"unsent, it passes a promise by a new ballot", is{promised}, seen, decision{move: chooseAgain}},
+		{"sent, it needs a round for that", is{sent, kept, promised}, seen, decision{move: startRound}},
+
+		{"L1: late, with no look in time", is{late, sawNothing}, absent, decision{outcome: ErrLate}},
+		{"L2: it keeps its ballot", is{late, kept}, plain, decision{move: commitValue}},
+		{"L3: it replaces what it saw by a round", is{late}, seen, decision{move: startRound}},
+		{"L3: and nothing newer", is{late}, newer, decision{outcome: ErrLate}},
+		{"L3: nor in its round", is{late, inRound}, newer, decision{outcome: ErrLate, basis: inR}},
+		{"L3: a delete may be forgotten", is{late, floorRisen}, absent, decision{move: startRound, deletesFrom: 2}},
+		{"L3: but not under the same floor", is{late}, absent, decision{move: startRound}},
+		{"L3: and a delete undoes none", is{late, floorRisen, aDelete}, absent, decision{move: startRound}},
+		{"L5: it goes on top of a swap", is{late, steady}, swapped, decision{move: startRound}},
+		{"L5: but not of a plain write", is{late, steady}, plain, decision{outcome: ErrLate}},
+		{"L5: nor with a condition", is{late, steady, looked}, swapped,
+			decision{askCondition: true, outcome: ErrLate, basis: onLook}},
+
+		{"a look asks the condition", is{looked}, seen, decision{askCondition: true, move: startRound, basis: onLook}},
+		{"but not of an unconfirmed winner", is{looked, unconfirmed}, seen, decision{move: startRound}},
+		{"nor while its own record may win", is{sent, looked}, seen, decision{move: startRound}},
+		{"it gives way to a rival's round", is{looked, unconfirmed, promised}, seen, decision{move: giveWay}},
+		{"a round asks again", is{conditional, inRound}, seen, decision{askCondition: true, move: propose, basis: inR}},
+
+		{"it finds itself in a lineage", is{sent, looked}, file(rival(30), own(20)),
+			decision{origin: own(20), basis: onLook}},
+		{"a retry finds its call", is{looked}, file(earlierAttempt), decision{origin: earlierAttempt, basis: onLook}},
+		{"a first attempt does not", is{looked, noRetry}, file(earlierAttempt),
+			decision{askCondition: true, move: startRound, basis: onLook}},
+		{"a plain write replaces a plain one", is{sent, inRound}, plain, decision{outcome: errReplaced, basis: inR}},
+		{"and hides a swap's outcome", is{sent, looked}, plain, decision{outcome: errOvertaken}},
+		{"a lineage that is cut hides any", is{sent, inRound}, endless, decision{outcome: errOvertaken}},
+		{"having lost, it goes on top", is{sent, inRound}, swapped, decision{move: propose, basis: inR}},
+		{"unless its blobs may be gone", is{sent, inRound, withBlobs}, swapped,
+			decision{outcome: errBlobsPassed, basis: inR}},
+		{"which is a swap's conflict", is{sent, looked, withBlobs}, swapped,
+			decision{askCondition: true, outcome: ErrConflict, basis: onLook}},
+
+		{"outbid by a promise alone", is{sent, outbid}, seen, decision{move: backOff}},
+		{"outbid by a plain write", is{sent, outbid}, plain, decision{move: lookBack}},
+		{"outbid by a swap", is{sent, outbid}, swapped, decision{move: backOff}},
+		{"outbid, late and unsent", is{late, outbid}, plain, decision{outcome: ErrLate}},
+
+		{"a swap passes a reservation", is{reservedPlain, inRound}, swapped,
+			decision{outcome: ErrReservationExpired, basis: inR}},
+		{"a reserved swap replaces its base", is{reservedSwap, inRound}, seen,
+			decision{askCondition: true, move: propose, basis: inR}},
+		{"a whole lineage speaks for all attempts", is{reservedSwap, inRound}, swapped, expired(inR, true)},
+		{"so does the lack of a promise", is{reservedSwap, looked}, plain, expired(onLook, true)},
+		{"a promise may be another attempt's", is{reservedSwap, looked, promised}, file(rival(60)),
+			expired(onLook, false)},
+	} {
+		s := situation{
+			id: 1, attempt: 1, live: true, ballot: own(20), place: place{rival(10), 2},
+			sight: Sight{ceiling: rival(10)}, winner: test.winner, floor: 2, confirmed: true,
+		}
+		for _, set := range test.traits {
+			set(&s)
+		}
+		if got := decide(&s); got != test.want {
+			t.Errorf("%s: got %+v, want %+v", test.name, got, test.want)
+		}
+	}
+}

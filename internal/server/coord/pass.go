@@ -1,0 +1,188 @@
+package coord
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// pass makes one query, and does what decide makes of the answer.
+func (w *writer) pass() error {
+	if w.outlived() {
+		return ErrReservationExpired
+	}
+	asked := w.nextStep()
+	if w.Bytes != nil && asked != looking {
+		w.Bytes.Send()
+	}
+	ballot, t, err := w.ask(asked)
+	outbid := asked == promising && w.If == nil && errors.Is(err, errBelowPromise)
+	if err != nil && !outbid {
+		return err
+	}
+	waited := w.waited()
+	w.Sight.note(w.op, t, waited)
+	if asked != promising { // a round may find the write's own value
+		w.replaced = t.winner.Manifest
+	}
+	s := w.situation(&t.winner, waited)
+	s.step, s.promise, s.confirmed, s.outbid = asked, t.promise, t.confirmed(w.window), outbid
+
+	d := decide(&s)
+	if refusal := w.check(d, &t.winner); refusal != nil {
+		d.move, d.outcome = end, refusal
+	}
+	if d.move != commitValue {
+		w.placedIn = 0
+	}
+	switch d.move {
+	case end:
+		return w.end(d, asked, ballot, t.winner)
+	case commitValue:
+		return w.commitPlain()
+	case propose:
+		return w.propose(ballot, &t.winner, s.late)
+	case backOff:
+		return errBelowPromise
+	case lookBack:
+		return w.lookBack(w.Value.Ballot, errBelowPromise)
+	case giveWay:
+		if !w.giveWay(w.Coordinator, t.promise) {
+			w.startRound(asked, t)
+		}
+	case startRound:
+		w.startRound(asked, t)
+	case chooseAgain:
+	}
+	return errAgain
+}
+
+// nextStep keeps a ballot that may have been sent, or that has been announced and is not below the floor.
+func (w *writer) nextStep() step {
+	placed := w.placedIn == w.key.Bucket && w.floor <= w.Value.Ballot.Window
+	if w.next == announcing && (w.exposure != unsent || placed) {
+		return keeping
+	}
+	return w.next
+}
+
+// ask makes a step's query, and returns the ballot that the query has named.
+func (w *writer) ask(s step) (ballot record.Ballot, t *findings, err error) {
+	q := question{intent: wire.Propose, room: w.needsRoom()}
+	switch s {
+	case announcing:
+		w.placedIn = 0
+		ballot, t, err = w.announce(w.id, w.attempt, q)
+		w.originate(ballot)
+	case keeping:
+		ballot, q.ballot = w.Value.Ballot, w.Value.Ballot
+		t, err = w.query(q)
+	case looking:
+		q.confirm = true
+		t, err = w.query(q)
+	case promising:
+		w.needRound() // in case this one is lost
+		ballot = w.choose(w.id, w.attempt)
+		t, err = w.prepare(ballot, w.seen, fromAll)
+	}
+	return ballot, t, err
+}
+
+// situation leaves out what only a query's findings say.
+func (w *writer) situation(winner *record.Record, waited time.Duration) situation {
+	return situation{
+		id: w.id, attempt: w.attempt, noRetry: w.Call.First, shared: w.Reserved,
+		conditional: w.If != nil, live: w.Value.Live, hasBlobs: w.Bytes != nil,
+		exposure: w.exposure, ballot: w.Value.Ballot, first: w.first,
+		late: Late(waited), place: w.place(), sight: *w.Sight,
+		steady: w.Pulse.steadyFor(waited) && !w.Pulse.sawHidden(),
+		winner: winner, floor: w.floor,
+	}
+}
+
+// check makes the checks that a decision asks for.
+func (w *writer) check(d decision, winner *record.Record) error {
+	if d.askCondition {
+		if err := w.If(winner); err != nil {
+			return err
+		}
+	}
+	if d.deletesFrom != 0 {
+		return w.ruleOutDelete(winner, d.deletesFrom)
+	}
+	return nil
+}
+
+// end returns a decision's outcome, once the winner on which that rests is the key's value.
+func (w *writer) end(d decision, asked step, ballot record.Ballot, winner record.Record) error {
+	if d.basis == promisedWinner {
+		winner.Ballot = ballot
+		if err := w.recommit(winner); err != nil {
+			return err
+		}
+	} else if asked == promising {
+		w.withdraw(ballot)
+	}
+	if d.basis != nothing {
+		w.settle()
+	}
+	if d.outcome == nil {
+		w.Value.Origin = d.origin
+	}
+	if d.noAttempt {
+		return fmt.Errorf("%w: %w", ErrNoAttempt, d.outcome)
+	}
+	return d.outcome
+}
+
+// needRound has a round follow. A conditional write looks first, since a rival's value usually ends it.
+func (w *writer) needRound() {
+	w.next = promising
+	if w.If != nil {
+		w.next = looking
+	}
+}
+
+// startRound is needRound just after a query.
+func (w *writer) startRound(asked step, t *findings) {
+	if asked != looking {
+		w.needRound()
+		return
+	}
+	w.next, w.seen = promising, t
+	if w.exposure == inDoubt {
+		w.seen = nil
+	}
+}
+
+// commitPlain commits the value under the ballot that the last query has named.
+func (w *writer) commitPlain() error {
+	w.placedIn = w.key.Bucket
+	err := w.commit()
+	if errors.Is(err, errBelowPromise) {
+		w.needRound()
+	}
+	return err
+}
+
+// propose is the second half of a round: it commits the write's own value in place of the winner. A value with no
+// lineage tells the writes that it has passed that they were replaced. One with a lineage sends them on top of it.
+func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool) error {
+	w.originate(ballot)
+	if w.If != nil || late {
+		succession := successionOf(winner)
+		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
+		w.Value.Blind = w.Blind && !late
+	}
+	err := w.commit()
+	if errors.Is(err, errAgain) && w.exposure == inDoubt {
+		// The window has changed, and the ballot still stands. A new round would let a plain write hide the outcome.
+		w.next = keeping
+	} else if err != nil {
+		w.withdraw(ballot)
+	}
+	return err
+}
