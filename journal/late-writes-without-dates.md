@@ -33,6 +33,10 @@ Refused writes, of about 3,250, with one of six servers paused. All processes sh
 | Ages, T = 1 s | 0, 0 | 17, 12 |
 | Ages, T = 300 ms | 0, 2 | 17, 16 |
 
+At first only a call's first answer counted by its age. With syncs of 900 ms, a conditional write was then refused for a delete that had reached the owners in time, and was not yet synced at its look.
+Twelve variants of `TestConditionalWritersTakeTurnsOnSlowDisks` refused 74 of about 2,600 tries, and two passed the test's limit of 5%. With ages at each of a conditional write's answers, 37 failed, and at most 3.3%.
+A plain write still takes only its first answer so. Going beneath a newer save is better than replacing it.
+
 ## The bound
 
 One run each of `baton demo --fault pause --swappers 8 --size 64KB --tail 1.5 --preload 1 --share 0.6` refused 1 of 16,000 writes with 300 ms, and none with 1 s.

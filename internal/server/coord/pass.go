@@ -24,7 +24,7 @@ func (w *writer) pass() error {
 		return err
 	}
 	waited := w.waited()
-	w.Sight.note(w.op, t, waited)
+	w.Sight.note(w.op, t, waited, w.If != nil)
 	if asked != promising { // a round may find the write's own value
 		w.replaced = t.winner.Manifest
 	}
