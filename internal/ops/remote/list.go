@@ -41,6 +41,7 @@ type listPage struct {
 	IsTruncated           *bool
 	NextContinuationToken string
 	EncodingType          string
+	Folders               []string `xml:"CommonPrefixes>Prefix"`
 	Contents              []struct {
 		Key, ETag    string
 		Size         *int64
