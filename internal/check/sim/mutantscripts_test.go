@@ -39,7 +39,7 @@ func scriptedMutants() []scriptedMutant {
 			one("server/coord/ballot.go", "\tt, err = o.query(q)\n", "")},
 		{"reservation-unannounced", "check/sim", "TestAWriteCountsPastAnEarlierReservation", "the reserved put has won",
 			one("server/coord/write.go", "ballot, _, err := o.announce(id, 0, question{})",
-				"_, err := o.query(question{intent: wire.Propose})\nballot := o.choose(id, 0)")},
+				"_, err := o.query(question{})\nballot := o.choose(id, 0)")},
 		{"restart-forgets-proposals", "server/owner", "TestARestartedOwnerTakesNoWriteUnderTheOldWindow", "got ok .*want not ready",
 			one("server/owner/proposals.go", "q.Under.FixedAt <= o.Boot", "false")},
 		{"split-forgets-proposals", "server/owner", "TestBothHalvesOfASplitKeepTheProposals", "shows the proposal 0",
