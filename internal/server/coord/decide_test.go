@@ -7,17 +7,15 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// rival is another write's ballot in window 2, and own is one of the attempt under test.
+// rival is another write's ballot in window 2, and own is that of the attempt under test.
 func rival(counter uint64) record.Ballot { return record.Ballot{Window: 2, Counter: counter, Write: 9} }
-func own(counter uint64) record.Ballot {
-	return record.Ballot{Window: 2, Counter: counter, Write: 1, Attempt: 1}
-}
+func own() record.Ballot                 { return record.Ballot{Window: 2, Counter: 20, Write: 1, Attempt: 1} }
 
 func file(origin record.Ballot, lineage ...record.Ballot) *record.Record {
 	return &record.Record{Live: true, Ballot: origin, Origin: origin, Lineage: lineage}
 }
 
-// A trait sets one side of a situation. The write has announced own(20), and has seen rival(10) in time.
+// A trait sets one side of a situation. The write has announced own(), and has seen rival(10) in time.
 type trait func(*situation)
 
 func conditional(s *situation) { s.conditional = true }
@@ -43,11 +41,11 @@ func looked(s *situation) {
 }
 
 func reservedPlain(s *situation) {
-	s.shared, s.exposure, s.first, s.late = &Reservation{Ballot: own(20)}, reserved, own(20), true
+	s.shared, s.exposure, s.first, s.late = &Reservation{Ballot: own()}, reserved, own(), true
 }
 
 func reservedSwap(s *situation) {
-	s.shared = &Reservation{Ballot: own(20), Swap: true, Base: rival(10)}
+	s.shared = &Reservation{Ballot: own(), Swap: true, Base: rival(10)}
 	s.exposure, s.first, s.late, s.conditional = reserved, rival(10), true, true
 }
 
@@ -90,8 +88,8 @@ func TestAWritesDecisions(t *testing.T) {
 		{"it gives way to a rival's round", is{looked, unconfirmed, promised}, seen, decision{move: giveWay}},
 		{"a round asks again", is{conditional, inRound}, seen, decision{askCondition: true, move: propose, basis: inR}},
 
-		{"it finds itself in a lineage", is{sent, looked}, file(rival(30), own(20)),
-			decision{origin: own(20), basis: onLook}},
+		{"it finds itself in a lineage", is{sent, looked}, file(rival(30), own()),
+			decision{origin: own(), basis: onLook}},
 		{"a retry finds its call", is{looked}, file(earlierAttempt), decision{origin: earlierAttempt, basis: onLook}},
 		{"a first attempt does not", is{looked, noRetry}, file(earlierAttempt),
 			decision{askCondition: true, move: startRound, basis: onLook}},
@@ -119,7 +117,7 @@ func TestAWritesDecisions(t *testing.T) {
 			expired(onLook, false)},
 	} {
 		s := situation{
-			id: 1, attempt: 1, live: true, ballot: own(20), place: place{rival(10), 2},
+			id: 1, attempt: 1, live: true, ballot: own(), place: place{rival(10), 2},
 			sight: Sight{ceiling: rival(10)}, winner: test.winner, floor: 2, confirmed: true,
 		}
 		for _, set := range test.traits {
