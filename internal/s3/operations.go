@@ -56,7 +56,7 @@ func operations() []operation {
 		{onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart, partNumber, slices.Concat(digests, reservation)},
 		{onKey, http.MethodDelete, uploadIDParam, needsWrite, (*request).abortUpload, nil, nil},
 		{onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadsParam, uploadIDParam, partNumberParam}, conditions},
-		{onCopy, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadIDParam, partNumberParam}, slices.Concat(conditions, []string{copySourceHeader})},
+		{onCopy, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadIDParam, partNumberParam}, slices.Concat(conditions, sourceHeaders, []string{copyRangeHeader})},
 		{onKey, http.MethodPost, uploadIDParam, needsWrite, (*request).completeUpload, nil, completeHeaders},
 		{onKey, http.MethodPost, uploadsParam, needsWrite, (*request).createUpload, nil, []string{algorithmHeader, checksumTypeHeader, extension.ReservationHeader}},
 		{onCopy, http.MethodPut, uploadIDParam, needsWrite, (*request).copyPart, partNumber, slices.Concat(sourceHeaders, reservation, []string{copyRangeHeader})},

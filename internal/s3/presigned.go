@@ -14,8 +14,8 @@ func (q *request) accessKey() string {
 	return sigv4.AccessKey(q.r.Header, q.query)
 }
 
-// verify checks the request's signature, in whichever form it comes.
-func (q *request) verify(keyring *sigv4.Keyring) (err error) {
+// verifyAsItIs checks the request's signature, in whichever form it comes.
+func (q *request) verifyAsItIs(keyring *sigv4.Keyring) (err error) {
 	switch {
 	case q.form != nil:
 		if q.payload, err = keyring.VerifyForm(q.form.fields); err == nil {

@@ -78,6 +78,8 @@ func refuseFeature(op *operation, name, value string) error {
 	switch {
 	case name == extension.VersionHeader, name == extension.StampHeader: // s3cmd modify sends back what HEAD gave it
 		return nil
+	case name == extension.SignedAsHeader && op.selector == extension.ReserveParam:
+		return nil
 	case name == extension.TimeHeader && op.writes(), name == extension.OnceHeader && op.honours(extension.ReservationHeader):
 		return nil
 	case strings.HasPrefix(name, "X-Baton-"), op.writes() && (strings.HasPrefix(name, "If-") || name == "Range" || name == "Content-Range"):

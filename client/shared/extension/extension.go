@@ -19,6 +19,9 @@ const (
 	StampHeader = "X-Baton-Routes"
 	// ReservationHeader carries a token: in the response to ReserveParam, and then in every attempt of the write.
 	ReservationHeader = "X-Baton-Reservation"
+	// SignedAsHeader comes with a request for a reservation that bears the signature of the write itself. It has, in
+	// the form of a query, what the write has and that request lacks: method, content-length and transfer-encoding.
+	SignedAsHeader = "X-Baton-Signed-As"
 	// OnceHeader comes with a reservation that only one server will ever get. It then outlasts handovers.
 	OnceHeader = "X-Baton-Once"
 	// CallHeader has the same random text in all of one write's requests with ReserveParam. They are then not each other's rivals.
