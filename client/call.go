@@ -34,6 +34,7 @@ type call struct {
 	signed      time.Time     // about when that was, by the client's clock
 	query       sigv4.Query
 	bucket, key string
+	forwarded   *Forwarded // nil unless the request is somebody else's, which the client must never sign
 	owners      []*server
 	first       *server // if set, the server to start with
 	excluded    *server // if set, a server to leave out
@@ -250,6 +251,9 @@ func (k *call) launch() bool {
 // renewSignature signs the request again if its signature is about to expire, as after a long upload. It leaves alone a request
 // that the caller signed with another key.
 func (k *call) renewSignature() error {
+	if k.forwarded != nil {
+		return nil
+	}
 	c := k.client
 	now := c.options.Now()
 	if now.Sub(k.signed) < staleAfter || !strings.Contains(k.request.Header.Get("Authorization"), "Credential="+c.options.AccessKey+"/") {

@@ -108,8 +108,13 @@ func (c *Client) Stats() Stats {
 // A read may be sent to several servers. So may a PUT, DELETE or copy of a file or a part, or the start or Complete of an upload,
 // whose body, if any, has a GetBody: its attempts take effect once between them. Any other request is received by one server at most.
 func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
+	return c.serve(r, nil)
+}
+
+// serve runs a request, which is the client's own if forwarded is nil.
+func (c *Client) serve(r *http.Request, forwarded *Forwarded) (*http.Response, error) {
 	c.requests.Add(1)
-	k, err := c.newCall(r)
+	k, err := c.newCall(r, forwarded)
 	if err != nil {
 		closeBody(r)
 		return nil, err
@@ -133,25 +138,28 @@ func (k *call) read() (*http.Response, error) {
 
 // newCall copies r, which a RoundTripper must not change. The copy keeps one Host whichever server it goes to,
 // so one signature serves every attempt.
-func (c *Client) newCall(r *http.Request) (*call, error) {
+func (c *Client) newCall(r *http.Request, forwarded *Forwarded) (*call, error) {
 	query, err := sigv4.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, err
 	}
-	k := &call{client: c, request: r.Clone(r.Context()), signed: c.options.Now(), query: query}
+	k := &call{client: c, request: r.Clone(r.Context()), signed: c.options.Now(), query: query, forwarded: forwarded}
 	if r.Host == "" {
 		k.request.Host = r.URL.Host
 	}
 	if r.Header == nil {
 		k.request.Header = http.Header{}
 	}
-	if r.Header.Get("Authorization") == "" && !query.Has("X-Amz-Signature") {
+	if forwarded == nil && r.Header.Get("Authorization") == "" && !query.Has("X-Amz-Signature") {
 		k.request.Host = c.servers.seed.Host // the cluster would refuse a host that it does not know
 		if err := c.keyring.Sign(k.request, k.signed); err != nil {
 			return nil, err
 		}
 	}
 	k.bucket, k.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	if forwarded != nil {
+		k.bucket, k.key = forwarded.Bucket, forwarded.Key
+	}
 	k.owners = c.routes.lookup(k.bucket).owners(k.key, k.signed)
 	return k, nil
 }
@@ -159,7 +167,7 @@ func (c *Client) newCall(r *http.Request) (*call, error) {
 // ownCall prepares a request of the client's own making. It has no body, and is safe to repeat.
 func (c *Client) ownCall(ctx context.Context, method, path, query string, header http.Header) (*call, error) {
 	r := &http.Request{Method: method, URL: &url.URL{Path: path, RawQuery: query}, Header: header}
-	k, err := c.newCall(r.WithContext(ctx))
+	k, err := c.newCall(r.WithContext(ctx), nil)
 	if err == nil {
 		k.repeatable = true
 	}

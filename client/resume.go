@@ -189,6 +189,9 @@ func (d *download) resume() (err error) {
 
 // askForRest asks any server but one for the same content from an offset on. If-Match keeps it from splicing two versions.
 func (d *download) askForRest(excluded *server, offset int64) (*responseBody, error) {
+	if d.origin.forwarded != nil {
+		return d.repeatForRest(excluded, offset)
+	}
 	r := d.origin.request
 	k, err := d.origin.client.ownCall(r.Context(), http.MethodGet, r.URL.Path, "", http.Header{
 		"Range": {fmt.Sprintf("bytes=%d-%d", offset, d.end-1)}, "If-Match": {d.etag},

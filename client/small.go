@@ -24,6 +24,9 @@ func (k *call) get() (*http.Response, error) {
 		if d == nil || response.ContentLength > smallDownload || hasBody(k.request) || restarts == maxResumes {
 			return response, nil
 		}
+		if k.forwarded != nil && !k.forwarded.mayHold(response.ContentLength) {
+			return response, nil
+		}
 		d.restartable = true
 		response.Body, err = k.client.hold(d, int(response.ContentLength))
 		if err == nil {

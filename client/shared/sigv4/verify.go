@@ -70,6 +70,12 @@ type Payload struct {
 // Signs reports whether the signature covers a header, whose name is in lower case.
 func (p Payload) Signs(header string) bool { return lists(p.signedHeaders, header) }
 
+// Covers reports whether a request's signature, which it does not verify, names a header, given in lower case.
+func Covers(h http.Header, query Query, header string) bool {
+	c, _ := parseClaim(h, query) // a signature that cannot be read names none
+	return lists(c.signedHeaders, header)
+}
+
 func lists(signedHeaders, header string) bool {
 	return slices.Contains(strings.Split(signedHeaders, ";"), header)
 }
