@@ -60,7 +60,8 @@ func rootCommand() *cobra.Command {
 		}
 	}
 	group("Try it:", demoCommand(), upCommand(), benchCommand())
-	group("Run a cluster:", initCommand(), controlCommand(), serverCommand(), credentialCommand(), secretCommand())
+	group("Run a cluster:", initCommand(), controlCommand(), serverCommand(), gatewayCommand(),
+		credentialCommand(), secretCommand())
 	group("Watch it:", statusCommand(), consoleCommand(), routesCommand(), locateCommand(), auditCommand(), changesCommand())
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
 		drainCommand(), rebalanceCommand(), splitCommand(), resumeCommand(), salvageCommand())

@@ -1,0 +1,133 @@
+package routing
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/gateway"
+)
+
+// stock returns an SDK that never retries, behind a gateway whose own key may do anything.
+func (c *cluster) stock(memory int64) (sdk *s3.Client, url string) {
+	g := gateway.New(gateway.Options{Client: c.client, Memory: memory, Log: slog.New(slog.DiscardHandler)})
+	server := httptest.NewServer(g)
+	c.Cleanup(server.Close)
+	return s3.New(s3.Options{
+		BaseEndpoint: &server.URL, Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
+		Credentials: credentials.NewStaticCredentialsProvider("access", "secret", ""),
+	}), server.URL
+}
+
+func (c *cluster) putThroughGateway(memory int64, content string) error {
+	sdk, _ := c.stock(memory)
+	in := &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), Body: strings.NewReader(content)}
+	_, err := sdk.PutObject(c.Context(), in)
+	return err
+}
+
+func TestAGatewaysAttemptsTakeEffectOnce(t *testing.T) {
+	c := startWithoutHedges(t)
+	c.injectFirst(1, http.MethodPut, func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		defer func() { _ = c.put("k", strings.NewReader("second")) }()
+		loseTheAnswer(id, w, r, front)
+	})
+	c.must(c.putThroughGateway(gateway.MaxHeld, "first"))
+	c.holds("k", "second")
+}
+
+func TestAGatewayWithNoRoomStreamsAndAdmitsItsDoubt(t *testing.T) {
+	c := startWithoutHedges(t)
+	c.injectFirst(1, http.MethodPut, loseTheAnswer)
+	err := c.putThroughGateway(0, "new")
+	if sent := c.arrived(http.MethodPut); !strings.Contains(fmt.Sprint(err), "StatusCode: 500") || len(sent) != 1 {
+		t.Errorf("%v after %+v", err, sent)
+	}
+	c.holds("k", "new")
+}
+
+func TestAGatewayWritesToAServerThatCannotReserveByTheHead(t *testing.T) {
+	c := startWithoutHedges(t)
+	c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		r.Header.Del(extension.SignedAsHeader)
+		front.ServeHTTP(w, r)
+	})
+	c.must(c.putThroughGateway(gateway.MaxHeld, "new"))
+	if sent := c.arrived(http.MethodPut); len(sent) != 1 || sent[0].token != "" {
+		t.Errorf("the servers got %+v", sent)
+	}
+	c.holds("k", "new")
+}
+
+func TestAGatewaysReservationWritesNothing(t *testing.T) {
+	c := startWithoutHedges(t)
+	c.injectFirst(len(c.servers), http.MethodPut, answer(http.StatusServiceUnavailable))
+	err := c.putThroughGateway(gateway.MaxHeld, "")
+	if !strings.Contains(fmt.Sprint(err), "StatusCode: 503") || c.arrived(http.MethodPut)[0].token == "" {
+		t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
+	}
+	c.holds("k", "old")
+}
+
+func TestAGatewayLendsNobodyItsKey(t *testing.T) {
+	c := start(t)
+	_, url := c.stock(gateway.MaxHeld)
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
+		r, err := http.NewRequestWithContext(t.Context(), method, url+"/"+bucket+"/k", nil)
+		c.must(err)
+		response, err := http.DefaultClient.Do(r)
+		c.must(err)
+		c.must(response.Body.Close())
+		if response.StatusCode != http.StatusForbidden {
+			t.Errorf("an unsigned %s got %s", method, response.Status)
+		}
+	}
+	c.holds("k", "old")
+}
+
+func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
+	content := strings.Repeat("0123456789a", smallDownload/4)
+	for name, test := range map[string]struct {
+		signedRange *string
+		want        string // empty if the file is replaced meanwhile
+	}{"whole": {nil, content}, "a signed range": {new("bytes=7-"), content[7:]}, "replaced": {}} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithoutHedges(t)
+			c.must(c.put("k", strings.NewReader(content)))
+			c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+				if r.Method != http.MethodGet || r.URL.Path != "/"+bucket+"/k" || len(c.arrived(r.Method)) > 1 {
+					front.ServeHTTP(w, r)
+					return
+				}
+				whole := httptest.NewRecorder()
+				front.ServeHTTP(whole, r)
+				if test.want == "" {
+					_ = c.put("k", strings.NewReader(strings.ToUpper(content)))
+				}
+				maps.Copy(w.Header(), whole.Header())
+				w.WriteHeader(whole.Code)
+				_, _ = w.Write(whole.Body.Next(whole.Body.Len() / 2))
+				panic(http.ErrAbortHandler)
+			})
+			sdk, _ := c.stock(gateway.MaxHeld)
+			in := &s3.GetObjectInput{Bucket: new(bucket), Key: new("k"), Range: test.signedRange}
+			out, err := sdk.GetObject(t.Context(), in)
+			c.must(err)
+			defer func() { _ = out.Body.Close() }()
+			got, err := io.ReadAll(out.Body)
+			if (err != nil) != (test.want == "") || err == nil && string(got) != test.want {
+				t.Errorf("got %d bytes, %v", len(got), err)
+			}
+		})
+	}
+}
