@@ -72,6 +72,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
 - [The config rests on most servers](the-config-rests-on-most-servers.md)
 - [Any member passes a call on](any-member-passes-a-call-on.md)
+- [Ready means ready](ready-means-ready.md)
+- [An owner that cannot boot](an-owner-that-cannot-boot.md)
 - [A revocation says who has confirmed it](who-has-confirmed-a-revocation.md)
 
 ## Operating and upgrading

@@ -64,3 +64,44 @@ func TestTheConfigChangesWithoutAZoneAndOneMoreServerButNotTwo(t *testing.T) {
 	c.prints("control recover --lost s1,s2,s3,s4", "is serving config")
 	must(t, change())
 }
+
+// After each server has said that it is ready, no call waits for a route to start.
+func TestReadyMeansReadyAfterAColdStart(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 9})
+	l := c.startLoad()
+	everything := slices.Concat(c.controls(), c.serversBut())
+	c.cutPower(everything...)
+	c.restart(everything...)
+	c.kill(c.controls()...) // whatever does not serve by now never will
+	for _, server := range c.serversBut() {
+		for _, bucket := range l.bench.Buckets() {
+			must(t, c.user(server).put(bucket, "probe", content(1, 100_000)))
+		}
+	}
+	l.verify(powerCutLimit)
+}
+
+func TestTwoProcessesRestartWhileTheControlPlaneIsDown(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 6})
+	l := c.startLoad()
+	pair := c.owners(l.hot)[:2]
+	u := c.user(c.serversBut(pair...)[0])
+	must(t, u.put(l.hot, "probe", []byte("before")))
+	c.awaitComplete()
+	c.kill(c.controls()...)
+	c.kill(pair...)
+	for _, name := range pair {
+		must(t, c.Restart(name))
+	}
+	c.eventually(func() error { return u.expect(l.hot, "probe", []byte("before")) })
+	must(t, u.put(l.hot, "probe", content(1, 100_000)))
+	l.verify(fullRestartLimit) // which reads every key back
+
+	c.restart(c.controls()...)
+	for _, name := range pair {
+		must(t, c.AwaitReady(t.Context(), name))
+		must(t, c.user(name).expect(l.hot, "probe", content(1, 100_000)))
+	}
+}

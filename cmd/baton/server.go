@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -199,7 +200,6 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchDisk(allDisks{st, held})
 	f.watchdog = disk.Watch(f.dirs[0], log)
 	defer f.watchdog.Close()
-	watch.UnreadyWhile(f.watchdog.Stalled)
 	requests := watch.Requests()
 
 	node := server.New(server.Options{
@@ -247,6 +247,13 @@ func (f *serverFlags) serveS3(
 		return err
 	}
 	defer spooled.Close()
+	var starting atomic.Bool
+	starting.Store(true)
+	watch.UnreadyWhile(func() bool { return starting.Load() || f.watchdog.Stalled() })
+	go func() {
+		node.AwaitReady()
+		starting.Store(false)
+	}()
 	front := s3.NewServer(s3.Options{
 		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key), OldestSecret: key.All()[0].Digest(),
 		SecretOf:       keySecrets(key),
@@ -256,7 +263,7 @@ func (f *serverFlags) serveS3(
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		ServedUnknownHost: node.NoteUnknownHost,
 		Unfit: func() bool {
-			return node.Objects().Records.Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil
+			return starting.Load() || node.Objects().Records.Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil
 		},
 	})
 	listener = connlimit.Listener(front, listener, min(f.connections.Clients, int(f.plan.Connections)))

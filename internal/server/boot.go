@@ -28,6 +28,7 @@ func (s *Server) register(stored *config.Config) (*config.Server, error) {
 	boot := config.Boot{Name: s.Name, Zone: s.Zone, Weight: s.Weight, Address: s.Address, Endpoint: s.Endpoint, Log: s.Store.Head()}
 	boot.Build, boot.Formats = s.Build, format.Spoken()
 	boot.Domains = s.Domains
+	defer s.endInterim()
 	complained := s.Runtime.Elapsed()
 	for {
 		self, err := s.tryToRegister(stored, boot)
@@ -37,6 +38,9 @@ func (s *Server) register(stored *config.Config) (*config.Server, error) {
 			return self, nil
 		}
 		if errors.Is(err, format.ErrUnsupported) || errors.Is(err, identity.ErrStranger) {
+			return nil, err
+		}
+		if err := s.beginInterim(stored); err != nil {
 			return nil, err
 		}
 		if now := s.Runtime.Elapsed(); now-complained >= complainEvery {

@@ -37,6 +37,9 @@ type Tip interface {
 	Last() record.Position
 	// Note is told of each position before any message shows it. It does not wait for a disk.
 	Note(record.Position)
+	// LastCeiling and NoteCeiling do the same for a bound on the counters that have been proposed to a run of the log.
+	LastCeiling() (record.Run, uint64)
+	NoteCeiling(record.Run, uint64)
 }
 
 // head returns the end of the log, for a message to show.
@@ -48,12 +51,15 @@ func (s *Server) head() record.Position {
 	return head
 }
 
-// lastShown returns all that the process of a boot showed of its log, if this machine knows.
+// lastShown returns all that a boot showed of its log, if this machine knows.
 func (s *Server) lastShown(boot *config.Server) (_ record.Position, known bool) {
 	if s.Tip == nil {
 		return record.Position{}, false
 	}
-	return s.Tip.Last(), s.Tip.Last().Run == boot.Log.Run
+	shown := s.Tip.Last()
+	// A later run of the same log that has shown anything without a boot was an interim owner, which had this proof too.
+	ofInterim := shown.Seq > boot.Log.Seq && s.Store.Continues(boot.Log) && s.Store.Continues(shown)
+	return shown, shown.Run == boot.Log.Run || ofInterim
 }
 
 // checkDisk fills in what this boot says of its disk. before is the last boot. An empty disk, another server's or an old copy is lost.

@@ -10,6 +10,9 @@ import (
 
 const locateTimeout = 5 * time.Second
 
+// notBooted is the problem with which a server answers until it has booted.
+const notBooted = "the server is starting"
+
 // Handle answers a message from another process, or from this server to itself.
 func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	if req.Watch != nil && s.loadErr == nil {
@@ -19,8 +22,13 @@ func (s *Server) Handle(req *wire.Request) *wire.Reply {
 	if r == nil && req.HasPieces != nil {
 		return s.hasPiecesAtStart(req.HasPieces)
 	}
+	if in := s.interim.Load(); in != nil {
+		if reply := in.handle(req); reply != nil {
+			return reply
+		}
+	}
 	if r == nil {
-		return &wire.Reply{Status: wire.NotReady, Problem: "the server is starting"}
+		return &wire.Reply{Status: wire.NotReady, Problem: notBooted}
 	}
 	if req.To != 0 && req.To != r.peers.Self {
 		return wire.Fail(errors.New("another server now has this address"))

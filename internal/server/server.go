@@ -5,6 +5,7 @@ package server
 import (
 	"cmp"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"baton.example/baton/internal/proto/config"
@@ -76,8 +77,13 @@ type Server struct {
 	clock    *peers.ClusterClock
 	// loadErr is why the stored config could not be read. Boot reports it.
 	loadErr error
-	// running is nil until the boot is registered and applied. Until then the server answers only Watch (rule 8).
+	// running is nil until the boot is registered and applied. Until then the server answers only Watch, and as interim (rule 8).
 	running atomic.Pointer[running]
+	interim atomic.Pointer[interim]
+	ceiling struct {
+		sync.Mutex // orders the calls of Tip.NoteCeiling
+		withdrawn  bool
+	}
 
 	unknownHosts unknownHosts
 
@@ -130,14 +136,14 @@ func (s *Server) Boot() error {
 	// What the server does for other servers' files goes by the newest config, and so never waits for its own disk.
 	feed, newest, reporter := s.follower.feed, s.follower.newest, s.tasks.NewSignal()
 	r := &running{changed: handover.NewChanges(s.tasks), registered: self.Log}
-	r.peers = peers.New(peers.Options{
-		Runtime: s.Runtime, Network: s.Network, Feed: feed, Newest: newest, Self: self.ID, Boot: self.Boot,
-		Head: s.head, Local: s.Handle, Pacer: s.Store.Pacer, Clock: s.clock, Behind: s.follower.behind,
-	})
+	r.peers = s.newPeers(self)
+	s.succeedInterim(r.peers)
+	s.noteCeiling(0) // this boot takes no proposal under an earlier window
 	r.owner, err = owner.Open(owner.Options{
 		Runtime: s.Runtime, Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
 		Fenced: r.changed.Fenced, Progressed: reporter.Notify, HasShownUp: r.peers.HasShownUp,
 		BorrowBodies: func(entries []record.Entry) bool { return r.handover.BorrowBodies(entries) },
+		RaiseCeiling: s.noteCeiling,
 	})
 	if err != nil {
 		return err
@@ -192,6 +198,13 @@ func (s *Server) Boot() error {
 	s.tasks.Go(s.keepLabelled)
 	s.tasks.Go(func() { s.report(r, reporter) })
 	return nil
+}
+
+func (s *Server) newPeers(self *config.Server) *peers.Peers {
+	return peers.New(peers.Options{
+		Runtime: s.Runtime, Network: s.Network, Feed: s.follower.feed, Newest: s.follower.newest, Self: self.ID, Boot: self.Boot,
+		Head: s.head, Local: s.Handle, Pacer: s.Store.Pacer, Clock: s.clock, Behind: s.follower.behind,
+	})
 }
 
 // configChanged is told of each new config, with the routes that changed, or nil if any may have.

@@ -10,9 +10,19 @@ import (
 
 // tip is a machine's server.Tip, and has those of its disks of pieces. A power cut clears it.
 type tip struct {
-	last, noted record.Position
-	pieces      memtip.Tips
+	last, noted          record.Position
+	pieces               memtip.Tips
+	lastCeiling, ceiling ceiling
 }
+
+type ceiling struct {
+	run     record.Run
+	counter uint64
+}
+
+func (t *tip) LastCeiling() (record.Run, uint64) { return t.lastCeiling.run, t.lastCeiling.counter }
+
+func (t *tip) NoteCeiling(run record.Run, counter uint64) { t.ceiling = ceiling{run, counter} }
 
 func (t *tip) Last() record.Position { return t.last }
 
@@ -23,7 +33,7 @@ func (t *tip) handOn() *tip {
 	if t == nil {
 		return &tip{}
 	}
-	return &tip{t.noted, t.noted, t.pieces}
+	return &tip{t.noted, t.noted, t.pieces, t.ceiling, t.ceiling}
 }
 
 // inDoubt reports whether a route needs both of its other owners on account of this server, or will once it has booted.
@@ -57,4 +67,13 @@ func (s *sim) vouched(v config.Vouching) {
 	}) {
 		s.failf(Restart, "the controller vouched for %s, whose disk has gone back\n%s", n.name, s.describeRoutes())
 	}
+}
+
+// answeredUnbooted checks that no server answers under an earlier boot, if its disk has gone back since that boot.
+func (s *sim) answeredUnbooted(n *node, shown record.Position) {
+	s.reach(interimOwnerAnswered)
+	if n.unregistered != nil && n.unregistered.behind(n.sent) {
+		s.failf(Restart, "%s answers under its last boot, and its disk has gone back", n.name)
+	}
+	n.sent = shown
 }

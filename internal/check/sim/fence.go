@@ -26,6 +26,9 @@ func (s *sim) guardFences(n *node, req *wire.Request, handle wire.Handler) *wire
 	}
 	before := n.fences[k].window
 	reply := handle(req)
+	if reply.Status == wire.OK && u.Window != 0 && !n.serving() {
+		s.answeredUnbooted(n, reply.From.Log)
+	}
 	switch {
 	case reply.Status != wire.OK:
 	case req.Scan != nil && req.Scan.Pull && n.serving():

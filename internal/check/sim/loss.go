@@ -41,9 +41,13 @@ type loss struct {
 	noticed bool
 	// boots are the log positions under which boots on this disk have asked to be registered.
 	boots []record.Position
+	// runs are those of the processes that have opened this disk. An interim owner may show one.
+	runs []record.Run
 }
 
-func (l *loss) behind(p record.Position) bool { return l.left == nil || !l.left.Continues(p) }
+func (l *loss) behind(p record.Position) bool {
+	return !slices.Contains(l.runs, p.Run) && (l.left == nil || !l.left.Continues(p))
+}
 
 // lacks reports whether the server may have lost what it acknowledged under w.
 func (n *node) lacks(w *config.Window) bool {

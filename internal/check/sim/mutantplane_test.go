@@ -27,6 +27,20 @@ func planeMutants() []scriptedMutant {
 		{"passing-on-hides-doubt", "proto/wire", "TestARequestThatWasPassedOnInVainMayHaveTakenEffect", "no effect",
 			one("proto/wire/controlplane.go", "Problem: WriteInDoubt}", "}")},
 
+		{"ready-at-the-boot", "check/sim", "TestAServerIsReadyOnlyOnceEveryRouteServes", "is ready while route",
+			one("server/ready.go", "left == 0 ||", "left >= 0 ||")},
+		{"ready-awaits-the-dead", "check/sim", "TestAServerIsReadyOnlyOnceEveryRouteServes", "to be ready",
+			one("server/ready.go", "return c.Pulls(consulted, sources)", "return len(sources) > 0")},
+
+		{"interim-on-any-disk", "check/sim", "TestADiskThatWentBackAnswersNothingWithoutTheControlPlane", "(value|restart|history): ",
+			one("server/interim.go", "s.Store.Continues(shown)", "shown.Run != 0")},
+		{"interim-forgets-proposals", "check/sim", "TestAnInterimOwnerCountsPastTheProposalsThatItHasForgotten", "value: ",
+			one("server/owner/proposals.go", "return max(highest, o.Forgotten)", "return highest")},
+		{"interim-drops-the-ceiling", "check/sim", "TestAnInterimOwnerCountsPastTheProposalsThatItHasForgotten", "value: ",
+			one("server/interim.go", "s.noteCeiling(forgotten)", "s.noteCeiling(0)")},
+		{"interim-after-last-words", "check/sim", "TestAProcessThatHasSaidItsLastHasNoInterimOwner", "(value|restart|durable): ",
+			one("server/leave.go", "s.forbidInterim()", "")},
+
 		{"revocation-takes-silence-for-consent", "check/sim", "TestARevocationNamesTheServersThatHaveNotConfirmedIt", unconfirmed,
 			one("ops/admin/keys.go", "len(r.Unconfirmed) == 0", "len(r.Unconfirmed) < len(r.Confirmed)")},
 		{"revocation-takes-any-answer", "check/sim", "TestAServerThatAnswersWithAnOldConfigHasNotConfirmedARevocation", unconfirmed,

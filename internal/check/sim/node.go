@@ -42,11 +42,12 @@ type node struct {
 	tip *tip
 
 	// These belong to one run of the server. store, pieces and coord are nil until it has come that far.
-	process *world.Process
-	store   *records.Store
-	pieces  *pieces.Store
-	coord   *session
-	leave   func()
+	process    *world.Process
+	store      *records.Store
+	pieces     *pieces.Store
+	coord      *session
+	leave      func()
+	awaitReady func()
 	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
 	seen map[config.ServerID]wire.Sender
 
@@ -145,6 +146,7 @@ func (s *sim) boot(n *node) {
 			s.exit(n, err)
 		}
 		n.coord, n.leave = &session{Service: srv.Objects(), Multipart: srv.Uploads()}, srv.Leave
+		n.awaitReady = srv.AwaitReady
 		if s.ownClocks {
 			n.coord.Records.Now = p.Now
 		}
@@ -168,6 +170,9 @@ func (s *sim) openStore(n *node) {
 		default:
 			if n.shown != (record.Position{}) && !st.Continues(n.shown) {
 				s.wentBack(n)
+			}
+			if l := n.unregistered; l != nil {
+				l.runs = append(l.runs, st.Head().Run)
 			}
 			n.store, n.frozen = st, nil
 		}

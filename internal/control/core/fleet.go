@@ -14,6 +14,7 @@ func (t *Term) DescribeFleet(health place.Healths) (fleet wire.Fleet) {
 		if s.Leaves != 0 {
 			continue
 		}
+		fleet.Unjudged = fleet.Unjudged || health[s.ID] == place.Unknown
 		if health[s.ID] == place.Down {
 			fleet.Down = append(fleet.Down, s.ID)
 			continue

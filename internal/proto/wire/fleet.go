@@ -13,6 +13,8 @@ type Fleet struct {
 	Short []config.ServerID `msg:",omitempty"`
 	// Cramped are those whose records are filling the first disk while other disks have room, so that small files should be blobs.
 	Cramped []config.ServerID `msg:",omitempty"`
+	// Unjudged says that the controller is too new to know of every server whether it is down.
+	Unjudged bool `msg:",omitempty"`
 }
 
 // ShardRoom asks a holder whether a coder may send it a shard of this Size now. The answer is OK or Full.

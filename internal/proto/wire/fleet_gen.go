@@ -11,8 +11,8 @@ import (
 func (z *Fleet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Down == nil {
 		zb0001Len--
@@ -25,6 +25,10 @@ func (z *Fleet) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Cramped == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Unjudged == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -66,6 +70,11 @@ func (z *Fleet) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Unjudged"
+			o = append(o, 0xa8, 0x55, 0x6e, 0x6a, 0x75, 0x64, 0x67, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Unjudged)
 		}
 	}
 	return
@@ -162,6 +171,12 @@ func (z *Fleet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unjudged":
+			z.Unjudged, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unjudged")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -188,6 +203,7 @@ func (z *Fleet) Msgsize() (s int) {
 	for za0003 := range z.Cramped {
 		s += z.Cramped[za0003].Msgsize()
 	}
+	s += 9 + msgp.BoolSize
 	return
 }
 

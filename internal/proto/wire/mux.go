@@ -32,3 +32,6 @@ func (m *Mux) Handle(req *Request) *Reply {
 	}
 	return Fail(fmt.Errorf("this process answers no request of the kind %v", kind))
 }
+
+// Has reports whether a kind has a handler.
+func (m *Mux) Has(kind Kind) bool { return m.handlers[kind] != nil }

@@ -1467,8 +1467,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(46)
+	var zb0001Mask uint64 /* 46 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -1641,6 +1641,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Admin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2348,6 +2352,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa2, 0x42, 0x79)
 				o = msgp.AppendString(o, z.Admin.By)
 			}
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "PassOnFor"
+			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
+			o = msgp.AppendDuration(o, z.PassOnFor)
 		}
 	}
 	return
@@ -3909,6 +3918,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "PassOnFor":
+			z.PassOnFor, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PassOnFor")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4205,6 +4220,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + 8 + msgp.StringPrefixSize + len(z.Admin.Command) + 3 + msgp.StringPrefixSize + len(z.Admin.By)
 	}
+	s += 10 + msgp.DurationSize
 	return
 }
 

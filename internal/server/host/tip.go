@@ -2,6 +2,7 @@ package host
 
 import (
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -11,14 +12,16 @@ import (
 
 // Tip is the real server.Tip. It stays locked until the process exits.
 type Tip struct {
-	file *tip.File
+	file, ceiling *tip.File
 
 	mu    sync.Mutex    // orders the writes
 	noted atomic.Uint64 // a record.Seq
 }
 
 // OpenTip returns the tip of the records in a directory.
-func OpenTip(dir string, log *slog.Logger) *Tip { return &Tip{file: tip.Open(dir, log)} }
+func OpenTip(dir string, log *slog.Logger) *Tip {
+	return &Tip{file: tip.Open(dir, log), ceiling: tip.Open(filepath.Join(dir, "proposals"), log)}
+}
 
 // Last returns what an earlier process noted last, or zero.
 func (t *Tip) Last() record.Position {
@@ -37,4 +40,14 @@ func (t *Tip) Note(p record.Position) {
 		t.file.Set(tip.Mark{Run: uint64(p.Run), Step: seq})
 		t.noted.Store(seq)
 	}
+}
+
+// LastCeiling returns what an earlier process gave NoteCeiling last, or zeros.
+func (t *Tip) LastCeiling() (record.Run, uint64) {
+	return record.Run(t.ceiling.Last().Run), t.ceiling.Last().Step
+}
+
+// NoteCeiling replaces the ceiling.
+func (t *Tip) NoteCeiling(run record.Run, counter uint64) {
+	t.ceiling.Set(tip.Mark{Run: uint64(run), Step: counter})
 }

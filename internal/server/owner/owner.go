@@ -36,6 +36,10 @@ type Options struct {
 	BorrowBodies func([]record.Entry) bool
 	// HasShownUp is that of package peers. It must not block.
 	HasShownUp func(*config.Config, config.ServerID) bool
+	// RaiseCeiling, if set, is told of a bound on the proposals' counters, before any above the last bound is answered.
+	// It must not block. Forgotten is that bound from the earlier processes of this boot.
+	RaiseCeiling func(counter uint64)
+	Forgotten    uint64
 }
 
 // Owner is safe for concurrent use.
@@ -46,6 +50,7 @@ type Owner struct {
 	held       btree.Map[config.RouteID, *holding]
 	buckets    map[record.BucketID][]*holding // the same holdings
 	unreported btree.Set[config.RouteID]
+	ceiling    uint64 // as last told to RaiseCeiling
 
 	holds holds
 	// mayHaveBackups is cleared for good once no route has records from before a lost disk.
@@ -63,7 +68,7 @@ func Open(opts Options) (*Owner, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Owner{Options: opts, buckets: map[record.BucketID][]*holding{}}
+	o := &Owner{Options: opts, ceiling: opts.Forgotten, buckets: map[record.BucketID][]*holding{}}
 	loaded := opts.Store.Submit(records.Batch{})
 	for _, s := range states {
 		o.add(&holding{state: s, saved: loaded, loaded: true})

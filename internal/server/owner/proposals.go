@@ -24,6 +24,8 @@ const (
 	turnSyncs = 4
 	// keptEnds is how many of its last ends, and of its last write-backs, a route remembers.
 	keptEnds = 32
+	// ceilingLead is how far the ceiling is raised past a counter. Counters are dates, so it is raised about that often.
+	ceilingLead = uint64(50 * time.Millisecond)
 )
 
 // proposal is a ballot that a coordinator has announced, and has not committed here yet.
@@ -186,7 +188,11 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	if !q.Ballot.IsZero() {
 		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, o.Runtime.Elapsed())
 	}
-	return highest
+	if q.Ballot.Counter > o.ceiling && o.RaiseCeiling != nil {
+		o.ceiling = q.Ballot.Counter + ceilingLead
+		o.RaiseCeiling(o.ceiling)
+	}
+	return max(highest, o.Forgotten)
 }
 
 // takeTurn admits a round's query once the lower proposals on its key have been committed or have had their turn.
@@ -232,7 +238,7 @@ func (o *Owner) rival(q *wire.Query) (counter uint64) {
 		if q.KnowsEarlier {
 			spilled = p.files.rival(subject, q.Write)
 		}
-		counter = max(spilled, p.highestOpen(subject, func(v record.Ballot) bool { return v.Write == q.Write }))
+		counter = max(o.Forgotten, spilled, p.highestOpen(subject, func(v record.Ballot) bool { return v.Write == q.Write }))
 	})
 	return counter
 }

@@ -108,3 +108,14 @@ func (p *Peers) TakeHeard() (heard []config.ServerID) {
 	heard, p.hearsay.heard = p.hearsay.heard, nil
 	return heard
 }
+
+// SaidToBeDown returns the servers that the controller last said are down, and whether it knew of all the others.
+func (p *Peers) SaidToBeDown() (down []config.ServerID, judged bool) {
+	if fleet := p.fleet.Load(); fleet != nil {
+		return fleet.Down, !fleet.Unjudged
+	}
+	return nil, false
+}
+
+// HearsController reports whether this server's last report was answered.
+func (p *Peers) HearsController() bool { return p.fleet.Load() != nil }
