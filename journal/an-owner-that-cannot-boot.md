@@ -39,4 +39,7 @@ On six servers under checked load, on four cores of a busy 32-vCPU VM, the longe
 
 **Tests.** `TestTwoProcessesRestartWhileTheControlPlaneIsDown`, in the simulator and on real processes. Each part of the proof has a script and a mutant:
 `TestADiskThatWentBackAnswersNothingWithoutTheControlPlane`, `TestAnInterimOwnerCountsPastTheProposalsThatItHasForgotten` and `TestAProcessThatHasSaidItsLastHasNoInterimOwner`.
-The seeds must reach an interim owner's answer, and fail if its disk has gone back.
+Every seed fails if an interim owner answers from a disk that has gone back.
+
+Plain seeds reach that in one run of a hundred. So for one batch of 600, every restart that had the proofs was held as an interim owner for up to 3 s, and 298 reached it. None failed, once the checker had been corrected:
+it took a position that the interim owner had shown for one that an old disk lacked. The first guess, that the boot forgot what the interim owner had seen of other servers' logs, was not the cause. It was true, though, and is mended.
