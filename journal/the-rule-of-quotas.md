@@ -45,6 +45,17 @@ The record is a tombstone because an owner of 0.4.0 would count a live one as a 
 
 Both designs refused exactly the 230 PUTs that did not fit, and gave no 503. So a write that must ask pays one more sync and half as much time again, and a refusal takes over twice as long.
 
+On real processes, 12 clients sent 3,000 PUTs of 4 KiB to 96 keys of one bucket, through six servers. All ran on three cores of an AMD EPYC VM that other work kept busy, so the figures are only indicative. They are the cluster's CPU for each PUT, in three alternating runs. "Old" is `f375ef6`, so other changes are in the difference too.
+
+| Quota | Old, µs | New, µs |
+|---|---|---|
+| None | 1,616, 1,593, 1,800 | 2,056, 1,556, 1,846 |
+| 100 GiB | 1,690, 1,736, 1,736 | 1,770, 1,626, 2,130 |
+| 2 MiB, so that every write asks | 3,270, 3,246, 4,323 | 5,016, 4,873, 4,730 |
+| 400 KiB, 96% full | 4,230, 4,600, 4,090 | 7,350, 7,406, 7,280 |
+
+`baton usage` of 4,004 buckets took 128 to 159 ms, and now takes 155 to 173.
+
 It deleted `claims.go`, `keeper.go`, `unseen.go`, `owner/intake.go`, `owner/measure.go` and most of `usage.go`. **It is not shorter.** About 1,400 lines of the product went and 2,000 came. Of those, 400 are only for serving beside 0.4.0, and go with it.
 
 ## Wrong guesses, and what the tests found

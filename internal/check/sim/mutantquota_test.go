@@ -33,6 +33,8 @@ func quotaMutants() []scriptedMutant {
 			one(quotaCharge, "if !errors.Is(outcome, coord.ErrIndeterminate) {", "if true {")},
 		{"quota-holds-are-forgotten", "check/sim", "TestAHoldOutlastsTheFloorOfItsRoute", passed,
 			one("server/owner/count.go", " || o.holdsRoom(k)", "")},
+		{"quota-shares-die-with-their-server", "check/sim", "TestRestartsDoNotMultiplyAnAllowance", passed,
+			one(quotaMeter, "if holds.Limit == m.limit {", "if false {")},
 		{"quota-lone-delete-makes-room", "check/sim", "TestADeleteOnOneOwnerMakesNoRoom", passed,
 			one(quotaCount, "max(open.Quorum(), 1)", "1")},
 		{"quota-counted-by-one-owner", "check/sim", "TestOwnersThatRepairCannotReachKeepToTheQuota", passed,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,5 +145,30 @@ func TestAQuotaIsExactBesideAStandInWithAnOwnerDead(t *testing.T) {
 	s.do(t, through, putOf("b", "before0", -1))
 	if stored += s.putNew(t, through, "lent", 10) - 1; stored != 10 {
 		t.Errorf("a quota of 10 files took %d", stored)
+	}
+}
+
+// Each life of the server spends its allowance on a record that is held up on its way.
+func TestRestartsDoNotMultiplyAnAllowance(t *testing.T) {
+	const limit, lives = 1_000_000, 12
+	s := splitWithQuota(t, 0, 0, limit)
+	crashing, other := s.nonOwners()[0], s.nonOwners()[1]
+	s.net.Meddle = func(p *world.Packet) {
+		if commitsFile(p) && p.Reply == nil && strings.HasPrefix(p.Request.Commit.Key.Name, "held") {
+			p.Delay += time.Minute
+		}
+	}
+	for life := range lives {
+		s.do(t, crashing, putOf("b", "first", 1))
+		s.on(crashing, func(c *session) { _ = putOf("b", fmt.Sprint("held", life), 1200)(c) }) // it gets no answer
+		s.Run(50 * ms)
+		s.kill(crashing)
+		s.boot(crashing)
+		s.awaitOrFail(t, "the boot", crashing.serving)
+	}
+	_ = s.try(other, putOf("b", "rest", limit-1)) // it may be refused
+	s.Run(2 * time.Minute)
+	if u := s.usageThrough(t, other); u.Bytes > limit+limit/100 {
+		t.Errorf("a quota of %d bytes holds %d", limit, u.Bytes)
 	}
 }
