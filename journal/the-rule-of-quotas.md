@@ -65,6 +65,8 @@ It deleted `claims.go`, `keeper.go`, `unseen.go`, `owner/intake.go`, `owner/meas
 - A write that was refused kept its hold up for ever. The simulator showed it in its first seeds, as a tombstone that was never forgotten.
 - An owner of 0.4.0 says what it has merged only after a pull, and a route's first window has none. A new server beside old owners gave 503 for a full bucket, until such routes were listed. `TestQuotasHoldWhileTwoReleasesServe`
 
+In one rolling upgrade of six servers with moves, 24 clients made 16,000 writes to two full buckets and two that were three quarters full. No bucket was over its quota at any of seven pauses. Four writes got 503, all from servers of 0.4.0, which refuse a write that another has passed while it asks for room.
+
 The simulator used to check quotas only in a calm cluster. `TestQuotas` now checks the bound at every acknowledgement in a storm, and every 403 against all that the bucket may have held during the call.
 
 ## What is not proven
