@@ -113,6 +113,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The routing client](routing-client.md)
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
+- [A gateway for stock clients: a design, not yet built](a-gateway-for-stock-clients.md)
 
 ## Speed and overload
 
