@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,7 +19,14 @@ type Forwarded struct {
 	Bucket, Key string
 	// Hold is asked before a small download is read into memory. If it is nil or says no, the download is streamed.
 	Hold func(bytes int64) bool
+	// Abandoned, if set, reports whether the signer has hung up. It is asked after a write has got its reservation or
+	// date. One that was taken later than that could put the write above the signer's next.
+	Abandoned func() bool
 }
+
+var errAbandoned = errors.New("baton: the write's signer has hung up")
+
+func (f *Forwarded) abandoned() bool { return f != nil && f.Abandoned != nil && f.Abandoned() }
 
 func (f *Forwarded) mayHold(bytes int64) bool { return f.Hold != nil && f.Hold(bytes) }
 

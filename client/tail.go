@@ -59,5 +59,8 @@ func (t *tail) newerToken() string {
 		return ""
 	}
 	_ = response.Body.Close()
+	if t.reserving.forwarded.abandoned() {
+		return ""
+	}
 	return response.Header.Get(extension.ReservationHeader)
 }

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 
 	"baton.example/baton/client"
 	"baton.example/baton/internal/gateway"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/sys/certs"
+	"baton.example/baton/internal/sys/connlimit"
 )
 
 const (
@@ -93,7 +93,8 @@ func (f *gatewayFlags) run(cmd *cobra.Command) error {
 	}
 	outliveTheLog()
 	server := g.Server()
-	go func() { failed <- server.Serve(f.tls.secure(netutil.LimitListener(listener, gatewayConnections))) }()
+	limited := connlimit.Listener(server, listener, gatewayConnections)
+	go func() { failed <- server.Serve(f.tls.secure(limited)) }()
 	cmd.PrintErrln("The gateway is at", scheme+"://"+listener.Addr().String())
 	select {
 	case err := <-failed:

@@ -19,6 +19,7 @@ import (
 
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/sys/connlimit"
 )
 
 const (
@@ -57,7 +58,7 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetHTTP1(true)
 	return &http.Server{
 		Handler: g, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: headerWait, IdleTimeout: keepAlive,
+		ReadHeaderTimeout: headerWait, IdleTimeout: keepAlive, ConnContext: withSocket,
 		ErrorLog: slog.NewLogLogger(g.options.Log.Handler(), slog.LevelWarn),
 	}
 }
@@ -86,6 +87,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusContinue) // net/http skips this, and botocore then misreads the next response
 	}
 
+	connlimit.Keep(r) // only a server can tell a stranger
 	share := share{budget: &g.memory}
 	defer share.release()
 	out, err := outgoing(r, peer, &share)
@@ -93,7 +95,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.refuse(w, http.StatusBadRequest, "IncompleteBody", "The request's body broke off. Nothing has changed.")
 		return
 	}
-	response, err := g.options.Client.Forward(out, client.Forwarded{Bucket: bucket, Key: key, Hold: share.take})
+	response, err := g.options.Client.Forward(out, client.Forwarded{
+		Bucket: bucket, Key: key, Hold: share.take, Abandoned: func() bool { return hungUp(r) },
+	})
 	peer.allowWrite()
 	if err != nil {
 		g.fail(w, r, err)

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,7 +22,9 @@ import (
 // stock returns an SDK that never retries, behind a gateway whose own key may do anything.
 func (c *cluster) stock(memory int64) (sdk *s3.Client, url string) {
 	g := gateway.New(gateway.Options{Client: c.client, Memory: memory, Log: slog.New(slog.DiscardHandler)})
-	server := httptest.NewServer(g)
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = g.Server()
+	server.Start()
 	c.Cleanup(server.Close)
 	return s3.New(s3.Options{
 		BaseEndpoint: &server.URL, Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
@@ -130,4 +133,29 @@ func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A gateway that wakes from a pause may handle a request before net/http has noticed that its client is gone.
+func TestAGatewayDropsAWriteWhoseClientHasHungUp(t *testing.T) {
+	c := startWithoutHedges(t)
+	g := gateway.New(gateway.Options{Client: c.client, Memory: gateway.MaxHeld, Log: slog.New(slog.DiscardHandler)})
+	call, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	handled := make(chan error)
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = g.Server()
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		giveUp()
+		<-r.Context().Done()
+		err := c.put("k", strings.NewReader("later"))
+		g.ServeHTTP(w, r.WithContext(context.WithoutCancel(r.Context())))
+		handled <- err
+	})
+	server.Start()
+	defer server.Close()
+	sdk, _ := c.stock(0)
+	in := &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("k")}
+	_, _ = sdk.DeleteObject(call, in, func(o *s3.Options) { o.BaseEndpoint = &server.URL })
+	c.must(<-handled)
+	c.holds("k", "later")
 }
