@@ -32,7 +32,7 @@ func rowOf(allowed map[string][]string, pkg string) string {
 }
 
 // layers orders the top folders. No row of the table may name a folder that comes before its own.
-var layers = []string{"check", "ops", "s3", "server", "control", "store", "proto", "sys", "client"}
+var layers = []string{"check", "ops", "gateway", "s3", "server", "control", "store", "proto", "sys", "client"}
 
 func TestTheArchitectureAllowsImportsOnlyDownwards(t *testing.T) {
 	depth := func(folder string) int { return slices.Index(layers, strings.Split(folder, "/")[0]) }

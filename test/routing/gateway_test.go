@@ -159,3 +159,33 @@ func TestAGatewayDropsAWriteWhoseClientHasHungUp(t *testing.T) {
 	c.must(<-handled)
 	c.holds("k", "later")
 }
+
+func TestOnlyTheSignatureOfAWriteReservesAndItWritesNothing(t *testing.T) {
+	c := start(t)
+	signer := s3.NewPresignClient(c.sdk)
+	get, err := signer.PresignGetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("k")})
+	c.must(err)
+	put, err := signer.PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: new(bucket), Key: new("k")})
+	c.must(err)
+	const reserve = "&" + extension.ReserveParam
+	for _, test := range []struct {
+		method, url, signedAs string
+		want                  int
+	}{
+		{http.MethodPost, put.URL + reserve, http.MethodPut, http.StatusOK},
+		{http.MethodPost, get.URL + reserve, http.MethodGet, http.StatusBadRequest},
+		{http.MethodPost, get.URL + reserve, http.MethodPut, http.StatusForbidden},
+		{http.MethodDelete, put.URL, http.MethodPut, http.StatusBadRequest},
+	} {
+		r, err := http.NewRequestWithContext(t.Context(), test.method, test.url, nil)
+		c.must(err)
+		r.Header.Set(extension.SignedAsHeader, "method="+test.signedAs)
+		response, err := http.DefaultClient.Do(r)
+		c.must(err)
+		c.must(response.Body.Close())
+		if response.StatusCode != test.want {
+			t.Errorf("%+v got %s", test, response.Status)
+		}
+	}
+	c.holds("k", "old")
+}
