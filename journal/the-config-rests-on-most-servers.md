@@ -23,6 +23,9 @@ So the times are nearly all CPU, which a real fleet spreads over its machines.
 | Each member asks all (a prototype of five lines) | 750 | 6.5 to 6.7 | 29 to 32 | 200 to 205 |
 | **The leader asks all, and tells the others through etcd** | 250 | 4.8 to 6.2 | 13 to 16 | 45 to 52 |
 
+With 250 real processes of `baton up` on the same four cores, of which they used half when idle, 40 buckets were created one after another, twice. The median call took 189 and 241 ms, against 149 and 187 with 0.4.0.
+Each cost the members 10 to 20 ms of CPU, against 2 to 10, and all servers together 400 to 470 ms, against 290 to 380. The two programs differ in more than this rule, so that is only indicative.
+
 - **Batching.** Each server has at most one request out, and the next names the newest version, so a slow disk takes many versions in one sync. Answers are weighed in batches: weighing after each is quadratic.
   The controller already puts all that is waiting into one version, so slower versions are also fewer.
 - **A receipt for a range of versions ahead** would make nearly every change free. It was only reasoned about: after each power cut the receipts would name versions that nobody has, which is the case that needs everyone.
