@@ -2,6 +2,7 @@ package pace
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"baton.example/baton/internal/sys/env"
@@ -38,6 +39,8 @@ const (
 // Work describes one turn.
 type Work struct {
 	Class Class
+	// Rank orders the work within its class. The higher goes first.
+	Rank int
 	// Bytes is about how much it reads or writes.
 	Bytes int64
 	// Peer, if not zero, is the server that it waits for. One peer gets half the allowance at most, so one that hangs does not
@@ -84,7 +87,11 @@ func (p *Pacer) LimitTurns(most int) {
 // It must not ask for another turn in between.
 func (p *Pacer) Turn(w Work) (done func()) {
 	admitted := p.rt.NewSignal()
-	p.changeTurns(func(t *turns) { t.waiting[w.Class] = append(t.waiting[w.Class], waiter{w, admitted}) })
+	p.changeTurns(func(t *turns) {
+		queue := t.waiting[w.Class]
+		place := sort.Search(len(queue), func(i int) bool { return queue[i].Rank < w.Rank })
+		t.waiting[w.Class] = slices.Insert(queue, place, waiter{w, admitted})
+	})
 	admitted.Wait(env.Forever)
 	return func() { p.changeTurns(func(t *turns) { t.count(-1, w) }) }
 }
@@ -105,7 +112,7 @@ func (t *turns) count(turns int, w Work) {
 	}
 }
 
-// admit starts what fits: the lowest class first, and within a class in the order of arrival.
+// admit starts what fits: the lowest class first, and within a class by rank, and then in the order of arrival.
 // A class that has just been served is likely to ask again, so those after it leave half the turns free.
 func (p *Pacer) admit(now time.Duration) {
 	t, full, outranked := &p.turns, false, false

@@ -117,6 +117,7 @@ func (h *Holder) workOf(s *source) pace.Work {
 	w := pace.Work{Class: pace.Move, Peer: uint64(s.member), Bytes: h.usualPiece()}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	w.Rank = h.rank(s.group.config)
 	switch copies := s.group.copiesElsewhere(); {
 	case copies <= 1:
 		w.Class = pace.LastCopy

@@ -79,7 +79,7 @@ func (h *Holder) makeBlobsPieces(g *group, s shown, kinds record.PieceKinds) err
 	if kinds&^s.all() != 0 {
 		bytes *= int64(s.group.Code.K + 1)
 	}
-	defer h.Peers.Pacer.Turn(pace.Work{Class: urgency(s.spare()), Bytes: bytes})()
+	defer h.Peers.Pacer.Turn(pace.Work{Class: urgency(s.spare()), Rank: h.rank(s.group), Bytes: bytes})()
 	var refusal error
 	h.locked(func() { refusal = h.mayFetch(g) })
 	if refusal != nil {
