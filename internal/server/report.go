@@ -41,7 +41,8 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report := &wire.Report{Term: term, Progress: progress, Disks: r.holder.Disks()}
 		report.Groups = r.holder.Progress(all)
 		report.HasNotes = r.reclaim.HoldsUpDrain()
-		report.Usage.Releasing = r.reclaim.Releasing()
+		report.Usage.Releasing, report.Usage.Garbage = r.reclaim.Releasing()
+		report.Usage.AwaitedRoom = r.blobs.AwaitedRoom()
 		report.Backups = r.owner.Backups()
 		report.Standing, report.HasStrays = standing, r.holder.HasStrays()
 		report.Changed = s.Store.Changed()
@@ -78,7 +79,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		s.clock.Hear(reply.Time, asked)
 		r.peers.HearUnfit(reply.Report.Unfit)
 		r.peers.HearFleet(&reply.Report.Fleet)
-		r.blobs.HearReleasing(reply.Report.Releasing)
+		r.blobs.HearReleasing(reply.Report)
 		r.audit.HearAudited(reply.Report.Audited)
 		r.reclaim.HearRoomy(reply.Report.Roomy)
 		rollCalls.hear(reply)

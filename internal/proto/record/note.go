@@ -10,7 +10,7 @@ type Note struct {
 	Blobs []BlobID // never empty
 	// Origin is that of the record which named the blobs. Only a Displaced note has one.
 	Origin Ballot
-	// Bytes is the size of one copy of the blobs, or zero if that is not known. It is only shown to operators.
+	// Bytes is the size of one copy of the blobs, or zero if that is not known. Nothing is dropped by it.
 	Bytes int64
 }
 

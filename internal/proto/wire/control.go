@@ -109,6 +109,10 @@ type Usage struct {
 	EraseLate bool
 	// Releasing says that it knows of replaced blobs that are waiting out grace.
 	Releasing bool `msg:",omitempty"`
+	// Garbage is the size of one copy of those blobs, or zero if there are too many to count.
+	Garbage int64 `msg:",omitempty"`
+	// AwaitedRoom is how many bytes of the cluster's garbage the server's writes are waiting for.
+	AwaitedRoom int64 `msg:",omitempty"`
 }
 
 // Known is false for the zero Usage, which stands for a server that has not said.
@@ -131,6 +135,8 @@ type ReportReply struct {
 	Roomy bool `msg:",omitempty"`
 	// Releasing says that some server has such garbage, so a write that finds no room should wait.
 	Releasing bool `msg:",omitempty"`
+	// SpareGarbage is how many bytes of it no write is waiting for. It is nil if some server has not counted its own.
+	SpareGarbage *int64 `msg:",omitempty"`
 	// RollCall is the number of the last roll call to this server, and Down are the servers that it need not compare with.
 	RollCall uint64            `msg:",omitempty"`
 	Down     []config.ServerID `msg:",omitempty"`

@@ -1255,8 +1255,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Unfit == nil {
 		zb0001Len--
@@ -1270,13 +1270,17 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.RollCall == 0 {
+	if z.SpareGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Down == nil {
+	if z.RollCall == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Down == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1316,11 +1320,20 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Releasing)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "SpareGarbage"
+			o = append(o, 0xac, 0x53, 0x70, 0x61, 0x72, 0x65, 0x47, 0x61, 0x72, 0x62, 0x61, 0x67, 0x65)
+			if z.SpareGarbage == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendInt64(o, *z.SpareGarbage)
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "RollCall"
 			o = append(o, 0xa8, 0x52, 0x6f, 0x6c, 0x6c, 0x43, 0x61, 0x6c, 0x6c)
 			o = msgp.AppendUint64(o, z.RollCall)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Down"
 			o = append(o, 0xa4, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Down)))
@@ -1412,6 +1425,23 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Releasing")
 				return
 			}
+		case "SpareGarbage":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.SpareGarbage = nil
+			} else {
+				if z.SpareGarbage == nil {
+					z.SpareGarbage = new(int64)
+				}
+				*z.SpareGarbage, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SpareGarbage")
+					return
+				}
+			}
 		case "RollCall":
 			z.RollCall, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1465,7 +1495,13 @@ func (z *ReportReply) Msgsize() (s int) {
 	for za0001 := range z.Unfit {
 		s += z.Unfit[za0001].Msgsize()
 	}
-	s += 8 + z.Audited.Msgsize() + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	s += 8 + z.Audited.Msgsize() + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 13
+	if z.SpareGarbage == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 9 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
 	for za0002 := range z.Down {
 		s += z.Down[za0002].Msgsize()
 	}
@@ -1644,12 +1680,20 @@ func (z *RouteProgress) Msgsize() (s int) {
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Releasing == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Garbage == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.AwaitedRoom == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1675,6 +1719,16 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Releasing"
 			o = append(o, 0xa9, 0x52, 0x65, 0x6c, 0x65, 0x61, 0x73, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.Releasing)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Garbage"
+			o = append(o, 0xa7, 0x47, 0x61, 0x72, 0x62, 0x61, 0x67, 0x65)
+			o = msgp.AppendInt64(o, z.Garbage)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "AwaitedRoom"
+			o = append(o, 0xab, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
+			o = msgp.AppendInt64(o, z.AwaitedRoom)
 		}
 	}
 	return
@@ -1738,6 +1792,18 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Releasing")
 				return
 			}
+		case "Garbage":
+			z.Garbage, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Garbage")
+				return
+			}
+		case "AwaitedRoom":
+			z.AwaitedRoom, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitedRoom")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1752,7 +1818,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize
+	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.Int64Size + 12 + msgp.Int64Size
 	return
 }
 

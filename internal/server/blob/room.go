@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -15,9 +16,6 @@ const (
 	maxWaitingForRoom = 64
 	// roomPatience outlasts the garbage that there was when a write came, with time for a busy cluster to drop it.
 	roomPatience = 4 * wire.HoldHeard
-	// Once a write has waited that long in vain, garbage is not making room, and for vainFor others wait only for briefPatience.
-	vainFor       = time.Minute
-	briefPatience = time.Second
 )
 
 // roomWatch decides whether a blob that no group has room for should wait for garbage to be released.
@@ -25,18 +23,36 @@ type roomWatch struct {
 	// garbageAt and noGarbageAt are when the controller last said that something waits to be released, and that nothing does.
 	garbageAt, noGarbageAt atomic.Int64 // each a time.Duration
 	waiting                atomic.Int32
-	vainUntil              atomic.Int64 // a time.Duration
+	// spare is how many bytes of that garbage no write is waiting for, and awaited how many this server's are.
+	spare, awaited atomic.Int64
 }
 
-// HearReleasing takes the controller's word on whether any server has replaced blobs that are about to be released.
-func (c *Client) HearReleasing(releasing bool) {
+// HearReleasing takes the controller's word on the replaced blobs that are about to be released.
+func (c *Client) HearReleasing(advice *wire.ReportReply) {
+	c.room.spare.Store(advice.GarbageToSpare())
 	now := int64(c.Runtime.Elapsed())
-	if releasing {
+	if advice.Releasing {
 		c.room.garbageAt.Store(now)
 	} else {
-		c.room.vainUntil.Store(0) // the next garbage is news
 		c.room.noGarbageAt.Store(now)
 	}
+}
+
+// AwaitedRoom returns how many bytes of garbage this server's writes are waiting for.
+func (c *Client) AwaitedRoom() int64 { return c.room.awaited.Load() }
+
+// share returns so many bytes of the garbage for one write to wait for, or zero if other writes leave too few.
+func (w *roomWatch) share(bytes int64) int64 {
+	if w.spare.Load() < bytes {
+		return 0
+	}
+	w.spare.Add(-bytes)
+	w.awaited.Add(bytes)
+	return bytes
+}
+
+func (w *roomWatch) heard() time.Duration {
+	return time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load()))
 }
 
 // quietSince reports whether there has been no garbage since a time, for long enough for the news of any, or of its room, to arrive.
@@ -47,7 +63,7 @@ func (w *roomWatch) quietSince(t time.Duration) bool {
 // patience is for a write that has waited since a time. If the controller has said nothing since, owners may still have believed
 // that there is room, and then were in no hurry to release anything.
 func (w *roomWatch) patience(since time.Duration) time.Duration {
-	heard := time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load()))
+	heard := w.heard()
 	if heard > since {
 		return roomPatience
 	}
@@ -65,14 +81,16 @@ func (s *staging) waitForRoom() error {
 			return s.errFull()
 		}
 	}
+	if s.share == 0 {
+		s.share = s.room.share(s.shortfall())
+	}
 	now := s.Runtime.Elapsed()
 	switch {
 	case s.lastTry:
 		return s.errFull()
-	case now-s.fullSince >= s.room.patience(s.fullSince), now-s.fullSince >= briefPatience && now < time.Duration(s.room.vainUntil.Load()):
-		s.room.vainUntil.Store(int64(now + vainFor))
+	case now-s.fullSince >= s.room.patience(s.fullSince):
 		return s.errFull()
-	case s.room.quietSince(s.fullSince):
+	case s.room.quietSince(s.fullSince), s.share == 0 && s.room.heard() >= s.fullSince+adviceLag:
 		s.lastTry = true // the refusal may be older than the last release
 		s.sendMissing()
 	case now >= s.restUntil:
@@ -81,10 +99,22 @@ func (s *staging) waitForRoom() error {
 	return nil
 }
 
+// shortfall returns the fewest bytes that would let one more holder take the blob.
+func (s *staging) shortfall() int64 {
+	var room int64
+	for slot, id := range s.group.Holders[:config.Copies] {
+		if s.copies[slot] == refusedAsFull {
+			room = max(room, s.Peers.Health(id, wire.WritingBytes).Room)
+		}
+	}
+	return max(int64(len(s.data))-room, 1)
+}
+
 func (s *staging) endWaitForRoom() {
 	if s.fullSince != 0 {
 		s.room.waiting.Add(-1)
-		s.fullSince, s.lastTry = 0, false
+		s.room.awaited.Add(-s.share)
+		s.fullSince, s.share, s.lastTry = 0, 0, false
 	}
 }
 

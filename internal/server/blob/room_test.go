@@ -11,15 +11,16 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// fullRig has two groups, each with one holder that has room. The controller says all along that garbage is being released.
-func fullRig(t *testing.T) *rig {
+// fullRig has two groups, each with one holder that has room.
+// The controller says all along that so many bytes of garbage are to spare.
+func fullRig(t *testing.T, garbage int64) *rig {
 	r := newRig(t, []config.ServerID{1, 2, 3}, []config.ServerID{4, 5, 6})
 	for _, id := range []config.ServerID{1, 2, 4, 5} {
 		r.servers[id].refusal = wire.Full
 	}
 	r.process.Go(func() {
 		for {
-			r.HearReleasing(true)
+			r.HearReleasing(&wire.ReportReply{Releasing: true, SpareGarbage: new(garbage - r.AwaitedRoom())})
 			env.Sleep(r.process, 250*time.Millisecond)
 		}
 	})
@@ -40,8 +41,8 @@ func (r *rig) timedStore() (took time.Duration, bodies int, err error) {
 }
 
 func TestFullHoldersAreSentNoBodiesAndRefusalsComeSoon(t *testing.T) {
-	r := fullRig(t)
-	if took, bodies, err := r.timedStore(); !errors.Is(err, ErrFull) || bodies > 6 || took > 9*time.Second {
+	r := fullRig(t, 99_999)
+	if took, bodies, err := r.timedStore(); !errors.Is(err, ErrFull) || bodies > 6 || took > 2*time.Second {
 		t.Fatalf("the first write sent %d bodies in %v: %v", bodies, took, err)
 	}
 	for range 100 {
@@ -52,12 +53,41 @@ func TestFullHoldersAreSentNoBodiesAndRefusalsComeSoon(t *testing.T) {
 }
 
 func TestAWaitingWriteIsSentOnceThereIsRoom(t *testing.T) {
-	r := fullRig(t)
+	r := fullRig(t, 100_000)
 	r.process.Go(func() {
 		env.Sleep(r.process, 3*time.Second)
 		r.servers[1].refusal = wire.OK
 	})
 	if took, bodies, err := r.timedStore(); err != nil || bodies > 8 || took > 3500*time.Millisecond {
 		t.Fatalf("the write sent %d bodies in %v: %v", bodies, took, err)
+	}
+}
+
+func TestAWriteWaitsForGarbageThoughTheLastWaitedInVain(t *testing.T) {
+	r := fullRig(t, 100_000)
+	if took, bodies, err := r.timedStore(); !errors.Is(err, ErrFull) || bodies > 6 || took > 9*time.Second {
+		t.Fatalf("the first write sent %d bodies in %v: %v", bodies, took, err)
+	}
+	r.process.Go(func() {
+		env.Sleep(r.process, wire.HoldHeard)
+		r.servers[1].refusal = wire.OK
+	})
+	if took, _, err := r.timedStore(); err != nil {
+		t.Fatalf("a write is refused after %v, before the garbage is released: %v", took, err)
+	}
+}
+
+func TestAWriteIsRefusedSoonIfAnotherWaitsForAllTheGarbage(t *testing.T) {
+	r := fullRig(t, 150_000)
+	r.process.Go(func() {
+		_ = (&staging{Client: r.Client, key: record.Key{Bucket: 1, Name: "first"}, data: content(100_000)}).await()
+	})
+	r.do(func() { env.Sleep(r.process, time.Second) })
+	if took, _, err := r.timedStore(); !errors.Is(err, ErrFull) || took > 2*time.Second {
+		t.Errorf("the second write waits in vain for %v: %v", took, err)
+	}
+	r.do(func() { env.Sleep(r.process, roomPatience) })
+	if left := r.AwaitedRoom(); left != 0 {
+		t.Errorf("no write is left, and %d bytes are awaited", left)
 	}
 }

@@ -51,6 +51,7 @@ type staging struct {
 	// fullSince is zero until it waits for room. lastTry says that no garbage was left when it was last sent.
 	fullSince time.Duration
 	lastTry   bool
+	share     int64 // the bytes of garbage that it waits for
 }
 
 type copyState uint8
@@ -149,9 +150,6 @@ func (s *staging) await() error {
 		if err := s.reconsider(); err != nil {
 			return err
 		}
-	}
-	if s.room.vainUntil.Load() != 0 {
-		s.room.vainUntil.Store(0)
 	}
 	return nil
 }

@@ -70,7 +70,20 @@ func (r *Reclaimer) HearRoomy(roomy bool) {
 }
 
 // Releasing reports whether any note is still waiting out grace. One that is held up by a download or a dead server is not.
-func (r *Reclaimer) Releasing() bool { return r.hasNotes(*r.waited.Load()) }
+// bytes is the size of one copy of their blobs, or zero if it is not known.
+func (r *Reclaimer) Releasing() (some bool, bytes int64) {
+	const mostCounted = 64 // this is done for every report
+	notes, counted := 0, true
+	err := r.Owner.Notes(*r.waited.Load(), env.Forever, func(n owner.Note) bool {
+		notes, bytes = notes+1, bytes+n.Bytes
+		counted = n.Bytes > 0 && notes <= mostCounted
+		return counted
+	})
+	if err != nil || !counted {
+		return true, 0
+	}
+	return notes > 0, bytes
+}
 
 // hasNotes reports whether there are notes after one, or may be.
 func (r *Reclaimer) hasNotes(after owner.NoteID) (has bool) {

@@ -1,0 +1,19 @@
+//go:build mutants
+
+package sim_test
+
+// waitMutants break the rules on who waits for a repair or for room, and on what a write is told after waiting.
+func waitMutants() []scriptedMutant {
+	const room = "server/blob/room.go"
+	return []scriptedMutant{
+		{"repair-ignores-the-redeploy", "server/blob/holder", "TestTheGroupThatARedeployWaitsForIsRepairedFirst",
+			"the batch has waited", one("sys/pace/turns.go", "queue[i].Rank < w.Rank", "false")},
+		{"garbage-is-awaited-twice", "server/blob", "TestAWriteIsRefusedSoonIfAnotherWaitsForAllTheGarbage",
+			"waits in vain", one(room, "w.spare.Load() < bytes", "false")},
+		{"garbage-is-not-awaited", "server/blob", "TestAWriteWaitsForGarbageThoughTheLastWaitedInVain",
+			"before the garbage is released", one(room, "w.spare.Load() < bytes", "true")},
+		{"doubt-ends-with-the-bucket", "check/sim", "TestAWriteThatWasSeenBeforeItsBucketWentStaysInDoubt",
+			"a write that was read", one("server/coord/write.go", "case err != nil && w.exposure == inDoubt:",
+				"case err != nil && w.exposure == inDoubt && !errors.Is(err, ErrNoSuchBucket):")},
+	}
+}
