@@ -16,6 +16,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Plain and conditional writers on one key](rounds-take-turns.md)
 - [Conditional writers on slow disks](turns-on-slow-disks.md)
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
+- [A write in doubt when its bucket goes](a-doubt-outlasts-its-bucket.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
 - [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
@@ -23,6 +24,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 ## Bytes and groups
 
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
+- [A redeploy behind a whole repair](a-redeploy-behind-a-repair.md)
+- [Who waits for garbage on full disks](who-waits-for-garbage.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)

@@ -10,7 +10,7 @@ import (
 // advise sums up the heartbeats into what every server is told in answer to its reports.
 func (t *controller) advise(health place.Healths) *wire.ReportReply {
 	advice := &wire.ReportReply{Term: t.ID, Audited: config.Time(t.member.audited.Load()), Roomy: true}
-	advice.SpareGarbage = new(int64)
+	var queue roomQueue
 	for s := range t.Config.Servers() {
 		b, _ := t.Heartbeats.Last(s)
 		if health[s.ID] == place.Down || core.SpaceOf(b.Disks).Full() {
@@ -20,9 +20,11 @@ func (t *controller) advise(health place.Healths) *wire.ReportReply {
 			advice.Down = append(advice.Down, s.ID)
 		} else {
 			advice.Roomy = advice.Roomy && !core.SpaceOf(b.Disks).Crowded()
-			advice.AddGarbage(b.Usage)
+			advice.Releasing = advice.Releasing || b.Usage.Releasing
+			queue.add(b.Usage, b.RoomWaits)
 		}
 	}
+	advice.Rationed, advice.RoomFor = queue.deal()
 	advice.Fleet = t.DescribeFleet(health)
 	return advice
 }

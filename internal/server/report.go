@@ -42,7 +42,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.Groups = r.holder.Progress(all)
 		report.HasNotes = r.reclaim.HoldsUpDrain()
 		report.Usage.Releasing, report.Usage.Garbage = r.reclaim.Releasing()
-		report.Usage.AwaitedRoom = r.blobs.AwaitedRoom()
+		report.RoomWaits = r.blobs.RoomWaits()
 		report.Backups = r.owner.Backups()
 		report.Standing, report.HasStrays = standing, r.holder.HasStrays()
 		report.Changed = s.Store.Changed()

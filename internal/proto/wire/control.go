@@ -61,6 +61,8 @@ type Report struct {
 	Files FileReport
 	// UnknownHosts are those that it has lately served, and would refuse in format 5.
 	UnknownHosts []string `msg:",omitempty"`
+	// RoomWaits are the blobs that it is waiting to find room for.
+	RoomWaits []RoomWait `msg:",omitempty"`
 	// Backups are the routes of which it has records from before it failed the disk check.
 	Backups []Backup `msg:",omitempty"`
 	// Changed is the place in its log after which no record has changed.
@@ -70,6 +72,12 @@ type Report struct {
 	HasStrays bool `msg:",omitempty"`
 	// Heard are the servers that have answered it since its last report, and have said that they cannot reach the controller.
 	Heard []config.ServerID `msg:",omitempty"`
+}
+
+// RoomWait is a blob that no group has had room for since a time, for lack of so many bytes.
+type RoomWait struct {
+	Since config.Time
+	Bytes int64
 }
 
 // Backup describes the records that a rolled-back disk has of a route.
@@ -109,10 +117,8 @@ type Usage struct {
 	EraseLate bool
 	// Releasing says that it knows of replaced blobs that are waiting out grace.
 	Releasing bool `msg:",omitempty"`
-	// Garbage is the size of one copy of those blobs, or zero if there are too many to count.
+	// Garbage is the size of one copy of those blobs, or zero if the server has not counted them.
 	Garbage int64 `msg:",omitempty"`
-	// AwaitedRoom is how many bytes of the cluster's garbage the server's writes are waiting for.
-	AwaitedRoom int64 `msg:",omitempty"`
 }
 
 // Known is false for the zero Usage, which stands for a server that has not said.
@@ -135,8 +141,9 @@ type ReportReply struct {
 	Roomy bool `msg:",omitempty"`
 	// Releasing says that some server has such garbage, so a write that finds no room should wait.
 	Releasing bool `msg:",omitempty"`
-	// SpareGarbage is how many bytes of it no write is waiting for. It is nil if some server has not counted its own.
-	SpareGarbage *int64 `msg:",omitempty"`
+	// Rationed says that the garbage suffices only for some RoomWaits, and RoomFor has the Since of each, in order.
+	Rationed bool          `msg:",omitempty"`
+	RoomFor  []config.Time `msg:",omitempty"`
 	// RollCall is the number of the last roll call to this server, and Down are the servers that it need not compare with.
 	RollCall uint64            `msg:",omitempty"`
 	Down     []config.ServerID `msg:",omitempty"`

@@ -469,8 +469,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -492,17 +492,21 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Backups == nil {
+	if z.RoomWaits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Backups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	if z.HasStrays == false {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	if z.Heard == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -678,23 +682,41 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "RoomWaits"
+			o = append(o, 0xa9, 0x52, 0x6f, 0x6f, 0x6d, 0x57, 0x61, 0x69, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RoomWaits)))
+			for za0007 := range z.RoomWaits {
+				// map header, size 2
+				// string "Since"
+				o = append(o, 0x82, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+				o, err = z.RoomWaits[za0007].Since.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RoomWaits", za0007, "Since")
+					return
+				}
+				// string "Bytes"
+				o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+				o = msgp.AppendInt64(o, z.RoomWaits[za0007].Bytes)
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Backups"
 			o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Backups)))
-			for za0007 := range z.Backups {
+			for za0008 := range z.Backups {
 				// array header, size 3
 				o = append(o, 0x93)
-				o, err = z.Backups[za0007].Route.MarshalMsg(o)
+				o, err = z.Backups[za0008].Route.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0007, "Route")
+					err = msgp.WrapError(err, "Backups", za0008, "Route")
 					return
 				}
-				o, err = z.Backups[za0007].Finished.MarshalMsg(o)
+				o, err = z.Backups[za0008].Finished.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0007, "Finished")
+					err = msgp.WrapError(err, "Backups", za0008, "Finished")
 					return
 				}
-				o = msgp.AppendInt64(o, z.Backups[za0007].Files)
+				o = msgp.AppendInt64(o, z.Backups[za0008].Files)
 			}
 		}
 		// string "Changed"
@@ -711,19 +733,19 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Standing")
 			return
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "HasStrays"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendBool(o, z.HasStrays)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Heard"
 			o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
-			for za0008 := range z.Heard {
-				o, err = z.Heard[za0008].MarshalMsg(o)
+			for za0009 := range z.Heard {
+				o, err = z.Heard[za0009].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Heard", za0008)
+					err = msgp.WrapError(err, "Heard", za0009)
 					return
 				}
 			}
@@ -1096,55 +1118,111 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Backups":
+		case "RoomWaits":
 			var zb0012 uint32
 			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Backups")
+				err = msgp.WrapError(err, "RoomWaits")
 				return
 			}
 			if zb0012 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Backups) >= int(zb0012) {
-				z.Backups = (z.Backups)[:zb0012]
+			if cap(z.RoomWaits) >= int(zb0012) {
+				z.RoomWaits = (z.RoomWaits)[:zb0012]
 			} else {
-				z.Backups = make([]Backup, zb0012)
+				z.RoomWaits = make([]RoomWait, zb0012)
 			}
-			for za0007 := range z.Backups {
+			for za0007 := range z.RoomWaits {
 				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0007)
+					err = msgp.WrapError(err, "RoomWaits", za0007)
+					return
+				}
+				if zb0013 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
 					return
 				}
 				for zb0013 > 0 {
-					bts, err = z.Backups[za0007].Route.UnmarshalMsg(bts)
+					zb0013--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0007, "Route")
+						err = msgp.WrapError(err, "RoomWaits", za0007)
 						return
 					}
-					if zb0013--; zb0013 == 0 {
-						break
+					switch msgp.UnsafeString(field) {
+					case "Since":
+						bts, err = z.RoomWaits[za0007].Since.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RoomWaits", za0007, "Since")
+							return
+						}
+					case "Bytes":
+						z.RoomWaits[za0007].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RoomWaits", za0007, "Bytes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RoomWaits", za0007)
+							return
+						}
 					}
-					bts, err = z.Backups[za0007].Finished.UnmarshalMsg(bts)
+				}
+			}
+		case "Backups":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backups")
+				return
+			}
+			if zb0014 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Backups) >= int(zb0014) {
+				z.Backups = (z.Backups)[:zb0014]
+			} else {
+				z.Backups = make([]Backup, zb0014)
+			}
+			for za0008 := range z.Backups {
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Backups", za0008)
+					return
+				}
+				for zb0015 > 0 {
+					bts, err = z.Backups[za0008].Route.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0007, "Finished")
+						err = msgp.WrapError(err, "Backups", za0008, "Route")
 						return
 					}
-					if zb0013--; zb0013 == 0 {
+					if zb0015--; zb0015 == 0 {
 						break
 					}
-					z.Backups[za0007].Files, bts, err = msgp.ReadInt64Bytes(bts)
+					bts, err = z.Backups[za0008].Finished.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0007, "Files")
+						err = msgp.WrapError(err, "Backups", za0008, "Finished")
 						return
 					}
-					if zb0013--; zb0013 == 0 {
+					if zb0015--; zb0015 == 0 {
 						break
 					}
-					for ; zb0013 > 0; zb0013-- {
+					z.Backups[za0008].Files, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Backups", za0008, "Files")
+						return
+					}
+					if zb0015--; zb0015 == 0 {
+						break
+					}
+					for ; zb0015 > 0; zb0015-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1172,25 +1250,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Heard":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Heard")
 				return
 			}
-			if zb0014 > zf88ce922limitArrays {
+			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Heard) >= int(zb0014) {
-				z.Heard = (z.Heard)[:zb0014]
+			if cap(z.Heard) >= int(zb0016) {
+				z.Heard = (z.Heard)[:zb0016]
 			} else {
-				z.Heard = make([]config.ServerID, zb0014)
+				z.Heard = make([]config.ServerID, zb0016)
 			}
-			for za0008 := range z.Heard {
-				bts, err = z.Heard[za0008].UnmarshalMsg(bts)
+			for za0009 := range z.Heard {
+				bts, err = z.Heard[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heard", za0008)
+					err = msgp.WrapError(err, "Heard", za0009)
 					return
 				}
 			}
@@ -1240,13 +1318,17 @@ func (z *Report) Msgsize() (s int) {
 	for za0006 := range z.UnknownHosts {
 		s += msgp.StringPrefixSize + len(z.UnknownHosts[za0006])
 	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0007 := range z.RoomWaits {
+		s += 1 + 6 + z.RoomWaits[za0007].Since.Msgsize() + 6 + msgp.Int64Size
+	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0007 := range z.Backups {
-		s += 1 + z.Backups[za0007].Route.Msgsize() + z.Backups[za0007].Finished.Msgsize() + msgp.Int64Size
+	for za0008 := range z.Backups {
+		s += 1 + z.Backups[za0008].Route.Msgsize() + z.Backups[za0008].Finished.Msgsize() + msgp.Int64Size
 	}
 	s += 8 + z.Changed.Msgsize() + 9 + z.Standing.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
-	for za0008 := range z.Heard {
-		s += z.Heard[za0008].Msgsize()
+	for za0009 := range z.Heard {
+		s += z.Heard[za0009].Msgsize()
 	}
 	return
 }
@@ -1255,8 +1337,8 @@ func (z *Report) Msgsize() (s int) {
 func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Unfit == nil {
 		zb0001Len--
@@ -1270,17 +1352,21 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.SpareGarbage == nil {
+	if z.Rationed == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.RollCall == 0 {
+	if z.RoomFor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Down == nil {
+	if z.RollCall == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Down == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1320,27 +1406,35 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Releasing)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "SpareGarbage"
-			o = append(o, 0xac, 0x53, 0x70, 0x61, 0x72, 0x65, 0x47, 0x61, 0x72, 0x62, 0x61, 0x67, 0x65)
-			if z.SpareGarbage == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o = msgp.AppendInt64(o, *z.SpareGarbage)
-			}
+			// string "Rationed"
+			o = append(o, 0xa8, 0x52, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Rationed)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "RoomFor"
+			o = append(o, 0xa7, 0x52, 0x6f, 0x6f, 0x6d, 0x46, 0x6f, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RoomFor)))
+			for za0002 := range z.RoomFor {
+				o, err = z.RoomFor[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RoomFor", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "RollCall"
 			o = append(o, 0xa8, 0x52, 0x6f, 0x6c, 0x6c, 0x43, 0x61, 0x6c, 0x6c)
 			o = msgp.AppendUint64(o, z.RollCall)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Down"
 			o = append(o, 0xa4, 0x44, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Down)))
-			for za0002 := range z.Down {
-				o, err = z.Down[za0002].MarshalMsg(o)
+			for za0003 := range z.Down {
+				o, err = z.Down[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Down", za0002)
+					err = msgp.WrapError(err, "Down", za0003)
 					return
 				}
 			}
@@ -1425,20 +1519,32 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Releasing")
 				return
 			}
-		case "SpareGarbage":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.SpareGarbage = nil
+		case "Rationed":
+			z.Rationed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rationed")
+				return
+			}
+		case "RoomFor":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RoomFor")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.RoomFor) >= int(zb0003) {
+				z.RoomFor = (z.RoomFor)[:zb0003]
 			} else {
-				if z.SpareGarbage == nil {
-					z.SpareGarbage = new(int64)
-				}
-				*z.SpareGarbage, bts, err = msgp.ReadInt64Bytes(bts)
+				z.RoomFor = make([]config.Time, zb0003)
+			}
+			for za0002 := range z.RoomFor {
+				bts, err = z.RoomFor[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SpareGarbage")
+					err = msgp.WrapError(err, "RoomFor", za0002)
 					return
 				}
 			}
@@ -1449,25 +1555,25 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Down":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Down")
 				return
 			}
-			if zb0003 > zf88ce922limitArrays {
+			if zb0004 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Down) >= int(zb0003) {
-				z.Down = (z.Down)[:zb0003]
+			if cap(z.Down) >= int(zb0004) {
+				z.Down = (z.Down)[:zb0004]
 			} else {
-				z.Down = make([]config.ServerID, zb0003)
+				z.Down = make([]config.ServerID, zb0004)
 			}
-			for za0002 := range z.Down {
-				bts, err = z.Down[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Down {
+				bts, err = z.Down[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Down", za0002)
+					err = msgp.WrapError(err, "Down", za0003)
 					return
 				}
 			}
@@ -1495,17 +1601,84 @@ func (z *ReportReply) Msgsize() (s int) {
 	for za0001 := range z.Unfit {
 		s += z.Unfit[za0001].Msgsize()
 	}
-	s += 8 + z.Audited.Msgsize() + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 13
-	if z.SpareGarbage == nil {
-		s += msgp.NilSize
-	} else {
-		s += msgp.Int64Size
+	s += 8 + z.Audited.Msgsize() + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.RoomFor {
+		s += z.RoomFor[za0002].Msgsize()
 	}
 	s += 9 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
-	for za0002 := range z.Down {
-		s += z.Down[za0002].Msgsize()
+	for za0003 := range z.Down {
+		s += z.Down[za0003].Msgsize()
 	}
 	s += 6 + z.Fleet.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RoomWait) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Since"
+	o = append(o, 0x82, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	// string "Bytes"
+	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RoomWait) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Since":
+			bts, err = z.Since.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since")
+				return
+			}
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RoomWait) Msgsize() (s int) {
+	s = 1 + 6 + z.Since.Msgsize() + 6 + msgp.Int64Size
 	return
 }
 
@@ -1680,8 +1853,8 @@ func (z *RouteProgress) Msgsize() (s int) {
 func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Releasing == false {
 		zb0001Len--
@@ -1690,10 +1863,6 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Garbage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
-	}
-	if z.AwaitedRoom == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1724,11 +1893,6 @@ func (z *Usage) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Garbage"
 			o = append(o, 0xa7, 0x47, 0x61, 0x72, 0x62, 0x61, 0x67, 0x65)
 			o = msgp.AppendInt64(o, z.Garbage)
-		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "AwaitedRoom"
-			o = append(o, 0xab, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
-			o = msgp.AppendInt64(o, z.AwaitedRoom)
 		}
 	}
 	return
@@ -1798,12 +1962,6 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Garbage")
 				return
 			}
-		case "AwaitedRoom":
-			z.AwaitedRoom, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AwaitedRoom")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1818,7 +1976,7 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Usage) Msgsize() (s int) {
-	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.Int64Size + 12 + msgp.Int64Size
+	s = 1 + 5 + msgp.Int64Size + 5 + msgp.Int64Size + 9 + msgp.Int64Size + 7 + msgp.BoolSize + 10 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + msgp.Int64Size
 	return
 }
 

@@ -46,7 +46,8 @@ func newRig(t *testing.T, groups ...[]config.ServerID) *rig {
 	updates := feed.New(r.process, &config.Config{})
 	r.Client = NewClient(Options{Runtime: r.process, Feed: updates, Peers: peers.New(peers.Options{
 		Runtime: r.process, Network: r, Feed: updates, Newest: updates, Self: 7, Pacer: pace.New(r.process),
-		Head: func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
+		Clock: peers.NewClusterClock(r.process),
+		Head:  func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
 	})})
 	var d config.Delta
 	for id := range config.ServerID(7) {

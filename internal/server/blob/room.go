@@ -2,6 +2,8 @@ package blob
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,15 +23,16 @@ const (
 // roomWatch decides whether a blob that no group has room for should wait for garbage to be released.
 type roomWatch struct {
 	// garbageAt and noGarbageAt are when the controller last said that something waits to be released, and that nothing does.
-	garbageAt, noGarbageAt atomic.Int64 // each a time.Duration
-	waiting                atomic.Int32
-	// spare is how many bytes of that garbage no write is waiting for, and awaited how many this server's are.
-	spare, awaited atomic.Int64
+	garbageAt, noGarbageAt atomic.Int64                     // each a time.Duration
+	advice                 atomic.Pointer[wire.ReportReply] // its last word
+
+	mu      sync.Mutex
+	waiting []*wire.RoomWait
 }
 
 // HearReleasing takes the controller's word on the replaced blobs that are about to be released.
 func (c *Client) HearReleasing(advice *wire.ReportReply) {
-	c.room.spare.Store(advice.GarbageToSpare())
+	c.room.advice.Store(advice)
 	now := int64(c.Runtime.Elapsed())
 	if advice.Releasing {
 		c.room.garbageAt.Store(now)
@@ -38,32 +41,45 @@ func (c *Client) HearReleasing(advice *wire.ReportReply) {
 	}
 }
 
-// AwaitedRoom returns how many bytes of garbage this server's writes are waiting for.
-func (c *Client) AwaitedRoom() int64 { return c.room.awaited.Load() }
-
-// share returns so many bytes of the garbage for one write to wait for, or zero if other writes leave too few.
-func (w *roomWatch) share(bytes int64) int64 {
-	if w.spare.Load() < bytes {
-		return 0
+// RoomWaits describes the blobs that are waiting for room.
+func (c *Client) RoomWaits() (waits []wire.RoomWait) {
+	c.room.mu.Lock()
+	defer c.room.mu.Unlock()
+	for _, w := range c.room.waiting {
+		waits = append(waits, *w)
 	}
-	w.spare.Add(-bytes)
-	w.awaited.Add(bytes)
-	return bytes
+	return waits
 }
 
-func (w *roomWatch) heard() time.Duration {
-	return time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load()))
+// join returns how many are waiting now.
+func (w *roomWatch) join(wait *wire.RoomWait) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = append(w.waiting, wait)
+	return len(w.waiting)
 }
 
-// quietSince reports whether there has been no garbage since a time, for long enough for the news of any, or of its room, to arrive.
-func (w *roomWatch) quietSince(t time.Duration) bool {
-	return time.Duration(w.noGarbageAt.Load()) >= max(t, time.Duration(w.garbageAt.Load()))+adviceLag
+func (w *roomWatch) leave(wait *wire.RoomWait) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = slices.DeleteFunc(w.waiting, func(other *wire.RoomWait) bool { return other == wait })
+}
+
+// lastWord returns when the controller last spoke, and whether it left garbage for a blob that began to wait at a time.
+func (w *roomWatch) lastWord(since config.Time) (at time.Duration, hope bool) {
+	at, advice := time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load())), w.advice.Load()
+	return at, advice != nil && advice.Releasing && (!advice.Rationed || slices.Contains(advice.RoomFor, since))
+}
+
+// quiet reports whether there has been no garbage for long enough for the news of any, or of its room, to arrive.
+func (w *roomWatch) quiet() bool {
+	return time.Duration(w.noGarbageAt.Load()) >= time.Duration(w.garbageAt.Load())+adviceLag
 }
 
 // patience is for a write that has waited since a time. If the controller has said nothing since, owners may still have believed
 // that there is room, and then were in no hurry to release anything.
 func (w *roomWatch) patience(since time.Duration) time.Duration {
-	heard := w.heard()
+	heard := time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load()))
 	if heard > since {
 		return roomPatience
 	}
@@ -74,15 +90,18 @@ func (w *roomWatch) patience(since time.Duration) time.Duration {
 func (s *staging) waitForRoom() error {
 	if s.fullSince == 0 {
 		s.fullSince = s.Runtime.Elapsed()
-		if s.room.waiting.Add(1) > maxWaitingForRoom {
-			if !s.room.quietSince(0) {
+		s.wait = wire.RoomWait{Since: config.TimeOf(s.Peers.ClusterTime()), Bytes: s.shortfall()}
+		s.hopedAt = s.fullSince
+		if s.room.join(&s.wait) > maxWaitingForRoom {
+			if !s.room.quiet() {
 				return fmt.Errorf("%w: too many writes are waiting for room", ErrUnavailable)
 			}
 			return s.errFull()
 		}
 	}
-	if s.share == 0 {
-		s.share = s.room.share(s.shortfall())
+	heard, hope := s.room.lastWord(s.wait.Since)
+	if hope {
+		s.hopedAt = max(s.hopedAt, heard)
 	}
 	now := s.Runtime.Elapsed()
 	switch {
@@ -90,7 +109,7 @@ func (s *staging) waitForRoom() error {
 		return s.errFull()
 	case now-s.fullSince >= s.room.patience(s.fullSince):
 		return s.errFull()
-	case s.room.quietSince(s.fullSince), s.share == 0 && s.room.heard() >= s.fullSince+adviceLag:
+	case heard >= s.hopedAt+adviceLag:
 		s.lastTry = true // the refusal may be older than the last release
 		s.sendMissing()
 	case now >= s.restUntil:
@@ -112,9 +131,8 @@ func (s *staging) shortfall() int64 {
 
 func (s *staging) endWaitForRoom() {
 	if s.fullSince != 0 {
-		s.room.waiting.Add(-1)
-		s.room.awaited.Add(-s.share)
-		s.fullSince, s.share, s.lastTry = 0, 0, false
+		s.room.leave(&s.wait)
+		s.fullSince, s.lastTry = 0, false
 	}
 }
 

@@ -12,15 +12,22 @@ import (
 )
 
 // fullRig has two groups, each with one holder that has room.
-// The controller says all along that so many bytes of garbage are to spare.
-func fullRig(t *testing.T, garbage int64) *rig {
+// The controller says all along that garbage is being released, which suffices for so many blobs.
+func fullRig(t *testing.T, blobs int) *rig {
 	r := newRig(t, []config.ServerID{1, 2, 3}, []config.ServerID{4, 5, 6})
 	for _, id := range []config.ServerID{1, 2, 4, 5} {
 		r.servers[id].refusal = wire.Full
 	}
 	r.process.Go(func() {
 		for {
-			r.HearReleasing(&wire.ReportReply{Releasing: true, SpareGarbage: new(garbage - r.AwaitedRoom())})
+			advice := &wire.ReportReply{Releasing: true}
+			if waits := r.RoomWaits(); len(waits) > blobs {
+				advice.Rationed = true
+				for _, w := range waits[:blobs] {
+					advice.RoomFor = append(advice.RoomFor, w.Since)
+				}
+			}
+			r.HearReleasing(advice)
 			env.Sleep(r.process, 250*time.Millisecond)
 		}
 	})
@@ -41,7 +48,7 @@ func (r *rig) timedStore() (took time.Duration, bodies int, err error) {
 }
 
 func TestFullHoldersAreSentNoBodiesAndRefusalsComeSoon(t *testing.T) {
-	r := fullRig(t, 99_999)
+	r := fullRig(t, 0)
 	if took, bodies, err := r.timedStore(); !errors.Is(err, ErrFull) || bodies > 6 || took > 2*time.Second {
 		t.Fatalf("the first write sent %d bodies in %v: %v", bodies, took, err)
 	}
@@ -53,7 +60,7 @@ func TestFullHoldersAreSentNoBodiesAndRefusalsComeSoon(t *testing.T) {
 }
 
 func TestAWaitingWriteIsSentOnceThereIsRoom(t *testing.T) {
-	r := fullRig(t, 100_000)
+	r := fullRig(t, 1)
 	r.process.Go(func() {
 		env.Sleep(r.process, 3*time.Second)
 		r.servers[1].refusal = wire.OK
@@ -64,7 +71,7 @@ func TestAWaitingWriteIsSentOnceThereIsRoom(t *testing.T) {
 }
 
 func TestAWriteWaitsForGarbageThoughTheLastWaitedInVain(t *testing.T) {
-	r := fullRig(t, 100_000)
+	r := fullRig(t, 1)
 	if took, bodies, err := r.timedStore(); !errors.Is(err, ErrFull) || bodies > 6 || took > 9*time.Second {
 		t.Fatalf("the first write sent %d bodies in %v: %v", bodies, took, err)
 	}
@@ -78,7 +85,7 @@ func TestAWriteWaitsForGarbageThoughTheLastWaitedInVain(t *testing.T) {
 }
 
 func TestAWriteIsRefusedSoonIfAnotherWaitsForAllTheGarbage(t *testing.T) {
-	r := fullRig(t, 150_000)
+	r := fullRig(t, 1)
 	r.process.Go(func() {
 		_ = (&staging{Client: r.Client, key: record.Key{Bucket: 1, Name: "first"}, data: content(100_000)}).await()
 	})
@@ -87,7 +94,7 @@ func TestAWriteIsRefusedSoonIfAnotherWaitsForAllTheGarbage(t *testing.T) {
 		t.Errorf("the second write waits in vain for %v: %v", took, err)
 	}
 	r.do(func() { env.Sleep(r.process, roomPatience) })
-	if left := r.AwaitedRoom(); left != 0 {
-		t.Errorf("no write is left, and %d bytes are awaited", left)
+	if left := r.RoomWaits(); len(left) > 0 {
+		t.Errorf("no write is left, and %v are reported", left)
 	}
 }

@@ -51,7 +51,8 @@ type staging struct {
 	// fullSince is zero until it waits for room. lastTry says that no garbage was left when it was last sent.
 	fullSince time.Duration
 	lastTry   bool
-	share     int64 // the bytes of garbage that it waits for
+	wait      wire.RoomWait
+	hopedAt   time.Duration // when the controller last left garbage for it
 }
 
 type copyState uint8

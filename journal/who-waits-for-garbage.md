@@ -1,0 +1,32 @@
+# Who waits for garbage on full disks
+
+## The problem
+
+Deleted bytes stay for 2 s, so that a download can hold them. A write that finds no room waits up to 8 s while there is any such garbage.
+With a trickle of deletes there always is some. So once a write had waited in vain, the server's next writes waited only 1 s. That was a guess, and it gave wrong answers: a user deleted a file, wrote one of its size, and got 507 a second before there was room.
+
+## The options
+
+Six servers on disks of 160 MiB were filled. Writers then went on for 25 s with new files, while one file was deleted each second. Three such clusters shared four cores of a busy AMD EPYC machine, and each ran once, so the figures are only indicative.
+Each cell has the refusals that took over 2 s, of all refusals. Every run stored 20 to 26 files.
+
+| | 8 writers of 300 KB | The same, coded | 48 writers of 4 MB, coded |
+|---|---|---|---|
+| The guess | 15 of 61 | 14 of 50 | 147 of 191 |
+| Each server takes shares of the garbage that the controller calls spare (`4685180e`) | 16 of 16 | 15 of 17 | 126 of 126 |
+| The controller deals the garbage in order, and names a time from which none is left | 9 of 104 | 13 of 55 | 125 of 175 |
+| **It names the blobs that get some** | 8 of 93 | 15 of 26 | 125 of 298 |
+
+Shares probably failed for two reasons. All three owners count the same garbage, and every server takes the same spare bytes before it hears of the others.
+A single time lets one small blob at the end of the queue give hope to all before it.
+
+Now servers report the size of their garbage, and when and by how much each blob fell short. The controller deals the garbage to the oldest first. A blob that has been left out for 600 ms is tried once more and refused.
+A server that has over 64 notes, or runs 0.4.0, reports no size, and then everybody waits. It is only advice, and a holder takes whatever fits.
+
+## What it gains and costs
+
+The wrong 507 is gone, and a large write beside small deletes is refused within 2 s from the first. It deletes the guess's 10 lines and adds about 130.
+
+**Slow refusals are about as many as before.** We had expected them to vanish. Our best explanation is that freed room goes to whoever asks first, so the oldest blob can be passed for all of its 8 s. Ending that needs holders to keep room for a named blob, which we did not build.
+
+Overwriters that together want more than all the garbage and room are now refused, where some used to get through slowly.
