@@ -36,10 +36,14 @@ func (m mutant) hunter() (test string, run simulation) {
 		return "^TestTeams$", sim.RunTeams
 	case strings.HasPrefix(m.name, "redeploy-"):
 		return "^TestRedeploys$", sim.RunRedeploy
+	case strings.HasPrefix(m.name, "stand-in-"):
+		return "^TestStandIns$", sim.RunStandIns
 	case strings.HasPrefix(m.name, "download-"):
 		return "^TestDownloads$", sim.RunDownloads
 	case strings.HasPrefix(m.name, "coding-"):
 		return "^TestCoding$", sim.RunCoding
+	case strings.HasPrefix(m.name, "quota-"):
+		return "^TestQuotas$", sim.RunQuotas
 	case strings.HasPrefix(m.name, "disks-"):
 		return "^TestDisks$", sim.RunDisks
 	}

@@ -16,7 +16,7 @@ const (
 
 func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
-		redeployMutants(), downloadMutants(), diskMutants(), codingSeedMutants())
+		redeployMutants(), standInSeedMutants(), downloadMutants(), diskMutants(), codingSeedMutants(), quotaSeedMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }
@@ -35,7 +35,7 @@ func handoverMutants() []mutant {
 			one("server/owner/scan.go", "s.owner.Feed.Current().Settings.LookBack", "3600e9"))},
 		{"no-fence", safety + ",fence", usual, noFence},
 		{"volatile-fence", "fence", usual, one("server/owner/owner.go", "o.add(&holding{state: s,", "s.Fence = 0\no.add(&holding{state: s,")},
-		{"only-pulls-fence", safety + ",fence", usual, one("server/owner/admit.go", "how != follow &&", "how == pull &&")},
+		{"only-pulls-fence", safety + ",fence", usual, one("server/owner/admit.go", "how >= pull &&", "how == pull &&")},
 		{"fence-overtakes-commit", safety + ",fence", usual, one("server/owner/admit.go", "a.synced = o.Store.Submit(*b)",
 			"o.mu.Unlock()\nfor range 3 { _ = o.Store.Submit(records.Batch{Values: []records.Value{{Name: `x`}}}).Wait() }\no.mu.Lock()\n"+
 				"a.synced = o.Store.Submit(*b)")},
@@ -98,7 +98,7 @@ func forgettingMutants() []mutant {
 			one("store/records/tombstones.go", "return r.Record.Stamp + 1", "return r.Record.Ballot.Window + 1"),
 			one("store/records/tombstones.go", "old.Record.Stamp < floor", "old.Record.Ballot.Window < floor"))},
 		{"complete-no-merge", safety, usual, one("server/handover/collect.go", "return h.Owner.Merge(", "if a.first == merging { entries = nil }\nreturn h.Owner.Merge(")},
-		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how == follow && u.Floor > v.route.Floor()", "false")},
+		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how < pull && u.Floor > v.route.Floor()", "false")},
 		{"forgotten-merged-back", liveness, usual, one("server/owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
 }
@@ -121,7 +121,7 @@ func restartMutants() []mutant {
 // multipartMutants break what uploads add to the rules.
 func multipartMutants() []mutant {
 	return []mutant{
-		{"abort-ignores-the-claim", safety, usual, one("proto/record/multipart.go", `return state.Meta.ETag != ""`, "return false")},
+		{"abort-ignores-the-claim", safety, usual, one("server/upload/complete.go", "if claimOf(&state).Claimed() {", "if false {")},
 		{"complete-outlives-its-upload", safety, usual, one("server/upload/complete.go", "return m.stillHolds(held)", "return nil")},
 		{"tidy-ignores-the-manifest", safety, usual, one("server/upload/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Ballot.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("server/upload/tidy.go", "if state.Live {\n\t\tif !s.Expired(", "if false {\n\t\tif !s.Expired(")},
@@ -137,8 +137,9 @@ func teamMutants() []mutant {
 			"key.RightOn(b) < needed && (b == nil || b.ID <= 2)")},
 		{"teams-key-checked-only-at-the-door", teams, usual, one("server/access/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
 		{"teams-configs-never-compared", teams, usual, one("server/access/recency.go", "case left > recentFor/2:", "case true:")},
-		{"teams-parts-counted-twice", teams, usual, one("store/records/sizes.go", "sizeRow{Files: 1, Records:", "sizeRow{Files: 1, Bytes: r.Size, Records:")},
-		{"teams-writes-under-way-ignored", teams, usual, one("server/quota/quota.go", ".minus(rivals)", ".minus(rivals.minus(rivals))")},
-		{"teams-replacement-counts-in-full", teams, usual, one("server/quota/quota.go", "if present.Live {", "if present.Live && false {")},
+		{"teams-parts-counted-twice", teams, usual,
+			one("proto/record/hold.go", "Weight{Files: 1, Records:", "Weight{Files: 1, Bytes: r.Size, Records:")},
+		{"teams-writes-under-way-ignored", teams, usual, one(quotaVerdict, "if among(h) {", "if false {")},
+		{"teams-replacement-counts-in-full", teams, usual, one(quotaVerdict, "v.Weight.Records == 0", "true")},
 	}
 }

@@ -78,7 +78,7 @@ func (o *op) consult(request func(spare, best bool) wire.Request, take func(conf
 	windows := o.chain.Consulted(o.window.Num)
 	assert.That(len(windows) > 0, "a request under window %d is behind the settled one, %d, and would hear from nobody", o.window.Num, o.chain.Settled)
 	servers := config.OwnersOf(windows)
-	o.Peers.Rank(servers)
+	o.Peers.RankOwners(servers, o.chain)
 	eager := o.bringForward(servers, windows)
 
 	voters := make([]config.Voter, 0, len(servers))
@@ -157,7 +157,10 @@ func (o *op) query(q question) (*findings, error) {
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
-		return wire.Request{Query: &wire.Query{Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot, Write: o.dates.write}}
+		return wire.Request{Query: &wire.Query{
+			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
+			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten,
+		}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
 		t.addAge(&r.Entries[0].Record, r.Age)

@@ -18,7 +18,7 @@ func (o *Owner) hasClaim(k record.Key) (found bool) {
 	prefix := record.UploadsOf(k.Name)
 	err := o.Store.Entries(record.Key{Bucket: k.Bucket, Name: prefix}, func(e *record.Entry) bool {
 		ours := strings.HasPrefix(e.Key.Name, prefix)
-		found = ours && e.Record.Live && record.Claimed(&e.Record)
+		found = ours && record.UploadStateOf(&e.Record).Claimed()
 		return ours && !found
 	})
 	return found || err != nil
@@ -30,7 +30,7 @@ func (s *scan) passOnIfClaimed(e *record.Entry) {
 		return
 	}
 	i := slices.IndexFunc(s.spans, func(span record.Span) bool { return span.Has(e.Key) })
-	if i >= 0 && e.Record.Stamp < s.under[i].Floor && s.owner.hasClaim(e.Key) {
+	if i >= 0 && e.Record.Stamp < s.under[i].Floor && s.owner.keeps(e.Key) {
 		e.Record.Stamp = s.under[i].Floor
 	}
 }
