@@ -30,3 +30,5 @@ The wrong 507 is gone, and a large write beside small deletes is refused within 
 **Slow refusals are about as many as before.** We had expected them to vanish. Our best explanation is that freed room goes to whoever asks first, so the oldest blob can be passed for all of its 8 s. Ending that needs holders to keep room for a named blob, which we did not build.
 
 Overwriters that together want more than all the garbage and room are now refused, where some used to get through slowly.
+
+A report that half of all PUTs get 503 while files are coded early did not show with 8 or 48 writers. With 600, about 85% got `SlowDown`, before and after this change, and whether or not coding was still under way. Under 1% got another 503.
