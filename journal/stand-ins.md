@@ -34,9 +34,30 @@ Anything, since it never answers alone: [the rules](../docs/internals/records.md
 
 - **That the least busy server is the best stand-in.** At `replace-after` it becomes the owner, so sixty servers went from 198 [triples](few-triples.md) to 360 after one death, where the test allows 230. Stand-ins now keep to the triples in use, as successors do.
 - **That the right zone always comes first.** The first server of a zone to return would have borrowed all the others' routes: 300, beside its own 100. No server now borrows more than the busiest one owns, while another can.
+- **That "most servers" can be a count of heads.** The loss of the largest zone then passed for a deaf controller. Zones now weigh the same, as they do for the config.
 - **That a lent route need not split.** A route that swamps its owners makes them seem silent, one after another, and only a split relieves them.
 - **That stand-ins would free a redeploy from waiting for a dead server.** They free its routes, but a group with a dead holder has no copy to spare, and its other holders cannot finish an epoch. Stopping a server regardless would break the redeploy's promise. So it restarts first the servers that share no group with the dead one, and then has that replaced, after 30 s.
 
 ## Cost
 
 A pause of over 3 s now costs each of the server's routes two handovers, where it cost none. A read that asks the stand-in for an old key needs a second round trip, so stand-ins are asked last.
+
+## Measurements
+
+All processes and the load shared four cores of a 32-vCPU VM, whose other cores were overloaded with other work. So the figures are only indicative. The first table has one run of each.
+
+| `baton-lab stand-ins` | Routes | Lent after | Bear a fault after | Back and complete, from the restart |
+|---|---|---|---|---|
+| One of nine servers | 2,000 | 3.2 s | 3.5 s | 2.8 s |
+| `--servers 15 --routes 40000 --zone --rate 200` | 40,000 | 6.8 s | 7.8 s | 18.6 s |
+
+Of those times, 3 s is `stand-in-after`. The zone's routes then moved at 8,000 a second. Its p99.9 was 177 ms before the fault, 188 ms during it, and 1,019 ms while five servers booted and took their routes back.
+
+`baton demo --rate 2500 --seed N` ran alternately with `--set stand-in-after=1h` and with the default. No call failed. Stand-ins were no worse in any pair, but this machine is too noisy to show a gain.
+
+| | p99.9 of GETs, in ms | of PUTs | Complete after |
+|---|---|---|---|
+| No stand-ins | 339, 223, 192 | 503, 293, 260 | 15.4, 15.0, 15.5 s |
+| Stand-ins | 198, 125, 111 | 363, 169, 149 | 16.0, 15.9, 18.4 s |
+
+The move completes later, since the server that was killed must first stay up for a second and get its routes back.
