@@ -1,11 +1,14 @@
 package test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
 )
@@ -153,4 +156,28 @@ func TestEveryMachineRebootsBesideADeadServersStandIns(t *testing.T) {
 	c.awaitStandIns(owners[0])
 	old.check(owners[1])
 	l.verify(powerCutLimit)
+}
+
+// replace-after is ten minutes, and the test waits two for each server.
+func TestARedeployEndsBesideADeadServer(t *testing.T) {
+	share(t)
+	const dead = "s5"
+	c := startCluster(t, local.Options{Servers: 6})
+	r := &rollout{cluster: c, asks: t.TempDir(), next: binary, restarts: map[string]int{}}
+	old, l := c.writeOldFiles(), c.startLoad()
+	c.kill(dead)
+	c.awaitStandIns(dead)
+
+	run := r.run()
+	for range c.serversBut(dead) {
+		r.upgrade(r.asked())
+	}
+	var result admin.Redeployed
+	must(t, errors.Join(run.Wait(), json.Unmarshal(run.stdout.Bytes(), &result)))
+	if !slices.Equal(result.Left, []string{dead}) {
+		t.Errorf("want only %s to be left: %+v", dead, result)
+	}
+	old.check("s1")
+	l.serverFails = true
+	l.verifyUnharmed()
 }
