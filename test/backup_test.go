@@ -30,7 +30,8 @@ func tempFile(t *testing.T, content []byte) string {
 // addVaultBucket makes a store's file that of a vault.
 func addVaultBucket(t *testing.T, path string) string {
 	text, err := os.ReadFile(path)
-	must(t, errors.Join(err, os.WriteFile(path, bytes.Replace(text, []byte("{"), []byte(`{"bucket": "vault",`), 1), 0o600)))
+	must(t, err)
+	must(t, os.WriteFile(path, bytes.Replace(text, []byte("{"), []byte(`{"bucket": "vault",`), 1), 0o600))
 	return path
 }
 
@@ -63,10 +64,13 @@ func TestABackupRestoresEveryFileAndTeamExactly(t *testing.T) {
 	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
 	u := c.user("s1")
 	must(t, errors.Join(u.createBucket("designs"), u.createBucket("empty")))
-	keys := []string{"a//b", "/lead", "x/../y", "folder/", "..", "caf\u00e9", "cafe\u0301", "a+b c%2F", "line\r\n\x01", " "}
+	keys := []string{
+		"a//b", "/lead", "x/../y", "folder/", "..", "caf\u00e9", "cafe\u0301", "a+b c%2F", "line\r\n\x01", " ",
+	}
 	for i, key := range keys {
 		_, err := u.sdk.PutObject(t.Context(), &s3.PutObjectInput{
-			Bucket: new("designs"), Key: &key, Body: bytes.NewReader(content(i, i*i*60_000)), ContentEncoding: new("gzip"),
+			Bucket: new("designs"), Key: &key, Body: bytes.NewReader(content(i, i*i*60_000)),
+			ContentEncoding:   new("gzip"),
 			ChecksumAlgorithm: types.ChecksumAlgorithmSha256, Metadata: map[string]string{"mtime": "1"},
 		})
 		must(t, err)
@@ -75,9 +79,10 @@ func TestABackupRestoresEveryFileAndTeamExactly(t *testing.T) {
 	must(t, err)
 	for key, header := range map[string]http.Header{
 		"odd":  {"Content-Disposition": {"filename=\xe9"}, "Content-Type": {"text/plain\u00a0"}, "Expires": {"0"}},
-		"long": {"Content-Disposition": {strings.Repeat("a", 6000)}, "X-Amz-Meta-Title": {strings.Repeat("\u00a0", 1000)}},
+		"long": {"Content-Disposition": {strings.Repeat("a", 6000)}, "X-Amz-Meta-T": {strings.Repeat("\u00a0", 1000)}},
 	} {
-		_, err := store.Put(t.Context(), remote.Write{Bucket: "designs", Key: key, Header: header}, strings.NewReader(key), nil)
+		write := remote.Write{Bucket: "designs", Key: key, Header: header}
+		_, err := store.Put(t.Context(), write, strings.NewReader(key), nil)
 		must(t, err)
 	}
 	parts, err := u.sendParts("designs", "film", content(1, minPart+1), content(2, minPart), nil)
@@ -89,7 +94,8 @@ func TestABackupRestoresEveryFileAndTeamExactly(t *testing.T) {
 
 	c.backupFails("--read-all", "create", vault, "--cluster", writeStoreFile(t, tempFile(t, nil), ink, c.Endpoints()[0]))
 	next, from := c.successor(), writeStoreFile(t, tempFile(t, nil), reader, c.Endpoints()[0])
-	for _, args := range [][]string{{"create", "--snapshot=s1", "--cluster", from}, {"restore", "s1", "--cluster", next.File}} {
+	steps := [][]string{{"create", "--snapshot=s1", "--cluster", from}, {"restore", "s1", "--cluster", next.File}}
+	for _, args := range steps {
 		results := make(chan error)
 		for i := range 3 {
 			cmd := exec.CommandContext(t.Context(), binary, append([]string{"backup"}, args...)...)
@@ -105,7 +111,9 @@ func TestABackupRestoresEveryFileAndTeamExactly(t *testing.T) {
 		restored.Headers.Del("Last-Modified")
 		same(t, "the restored file", restored, source)
 	}
-	head, err := team.sdk.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: new("designs"), Key: new(" "), ChecksumMode: "ENABLED"})
+	head, err := team.sdk.HeadObject(t.Context(), &s3.HeadObjectInput{
+		Bucket: new("designs"), Key: new(" "), ChecksumMode: "ENABLED",
+	})
 	must(t, err)
 	same(t, "whether a file has kept its checksum", head.ChecksumSHA256 != nil, true)
 	same(t, "the teams", ask[api.Export](next, "export"), ask[api.Export](c, "export"))
@@ -134,7 +142,8 @@ func TestABackupCopiesFilesThatNeverStopChanging(t *testing.T) {
 		}
 		return false
 	})
-	must(t, exec.CommandContext(t.Context(), binary, "backup", "create", "--snapshot=s1", "--cluster", from, vault).Run())
+	create := exec.CommandContext(t.Context(), binary, "backup", "create", "--snapshot=s1", "--cluster", from, vault)
+	must(t, create.Run())
 	must(t, errors.Join(u.delete("designs", "autosaved"), u.deleteBucket("designs")))
 	ask[backup.Restored](c, "backup", "restore", "s1", vault, "--bucket", "designs")
 	must(t, u.expect("designs", "autosaved", content(int(lastRead.Load()), 100_000)))
@@ -158,20 +167,25 @@ func TestAWipeCostsTheVaultNothingAndARestoreUndoesNoDeleteUnasked(t *testing.T)
 	ask[backup.Restored](c, "backup", "restore", after, vault)
 	c.backupFails("failures: 3", "restore", before, vault)
 	same(t, "buckets", c.status().Buckets, 1)
-	ask[backup.Restored](c, "backup", "restore", before, vault, "--only", tempFile(t, []byte("\ufeffdesigns/wanted\r\n")))
+	c.prints("backup restore --teams "+before+" "+vault, "the bucket gone stays deleted")
+	wanted := tempFile(t, []byte("\ufeffdesigns/wanted\r\n"))
+	ask[backup.Restored](c, "backup", "restore", before, vault, "--only", wanted)
 	must(t, errors.Join(u.expect("designs", "wanted", saved), u.expect("designs", "deleted", nil)))
 
 	stranger := startCluster(t, local.Options{Servers: 3})
 	restored := ask[backup.Restored](stranger, "backup", "restore", before, vault)
-	same(t, "files restored without the old secret, and keys left out", []int{int(restored.Copied), len(restored.Teams.Left)}, []int{4, 1})
+	same(t, "files restored without the old secret", restored.Copied, 4)
+	same(t, "keys left out", len(restored.Teams.Left), 1)
 }
 
 // One file is saved again with the bytes that the vault has already, and another with new bytes of the same size.
 func TestABackupKeepsAllThatWasLostWhenEveryDiskWentBack(t *testing.T) {
 	share(t)
-	c, vault, teams := startCluster(t, local.Options{Servers: 3}), startVault(t), filepath.Join(t.TempDir(), "teams.json")
+	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
+	teams := filepath.Join(t.TempDir(), "teams.json")
 	u, saved, later := c.user("s1"), []byte("saved"), []byte("later")
-	must(t, errors.Join(u.createBucket("designs"), u.put("designs", "again", saved), u.put("designs", "changed", saved)))
+	must(t, u.createBucket("designs"))
+	must(t, errors.Join(u.put("designs", "again", saved), u.put("designs", "changed", saved)))
 	leaked := ask[keyPair](c, "key", "create", "leaked", "--read-all")
 	first := c.backUpTo(vault).Snapshot
 	must(t, u.delete("designs", "again"))
@@ -221,6 +235,7 @@ func TestABackupKeepsAllThatASalvageHasLost(t *testing.T) {
 	after := c.backUpTo(vault)
 	same(t, "the files and the break", fmt.Sprint(after.Files, " ", after.Break), "0 the cluster has been salvaged")
 	c.backupFails("stopped at "+before, "prune", vault, "--keep", "0s")
-	ask[backup.Restored](c, "backup", "restore", before, vault, "--only", c.backupFails("in use", "restore", before, vault))
+	missing := c.backupFails("in use", "restore", before, vault)
+	ask[backup.Restored](c, "backup", "restore", before, vault, "--only", missing)
 	must(t, c.user(c.serversBut(dead...)[0]).expect("designs", "lost", []byte("saved")))
 }

@@ -24,10 +24,11 @@ const mostTransfers = 1024
 
 func backupCommand() *cobra.Command {
 	return parent("backup", "Keep snapshots of the cluster in a vault, which is a bucket of any S3 store",
-		backupCreateCommand(), backupListCommand(), backupRestoreCommand(), backupVerifyCommand(), backupPruneCommand())
+		backupCreateCommand(), backupListCommand(), backupRestoreCommand(),
+		backupVerifyCommand(), backupPruneCommand())
 }
 
-// onVault completes a command of the backup. A result is printed even beside an error, and its failures fail the command.
+// onVault completes a command of the backup. A result is printed even beside an error. Failures fail the command.
 func onVault[Result any](
 	cmd *cobra.Command, do func(*backup.Vault, []string) (*Result, error), show func(io.Writer, *Result) remote.Failures,
 ) *cobra.Command {
@@ -166,7 +167,7 @@ The cluster's FILE needs only a --read-all key and the endpoints of some servers
 		}
 		created, err := vault.Create(cmd.Context(), order, *o)
 		if created != nil && created.Break != "" {
-			o.Say("There is a break since the snapshot before: " + created.Break + ". Files may be lost, so prune stops there.")
+			o.Say("There is a break: " + created.Break + ". Files may be lost, so prune stops there.")
 		}
 		if *metrics != "" {
 			_, metricsErr := listSnapshots(cmd, vault, *metrics)
@@ -252,7 +253,7 @@ the newest within --keep, and each unfinished run with its base. It stops at a b
 	o := backupOptions(cmd, "deletes")
 	cmd.Flags().DurationVar(&order.Keep, "keep", 0, "how far back to keep snapshots")
 	cmd.Flags().BoolVar(&order.AcceptLoss, "accept-loss", false, "let the last snapshot before a break expire too")
-	cmd.Flags().StringSliceVar(&order.Abandon, "abandon", nil, "remove this unfinished `RUN`, which then cannot finish")
+	cmd.Flags().StringSliceVar(&order.Abandon, "abandon", nil, "remove this unfinished `RUN` for good")
 	return onVault(cmd, func(vault *backup.Vault, _ []string) (*backup.Pruned, error) {
 		if !cmd.Flags().Changed("keep") {
 			if len(order.Abandon) == 0 {
@@ -266,7 +267,7 @@ the newest within --keep, and each unfinished run with its base. It stops at a b
 			fmt.Fprintf(w, "Removed %s.\n", name)
 		}
 		for _, name := range p.Unfinished {
-			fmt.Fprintf(w, "Kept the unfinished run %s, and its base. If it will not be resumed, add --abandon %[1]s.\n", name)
+			fmt.Fprintf(w, "Kept the unfinished run %s, and its base. Resume it, or add --abandon %[1]s.\n", name)
 		}
 		fmt.Fprintf(w, "%d objects deleted, %s kept.\n", p.Deleted, plural(len(p.Kept), "snapshot"))
 		return p.Failed

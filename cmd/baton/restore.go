@@ -19,8 +19,9 @@ func backupRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore SNAPSHOT",
 		Short: "Write a snapshot's files into a cluster, and then import its teams",
-		Long: `It replaces no file that can be read. It fills the buckets that it creates, which refuse deletes until they are whole.
-Of a bucket that is in use it names the missing files, and writes only those in --only. Run it again to resume.
+		Long: `It replaces no file that can be read. Run it again to resume.
+It fills the buckets that it creates, which refuse deletes until they are whole.
+Of a bucket that is in use it names the missing files, and writes only those in --only.
 The files need an --admin key. The teams need a cluster FILE that has the secret.`,
 		Example: "  baton backup restore 2030-01-31 --vault vault.json\n" +
 			"  baton backup restore 2030-01-31 --vault vault.json --only lost.json",
@@ -31,7 +32,7 @@ The files need an --admin key. The teams need a cluster FILE that has the secret
 	o, flags := backupOptions(cmd, "files"), cmd.Flags()
 	flags.StringVar(&order.Bucket, "bucket", "", "restore only this `BUCKET`, even if the cluster has deleted it")
 	only := flags.String("only", "",
-		"restore only the files that this `FILE` names: as audit or restore print them with --json, or BUCKET/KEY on each line")
+		"restore only the files in this `FILE`: the --json of audit or restore, or BUCKET/KEY on each line")
 	flags.BoolVar(&order.NoFiles, "teams", false, "copy no files: create the buckets, and import the teams at once")
 	flags.BoolVar(&order.Revive, "accept-revival", false, "also bring back the buckets that the cluster has deleted")
 	flags.BoolVar(&order.AcceptLoss, "accept-loss", false, "let buckets take deletes without the files that failed")
@@ -50,24 +51,31 @@ The files need an --admin key. The teams need a cluster FILE that has the secret
 				return nil, err
 			}
 		}
+		mayImport := namesSecret(clusterFile(cmd))
+		if order.NoFiles && !mayImport {
+			return nil, errors.New("--teams needs the cluster's own file, which names its secret")
+		}
 		restored, err := vault.Restore(cmd.Context(), order, *o)
 		switch {
 		case err != nil || order.Only != nil:
+		case !mayImport:
+			o.Say("The teams' keys and rules are not imported: run this with --teams and the cluster's own file.")
 		case !restored.Ready || restored.Failures > 0 && !order.AcceptLoss:
 			o.Say("The teams are imported once every bucket is whole. To let them in sooner, run this with --teams.")
 		default:
-			restored.Teams, err = restoreTeams(cmd, vault, order, o.Say)
+			restored.Teams, err = restoreTeams(cmd, vault, order)
 		}
 		return restored, err
 	}, showRestored)
 }
 
+func namesSecret(clusterFile string) bool {
+	cluster, err := local.Load(clusterFile)
+	return err == nil && cluster.Token == ""
+}
+
 // restoreTeams leaves out the keys of secrets that the cluster lacks. Of one bucket it restores only the rules.
-func restoreTeams(cmd *cobra.Command, v *backup.Vault, order backup.Restore, say func(string)) (*api.Imported, error) {
-	if file, err := local.LoadStore(clusterFile(cmd)); err != nil || file.SecretFile == "" || file.Token != "" {
-		say("The teams' keys, quotas and CORS rules are not imported: run this with --teams and the cluster's own file.")
-		return nil, err
-	}
+func restoreTeams(cmd *cobra.Command, v *backup.Vault, order backup.Restore) (*api.Imported, error) {
 	c, err := connect(cmd)
 	if err != nil {
 		return nil, fmt.Errorf("importing the teams: %w", err)

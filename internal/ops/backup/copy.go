@@ -55,7 +55,9 @@ func (f *fileCopy) try(ctx context.Context, last bool) (*entry, error) {
 	}
 	whole := md5In(download.ETag) != nil
 	// A checksum of parts fits no other upload.
-	kept := download.Headers(func(name string) bool { return remote.IsStored(name) || whole && remote.IsChecksum(name) })
+	kept := download.Headers(func(name string) bool {
+		return remote.IsStored(name) || whole && remote.IsChecksum(name)
+	})
 	e := &entry{
 		Key: f.key, ETag: download.ETag, Size: download.Size, Modified: download.Modified,
 		Unripe: !download.Ripe(), Headers: url.Values(kept).Encode(),

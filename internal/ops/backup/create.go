@@ -128,7 +128,8 @@ func (c *creation) prepareVault(ctx context.Context) error {
 		return err
 	}
 	c.say("creating the vault's bucket %s", c.vault.bucket)
-	if err := c.vault.store.CreateBucket(ctx, c.vault.bucket); err != nil && !remote.HasCode(err, "BucketAlreadyExists") {
+	err = c.vault.store.CreateBucket(ctx, c.vault.bucket)
+	if err != nil && !remote.HasCode(err, "BucketAlreadyExists") {
 		return fmt.Errorf("creating the vault's bucket %s: %w", c.vault.bucket, err)
 	}
 	return nil
@@ -190,6 +191,9 @@ func (c *creation) end(ctx context.Context, r *receipt) error {
 	h, err := c.vault.finish(ctx, c.plan)
 	if err != nil {
 		return err
+	}
+	if slices.Contains(h.MissingShards, c.Shard.String()) {
+		return fmt.Errorf("the vault does not list %s, which it has just stored", saved.Name)
 	}
 	// The other process may have passed a file before this command began, so this command owes a snapshot of its own.
 	if c.Name == "" && !slices.Contains(h.Receipts, saved.Name) {

@@ -67,7 +67,8 @@ func TestAFileIsCopiedAsItsOneDownloadFindsIt(t *testing.T) {
 		}
 		return nil
 	})
-	same(t, "reads, files and failures", []int64{reads.Load(), created.Files, int64(created.Failures)}, []int64{10, 9, 0})
+	same(t, "reads", reads.Load(), 10)
+	must(t, created.Failed.Err())
 	same(t, "the snapshot", s.contents("s1"), s.cluster.files())
 }
 
@@ -130,7 +131,8 @@ func TestARunThatIsCutShortAnywhereResumes(t *testing.T) {
 		ended = err == nil
 		var listed int64
 		for _, path := range s.objects(listsFolder) {
-			if entries, _ := load[[]entry](t.Context(), s.vault(nil), object{Name: path[len("vault/"):]}); entries[0].Key != "" {
+			entries, _ := load[[]entry](t.Context(), s.vault(nil), object{Name: path[len("vault/"):]})
+			if entries[0].Key != "" {
 				listed += int64(len(entries))
 			}
 		}
@@ -217,9 +219,16 @@ func TestCreateRefuses(t *testing.T) {
 		"done": "complete already", "halves": "began with 2 shards", "abandoned": "cannot be used again",
 		"": "needs --snapshot", "a/b": "letters, digits",
 	} {
-		_, err := s.vault(nil).Create(t.Context(), Create{Cluster: s.cluster.client(nil), Name: name}, s.options(Shard{1, 3}))
+		order := Create{Cluster: s.cluster.client(nil), Name: name}
+		_, err := s.vault(nil).Create(t.Context(), order, s.options(Shard{1, 3}))
 		fails(t, err, want)
 	}
 	_, err = s.vault(nil).Create(t.Context(), Create{Cluster: s.store.client(nil)}, Options{})
 	fails(t, err, "would be lost with it")
+	hiding := s.vault(func(r *http.Request) error {
+		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, "prefix=ends", "prefix=nothing", 1)
+		return nil
+	})
+	_, err = hiding.Create(t.Context(), Create{Cluster: s.cluster.client(nil), Name: "hidden"}, Options{})
+	fails(t, err, "does not list")
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // errInUse is for a file of which nothing can tell whether it was lost or deleted.
-var errInUse = errors.New("the bucket is in use, so the file may have been deleted: to bring it back, list it in --only")
+var errInUse = errors.New("the bucket is in use, so the file may have been deleted: to get it, list it in --only")
 
 // filling restores a shard's portions of one bucket.
 //
@@ -81,8 +81,6 @@ func (f *filling) fill(ctx context.Context, p portion) error {
 
 func (f *filling) visit(ctx context.Context, e *entry, present remote.Look) {
 	switch {
-	case present.Exists() && f.restoring:
-		f.count(e.Size, false)
 	case present.Exists():
 		f.leave(ctx, f.bucket.Name, e, present)
 	case !f.restoring:
@@ -97,7 +95,7 @@ func (f *filling) visit(ctx context.Context, e *entry, present remote.Look) {
 	}
 }
 
-// isWhole reports whether the cluster lists every key of a bucket that shards share. The last of them finds that it does.
+// isWhole reports whether the cluster lists every key of a bucket that shards share. The last to end finds so.
 func (f *filling) isWhole(ctx context.Context) (bool, error) {
 	stripes := f.snapshot.buckets[f.bucket.Name]
 	cursors, err := f.vault.cursorsOn(ctx, stripes)

@@ -68,9 +68,10 @@ func sight(ctx context.Context, cluster *remote.Store, earlier history) (sightin
 const exportTries = 64
 
 func fetchExport(ctx context.Context, cluster *remote.Store) (_ *api.Export, err error) {
+	ask := remote.Call{Method: http.MethodGet, Query: url.Values{extension.ExportParam: {""}}}
 	for range exportTries {
 		var answer *http.Response
-		answer, err = cluster.Do(ctx, remote.Call{Method: http.MethodGet, Query: url.Values{extension.ExportParam: {""}}})
+		answer, err = cluster.Do(ctx, ask)
 		if remote.HasCode(err, "AccessDenied") {
 			return nil, errors.New("a backup needs a key that may read every bucket: baton key create NAME --read-all")
 		} else if err != nil {

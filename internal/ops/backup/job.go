@@ -165,7 +165,8 @@ func (j *job) fail(ctx context.Context, bucket, key string, why error) {
 	defer j.mu.Unlock()
 	j.tally.Failures++
 	if j.tally.Failures <= mostNamed {
-		j.tally.Failed = append(j.tally.Failed, remote.Failure{File: api.File{Bucket: bucket, Key: key}, Why: why.Error()})
+		file := api.File{Bucket: bucket, Key: key}
+		j.tally.Failed = append(j.tally.Failed, remote.Failure{File: file, Why: why.Error()})
 	}
 }
 

@@ -38,7 +38,7 @@ func (c *creation) join(ctx context.Context) (_ *plan, err error) {
 		return nil, err
 	}
 	if p.Shards != c.Shard.count() {
-		return nil, fmt.Errorf("the run %s began with %d shards: give --shard I/%[2]d, or another name", p.Name, p.Shards)
+		return nil, fmt.Errorf("the run %s began with %d shards: give --shard I/%[2]d", p.Name, p.Shards)
 	}
 	return p, c.checkBase(ctx, p)
 }
@@ -114,7 +114,8 @@ func (c *creation) estimate(ctx context.Context) (map[string]Count, error) {
 	err := c.sideBySide(ctx, len(sizes), func(i int) error {
 		ctx, cancel := context.WithTimeout(ctx, usageWait)
 		defer cancel()
-		ask := remote.Call{Method: http.MethodGet, Bucket: c.start.buckets[i], Query: url.Values{extension.UsageParam: {""}}}
+		query := url.Values{extension.UsageParam: {""}}
+		ask := remote.Call{Method: http.MethodGet, Bucket: c.start.buckets[i], Query: query}
 		if answer, err := c.Cluster.Do(ctx, ask); err == nil {
 			defer answer.Body.Close()
 			_ = json.NewDecoder(answer.Body).Decode(&sizes[i])

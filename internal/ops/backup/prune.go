@@ -71,8 +71,9 @@ func (p Prune) choose(s *survey, now time.Time) ([]*head, error) {
 	old := expired(s.snapshots, now, p.Keep)
 	for i, h := range old {
 		if later := breakAfter(s.snapshots, h); later != nil && !p.AcceptLoss {
-			return old[:i], fmt.Errorf("stopped at %s, which may have the last copy of lost files, since %s found that %s: "+
-				"restore what you need, and then add --accept-loss", h.Name, later.Name, later.Break)
+			return old[:i], fmt.Errorf("stopped at %s, which may have the last copy of lost files, "+
+				"since %s found that %s: restore what you need, and then add --accept-loss",
+				h.Name, later.Name, later.Break)
 		}
 	}
 	return old, nil

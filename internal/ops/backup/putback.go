@@ -14,58 +14,17 @@ import (
 // largestPut is S3's limit on a file that is sent whole, and on a part.
 const largestPut = 5 << 30
 
-// stored is a file's bytes in the vault. It has one chunk in memory, and hands out none that fails its digest.
-type stored struct {
-	ctx    context.Context
-	stop   context.CancelCauseFunc
-	vault  *Vault
-	bucket string
-	entry  *entry
-
-	buffer *bytes.Buffer
-	loaded int // the chunk that data is, counted from 1
-	data   []byte
-}
-
-// vaultError tells a failed read of the vault from a failed write to the cluster.
-type vaultError struct{ cause error }
-
-func (e vaultError) Error() string { return e.cause.Error() }
-
-// chunk ends the whole write if the vault fails, since no other attempt at the cluster would help.
-func (s *stored) chunk(i int) (_ []byte, err error) {
-	if s.ctx.Err() == nil && s.loaded != i+1 {
-		s.loaded = i + 1
-		if s.data, err = s.vault.get(s.ctx, s.entry.Chunks[i].in(s.bucket), s.buffer); err != nil {
-			s.stop(vaultError{err})
-		}
-	}
-	return s.data, context.Cause(s.ctx)
-}
-
-// ReadAt is called within the file's size.
-func (s *stored) ReadAt(p []byte, offset int64) (n int, _ error) {
-	for n < len(p) {
-		at := offset + int64(n)
-		data, err := s.chunk(int(at / chunkBytes))
-		if err != nil {
-			return n, err
-		}
-		n += copy(p[n:], data[at%chunkBytes:])
-	}
-	return n, nil
-}
-
 // putBack writes an entry's bytes to the cluster, in the parts that give it the same ETag.
 func (v *Vault) putBack(ctx context.Context, to *remote.Store, w remote.Write, e *entry, buffer *bytes.Buffer) error {
-	s := &stored{vault: v, bucket: w.Bucket, entry: e, buffer: buffer}
+	s := &stored{vault: v, bucket: w.Bucket, entry: e}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	defer s.stop(nil)
+	defer s.close()
 	var err error
 	if len(e.Parts) > 0 || e.Size > largestPut {
 		err = s.putParts(to, w)
 	} else {
-		err = s.putWhole(to, w)
+		err = s.putWhole(to, w, buffer)
 	}
 	if cause, ofVault := errors.AsType[vaultError](context.Cause(s.ctx)); ofVault {
 		return cause
@@ -75,11 +34,12 @@ func (v *Vault) putBack(ctx context.Context, to *remote.Store, w remote.Write, e
 	return nil
 }
 
-func (s *stored) putWhole(to *remote.Store, w remote.Write) error {
+func (s *stored) putWhole(to *remote.Store, w remote.Write, buffer *bytes.Buffer) error {
 	var body remote.Payload = io.NewSectionReader(s, 0, s.entry.Size)
 	if len(s.entry.Chunks) == 1 {
-		data, err := s.chunk(0)
+		data, err := s.vault.get(s.ctx, s.entry.Chunks[0].in(s.bucket), buffer)
 		if err != nil {
+			s.stop(vaultError{err})
 			return err
 		}
 		body = bytes.NewReader(data)
@@ -114,7 +74,7 @@ func (s *stored) putParts(to *remote.Store, w remote.Write) (err error) {
 		offset += size
 	}
 	if s.entry.Parts != nil && upload.ETag() != s.entry.ETag {
-		return &remote.Error{Status: http.StatusBadRequest, Code: "BadDigest", Message: "The parts do not match the ETag."}
+		return &remote.Error{Status: http.StatusBadRequest, Code: "BadDigest", Message: "Its ETag would differ."}
 	}
 	_, err = upload.Complete(s.ctx)
 	return err

@@ -236,7 +236,8 @@ func TestAPruneThatOthersOvertake(t *testing.T) {
 	commands := []command{prunes(0), creates("s3", Shard{}), prunes(0), creates("s4", Shard{}), prunes(0)}
 	for i := range s.race(commands)[0] {
 		for j := range 12 {
-			s.race(commands, turn{0, i}, turn{1, toTheEnd}, turn{2, toTheEnd}, turn{0, j}, turn{3, toTheEnd}, turn{4, toTheEnd})
+			s.race(commands, turn{0, i}, turn{1, toTheEnd}, turn{2, toTheEnd},
+				turn{0, j}, turn{3, toTheEnd}, turn{4, toTheEnd})
 		}
 	}
 }

@@ -54,7 +54,7 @@ type restoration struct {
 // Restore may be repeated until it succeeds. It writes nothing to the vault.
 func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Restored, err error) {
 	if order.AcceptLoss && o.Shard.count() > 1 {
-		return nil, errors.New("--accept-loss takes no --shard, since it must know that the other files are in: use --bucket")
+		return nil, errors.New("--accept-loss takes no --shard, since other shards may be at work: use --bucket")
 	}
 	r := &restoration{Restore: order}
 	if r.snapshot, err = v.open(ctx, order.Snapshot); err != nil {
@@ -70,7 +70,7 @@ func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Resto
 	result.Tally, err = v.run(ctx, o, func(ctx context.Context, j *job) (err error) {
 		r.job = j
 		if n := r.snapshot.Failed; n > 0 {
-			r.say("the run that made this snapshot had %d failures, and has those files as the snapshot before it had", n)
+			r.say("this snapshot had %d failures, and has those files as the snapshot before it had", n)
 		}
 		if order.Only != nil {
 			return r.restoreSelected(ctx)
@@ -136,6 +136,7 @@ func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (m
 
 func (r *restoration) createBucket(ctx context.Context, name string) {
 	switch err := r.Cluster.BeginRestore(ctx, name, r.Revive || r.Bucket != ""); {
+	case remote.HasCode(err, extension.BucketWasDeletedCode) && r.NoFiles: // the import says that it stays deleted
 	case remote.HasCode(err, extension.BucketWasDeletedCode):
 		r.fail(ctx, name, "", errors.New("this cluster may have deleted the bucket: "+
 			"to bring it back, name it with --bucket or add --accept-revival"))

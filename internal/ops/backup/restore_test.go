@@ -2,7 +2,9 @@ package backup
 
 import (
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -32,7 +34,8 @@ func TestARestoreWritesIntoABucketInUseOnlyWhatIsListed(t *testing.T) {
 	same(t, "the files after a comparison", s.cluster.files(), want)
 	same(t, "what it names", named(compared.Failed), []string{"a/00000", "a/00001", "a/00003"})
 
-	restored := s.restore(s.cluster, Restore{Snapshot: "s1", Only: selection(t, "a/00001\na/00002\na/none\nb/k")}, Shard{})
+	only := selection(t, "a/00001\na/00002\na/none\nb/k")
+	restored := s.restore(s.cluster, Restore{Snapshot: "s1", Only: only}, Shard{})
 	want["a/00001"] = "a1"
 	same(t, "the files", s.cluster.files(), want)
 	same(t, "the failures", named(restored.Failed), []string{"a/none", "b/k"})
@@ -69,6 +72,24 @@ func TestABucketRefusesDeletesWhileADamagedFileIsOut(t *testing.T) {
 		same(t, "the files", next.files(), map[string]string{"a/small": "sound"})
 		same(t, "whether the bucket refuses deletes", next.restoring["a"], !acceptLoss)
 	}
+}
+
+func TestALargeFileIsRestoredThoughItsUploadBreaks(t *testing.T) {
+	s, next := newSite(t), newFakeStore(3)
+	s.cluster.save("a/large", strings.Repeat("0123456", chunkBytes/3))
+	s.create("s1")
+	breaks := []int64{10, chunkBytes + 10}
+	breaking := next.client(func(r *http.Request) error {
+		if !isOfFile(r) || len(breaks) == 0 {
+			return nil
+		}
+		_, _ = io.CopyN(io.Discard, r.Body, breaks[0])
+		breaks = breaks[1:]
+		return io.ErrClosedPipe
+	})
+	_, err := s.vault(nil).Restore(t.Context(), Restore{Cluster: breaking, Snapshot: "s1"}, Options{})
+	must(t, err)
+	same(t, "the files", next.files(), s.cluster.files())
 }
 
 func TestNoSnapshotBringsBackAKeyThatAnyHasSeenRevoked(t *testing.T) {

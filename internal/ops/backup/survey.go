@@ -17,7 +17,7 @@ var runName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:-]{0,79}$`)
 
 func checkName(name string) error {
 	if !runName.MatchString(name) {
-		return fmt.Errorf("a snapshot's name has up to 80 letters, digits and _.:- and begins with no sign, unlike %q", name)
+		return fmt.Errorf("%q is no snapshot's name: use up to 80 letters, digits and, after the first, _.:-", name)
 	}
 	return nil
 }
@@ -90,7 +90,9 @@ func (v *Vault) surveyOnce(ctx context.Context) (_ *survey, err error) {
 		}
 	}
 	slices.SortStableFunc(s.snapshots, byAge)
-	slices.SortStableFunc(s.unfinished, func(a, b *plan) int { return cmp.Or(a.Number-b.Number, a.Time.Compare(b.Time)) })
+	slices.SortStableFunc(s.unfinished, func(a, b *plan) int {
+		return cmp.Or(a.Number-b.Number, a.Time.Compare(b.Time))
+	})
 	return s, nil
 }
 

@@ -76,8 +76,9 @@ func (s *sweep) addRoot(folder string, index object, named bool) {
 func runIn(name string, slashes int) string { return strings.SplitN(name, "/", slashes+2)[slashes] }
 
 func (s *sweep) run(ctx context.Context) error {
+	ofRemovedRun := func(name string) bool { return s.runs.isRemoved(runIn(name, 1)) }
 	for _, folder := range []string{snapshotsFolder, runsFolder, endsFolder, exportsFolder, closedFolder} {
-		if err := s.deleteIn(ctx, folder, func(name string) bool { return s.runs.isRemoved(runIn(name, 1)) }); err != nil {
+		if err := s.deleteIn(ctx, folder, ofRemovedRun); err != nil {
 			return err
 		}
 	}
@@ -109,7 +110,7 @@ func (s *sweep) sweepBucket(ctx context.Context, folder string) error {
 	}
 	live, err := s.liveIn(ctx, folder)
 	if errors.Is(err, errDamaged) {
-		s.fail(ctx, folder, "", fmt.Errorf("%w; nothing of this bucket is deleted until that snapshot has expired", err))
+		s.fail(ctx, folder, "", fmt.Errorf("%w; nothing of this bucket is deleted until that snapshot expires", err))
 		return nil
 	}
 	for i := 0; i < len(prefixes) && err == nil; i++ {

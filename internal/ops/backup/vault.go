@@ -109,17 +109,28 @@ func (v *Vault) get(ctx context.Context, o object, into *bytes.Buffer) ([]byte, 
 		into.Grow(int(min(max(download.Length, 0), chunkBytes)) + bytes.MinRead)
 		_, err = io.Copy(into, download)
 	}
-	switch {
-	case remote.HasCode(err, "NoSuchKey"):
-		return nil, fmt.Errorf("%w: %s", errMissing, o.Name)
-	case remote.IsLost(err):
-		return nil, fmt.Errorf("%w: it has lost %s", errDamaged, o.Name)
-	case err != nil:
-		return nil, fmt.Errorf("reading %s from the vault: %w", o.Name, err)
-	case o.SHA256 != "" && digestOf(into.Bytes()) != o.SHA256:
-		return nil, fmt.Errorf("%w: %s does not match its SHA-256", errDamaged, o.Name)
+	if err != nil {
+		return nil, o.unread(err)
+	}
+	if o.SHA256 != "" && digestOf(into.Bytes()) != o.SHA256 {
+		return nil, o.spoilt()
 	}
 	return into.Bytes(), nil
+}
+
+// unread says what a failed download means for the object.
+func (o object) unread(err error) error {
+	switch {
+	case remote.HasCode(err, "NoSuchKey"):
+		return fmt.Errorf("%w: %s", errMissing, o.Name)
+	case remote.IsLost(err):
+		return fmt.Errorf("%w: it has lost %s", errDamaged, o.Name)
+	}
+	return fmt.Errorf("reading %s from the vault: %w", o.Name, err)
+}
+
+func (o object) spoilt() error {
+	return fmt.Errorf("%w: %s does not match its SHA-256", errDamaged, o.Name)
 }
 
 // load reads a document. zstd's own checksum guards one whose digest nothing records.

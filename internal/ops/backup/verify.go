@@ -57,7 +57,8 @@ func (j *job) eachSegment(ctx context.Context, p portion, visit func(after strin
 		}
 		entries, err := load[[]entry](ctx, j.vault, segments[i].object)
 		if err != nil {
-			whole = j.checkRead(ctx, p.Bucket, "", fmt.Errorf("the keys above %q up to %q: %w", after, segments[i].Last, err))
+			err = fmt.Errorf("the keys above %q up to %q: %w", after, segments[i].Last, err)
+			whole = j.checkRead(ctx, p.Bucket, "", err)
 		}
 		visit(after, entries)
 	}
