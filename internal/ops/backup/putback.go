@@ -35,20 +35,29 @@ func (v *Vault) putBack(ctx context.Context, to *remote.Store, w remote.Write, e
 }
 
 func (s *stored) putWhole(to *remote.Store, w remote.Write, buffer *bytes.Buffer) error {
-	var body remote.Payload = io.NewSectionReader(s, 0, s.entry.Size)
-	if len(s.entry.Chunks) == 1 {
-		data, err := s.vault.get(s.ctx, s.entry.Chunks[0].in(s.bucket), buffer)
-		if err != nil {
-			s.stop(vaultError{err})
-			return err
-		}
-		body = bytes.NewReader(data)
-	}
 	var digests http.Header
 	if sum := md5In(s.entry.ETag); sum != nil {
 		digests = contentMD5(sum)
 	}
-	_, err := to.Put(s.ctx, w, body, digests)
+	if len(s.entry.Chunks) == 1 && digests != nil {
+		return s.putSmall(to, w, digests, buffer)
+	}
+	_, err := to.Put(s.ctx, w, io.NewSectionReader(s, 0, s.entry.Size), digests)
+	return err
+}
+
+// putSmall leaves the check to the cluster, which stores nothing that fails the MD5 in digests.
+// The SHA-256 would take a third of the restore's CPU, so it serves only to explain a refusal.
+func (s *stored) putSmall(to *remote.Store, w remote.Write, digests http.Header, buffer *bytes.Buffer) error {
+	o := s.entry.Chunks[0].in(s.bucket)
+	data, err := s.vault.get(s.ctx, object{Name: o.Name}, buffer)
+	if err != nil {
+		s.stop(vaultError{err})
+		return err
+	}
+	if _, err = to.Put(s.ctx, w, bytes.NewReader(data), digests); err != nil && digestOf(data) != o.SHA256 {
+		s.stop(vaultError{o.spoilt()})
+	}
 	return err
 }
 

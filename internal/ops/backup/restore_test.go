@@ -62,6 +62,7 @@ func TestABucketRefusesDeletesWhileADamagedFileIsOut(t *testing.T) {
 	s, next := newSite(t), newFakeStore(3)
 	s.cluster.save("a/large", strings.Repeat("x", chunkBytes)+"tail")
 	s.cluster.save("a/small", "sound")
+	s.cluster.save("a/spoilt", "tail")
 	s.create("s1")
 	for _, path := range s.objects(dataFolder) {
 		s.store.edit(path, func(f *fakeFile) { f.body = strings.Replace(f.body, "tail", "rot!", 1) })
@@ -69,6 +70,7 @@ func TestABucketRefusesDeletesWhileADamagedFileIsOut(t *testing.T) {
 	for _, acceptLoss := range []bool{false, true} {
 		restored := s.restore(next, Restore{Snapshot: "s1", AcceptLoss: acceptLoss}, Shard{})
 		fails(t, restored.Failed.Err(), "does not match its SHA-256")
+		fails(t, restored.Failed[1:].Err(), "does not match its SHA-256")
 		same(t, "the files", next.files(), map[string]string{"a/small": "sound"})
 		same(t, "whether the bucket refuses deletes", next.restoring["a"], !acceptLoss)
 	}
