@@ -81,6 +81,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Redeploy: stopping a server that holds pieces](redeploy-and-groups.md)
 - [Stopping](stopping.md)
 - [Moving in is exact, or fails](moving-in-exactly.md)
+- [A backup that only adds](a-backup-that-only-adds.md)
+- [The cost of a copied file](the-cost-of-a-copied-file.md)
 - [The console](console.md)
 - [What the console may call healthy](what-healthy-means.md)
 - [Saying why a request was slow](logging-slow-requests.md)
