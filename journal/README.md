@@ -71,6 +71,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Redeploy: stopping a server that holds pieces](redeploy-and-groups.md)
 - [Stopping](stopping.md)
 - [Moving in is exact, or fails](moving-in-exactly.md)
+- [HAProxy 3.2, so that no upload ends in a broken pipe](haproxy-3.md)
 - [The console](console.md)
 - [What the console may call healthy](what-healthy-means.md)
 - [Saying why a request was slow](logging-slow-requests.md)

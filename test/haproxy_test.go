@@ -89,7 +89,7 @@ func TestHAProxyFailsNoCallWhenAServerFreezes(t *testing.T) {
 				same(t, "whether there was a "+kind, figures.Load.ByKind[kind].Count > 0, true)
 				must(t, waitedOver(singleFaultLimit, kind, figures.Load.ByKind[kind]))
 			}
-			// The writes that the victim has wait for it. TestNoCallBehindHAProxyWaitsForAFrozenServer holds them to the limit of reads.
+			// The writes that the victim has wait for it.
 			must(t, waitedOver(singleFaultLimit+o.Outage, "call", figures.Span))
 		})
 	}

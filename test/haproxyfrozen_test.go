@@ -14,6 +14,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -25,7 +26,7 @@ import (
 
 // sendToAServerThatFreezes returns the status of a call whose server freezes as it gets it.
 // The other server could answer it. The status is 0 if none comes in time.
-func sendToAServerThatFreezes(t *testing.T, method, body string) int {
+func sendToAServerThatFreezes(t *testing.T, method, body string, limit time.Duration) int {
 	var frozen atomic.Int32
 	stub := func(id int32) string {
 		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -40,7 +41,7 @@ func sendToAServerThatFreezes(t *testing.T, method, body string) int {
 		return server.URL
 	}
 	url := behindHAProxy(t, stub(1), stub(2))
-	ctx, cancel := context.WithTimeout(t.Context(), singleFaultLimit)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, method, url+"/files/k", strings.NewReader(body))
 	must(t, err)
@@ -50,10 +51,65 @@ func sendToAServerThatFreezes(t *testing.T, method, body string) int {
 	return status
 }
 
+// The other tests hold a server frozen for good, and show which wait ends a call. So none needs a stopwatch.
+func TestHAProxysWaitsKeepToThePromisedLimits(t *testing.T) {
+	wait := func(file, pattern, unit string) time.Duration {
+		text, err := os.ReadFile(file)
+		must(t, err)
+		found := regexp.MustCompile(pattern).FindAllSubmatch(text, -1)
+		if len(found) != 1 {
+			t.Fatalf("%s has %s %d times", file, pattern, len(found))
+		}
+		d, err := time.ParseDuration(string(found[0][1]) + unit)
+		must(t, err)
+		return d
+	}
+	connect, server := wait(haproxyConfig, `timeout connect (\w+)`, ""), wait(haproxyConfig, `timeout server (\w+)`, "")
+	first := wait(haproxyScript, `patience = { (\d+), \d+ }`, "ms")
+	second := wait(haproxyScript, `patience = { \d+, (\d+) }`, "ms")
+	same(t, "whether a read leaves a frozen server within a second", max(connect, first) < time.Second, true)
+	same(t, "whether it leaves a second one in time", first+second < singleFaultLimit, true)
+	same(t, "whether every wait is under a minute", first+second+server < time.Minute, true)
+}
+
 func TestHAProxySendsAReadElsewhereIfItsServerFreezes(t *testing.T) {
 	for _, method := range []string{http.MethodGet, http.MethodHead} {
-		status := sendToAServerThatFreezes(t, method, "")
+		status := sendToAServerThatFreezes(t, method, "", patience)
 		same(t, "the status", status, http.StatusOK)
+	}
+}
+
+// trust has HAProxy take a stub's certificate for the authority, and ask for a name.
+func trust(t *testing.T, stub *httptest.Server, name string) {
+	authority := filepath.Join(t.TempDir(), "ca.pem")
+	block := &pem.Block{Type: "CERTIFICATE", Bytes: stub.Certificate().Raw}
+	must(t, os.WriteFile(authority, pem.EncodeToMemory(block), 0o600))
+	t.Setenv("BATON_CA", authority)
+	if name != "" {
+		t.Setenv("BATON_NAME", name)
+	}
+}
+
+func TestHAProxyTakesOnlyACertificateWithTheServersName(t *testing.T) {
+	stub := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer stub.Close()
+	const certified = "example.com"
+	for _, c := range []struct {
+		name, host string
+		want       int
+	}{
+		{certified, "s3.test", http.StatusOK},
+		{"s3.test", certified, http.StatusServiceUnavailable},
+		{"", certified, http.StatusServiceUnavailable},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			trust(t, stub, c.name)
+			r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, behindHAProxy(t, stub.URL)+"/files/k", nil)
+			must(t, err)
+			r.Host = c.host
+			status, _ := send(r)
+			same(t, "the status", status, c.want)
+		})
 	}
 }
 
@@ -62,11 +118,9 @@ func TestHAProxyLeavesAFrozenServerThatSpeaksTLS(t *testing.T) {
 	frozen, healthy := httptest.NewUnstartedServer(nil), httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer frozen.Close()
 	defer healthy.Close()
-	authority := filepath.Join(t.TempDir(), "ca.pem")
-	must(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: healthy.Certificate().Raw}), 0o600))
-	t.Setenv("BATON_CA", authority)
+	trust(t, healthy, "example.com")
 	url := behindHAProxy(t, frozen.Listener.Addr().String(), healthy.URL)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/files/k", nil)
 	must(t, err)
@@ -83,7 +137,7 @@ func TestHAProxyLeavesNoResentReadOnAFrozenServer(t *testing.T) {
 		}
 	}
 	url := behindHAProxy(t, stubThatLingers(t, -1, serve), stubThatLingers(t, -1, serve))
-	ctx, cancel := context.WithTimeout(t.Context(), singleFaultLimit)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/files/k", nil)
 	must(t, err)
@@ -95,7 +149,9 @@ func TestHAProxyWaitsForAReadThatIsSlowEverywhere(t *testing.T) {
 	t.Parallel()
 	var sent atomic.Int32
 	serve := func(_ http.ResponseWriter, r *http.Request) {
-		sent.Add(1)
+		if sent.Add(1) <= 2 { // held, so that they cannot answer while HAProxy itself is stalled
+			<-r.Context().Done()
+		}
 		select {
 		case <-r.Context().Done():
 		case <-time.After(8 * time.Second):

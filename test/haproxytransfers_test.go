@@ -73,6 +73,48 @@ func TestHAProxyLetsAnUploadPauseForAsLongAsAServerDoes(t *testing.T) {
 	same(t, "the status", response.StatusCode, http.StatusOK)
 }
 
+// The AWS CLI skips a file in silence if its last attempt ends in a broken connection. HAProxy 2 fails this test.
+func TestHAProxyTakesTheRestOfAnUploadWhoseServerHasDied(t *testing.T) {
+	const size = 256 << 20
+	conn := stubBehindHAProxy(t, func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.CopyN(io.Discard, r.Body, 1<<20)
+		panic(http.ErrAbortHandler)
+	})
+	_, err := fmt.Fprintf(conn, "PUT /files/k HTTP/1.1\r\nHost: any\r\nContent-Length: %d\r\n\r\n", size)
+	must(t, err)
+	step := make([]byte, 1<<20)
+	for sent := 0; sent < size && err == nil; sent += len(step) {
+		_, err = conn.Write(step)
+	}
+	must(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	must(t, err)
+	must(t, response.Body.Close())
+	same(t, "the status", response.StatusCode, http.StatusInternalServerError)
+}
+
+func TestHAProxySpellsHeadersAsS3Does(t *testing.T) {
+	names := []string{
+		"Accept-Ranges", "Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language",
+		"Content-Length", "Content-Range", "Content-Type", "Date", "ETag", "Expires", "Last-Modified", "Location",
+		"Retry-After", "x-amz-meta-team",
+	}
+	conn := stubBehindHAProxy(t, func(w http.ResponseWriter, _ *http.Request) {
+		for _, name := range names {
+			w.Header()[name] = []string{"0"}
+		}
+	})
+	_, err := io.WriteString(conn, "GET /files/k HTTP/1.1\r\nHost: any\r\nConnection: close\r\n\r\n")
+	must(t, err)
+	answer, err := io.ReadAll(conn)
+	must(t, err)
+	for _, name := range names {
+		if !bytes.Contains(answer, []byte("\n"+name+": 0\r")) {
+			t.Errorf("%s is not in %q", name, answer)
+		}
+	}
+}
+
 func TestHAProxyEndsAConnectionWhoseBodyWasRefused(t *testing.T) {
 	conn := stubBehindHAProxy(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
 	_, err := io.WriteString(conn, "PUT /files/k HTTP/1.1\r\nHost: any\r\nContent-Length: 100\r\nExpect: 100-continue\r\n\r\n")
