@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} routes have no quorum, and refuse requests."}
 
+      - alert: BatonResumeNeeded
+        expr: max by (job) (baton_cluster_routes_resumable) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} routes refuse requests after a reboot. Start the servers that are down, or run `baton resume`."}
+
       - alert: BatonFilesLost
         expr: max by (job) (baton_cluster_files_lost) > 0
         labels: {severity: critical}
@@ -160,3 +166,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Deleted files may outlast erase-within."}
+
+      # node_exporter has this from the file that baton backup create --metrics writes.
+      - alert: BatonBackupIsOld
+        expr: time() - max by (vault) (baton_backup_last_good_timestamp_seconds) > 2 * 24 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The vault {{ $labels.vault }} has no good snapshot from the last two days."}

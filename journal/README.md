@@ -7,6 +7,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [Why the look-back pull alone is not enough](why-the-pull-is-not-enough.md)
 - [Two protocol choices, measured: consulting both windows, and renewing at every restart](waiting-and-renewing.md)
+- [No file's order rests on a date](late-writes-without-dates.md)
+- [Other keys' writes shared a file's second](a-second-shared-with-other-keys.md)
+- [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
 - [Renewals, vouches and clocks](renewals-and-vouches.md)
 - [One scan mechanism, with digests first and cursors that survive restarts](scans-and-cursors.md)
 - [Forgetting costs in proportion to garbage, and marks cost nothing](forgetting-in-proportion-to-garbage.md)
@@ -17,6 +20,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Conditional writers on slow disks](turns-on-slow-disks.md)
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
+- [Stand-ins: serving through a second fault](stand-ins.md)
+- [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
+- [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
 
 ## Bytes and groups
 
@@ -64,6 +70,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Rebalancing and splits](rebalancing.md)
 - [Replacement and salvage](replacement-and-salvage.md)
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
+- [The config rests on most servers](the-config-rests-on-most-servers.md)
+- [Any member passes a call on](any-member-passes-a-call-on.md)
+- [A revocation says who has confirmed it](who-has-confirmed-a-revocation.md)
 
 ## Operating and upgrading
 
@@ -99,6 +108,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Rotating the secret](rotating-the-secret.md)
 - [Quotas](quotas.md)
 - [Claims: one winner for the last of a quota](claims-on-a-quota.md)
+- [The rule of quotas: durable holds and proven counts](the-rule-of-quotas.md)
+- [Splitting `server/object`](splitting-server-object.md)
 - [The routing client](routing-client.md)
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
@@ -133,6 +144,10 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Checking histories with hot keys](history-checker.md)
 - [A load generator that checks every answer and stays cheap](load-generator.md)
 - [Faults on real processes](fault-tests.md)
+- [CI in half an hour](ci-in-half-an-hour.md)
+- [All mutants in one program](mutants-in-one-program.md)
+- [Seeds in processes of their own](seeds-in-processes.md)
+- [Tests that could fail by chance](failures-by-chance.md)
 - [Power cuts, lost disks and real clocks on separate machines](separate-machines.md)
 
 ## Reading and arranging the code

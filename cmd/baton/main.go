@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -14,6 +15,9 @@ import (
 func main() {
 	if err := run(untilSignal(), os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "baton:", strings.ReplaceAll(err.Error(), "\n", "; "))
+		if errors.As(err, new(shortfallError)) {
+			os.Exit(2)
+		}
 		os.Exit(1)
 	}
 }
@@ -59,9 +63,9 @@ func rootCommand() *cobra.Command {
 	group("Run a cluster:", initCommand(), controlCommand(), serverCommand(), credentialCommand(), secretCommand())
 	group("Watch it:", statusCommand(), consoleCommand(), routesCommand(), locateCommand(), auditCommand(), changesCommand())
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
-		drainCommand(), rebalanceCommand(), splitCommand(), salvageCommand())
+		drainCommand(), rebalanceCommand(), splitCommand(), resumeCommand(), salvageCommand())
 	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand(), exportCommand(), importCommand())
-	group("Move in, back up and restore:", mirrorCommand())
+	group("Move in, back up and restore:", backupCommand(), mirrorCommand())
 	root.AddCommand(versionCommand())
 	completeNames(root)
 	takeTypedValues(root)

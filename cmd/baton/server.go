@@ -248,7 +248,7 @@ func (f *serverFlags) serveS3(
 	}
 	defer spooled.Close()
 	front := s3.NewServer(s3.Options{
-		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key),
+		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key), OldestSecret: key.All()[0].Digest(),
 		SecretOf:       keySecrets(key),
 		ReservationKey: reservationKey(key), Now: node.Objects().Records.Peers.ClusterTime, Log: log,
 		Multipart: node.Uploads(), LogCrowded: f.logQueue.Crowded,

@@ -25,11 +25,49 @@ func statusCommand() *cobra.Command {
 		Example: "  baton status\n  baton status --json",
 		Args:    cobra.NoArgs,
 	}
-	return operate(cmd, func(client *admin.Client, _ []string) (*api.Status, error) { return client.Status() }, showStatus)
+	return operate(cmd, func(client *admin.Client, _ []string) (wholeStatus, error) {
+		s, err := client.Status()
+		if err != nil {
+			return wholeStatus{}, err
+		}
+		cluster, err := loadCluster(cmd)
+		if err != nil || cluster.Token != "" { // a credential reaches only the console, whose page shows the members
+			return wholeStatus{Status: s}, err
+		}
+		return wholeStatus{s, client.Members()}, nil
+	}, func(w io.Writer, s wholeStatus) {
+		showMembers(w, s.Members)
+		showStatus(w, s.Status)
+	})
+}
+
+// wholeStatus is the controller's status, with what each control member says of itself.
+type wholeStatus struct {
+	*api.Status
+	Members []admin.Member `json:"members,omitempty"`
+}
+
+func showMembers(w io.Writer, members []admin.Member) {
+	var phrases []string
+	for _, m := range members {
+		state := "down"
+		if m.Controller {
+			state = "leads"
+		} else if m.Up {
+			state = "up"
+		}
+		phrases = append(phrases, m.Address+" "+state)
+	}
+	if len(phrases) > 0 {
+		fmt.Fprintf(w, "Control members:\t%s\n", strings.Join(phrases, ", "))
+	}
 }
 
 func showStatus(w io.Writer, s *api.Status) {
 	r := s.Routes
+	for _, advice := range s.Stopped.Advice() {
+		fmt.Fprintf(w, "Refusing:\t%s\n", advice)
+	}
 	fmt.Fprintf(w, "Config:\tversion %d, in format %d, at %s\n", s.Version, s.Format, timeText(s.Time))
 	for _, host := range s.UnknownHosts {
 		_, parent, _ := strings.Cut(host, ".")
@@ -47,6 +85,7 @@ func showStatus(w io.Writer, s *api.Status) {
 	fmt.Fprintf(w, "Groups:\t%d, with %s: %d complete, %d open; %d with a plan pending\n", g.Total, byteCount(g.Bytes), g.Total-g.Incomplete, g.Open, g.Planned)
 	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests; %s short of copies or shards, %d with too few servers up\n",
 		routeCount(r.Short), r.Refusing, plural(g.Short, "group"), g.Unreadable)
+	showStandIns(w, s)
 	showStorage(w, s.Storage)
 	if troubles := s.Troubles(); r.Short+s.Awaited.GroupsComplete > 0 && len(troubles) > 0 {
 		fmt.Fprintf(w, "Because of:\t%s\n", strings.Join(troubles, "; "))
@@ -104,6 +143,21 @@ func showStatus(w io.Writer, s *api.Status) {
 			end = timeText(p.End)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", p.Plan, p.Kind, p.Routes, timeText(p.Start), end, planState(p, s.Time))
+	}
+}
+
+func showStandIns(w io.Writer, s *api.Status) {
+	var lenders []string
+	for _, server := range s.Servers {
+		if server.Lent > 0 {
+			lenders = append(lenders, server.Name)
+		}
+	}
+	if len(lenders) > 0 {
+		fmt.Fprintf(w, "Stand-ins:\tin %s, for %s\n", routeCount(s.Routes.Lent), strings.Join(lenders, ", "))
+	}
+	if s.Routes.Exposed > 0 {
+		fmt.Fprintf(w, "Exposed:\t%s that one more fault could stop\n", routeCount(s.Routes.Exposed))
 	}
 }
 

@@ -49,14 +49,13 @@ type Options struct {
 
 // Member is one member of the control plane.
 type Member struct {
-	opts        Options
-	rt          env.Runtime
-	tasks       *env.Group
-	feed        *feed.Feed
-	heartbeats  *core.Heartbeats
-	electorates core.Electorates
-	wake        env.Signal
-	controller  atomic.Pointer[controller] // nil unless it is the controller
+	opts       Options
+	rt         env.Runtime
+	tasks      *env.Group
+	feed       *feed.Feed
+	heartbeats *core.Heartbeats
+	wake       env.Signal
+	controller atomic.Pointer[controller] // nil unless it is the controller
 
 	audited    atomic.Int64 // the config.Time at which the last audit began that it has seen through
 	compacting atomic.Bool
@@ -128,7 +127,6 @@ func (m *Member) follow(wait time.Duration) (bool, error) {
 			return false, err
 		}
 		m.uncompacted.deltas, m.uncompacted.bytes = 0, 0
-		m.electorates.Observe(next)
 		m.feed.Publish(next, nil)
 		return true, nil
 	}
@@ -148,7 +146,6 @@ func (m *Member) publish(next *config.Config, delta []byte, changed []config.Rou
 	}
 	m.uncompacted.deltas++
 	m.uncompacted.bytes += len(delta)
-	m.electorates.Observe(next)
 	m.feed.Publish(next, delta)
 }
 
@@ -213,10 +210,7 @@ func (m *Member) adoptConfig() error {
 		// No program that speaks less can connect to this one, so none is waited for.
 		delta = m.riseTo(format.OldestPeer)
 	}
-	stored := m.Config().Settings
-	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)); wanted != stored {
-		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
-	}
+	m.addSettings(delta)
 	members := slices.Sorted(slices.Values(m.opts.Members))
 	if !slices.Equal(members, m.Config().Controls.Members) {
 		delta.Controls = members
@@ -225,6 +219,14 @@ func (m *Member) adoptConfig() error {
 		return nil
 	}
 	return m.write(delta.Encode())
+}
+
+// addSettings adds this member's settings to a change, as far as the format after that change can hold them.
+func (m *Member) addSettings(delta *config.Delta) {
+	stored, level := m.Config().Settings, max(m.Config().Format, delta.Format)
+	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)).At(level); wanted != stored {
+		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
+	}
 }
 
 // compact has this member snapshot the config when enough has been written. It takes a task of its own, as it costs in

@@ -61,6 +61,16 @@ tests:
           - {labels: '{alertname="BatonCodingBehind", job="a"}', value: 1}
           - {labels: '{alertname="BatonNoFailureTolerated", job="a"}', value: 1}
 
+  - name: machines have rebooted beside a dead server
+    interval: 1m
+    input_series:
+      - {series: 'baton_cluster_routes_resumable{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_routes_resumable{job="b"}', values: 0x60}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="BatonResumeNeeded", job="a"}', value: 1}]
+
   - name: all else goes wrong
     interval: 1m
     input_series:
@@ -92,3 +102,16 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{}', value: 19}]
+
+  - name: the backup stops, and one shard's machine has an older file
+    interval: 1m
+    input_series:
+      - {series: 'baton_backup_last_good_timestamp_seconds{vault="v", instance="a"}', values: 0x3100}
+      - {series: 'baton_backup_last_good_timestamp_seconds{vault="v", instance="b"}', values: 7200x3100}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BatonBackupIsOld"})
+        eval_time: 49h
+        exp_samples: []
+      - expr: count(ALERTS{alertname="BatonBackupIsOld", alertstate="firing"})
+        eval_time: 51h
+        exp_samples: [{labels: '{}', value: 1}]

@@ -42,6 +42,8 @@ type sim struct {
 	storming bool
 	// salvaging is set once the operator may let groups complete on two faults, and salvaged once the config does so.
 	salvaging, salvaged bool
+	// everPlanned is set once any route has had a move planned, for which any server may be copying.
+	everPlanned bool
 	// overdrawn are the groups that have done without a member beside a fault that nobody had seen.
 	overdrawn []record.GroupID
 	// mends undo the faults that are in force. Each does so at most once.
@@ -49,10 +51,13 @@ type sim struct {
 	biases
 
 	// config is the ledger's latest, which no process need have seen yet.
-	config   *config.Config
-	configs  map[config.Version]*config.Config // all that it has held
-	keys     []*key
-	teams    []*team
+	config  *config.Config
+	configs map[config.Version]*config.Config // all that it has held
+	keys    []*key
+	teams   []*team
+
+	quotaWatch *quotaWatch // nil except in RunQuotas
+
 	orders   int // the commands on keys and quotas that have not returned
 	calls    []*call
 	uploads  []*multipart

@@ -56,8 +56,6 @@ func screen(r *wire.Request) (*wire.Request, config.Role, error) {
 		return &wire.Request{Admin: r.Admin, Payload: r.Payload}, role, err
 	case r.Ping != nil:
 		return &wire.Request{To: r.To, Ping: &wire.Ping{}}, config.Watch, nil
-	case r.Witness != nil && r.To != 0:
-		return &wire.Request{To: r.To, Witness: r.Witness}, config.ManageTeams, nil
 	case r.Tally != nil:
 		return &wire.Request{To: r.To, Tally: r.Tally}, config.Watch, nil
 	case r.Locate != nil, r.HasPieces != nil, r.Audit != nil, r.Cover != nil, r.Retire != nil:
@@ -76,7 +74,7 @@ func roleFor(command string, payload []byte) (config.Role, error) {
 			return config.Watch, nil
 		}
 		return config.ManageTeams, nil
-	case api.CommandKeys, api.CommandRevokeKey, api.CommandLacks, api.CommandMarkHistory:
+	case api.CommandKeys, api.CommandRevokeKey, api.CommandRevoked:
 		return config.ManageTeams, nil
 	// A holder who could make credentials would outlast their own revocation. Keys are made by serveTeams.
 	case api.CommandCreateCredential, api.CommandCreateKey, api.CommandImportKey, api.CommandImportBucket:

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,14 +38,13 @@ type Status struct {
 	Groups   GroupCounts       `json:"groups"`
 	Storage  Storage           `json:"storage"`
 	Awaited  Awaited           `json:"awaited"`
+	Stopped  Stopped           `json:"stopped"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
-	// History answers the query's Since, unless the controller is of an older release.
-	History History `json:"history,omitzero"`
-	// Away is about the servers that the query says are away, if its map is not nil. An older controller leaves it out.
-	Away *Away `json:"away,omitempty"`
 	// UnknownHosts keep the format from rising: clients use them, and they are under none of the cluster's domains.
 	UnknownHosts []string `json:"unknown_hosts,omitempty"`
+	// Departed are the servers that Servers leaves out, since they hold nothing any more and have stopped.
+	Departed []Departed `json:"departed,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.
 	Lost int64 `json:"lost_files"`
 	// Auditing says that a damaged piece had no other copy, and that the controller has yet to find out whether a file is lost.
@@ -57,12 +57,6 @@ type Status struct {
 	FloorBucket string        `json:"floor_bucket,omitempty"`
 	Erasing     Erasing       `json:"erasing"`
 	MassOutage  bool          `json:"mass_outage"` // so many servers are down that none is replaced
-}
-
-// History says where the cluster is in its history, and whether it may have gone back from an earlier point.
-type History struct {
-	Point    string `json:"point"`
-	WentBack bool   `json:"went_back,omitempty"`
 }
 
 // Health is what the controller knows of a server.
@@ -84,8 +78,10 @@ type Server struct {
 	Endpoint string          `json:"endpoint"`
 	Build    string          `json:"build"`
 	Health   Health          `json:"health"`
-	Routes   int             `json:"routes"`      // whose last fixed window it owns
-	Bytes    int64           `json:"route_bytes"` // about how much is live in those
+	Routes   int             `json:"routes"`          // whose last fixed window it owns
+	Lent     int             `json:"lent_routes"`     // in which another server stands in for it
+	Borrowed int             `json:"borrowed_routes"` // those of Routes in which it only stands in
+	Bytes    int64           `json:"route_bytes"`     // about how much is live in those
 	Weight   float64         `json:"weight"`
 	Draining bool            `json:"draining"` // it takes no new routes, and is still needed
 	Drained  bool            `json:"drained"`  // it may be destroyed
@@ -128,6 +124,8 @@ type RouteCounts struct {
 	Short    int `json:"short"`    // not known to have three copies on servers that are up and have room
 	Full     int `json:"full"`     // refusing new files, because an owner is full and another is full or down
 	Refusing int `json:"refusing"` // without a quorum
+	Exposed  int `json:"exposed"`  // serving, but one more fault could leave it without a quorum
+	Lent     int `json:"lent"`     // with a stand-in for an owner
 	Crowded  int `json:"crowded"`  // with two owners in one zone, though another zone has none
 	// Migrating counts those whose owners at the upgrade from format 1 still hold bytes in that format.
 	Migrating int `json:"migrating"`
@@ -216,6 +214,7 @@ func (s *Status) Causes() (phrases []string) {
 			phrases = append(phrases, fmt.Sprintf("plan %s is under way", p.Plan))
 		}
 	}
+	phrases = append(phrases, s.Stopped.Advice()...)
 	phrases = append(phrases, s.Troubles()...)
 	if s.Routes.Migrating > 0 {
 		phrases = append(phrases, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
@@ -248,7 +247,10 @@ func (s *Status) Troubles() (phrases []string) {
 	})
 	add("with a failed disk", func(v Server) bool { return v.Health != Down && v.FailedDisks() > 0 })
 	add("missing pieces", func(v Server) bool { return v.Health != Down && v.MissingPieces > 0 })
-	add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
+	// No server finishes comparing a group while one of its members is down, so the down one is then the cause.
+	if !slices.ContainsFunc(s.Servers, func(v Server) bool { return v.Health == Down && v.Slots > 0 }) {
+		add("still comparing their groups", func(v Server) bool { return v.Health != Down && v.MissingPieces == 0 && v.Unfinished > 0 })
+	}
 	return append(phrases, s.Groups.Reasons()...)
 }
 
@@ -279,4 +281,11 @@ func (s *Status) MigrationTroubles() (phrases []string) {
 		}
 	}
 	return phrases
+}
+
+// Departed is a server that has left the cluster.
+type Departed struct {
+	Name string `json:"name"`
+	// WrittenOff says that a salvage has given it up, and that it has not started since.
+	WrittenOff bool `json:"written_off"`
 }

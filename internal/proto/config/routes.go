@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/assert"
 )
@@ -42,9 +43,13 @@ func (c *Config) Routes() iter.Seq[*Route] { return c.routes.From(0) }
 func (c *Config) Since(r *Route, id ServerID) Version {
 	s := c.Server(id)
 	for _, v := range r.Vouched {
-		if v.Server == id && v.Boot == s.Boot {
-			return s.Proven()
+		if v.Server != id || v.Boot != s.Boot {
+			continue
 		}
+		if v.Resumed {
+			return s.Lost
+		}
+		return s.Proven()
 	}
 	return s.Boot
 }
@@ -159,7 +164,7 @@ func (e *editor) vouch(v Vouching) error {
 		owners := OwnersOf(r.Windows)
 		r.Vouched = append(slices.DeleteFunc(slices.Clone(r.Vouched), func(old Vouch) bool {
 			return old.Server == s.ID || !slices.Contains(owners, old.Server)
-		}), Vouch{s.ID, s.Boot})
-		return nil
+		}), Vouch{s.ID, s.Boot, v.Resumed})
+		return require(!v.Resumed || e.Format >= format.Five, "resuming needs format 5")
 	})
 }

@@ -77,7 +77,9 @@ type Request struct {
 	Locate   *Locate   `msg:",omitempty"`
 	Measure  *Measure  `msg:",omitempty"`
 	Tally    *Tally    `msg:",omitempty"`
-	Claim    *Claim    `msg:",omitempty"`
+	Count    *Count    `msg:",omitempty"`
+	Changes  *Scan     `msg:",omitempty"` // a Scan for a count, which merges nothing
+	OldHold  *OldHold  `msg:"Claim,omitempty"`
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
 	Audit    *Audit    `msg:",omitempty"`
@@ -115,6 +117,8 @@ type Request struct {
 	Bucket   *BucketChange `msg:",omitempty"`
 	Latest   *Latest       `msg:",omitempty"`
 	Admin    *Admin        `msg:",omitempty"`
+	// PassOnFor asks a member that is not the controller to pass the request on, and to wait so long for the answer.
+	PassOnFor time.Duration `msg:",omitempty"`
 
 	// Payload travels beside the message, uncopied.
 	Payload []byte `msg:"-"`
@@ -144,7 +148,7 @@ type Reply struct {
 	From    Sender `msg:"f"`
 	Status  Status `msg:"s,omitempty"`
 	Problem string `msg:",omitempty"`
-	// Controller comes with NotLeader: where the controller is thought to be, if that is known.
+	// Controller comes with NotLeader, or with an answer that was passed on: where the controller is thought to be.
 	Controller string `msg:",omitempty"`
 
 	Fence    record.WindowNum `msg:",omitempty"`  // with Redirect
@@ -160,15 +164,18 @@ type Reply struct {
 	Version  config.Version   `msg:",omitempty"`
 	Changed  record.Seq       `msg:",omitempty"`
 
-	Scan    *ScanReply       `msg:",omitempty"`
-	List    *ListReply       `msg:",omitempty"`
-	Watch   *WatchReply      `msg:",omitempty"`
-	Witness *Sender          `msg:",omitempty"`
-	Report  *ReportReply     `msg:",omitempty"`
-	Locate  *LocateReply     `msg:",omitempty"`
-	Held    []Held           `msg:",omitempty"`
-	Usage   []BucketUsage    `msg:",omitempty"`
-	Claimed *Claim           `msg:",omitempty"`
+	Scan    *ScanReply    `msg:",omitempty"`
+	List    *ListReply    `msg:",omitempty"`
+	Watch   *WatchReply   `msg:",omitempty"`
+	Witness *Sender       `msg:",omitempty"`
+	Report  *ReportReply  `msg:",omitempty"`
+	Locate  *LocateReply  `msg:",omitempty"`
+	Held    []Held        `msg:",omitempty"`
+	Usage   []BucketUsage `msg:",omitempty"`
+	Counts  []RouteCount  `msg:",omitempty"`
+
+	OldHolds *OldHold `msg:"Claimed,omitempty"`
+
 	Inspect *InspectReply    `msg:",omitempty"`
 	Cover   *CoverReply      `msg:",omitempty"`
 	Time    *ClusterTime     `msg:",omitempty"` // answers AskTime, Report and Latest
