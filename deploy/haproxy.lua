@@ -9,7 +9,9 @@ local patience = { 800, 3000 }
 core.register_action("await-answer", { "tcp-res" }, function(txn)
     local read = txn:get_priv() or { turn = 1 }
     txn:set_priv(read)
-    if read.turn > #patience or txn.res:input() > 0 or not txn.res:may_recv() then
+    -- In HAProxy 3, a reset that comes at once shows only as the connection's error.
+    local closed = not txn.res:may_recv() or (txn.f:bc_err() or 0) ~= 0
+    if read.turn > #patience or txn.res:input() > 0 or closed then
         read.deadline = nil
         return act.STOP
     end

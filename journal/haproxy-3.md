@@ -31,6 +31,12 @@ So the evidence is the broken pipe and the single attempt, and not that report's
 The manual asks for 3.2.26, and CI runs it. The file still starts on 2.6, with a warning, because refusing would turn an upgrade of the file into an outage. There the broken pipe remains.
 The cost is that neither Debian 12 nor 13 ships a fit version.
 
+## What the new version broke
+
+We took one green run on 3.2 for proof, and a later one failed by chance: 20 of 1,500 reads whose server reset the connection at once got no answer, against none on 2.6.
+On 3.2 such a reset has not yet closed the channel when `haproxy.lua` first looks, so the script waited, and HAProxy dropped the call. `bs.aborted` does not show it either (69 of 1,500).
+`bc_err` does: no read of 6,000 was lost, on 2.6.12, 3.2.26 and 3.6-dev2. `TestHAProxyResendsAReadHoweverSoonItIsReset` holds that.
+
 ## Three small things
 
 - **Names.** With servers that speak TLS, the file checked no name, so any certificate of the same authority passed for a server. `BATON_NAME` now sets `verifyhost`, `sni` and `check-sni`. Its default, `localhost`, fails closed.

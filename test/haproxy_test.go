@@ -5,6 +5,7 @@ package test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -63,6 +65,29 @@ func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
 				return status
 			})
 		})
+	}
+}
+
+// A few resets in a hundred come before HAProxy has begun to wait for the answer.
+func TestHAProxyResendsAReadHoweverSoonItIsReset(t *testing.T) {
+	share(t)
+	var seen sync.Map
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close") // so that each read has a new connection
+		if _, again := seen.LoadOrStore(r.URL.Path, true); again {
+			return
+		}
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_ = errors.Join(conn.(*net.TCPConn).SetLinger(0), conn.Close())
+		}
+	}
+	url := behindHAProxy(t, stubThatLingers(t, -1, serve), stubThatLingers(t, -1, serve))
+	for i := range 500 {
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprint(url, "/files/", i), nil)
+		must(t, err)
+		r.Close = true // or Go would resend it itself
+		status, _ := send(r)
+		same(t, "the status", status, http.StatusOK)
 	}
 }
 
