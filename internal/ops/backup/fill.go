@@ -82,7 +82,7 @@ func (f *filling) fill(ctx context.Context, p portion) error {
 func (f *filling) visit(ctx context.Context, e *entry, present remote.Look) {
 	switch {
 	case present.Exists() && f.restoring:
-		f.count(e.Size, false)
+		f.keep(e, present)
 	case present.Exists():
 		f.leave(ctx, f.bucket.Name, e, present)
 	case !f.restoring:

@@ -193,14 +193,18 @@ func (r *restoration) isSettled(ctx context.Context, w remote.Write) bool {
 	return err == nil && !lost.Exists()
 }
 
-// leave accounts for a file that the cluster has. A key's date goes back only if the cluster has lost a write.
-func (r *restoration) leave(ctx context.Context, bucket string, e *entry, present remote.Look) {
+// keep accounts for a file that the cluster has, and reports whether its bytes differ from the snapshot's.
+func (r *restoration) keep(e *entry, present remote.Look) (differs bool) {
 	r.count(e.Size, false)
-	if present.HasBytesOf(e.look()) {
-		return
+	if differs = !present.HasBytesOf(e.look()); differs {
+		r.differing.Add(1)
 	}
-	r.differing.Add(1)
-	if present.Modified < e.Modified {
+	return differs
+}
+
+// leave is keep for a bucket that is in use. A key's date goes back only if the cluster has lost a write.
+func (r *restoration) leave(ctx context.Context, bucket string, e *entry, present remote.Look) {
+	if r.keep(e, present) && present.Modified < e.Modified {
 		r.fail(ctx, bucket, e.Key, errors.New("the cluster's version is older than the snapshot's: "+
 			"to get the snapshot's, delete the file and list its key in --only"))
 	}

@@ -71,6 +71,17 @@ func TestABucketRefusesDeletesWhileADamagedFileIsOut(t *testing.T) {
 	}
 }
 
+func TestARestoreTellsOfFilesThatAnUnfinishedOneHasBroughtFromAnotherSnapshot(t *testing.T) {
+	s, next := newSite(t), newFakeStore(3)
+	s.fill("a", 2)
+	s.create("sound")
+	s.cluster.save("a/00000", "ruined")
+	s.create("ruined")
+	s.restore(next, Restore{Snapshot: "ruined", NoFiles: true}, Shard{})
+	s.restore(next, Restore{Snapshot: "ruined", Only: selection(t, "a/00000")}, Shard{})
+	same(t, "the files that differ", s.restore(next, Restore{Snapshot: "sound"}, Shard{}).Differing, 1)
+}
+
 func TestNoSnapshotBringsBackAKeyThatAnyHasSeenRevoked(t *testing.T) {
 	s := newSite(t)
 	live := api.Export{Keys: []api.Key{{AccessKey: "BK000000000100000000000000AB"}}}
