@@ -73,6 +73,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
 - [The config rests on most servers](the-config-rests-on-most-servers.md)
 - [Any member passes a call on](any-member-passes-a-call-on.md)
+- [Ready means ready](ready-means-ready.md)
+- [An owner that cannot boot](an-owner-that-cannot-boot.md)
 - [A revocation says who has confirmed it](who-has-confirmed-a-revocation.md)
 
 ## Operating and upgrading
@@ -82,6 +84,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Stopping](stopping.md)
 - [Moving in is exact, or fails](moving-in-exactly.md)
 - [HAProxy 3.2, so that no upload ends in a broken pipe](haproxy-3.md)
+- [A backup that only adds](a-backup-that-only-adds.md)
+- [The cost of a copied file](the-cost-of-a-copied-file.md)
 - [The console](console.md)
 - [What the console may call healthy](what-healthy-means.md)
 - [Saying why a request was slow](logging-slow-requests.md)
@@ -114,6 +118,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The routing client](routing-client.md)
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
+- [A gateway for stock clients: a design, not yet built](a-gateway-for-stock-clients.md)
 
 ## Speed and overload
 
