@@ -86,6 +86,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Redeploy: stopping a server that holds pieces](redeploy-and-groups.md)
 - [Stopping](stopping.md)
 - [Moving in is exact, or fails](moving-in-exactly.md)
+- [HAProxy 3.2, so that no upload ends in a broken pipe](haproxy-3.md)
 - [A backup that only adds](a-backup-that-only-adds.md)
 - [The cost of a copied file](the-cost-of-a-copied-file.md)
 - [The console](console.md)
