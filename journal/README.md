@@ -20,6 +20,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Plain and conditional writers on one key](rounds-take-turns.md)
 - [Conditional writers on slow disks](turns-on-slow-disks.md)
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
+- [A write in doubt when its bucket goes](a-doubt-outlasts-its-bucket.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
 - [Stand-ins: serving through a second fault](stand-ins.md)
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
@@ -28,6 +29,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 ## Bytes and groups
 
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
+- [A redeploy behind a whole repair](a-redeploy-behind-a-repair.md)
+- [Who waits for garbage on full disks](who-waits-for-garbage.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)
@@ -83,6 +86,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Redeploy: stopping a server that holds pieces](redeploy-and-groups.md)
 - [Stopping](stopping.md)
 - [Moving in is exact, or fails](moving-in-exactly.md)
+- [HAProxy 3.2, so that no upload ends in a broken pipe](haproxy-3.md)
+- [A backup that only adds](a-backup-that-only-adds.md)
+- [The cost of a copied file](the-cost-of-a-copied-file.md)
 - [The console](console.md)
 - [What the console may call healthy](what-healthy-means.md)
 - [Saying why a request was slow](logging-slow-requests.md)

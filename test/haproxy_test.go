@@ -5,6 +5,7 @@ package test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,6 +68,29 @@ func TestHAProxyResendsReadsAndNoWrite(t *testing.T) {
 	}
 }
 
+// A few resets in a hundred come before HAProxy has begun to wait for the answer.
+func TestHAProxyResendsAReadHoweverSoonItIsReset(t *testing.T) {
+	share(t)
+	var seen sync.Map
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close") // so that each read has a new connection
+		if _, again := seen.LoadOrStore(r.URL.Path, true); again {
+			return
+		}
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_ = errors.Join(conn.(*net.TCPConn).SetLinger(0), conn.Close())
+		}
+	}
+	url := behindHAProxy(t, stubThatLingers(t, -1, serve), stubThatLingers(t, -1, serve))
+	for i := range 500 {
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprint(url, "/files/", i), nil)
+		must(t, err)
+		r.Close = true // or Go would resend it itself
+		status, _ := send(r)
+		same(t, "the status", status, http.StatusOK)
+	}
+}
+
 // stubThatLingers returns the URL of a server that is always ready, and whose sockets have SetLinger(linger).
 func stubThatLingers(t *testing.T, linger int, serve http.HandlerFunc) string {
 	stub := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -89,7 +114,7 @@ func TestHAProxyFailsNoCallWhenAServerFreezes(t *testing.T) {
 				same(t, "whether there was a "+kind, figures.Load.ByKind[kind].Count > 0, true)
 				must(t, waitedOver(singleFaultLimit, kind, figures.Load.ByKind[kind]))
 			}
-			// The writes that the victim has wait for it. TestNoCallBehindHAProxyWaitsForAFrozenServer holds them to the limit of reads.
+			// The writes that the victim has wait for it.
 			must(t, waitedOver(singleFaultLimit+o.Outage, "call", figures.Span))
 		})
 	}

@@ -51,6 +51,8 @@ type staging struct {
 	// fullSince is zero until it waits for room. lastTry says that no garbage was left when it was last sent.
 	fullSince time.Duration
 	lastTry   bool
+	wait      wire.RoomWait
+	hopedAt   time.Duration // when the controller last left garbage for it
 }
 
 type copyState uint8
@@ -149,9 +151,6 @@ func (s *staging) await() error {
 		if err := s.reconsider(); err != nil {
 			return err
 		}
-	}
-	if s.room.vainUntil.Load() != 0 {
-		s.room.vainUntil.Store(0)
 	}
 	return nil
 }
