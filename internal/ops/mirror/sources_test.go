@@ -1,0 +1,18 @@
+package mirror
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestOneSourceDeletesNoCopyOfAnothersFile(t *testing.T) {
+	v := newMove(t, "a")
+	v.run("1 copied, 0 unchanged, 0 deleted")
+	first := v.from
+	v.from = &fake{buckets: map[string]map[string]*fakeFile{bucket: {}}}
+	if why := v.run("0 copied, 0 unchanged, 0 deleted, not "); !strings.Contains(why, "its own --state") {
+		t.Errorf("the run fails with %q", why)
+	}
+	v.from = first
+	v.expectEqual()
+}
