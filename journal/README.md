@@ -88,6 +88,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Moving in is exact, or fails](moving-in-exactly.md)
 - [HAProxy 3.2, so that no upload ends in a broken pipe](haproxy-3.md)
 - [A backup that only adds](a-backup-that-only-adds.md)
+- [Whose files are these? Two guesses that reviews found](whose-files-are-these.md)
 - [The cost of a copied file](the-cost-of-a-copied-file.md)
 - [The console](console.md)
 - [What the console may call healthy](what-healthy-means.md)

@@ -203,8 +203,10 @@ func TestABackupKeepsAllThatWasLostWhenEveryDiskWentBack(t *testing.T) {
 	same(t, "the break", after.Break, "the cluster has gone back to earlier disks")
 	same(t, "the export", c.tries("export --to "+teams), "")
 	next := c.successor()
-	for _, snapshot := range []string{last.Snapshot, first, after.Snapshot} {
-		ask[backup.Restored](next, "backup", "restore", snapshot, vault)
+	ask[backup.Restored](next, "backup", "restore", last.Snapshot, vault)
+	for _, snapshot := range []string{first, after.Snapshot} {
+		next.fails("backup restore "+snapshot+" "+vault, "the files of the snapshot "+last.Snapshot)
+		ask[backup.Restored](next, "backup", "restore", snapshot, vault, "--teams")
 	}
 	next.prints("import "+teams, "stays revoked")
 	same(t, "the restored keys", len(ask[api.Export](next, "export").Keys), 0)

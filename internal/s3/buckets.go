@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
+
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
@@ -14,8 +16,9 @@ import (
 )
 
 const (
-	regionHeader  = "X-Amz-Bucket-Region"
-	maxBucketName = 63
+	regionHeader    = "X-Amz-Bucket-Region"
+	maxBucketName   = 63
+	maxSnapshotName = 128
 )
 
 func validBucketName(name string) bool {
@@ -55,6 +58,9 @@ func (q *request) createBucket() error {
 	}
 	if settings.LocationConstraint != "" && !q.takesRegion(settings.LocationConstraint) {
 		return badRequest("InvalidLocationConstraint", "The only region is "+q.region()+".")
+	}
+	if name := q.caller.Snapshot; len(name) > maxSnapshotName || !httpguts.ValidHeaderFieldValue(name) {
+		return invalidArgument("A snapshot's name is at most 128 bytes, with no control character.")
 	}
 	act := q.Backend.CreateBucket
 	switch q.query.Get(extension.RestoreParam) {
@@ -96,6 +102,9 @@ func (q *request) headBucket() error {
 			return err
 		}
 		q.set(extension.RestoringHeader, strconv.FormatBool(restoring))
+		if b := q.Backend.Config().BucketNamed(q.bucket); b != nil && b.Snapshot != "" {
+			q.set(extension.SnapshotHeader, b.Snapshot)
+		}
 	}
 	q.set(regionHeader, q.region())
 	return q.respond(http.StatusOK)

@@ -30,3 +30,10 @@ const RestoreEndedCode = "RestoreHasEnded"
 
 // RestoringHeader is "true" or "false". A cluster whose format has no such buckets leaves it out.
 const RestoringHeader = "X-Baton-Restoring"
+
+// SnapshotParam names, with RestoreBegin or RestoreRevive, the snapshot that will fill the bucket.
+// RestoreAsk then gets it in SnapshotHeader, for as long as the bucket exists.
+const (
+	SnapshotParam  = "x-baton-snapshot"
+	SnapshotHeader = "X-Baton-Snapshot"
+)

@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -178,7 +179,12 @@ func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.R
 		return core.NotReady("a new bucket needs three servers besides those that are being redeployed")
 	}
 	d.created[name] = true
-	d.Delta.CreateBuckets = append(d.Delta.CreateBuckets, config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token, Restoring: req.Action == wire.BeginRestore})
+	bucket := config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token}
+	bucket.Restoring = req.Action == wire.BeginRestore
+	if bucket.Restoring && d.Config.Format >= format.Five {
+		bucket.Snapshot = req.Snapshot
+	}
+	d.Delta.CreateBuckets = append(d.Delta.CreateBuckets, bucket)
 	return &wire.Reply{}
 }
 

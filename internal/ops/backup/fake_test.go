@@ -28,6 +28,7 @@ type fakeStore struct {
 	mu        sync.Mutex
 	buckets   map[string]map[string]fakeFile
 	restoring map[string]bool
+	snapshots map[string]string
 	now       time.Time
 	id        uint64
 	salvages  string
@@ -46,6 +47,7 @@ type fakeFile struct {
 
 func newFakeStore(id uint64, buckets ...string) *fakeStore {
 	s := &fakeStore{buckets: map[string]map[string]fakeFile{}, restoring: map[string]bool{}, id: id, pageSize: 100}
+	s.snapshots = map[string]string{}
 	s.now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	for _, name := range buckets {
 		s.buckets[name] = map[string]fakeFile{}
@@ -153,6 +155,7 @@ func (s *fakeStore) serve(w http.ResponseWriter, r *http.Request, body string) (
 		s.listBuckets(w)
 	case key == "" && r.Method == http.MethodPut && files == nil:
 		s.buckets[bucket], s.restoring[bucket] = map[string]fakeFile{}, step != ""
+		s.snapshots[bucket] = query.Get(extension.SnapshotParam)
 	case files == nil:
 		return http.StatusNotFound, "NoSuchBucket"
 	case step == extension.RestoreEnd:
@@ -167,6 +170,7 @@ func (s *fakeStore) serve(w http.ResponseWriter, r *http.Request, body string) (
 		s.list(w, files, query)
 	default:
 		w.Header().Set(extension.RestoringHeader, strconv.FormatBool(s.restoring[bucket]))
+		w.Header().Set(extension.SnapshotHeader, s.snapshots[bucket])
 	}
 	return 0, ""
 }

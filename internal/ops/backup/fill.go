@@ -35,13 +35,19 @@ func (f *filling) run(ctx context.Context, portions []portion) {
 	}
 }
 
-func (f *filling) fillAndEnd(ctx context.Context, portions []portion) (err error) {
-	var knows bool
-	if f.restoring, knows, err = f.Cluster.Restoring(ctx, f.bucket.Name); err != nil {
+func (f *filling) fillAndEnd(ctx context.Context, portions []portion) error {
+	state, err := f.Cluster.RestoreState(ctx, f.bucket.Name)
+	switch {
+	case err != nil:
 		return fmt.Errorf("asking the cluster about the bucket: %w", err)
-	} else if !knows {
+	case !state.Known:
 		return errors.New("--cluster names a store that is not Baton, or whose servers must be upgraded first")
+	// The other snapshot's files would pass for users' saves. A snapshot of this very cluster has come after them.
+	case state.Snapshot != "" && state.Snapshot != f.Snapshot && (state.Restoring || f.foreign):
+		return fmt.Errorf("the bucket has the files of the snapshot %s, and a restore replaces none: "+
+			"go on with that snapshot, or begin again with an empty cluster", state.Snapshot)
 	}
+	f.restoring = state.Restoring
 	alone := len(portions) == len(f.snapshot.buckets[f.bucket.Name])
 	for _, p := range portions {
 		alone = alone && p.share == wholeSpan()

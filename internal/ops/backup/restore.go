@@ -49,6 +49,8 @@ type restoration struct {
 	*job
 	snapshot  *contents
 	differing atomic.Int64
+	// foreign says that the snapshot is of another cluster.
+	foreign bool
 }
 
 // Restore may be repeated until it succeeds. It writes nothing to the vault.
@@ -113,10 +115,11 @@ func (r *restoration) restoreBuckets(ctx context.Context) (ready bool, _ error) 
 
 // createBuckets creates the missing ones of each batch, and returns the buckets that the cluster then has.
 func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (map[string]remote.Bucket, error) {
-	buckets, _, err := r.Cluster.Buckets(ctx, nil)
+	buckets, header, err := r.Cluster.Buckets(ctx, nil)
 	if err != nil {
 		return nil, fmt.Errorf("listing the cluster's buckets: %w", err)
 	}
+	r.foreign = history{Point: header.Get(extension.HistoryHeader)}.cluster() != r.snapshot.History.cluster()
 	existing := map[string]remote.Bucket{}
 	for _, b := range buckets {
 		existing[b.Name] = b
@@ -135,7 +138,7 @@ func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (m
 }
 
 func (r *restoration) createBucket(ctx context.Context, name string) {
-	switch err := r.Cluster.BeginRestore(ctx, name, r.Revive || r.Bucket != ""); {
+	switch err := r.Cluster.BeginRestore(ctx, name, r.Snapshot, r.Revive || r.Bucket != ""); {
 	case remote.HasCode(err, extension.BucketWasDeletedCode) && r.NoFiles: // the import says that it stays deleted
 	case remote.HasCode(err, extension.BucketWasDeletedCode):
 		r.fail(ctx, name, "", errors.New("this cluster may have deleted the bucket: "+
@@ -152,8 +155,8 @@ func (r *restoration) allFilled(ctx context.Context, buckets []string) (bool, er
 		if waiting.Load() {
 			return nil
 		}
-		restoring, _, err := r.Cluster.Restoring(ctx, buckets[i])
-		if restoring || remote.StatusOf(err) == http.StatusNotFound {
+		state, err := r.Cluster.RestoreState(ctx, buckets[i])
+		if state.Restoring || remote.StatusOf(err) == http.StatusNotFound {
 			waiting.Store(true)
 		} else if err != nil {
 			return fmt.Errorf("asking the cluster about the bucket %s: %w", buckets[i], err)

@@ -76,15 +76,21 @@ func TestABucketRefusesDeletesWhileADamagedFileIsOut(t *testing.T) {
 	}
 }
 
-func TestARestoreTellsOfFilesThatAnUnfinishedOneHasBroughtFromAnotherSnapshot(t *testing.T) {
+func TestARestoreTakesNoFileOfAnotherSnapshotForAUsers(t *testing.T) {
 	s, next := newSite(t), newFakeStore(3)
 	s.fill("a", 2)
 	s.create("sound")
 	s.cluster.save("a/00000", "ruined")
 	s.create("ruined")
 	s.restore(next, Restore{Snapshot: "ruined", NoFiles: true}, Shard{})
-	s.restore(next, Restore{Snapshot: "ruined", Only: selection(t, "a/00000")}, Shard{})
-	same(t, "the files that differ", s.restore(next, Restore{Snapshot: "sound"}, Shard{}).Differing, 1)
+	for _, first := range []Restore{{Snapshot: "ruined", Only: selection(t, "a/00000")}, {Snapshot: "ruined"}} {
+		same(t, "the first restore's failures", len(s.restore(next, first, Shard{}).Failed), 0)
+		before := next.files()
+		order := Restore{Snapshot: "sound", Cluster: next.client(nil)}
+		_, err := s.vault(nil).Restore(t.Context(), order, s.options(Shard{}))
+		fails(t, err, "the files of the snapshot ruined")
+		same(t, "the files", next.files(), before)
+	}
 }
 
 func TestALargeFileIsRestoredThoughItsUploadBreaks(t *testing.T) {

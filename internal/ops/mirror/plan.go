@@ -113,7 +113,8 @@ func (j *job) prepare(ctx context.Context) error {
 	if err := j.askSource(ctx); err != nil {
 		return err
 	}
-	j.guarded, _, err = j.To.Restoring(ctx, j.bucket)
+	state, err := j.To.RestoreState(ctx, j.bucket)
+	j.guarded = state.Restoring
 	absent := remote.StatusOf(err) == http.StatusNotFound
 	switch {
 	case err != nil && !absent:
@@ -138,7 +139,8 @@ func (j *job) prepare(ctx context.Context) error {
 
 // askSource takes a bucket for gone only if the source neither finds it nor lists it.
 func (j *job) askSource(ctx context.Context) error {
-	restoring, isBaton, err := j.From.Restoring(ctx, j.bucket)
+	state, err := j.From.RestoreState(ctx, j.bucket)
+	restoring, isBaton := state.Restoring, state.Known
 	j.unfinished, j.fromBaton = restoring, j.fromBaton || isBaton
 	j.gone = remote.StatusOf(err) == http.StatusNotFound
 	switch {
@@ -164,7 +166,7 @@ func (j *job) createBucket(ctx context.Context, known bucketEntry) (err error) {
 	case known.Met && !j.Restore && !j.AcceptLoss:
 		return errors.New(deleted + "--accept-loss")
 	case j.Restore:
-		err = j.To.BeginRestore(ctx, j.bucket, j.AcceptRevival)
+		err = j.To.BeginRestore(ctx, j.bucket, "", j.AcceptRevival)
 		j.guarded = true // if another has created it first, the destination refuses the writes that rely on this
 	default:
 		err = j.To.CreateBucket(ctx, j.bucket)

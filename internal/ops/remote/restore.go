@@ -19,20 +19,31 @@ func (b Bucket) step(step string) url.Values {
 }
 
 // BeginRestore creates a bucket that refuses deletes until EndRestore. Unless revive is set, Baton refuses with
-// extension.BucketWasDeletedCode if it may have deleted a bucket of the name.
-func (s *Store) BeginRestore(ctx context.Context, bucket string, revive bool) error {
+// extension.BucketWasDeletedCode if it may have deleted a bucket of the name. snapshot may be empty.
+func (s *Store) BeginRestore(ctx context.Context, bucket, snapshot string, revive bool) error {
+	query := restoreStep(extension.RestoreBegin)
 	if revive {
-		return s.createBucket(ctx, bucket, restoreStep(extension.RestoreRevive))
+		query = restoreStep(extension.RestoreRevive)
 	}
-	return s.createBucket(ctx, bucket, restoreStep(extension.RestoreBegin))
+	query.Set(extension.SnapshotParam, snapshot)
+	return s.createBucket(ctx, bucket, query)
 }
 
-// Restoring reports whether a bucket has refused every delete since a restore created it,
-// and whether the store has such buckets at all.
-func (s *Store) Restoring(ctx context.Context, bucket string) (restoring, knows bool, _ error) {
+// RestoreState is what a store says of a bucket's restore.
+type RestoreState struct {
+	// Known is false for a store that has no restores.
+	Known bool
+	// Restoring says that the bucket has refused every delete since a restore created it.
+	Restoring bool
+	// Snapshot is the one that BeginRestore was given.
+	Snapshot string
+}
+
+// RestoreState asks about a bucket.
+func (s *Store) RestoreState(ctx context.Context, bucket string) (RestoreState, error) {
 	header, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Query: restoreStep(extension.RestoreAsk)})
 	mark := header.Get(extension.RestoringHeader)
-	return mark == "true", mark != "", err
+	return RestoreState{Known: mark != "", Restoring: mark == "true", Snapshot: header.Get(extension.SnapshotHeader)}, err
 }
 
 // Filling is the Write.Query of a restored file. Baton refuses the write with extension.RestoreEndedCode

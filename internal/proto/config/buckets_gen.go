@@ -10,8 +10,8 @@ import (
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -28,6 +28,10 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Restoring == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Snapshot == "" {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -85,6 +89,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Restoring"
 			o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.Restoring)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Snapshot"
+			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			o = msgp.AppendString(o, z.Snapshot)
 		}
 	}
 	return
@@ -258,6 +267,12 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Restoring")
 				return
 			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -276,7 +291,7 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0002 := range z.CORS {
 		s += z.CORS[za0002].Msgsize()
 	}
-	s += 10 + msgp.BoolSize
+	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot)
 	return
 }
 

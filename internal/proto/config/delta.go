@@ -90,8 +90,9 @@ type NewBucket struct {
 	Name      string
 	Created   Time
 	Owners    Owners
-	Token     Token `msg:",omitempty"`
-	Restoring bool  `msg:",omitempty"`
+	Token     Token  `msg:",omitempty"`
+	Restoring bool   `msg:",omitempty"`
+	Snapshot  string `msg:",omitempty"`
 }
 
 // Progress names a window that has reached a state.

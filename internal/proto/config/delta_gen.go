@@ -3053,8 +3053,8 @@ func (z Leaving) Msgsize() (s int) {
 func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -3063,6 +3063,10 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Restoring == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Snapshot == "" {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3090,6 +3094,11 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Restoring"
 			o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.Restoring)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Snapshot"
+			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			o = msgp.AppendString(o, z.Snapshot)
 		}
 	}
 	return
@@ -3171,6 +3180,12 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Restoring")
 				return
 			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3185,7 +3200,7 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewBucket) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot)
 	return
 }
 

@@ -17,6 +17,8 @@ type Options struct {
 	// Restoring is set from a bucket's creation by a restore until that ends.
 	// The bucket takes no deletes meanwhile, which the restore could undo.
 	Restoring bool `msg:",omitempty"`
+	// Snapshot names the one whose restore has created the bucket.
+	Snapshot string `msg:",omitempty"`
 }
 
 // Quota limits what a bucket holds. Zero is no limit.

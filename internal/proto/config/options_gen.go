@@ -214,8 +214,8 @@ func (z *CORSRule) Msgsize() (s int) {
 func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Quota == (Quota{}) {
 		zb0001Len--
@@ -228,6 +228,10 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Restoring == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Snapshot == "" {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -258,6 +262,11 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Restoring"
 			o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.Restoring)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Snapshot"
+			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			o = msgp.AppendString(o, z.Snapshot)
 		}
 	}
 	return
@@ -346,6 +355,12 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Restoring")
 				return
 			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -364,7 +379,7 @@ func (z *Options) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
-	s += 10 + msgp.BoolSize
+	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot)
 	return
 }
 

@@ -182,6 +182,8 @@ type BucketChange struct {
 	Token config.Token `msg:",omitempty"`
 	// Began is when the client's call arrived, by the cluster's time. A change that has it may be refused as CallPassed.
 	Began config.Time `msg:",omitempty"`
+	// Snapshot comes with BeginRestore, and is as in config.Options.
+	Snapshot string `msg:",omitempty"`
 }
 
 // The Problems that a sender acts on.

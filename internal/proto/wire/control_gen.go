@@ -174,12 +174,16 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Snapshot == "" {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -231,6 +235,11 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Began")
 			return
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Snapshot"
+			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			o = msgp.AppendString(o, z.Snapshot)
 		}
 	}
 	return
@@ -321,6 +330,12 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Began")
 				return
 			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -339,7 +354,7 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize()
+	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot)
 	return
 }
 

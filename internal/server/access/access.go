@@ -36,6 +36,8 @@ type Caller struct {
 	Fills bool
 	// Born, when set, is when the bucket that a restore means was created, in milliseconds since 1970.
 	Born int64
+	// Snapshot is the one for whose restore the caller creates a bucket.
+	Snapshot string
 	// Abandoned is as in a coord.Write.
 	Abandoned func() bool
 	// Call, when set, is the same in all requests that reserve one write.
