@@ -51,7 +51,7 @@ func sendToAServerThatFreezes(t *testing.T, method, body string, limit time.Dura
 	return status
 }
 
-// The other tests hold a server frozen for good, and show which wait ends a call. So none needs a stopwatch.
+// No test waits out the longest of these.
 func TestHAProxysWaitsKeepToThePromisedLimits(t *testing.T) {
 	wait := func(file, pattern, unit string) time.Duration {
 		text, err := os.ReadFile(file)
@@ -74,7 +74,7 @@ func TestHAProxysWaitsKeepToThePromisedLimits(t *testing.T) {
 
 func TestHAProxySendsAReadElsewhereIfItsServerFreezes(t *testing.T) {
 	for _, method := range []string{http.MethodGet, http.MethodHead} {
-		status := sendToAServerThatFreezes(t, method, "", patience)
+		status := sendToAServerThatFreezes(t, method, "", singleFaultLimit)
 		same(t, "the status", status, http.StatusOK)
 	}
 }
@@ -120,7 +120,7 @@ func TestHAProxyLeavesAFrozenServerThatSpeaksTLS(t *testing.T) {
 	defer healthy.Close()
 	trust(t, healthy, "example.com")
 	url := behindHAProxy(t, frozen.Listener.Addr().String(), healthy.URL)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/files/k", nil)
 	must(t, err)
@@ -137,7 +137,7 @@ func TestHAProxyLeavesNoResentReadOnAFrozenServer(t *testing.T) {
 		}
 	}
 	url := behindHAProxy(t, stubThatLingers(t, -1, serve), stubThatLingers(t, -1, serve))
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), singleFaultLimit)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/files/k", nil)
 	must(t, err)

@@ -307,8 +307,15 @@ func TestASplitBucketIsCountedRightJustAfterARestart(t *testing.T) {
 
 // The keepers are the owners of the route that stores the holds. The file is on another.
 func TestAStalledRecordKeepsToTheQuotaThoughItsKeepersRestart(t *testing.T) {
+	stallARecordPastItsKeepers(t, true)
+	stallARecordPastItsKeepers(t, false)
+}
+
+func stallARecordPastItsKeepers(t *testing.T, standIns bool) {
 	s := splitWithQuota(t, 1, 1, 0)
-	s.doWithoutStandIns(t)
+	if !standIns {
+		s.doWithoutStandIns(t)
+	}
 	keepers, name := s.config.RouteOf(record.Key{Bucket: 1}), "first"
 	for s.config.RouteOf(record.Key{Bucket: 1, Name: name}).ID == keepers.ID {
 		name += "!"

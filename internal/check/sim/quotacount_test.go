@@ -149,8 +149,15 @@ func TestADeleteInAHandoverMakesRoom(t *testing.T) {
 
 // Each of the two owners that are left lacks four files, and neither can get them.
 func TestOwnersThatRepairCannotReachKeepToTheQuota(t *testing.T) {
+	fillBeyondTheReachOfRepair(t, true)
+	fillBeyondTheReachOfRepair(t, false)
+}
+
+func fillBeyondTheReachOfRepair(t *testing.T, standIns bool) {
 	s := splitWithQuota(t, 0, 12, 0)
-	s.doWithoutStandIns(t)
+	if !standIns {
+		s.doWithoutStandIns(t)
+	}
 	s.kill(s.cutBetweenOwners(t, func(p *world.Packet, _ *node) { p.Lost = p.Lost || p.Request.Scan != nil }))
 	s.Run(6 * time.Second)
 	stored := 8
