@@ -61,3 +61,8 @@ Of those times, 3 s is `stand-in-after`. The zone's routes then moved at 8,000 a
 | Stand-ins | 198, 125, 111 | 363, 169, 149 | 16.0, 15.9, 18.4 s |
 
 The move completes later, since the server that was killed must first stay up for a second and get its routes back.
+
+## What the full seeds found
+
+A few thousand seeds had passed while this was built. Seed 841 of `TestCoding` then never settled. The borrower's timer had covered the borrower of an operator's brief loan too, and the rule that replaced it enlisted only stand-ins.
+Usually a stand-in for the silent owner hid that, but this chain had too many unsettled windows to take one. The server and the controller had each worked out for itself who sits a window out. Both now ask `Route.Keepers`. `TestABorrowerPullsIfAnOwnerCannot`

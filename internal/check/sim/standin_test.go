@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 )
@@ -218,5 +219,18 @@ func TestAQuotaHoldsWithAStandInAndOneOwner(t *testing.T) {
 	}
 	if u := s.usageThrough(t, through); u.Files != quota {
 		t.Errorf("%v: the bucket has %d files, and counts %d", Usage, quota, u.Files)
+	}
+}
+
+// The borrower would sit out an operator's brief loan, but one of the two owners that stay reports and cannot pull.
+func TestABorrowerPullsIfAnOwnerCannot(t *testing.T) {
+	s := newScript(t)
+	s.put()
+	borrower := s.plan(api.Move{Replace: 1, For: 50 * time.Second})[0]
+	owners := s.chain().Planned[0].Owners
+	s.block(scans().from(s.node(slices.DeleteFunc(owners[:], func(id config.ServerID) bool { return id == borrower.id })[0])))
+	s.wait(30 * time.Second)
+	if r := s.chain(); r.Settled < r.Last().Num || !r.Last().Owners.Has(borrower.id) {
+		t.Errorf("stuck: the loan has not settled\n%s", s.describeRoutes())
 	}
 }

@@ -189,13 +189,16 @@ func (d *Draft) isCopying(r *config.Route, id config.ServerID) bool {
 	return copying
 }
 
-// enlistStandIn renews a stand-in's window as no loan, which has the stand-in pull it, and reports whether it has.
+// enlistStandIn renews a loan as no loan, which has its stand-in or borrower pull it, and reports whether it has.
 // That is for a window that one owner has long since pulled, while another reports and gets no further.
 // A window that is slow for everybody, as in a storm, would only be slower if its stand-in copied the route too.
 func (d *Draft) enlistStandIn(r *config.Route, settled record.WindowNum, windows []windowProgress) bool {
-	last, standIns := r.Last(), len(r.StandIns())
-	if settled == last.Num || !last.Loan || standIns == 0 || len(last.Owners)-standIns < last.Quorum() {
+	last := r.Last()
+	if settled == last.Num || !last.Loan {
 		return false
+	}
+	if keepers := r.Keepers(last); keepers == len(last.Owners) || keepers < last.Quorum() {
+		return false // every owner is pulling already
 	}
 	i := slices.IndexFunc(windows, func(t windowProgress) bool { return t.window == last.Num })
 	if i < 0 || d.Health.CountUp(last.Owners) < last.Quorum() || !d.passed(r, windows[i].firstPull+StalledAfter) {

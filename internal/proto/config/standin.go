@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -63,4 +64,21 @@ func (o Owners) Without(others Owners) (ids []ServerID) {
 		}
 	}
 	return ids
+}
+
+// Borrows reports whether a server's only part in the route is that of a stand-in, or of the borrower of a loan.
+func (r *Route) Borrows(id ServerID) bool {
+	lenders := r.Windows[0].Owners
+	for _, w := range r.Windows {
+		if !w.Loan {
+			lenders = w.Owners
+		}
+	}
+	return !lenders.Has(id) && (!r.IsLent() || !r.Home().Has(id))
+}
+
+// Keepers counts the owners of a window that do not merely borrow it.
+func (r *Route) Keepers(w *Window) int {
+	owners := w.Owners
+	return len(slices.DeleteFunc(owners[:], r.Borrows))
 }

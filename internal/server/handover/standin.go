@@ -27,16 +27,6 @@ func sitsOut(r *config.Route, open *config.Window, self config.ServerID, boot co
 // onlyStandsIn reports whether a server's part in the windows is only to borrow them, beside a quorum of owners that do not.
 // Whatever it acknowledges is on one of those as well, so its log, which may hold the whole route, need not be read.
 func onlyStandsIn(r *config.Route, windows []config.Window, id config.ServerID) bool {
-	lenders := r.Windows[0].Owners
-	for _, w := range r.Windows {
-		if !w.Loan {
-			lenders = w.Owners
-		}
-	}
-	borrows := func(id config.ServerID) bool { return !lenders.Has(id) && (!r.IsLent() || !r.Home().Has(id)) }
-	needsIt := func(w config.Window) bool {
-		others := w.Owners
-		return w.Owners.Has(id) && (!w.Loan || len(slices.DeleteFunc(others[:], borrows)) < w.Quorum())
-	}
-	return borrows(id) && !slices.ContainsFunc(windows, needsIt)
+	needsIt := func(w config.Window) bool { return w.Owners.Has(id) && (!w.Loan || r.Keepers(&w) < w.Quorum()) }
+	return r.Borrows(id) && !slices.ContainsFunc(windows, needsIt)
 }
