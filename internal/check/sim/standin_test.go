@@ -229,7 +229,7 @@ func TestABorrowerPullsIfAnOwnerCannot(t *testing.T) {
 	borrower := s.plan(api.Move{Replace: 1, For: 50 * time.Second})[0]
 	owners := s.chain().Planned[0].Owners
 	s.block(scans().from(s.node(slices.DeleteFunc(owners[:], func(id config.ServerID) bool { return id == borrower.id })[0])))
-	s.wait(30 * time.Second)
+	s.wait(s.chain().Planned[0].Start.Std().Sub(s.Now()) + 20*time.Second)
 	if r := s.chain(); r.Settled < r.Last().Num || !r.Last().Owners.Has(borrower.id) {
 		t.Errorf("stuck: the loan has not settled\n%s", s.describeRoutes())
 	}
