@@ -29,7 +29,8 @@ func (s *Server) AwaitReady() {
 			s.Log.Warn("ready, although some routes or servers have yet to start", "left", left)
 			return
 		}
-		if before = left; left == 0 || !s.tasks.Sleep(readyPoll) {
+		before = left
+		if left == 0 || !s.tasks.Sleep(readyPoll) {
 			return
 		}
 	}

@@ -14,6 +14,8 @@ func backupMutants() []scriptedMutant {
 		unreadable  = "TestWhatCannotBeReadIsNamedAndKeepsItsEarlierEntry"
 	)
 	return []scriptedMutant{
+		of("restores-over-another-snapshot", "TestARestoreTakesNoFileOfAnotherSnapshotForAUsers", "the files of the snapshot ruined",
+			"fill.go", "(state.Restoring || f.foreign)", "state.Restoring"),
 		of("base-unchecked", besidePrune, "lost: ", "plan.go", "err != nil || !baseClosed {", "baseClosed || true {"),
 		of("runs-surveyed-before-closing", "TestARunThatBeginsInsideAPruneAndOutlastsIt", "lost: ",
 			"prune.go", "return s.pins(h.Name)", "return mark == closedFolder && s.pins(h.Name)"),

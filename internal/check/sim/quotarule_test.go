@@ -143,7 +143,8 @@ func TestAQuotaIsExactBesideAStandInWithAnOwnerDead(t *testing.T) {
 	lent, through := s.config.Route(1).Last().Owners, s.nonOwners()[0]
 	s.kill(s.node(lent[slices.IndexFunc(lent[:], home.Has)]))
 	s.do(t, through, putOf("b", "before0", -1))
-	if stored += s.putNew(t, through, "lent", 10) - 1; stored != 10 {
+	stored += s.putNew(t, through, "lent", 10) - 1
+	if stored != 10 {
 		t.Errorf("a quota of 10 files took %d", stored)
 	}
 }

@@ -27,7 +27,8 @@ func (d *Draft) Departures() (drained, dead []bool) {
 	missing := func(id config.ServerID) bool { return d.Health[id] == place.Down && !d.Resting(id) }
 	waitedFor := Outage(d.Config, inUse, missing)
 	for _, id := range inUse {
-		switch state := &d.Term.Servers[id]; {
+		state := &d.Term.Servers[id]
+		switch {
 		case slices.Contains(waitedFor, id):
 			state.inOutageAt = d.Elapsed
 		case missing(id):

@@ -11,7 +11,8 @@ import (
 func (t *Term) UnknownHosts(c *config.Config) (hosts []string) {
 	health := *t.Health.Load()
 	for s := range c.Servers() {
-		if b, _ := t.Heartbeats.Last(s); DescribeHealth(health, s.ID) != api.Down {
+		b, _ := t.Heartbeats.Last(s)
+		if DescribeHealth(health, s.ID) != api.Down {
 			hosts = append(hosts, b.UnknownHosts...)
 		}
 	}

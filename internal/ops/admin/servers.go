@@ -95,7 +95,8 @@ func (c *Client) awaitVersion(servers []api.Server, v config.Version) spread {
 		asked := servers
 		servers, found.behind = nil, nil
 		for i, reply := range c.askAll(asked, wire.Request{Ping: &wire.Ping{}}) {
-			switch s := asked[i]; {
+			s := asked[i]
+			switch {
 			case reply == nil:
 				found.unreachable = append(found.unreachable, s.Name)
 			case reply.From.Config < v:

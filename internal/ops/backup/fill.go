@@ -74,7 +74,8 @@ func (f *filling) fill(ctx context.Context, p portion) error {
 	whole := f.eachSegment(ctx, p, func(after string, entries []entry) {
 		present.open(listing(ctx, f.Cluster, p.Bucket, after))
 		for i := range entries {
-			if look := present.of(entries[i].Key); present.err == nil && ctx.Err() == nil {
+			look := present.of(entries[i].Key)
+			if present.err == nil && ctx.Err() == nil {
 				f.visit(ctx, &entries[i], look)
 			}
 		}

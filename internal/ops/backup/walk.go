@@ -74,7 +74,8 @@ func (w *walk) openOwnLists(ctx context.Context) error {
 			byProcess[process] = &cursor{vault: w.vault}
 			w.ofRun = append(w.ofRun, byProcess[process])
 		}
-		if c := byProcess[process]; leaf != indexName {
+		c := byProcess[process]
+		if leaf != indexName {
 			c.segments = append(c.segments, segment{object: object{Name: prefix + name}})
 		}
 	}

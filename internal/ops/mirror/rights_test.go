@@ -53,7 +53,8 @@ func TestASaveThatRacesTheMirrorsWriteStays(t *testing.T) {
 	v.from.save("created", plain("source"))
 	v.from.save("deleted", nil)
 	v.to.meddle = func(r *http.Request, serve func() *http.Response) *http.Response {
-		if key := path.Base(r.URL.Path); isWrite(r) {
+		key := path.Base(r.URL.Path)
+		if isWrite(r) {
 			v.to.save(key, plain(key)) // the very bytes that the mirror's own copy has
 		}
 		return serve()

@@ -106,7 +106,8 @@ func (t table[V]) each(visit func(key string, value V) error) error {
 	if err != nil {
 		return err
 	}
-	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+	rows.First()
+	for ; rows.Valid() && err == nil; rows.Next() {
 		var value V
 		if err = json.Unmarshal(rows.Value(), &value); err == nil {
 			err = visit(string(rows.Key()[len(t.prefix):]), value)

@@ -152,7 +152,8 @@ func (s *Service) ceiling(k record.Key, least record.Ballot, ahead time.Duration
 func (c *Charge) spend() bool {
 	w := whole(c.hold.Name, c.hold.Size)
 	var under config.Version
-	if under, c.admitted = c.meter.spend(w, c.lastFixedAt()); c.admitted {
+	under, c.admitted = c.meter.spend(w, c.lastFixedAt())
+	if c.admitted {
 		c.spent, c.hold.Ceiling, c.hold.Config = c.spent.Plus(w), record.Ballot{Window: math.MaxUint32}, uint64(under)
 	}
 	return c.admitted
@@ -185,7 +186,8 @@ func (c *Charge) try(step verdict) (verdict, error) {
 		}
 		return standBack, refusal
 	}
-	if c.admitted = next == admit; !c.admitted {
+	c.admitted = next == admit
+	if !c.admitted {
 		c.hold.Adds = adds
 	}
 	if next == standBack {
