@@ -153,6 +153,10 @@ func TestNoChangeOfTheFleetConfirmsARevocationThatMostServersHaveMissed(t *testi
 		"others join":          addHolders,
 		"the zones change":     func(_ *testing.T, s *sim) { s.zones = 7; s.rebootEach(s.nodes[4:]...) },
 		"they are written off": writeOff,
+		"one is taken back after that": func(t *testing.T, s *sim) {
+			writeOff(t, s)
+			s.commandAndRun(t, 10*time.Second, func(c *admin.Client) error { return c.Undrain("s4") })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := scripted(t, 7, time.Hour, "b")
@@ -164,6 +168,18 @@ func TestNoChangeOfTheFleetConfirmsARevocationThatMostServersHaveMissed(t *testi
 			s.revokeBut(t, key, "s1", "s2", "s3", "s4")
 		})
 	}
+}
+
+func TestARevocationIsNotConfirmedWhileOneServerBehindTheCutKeepsItsName(t *testing.T) {
+	s := scripted(t, 7, time.Hour, "b")
+	key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+	cutOff := s.nodes[:4]
+	s.cutApart(cutOff...)
+	s.Run(5 * time.Second)
+	for _, n := range cutOff[:3] {
+		s.await("the new machine's boot", time.Minute, s.claimName(n, "new-"+n.name))
+	}
+	s.revokeBut(t, key, "s4")
 }
 
 func TestARevocationNamesADrainedServerAndDoesNotWaitForIt(t *testing.T) {

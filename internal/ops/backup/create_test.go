@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -70,6 +71,40 @@ func TestAFileIsCopiedAsItsOneDownloadFindsIt(t *testing.T) {
 	same(t, "reads", reads.Load(), 10)
 	must(t, created.Failed.Err())
 	same(t, "the snapshot", s.contents("s1"), s.cluster.files())
+}
+
+func TestABucketThatIsDeletedDuringABackupIsNoFailure(t *testing.T) {
+	for name, isTime := range map[string]func(*http.Request) bool{
+		"its first page": func(r *http.Request) bool { return r.URL.Query().Has("list-type") },
+		"a later page":   func(r *http.Request) bool { return r.URL.Query().Has("continuation-token") },
+		"a download":     isOfFile,
+	} {
+		t.Run("before "+name, func(t *testing.T) {
+			s := newSite(t)
+			s.fill("designs", 3)
+			left := s.cluster.files()
+			s.fill("brief", 150)
+			all := s.cluster.files()
+			s.create("s1")
+			s.cluster.save("brief/00000", "changed")
+			created := s.createShard("s2", Shard{}, func(r *http.Request) error {
+				if strings.HasPrefix(r.URL.Path, "/brief") && isTime(r) {
+					s.cluster.mu.Lock()
+					defer s.cluster.mu.Unlock()
+					delete(s.cluster.buckets, "brief")
+				}
+				return nil
+			})
+			same(t, "the cluster", s.cluster.files(), left)
+			must(t, created.Failed.Err())
+			same(t, "complete", created.Complete, true)
+			// The bucket was there for part of the run, so the snapshot may have some of its files.
+			others := s.contents("s2")
+			maps.DeleteFunc(others, func(path, _ string) bool { return strings.HasPrefix(path, "brief/") })
+			same(t, "the other bucket", others, left)
+			same(t, "the snapshot before", s.contents("s1"), all)
+		})
+	}
 }
 
 func TestWhatCannotBeReadIsNamedAndKeepsItsEarlierEntry(t *testing.T) {
