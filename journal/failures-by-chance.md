@@ -22,3 +22,13 @@ In real time `go test` would have timed out, and that had been the test's only l
 - The matrix's holder cases must order their moves within 17 s. Choosing the victim before the order would lose the certainty that it holds a blob, and a stall of that length breaks the limit of 5 s anyway.
 - The tests of `s3` and `connlimit` with short idle limits use real sockets, and several depend on the kernel's buffers. They are only kept apart from heavy work.
 - Every test in which no call may fail still needs a machine that does not stall for seconds. That is the promise that it checks.
+
+## Tests that the new rules changed
+
+The first whole run failed four tests that set up a state which the new rules end on purpose. Each keeps its checks.
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `TestClientsLearnTheOutcomeOfAStuckCopy`, `TestTheLogNamesTheServersThatHeldARequestUp` | They hold a call by pausing two owners, which is now refused promptly | The control plane is down, so nobody is known to be down |
+| `TestTheControlPlaneStopsDuringADeleteBucket` | It closed a bucket while two of three servers were paused, and the config now needs half | Two owners of six servers are paused |
+| `TestABrowserUsesPresignedURLs` | It revokes a key beside a dead server, which now exits with 2 | It expects that server to be named |

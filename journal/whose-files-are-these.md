@@ -13,9 +13,9 @@ To fail a restore whenever a file differs was considered. It would fail every re
 Both now record the fact.
 
 - A bucket keeps the name of the snapshot whose restore created it, as one more field of its options. A restore of another snapshot stops there. The exception is a snapshot of this very cluster, on a bucket whose restore has ended: that is how an operator compares after a rollback.
-- The mirror's state already named each bucket's source. A run from another source now refuses that bucket.
+- The mirror's state names each copy's source, and a run from another source does not own that copy. The first fix refused the whole bucket instead. Two tests on real clusters showed that to be too much: a store that is reached through another proxy could then not even add files.
 
-**Cost.** Up to 80 bytes of config for each restored bucket. The mirror knows a source by its access key and first endpoint, so a run after either has changed is refused too, and says what they were.
+**Cost.** Up to 80 bytes of config for each restored bucket. The mirror knows a source by its access key and first endpoint, so after either has changed, a run keeps the earlier copies and names those that differ.
 Two snapshots of one name in different vaults are not told apart.
 
 **Tests.** `TestARestoreTakesNoFileOfAnotherSnapshotForAUsers`, `TestABackupKeepsAllThatWasLostWhenEveryDiskWentBack` and `TestOneSourceDeletesNoCopyOfAnothersFile`.

@@ -36,6 +36,7 @@ try:
 except botocore.exceptions.ClientError as e:
     outcome = e.response["Error"]["Code"]
 assert [outcome, *map(str, statuses)] == sys.argv[2:], (outcome, statuses)`
+	c.kill(c.controls()...) // with a controller, the two would soon be known to be down, and the call refused
 	must(t, errors.Join(c.Pause("s2"), c.Pause("s3")))
 	must(t, w.run("python3", "-c", script, "a b", "ServiceUnavailable", "503"))
 	var clients errgroup.Group

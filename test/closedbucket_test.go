@@ -21,8 +21,9 @@ func (c *cluster) each(names []string, act func(name string) error) {
 // closeWithFile saves a file between a DeleteBucket's first look and its closing, and kills the control plane while
 // paused servers hold up the second look. It reports whether it caught that moment, which a busy machine can miss.
 func (c *cluster) closeWithFile(bucket string, body []byte) bool {
-	u, others := c.user("s1"), c.serversBut("s1")
-	c.eventually(func() error { return u.createBucket(bucket) })
+	c.eventually(func() error { return c.user("s1").createBucket(bucket) })
+	owners := c.owners(bucket)
+	u, others := c.user(owners[0]), owners[1:]
 	c.each(c.controls(), c.Pause)
 	returned := make(chan error, 1)
 	go func() { returned <- u.deleteBucket(bucket) }()
@@ -33,7 +34,7 @@ func (c *cluster) closeWithFile(bucket string, body []byte) bool {
 	c.each(c.controls(), c.Resume)
 	for len(returned) == 0 {
 		if slices.ContainsFunc(c.windows(bucket), func(w api.Window) bool { return w.Closed }) {
-			time.Sleep(200 * time.Millisecond) // for s1 to hear of it
+			time.Sleep(200 * time.Millisecond) // for the first owner to hear of it
 			c.kill(c.controls()...)
 			return true
 		}
@@ -44,7 +45,7 @@ func (c *cluster) closeWithFile(bucket string, body []byte) bool {
 
 func TestTheControlPlaneStopsDuringADeleteBucket(t *testing.T) {
 	share(t)
-	c := startCluster(t, local.Options{Servers: 3})
+	c := startCluster(t, local.Options{Servers: 6}) // the config must change while two are paused
 	body, bucket := content(1, 50_000), "bucket-0"
 	for missed := 1; !c.closeWithFile(bucket, body); missed++ {
 		if missed == 5 {

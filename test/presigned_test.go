@@ -167,6 +167,6 @@ func (c *cluster) useFromBrowser(endpoint string) {
 
 	page.do(chromedp.Navigate(app))
 	earlier := get("never read")
-	c.revoke(team)
+	c.fails("key revoke "+team.AccessKey, "baton: s2 may still take the key")
 	want("a URL of a revoked key", page.follow(earlier, 0), http.StatusForbidden, "InvalidAccessKeyId")
 }

@@ -21,6 +21,7 @@ func TestTheLogNamesTheServersThatHeldARequestUp(t *testing.T) {
 	signal := func(s syscall.Signal) error {
 		return errors.Join(syscall.Kill(c.PID("s2"), s), syscall.Kill(c.PID("s3"), s))
 	}
+	c.kill(c.controls()...) // with a controller, the two would soon be known to be down, and the call refused
 	must(t, signal(syscall.SIGSTOP))
 	time.Sleep(200 * time.Millisecond) // for every thread to stop
 	resumed := make(chan error, 1)

@@ -42,8 +42,8 @@ func mirrorMutants() []scriptedMutant {
 		{"mirror-repeats-a-wipe", pkg, "TestOutOfBatonTheMirrorOnlyAdds", succeeds,
 			one(rights, "case r.fromBaton:", "case false:")},
 		{"mirror-empties-another-sources-bucket", pkg, "TestABucketGoesOnlyOnceItsOwnSourceHasDeletedIt", "1 deleted",
-			[]edit{{plan, " && known.Source == m.Source", ""}, {plan, "known.Source != j.Source", "false"}}},
-		{"mirror-takes-a-bucket-from-two-sources", pkg, "TestOneSourceDeletesNoCopyOfAnothersFile", "1 deleted",
-			one(plan, "known.Source != j.Source", "false")},
+			[]edit{{plan, " && known.Source == m.Source", ""}, {"ops/mirror/state.go", "entry.Source != e.source", "false"}}},
+		{"mirror-owns-another-sources-copy", pkg, "TestOneSourceDeletesNoCopyOfAnothersFile", "1 deleted",
+			one("ops/mirror/state.go", "entry.Source != e.source", "false")},
 	}
 }

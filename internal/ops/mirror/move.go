@@ -22,7 +22,7 @@ func (j *job) rights() rights { return rights{j.AcceptLoss, j.fromBaton} }
 
 // update makes the destination's file equal to the source's.
 func (j *job) update(ctx context.Context, file api.File, p pair) (outcome, error) {
-	known, err := j.state.files().get(pathOf(file))
+	known, err := j.entries().get(pathOf(file))
 	switch {
 	case err != nil:
 		return uncounted, err
@@ -46,7 +46,7 @@ func (j *job) update(ctx context.Context, file api.File, p pair) (outcome, error
 	case err != nil:
 		return uncounted, err
 	case equal:
-		return unchanged, j.state.files().set(pathOf(file), entryOf(original, present, known.owns(present)))
+		return unchanged, j.entries().set(pathOf(file), entryOf(original, present, known.owns(present)))
 	}
 	return j.write(ctx, file, original.Look, known, present)
 }
@@ -63,7 +63,7 @@ func entryOf(original, present remote.File, own bool) fileEntry {
 func (j *job) write(
 	ctx context.Context, file api.File, expected remote.Look, known fileEntry, present remote.File,
 ) (outcome, error) {
-	entries, path := j.state.files(), pathOf(file)
+	entries, path := j.entries(), pathOf(file)
 	before := fileEntry{Copy: stampOf(present), Own: known.owns(present)}
 	if err := j.rights().toWrite(known, present); err != nil && known.Copy.Exists() {
 		return uncounted, err
@@ -94,7 +94,7 @@ func (j *job) write(
 // remove deletes a file that the source has not listed, once the source has also said that it has none.
 // Without Delete it only asks, since the answer may show that the listing was not whole.
 func (j *job) remove(ctx context.Context, file api.File) (outcome, error) {
-	entries, path := j.state.files(), pathOf(file)
+	entries, path := j.entries(), pathOf(file)
 	known, err := entries.get(path)
 	if err != nil || !j.Delete && !known.Original.Exists() {
 		return uncounted, err

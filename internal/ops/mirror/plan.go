@@ -105,11 +105,6 @@ func (j *job) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The mirror's own copies of another store's files would look as if this source had replaced or deleted them.
-	if known.Met && known.Source != j.Source && !j.Restore && !j.AcceptLoss {
-		return fmt.Errorf("this state has moved the bucket in from %s: name that store as it was named then, "+
-			"or give another store its own --state", known.Source)
-	}
 	if err := j.askSource(ctx); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"baton.example/baton/internal/ops/remote"
@@ -25,6 +26,8 @@ type fileEntry struct {
 	// Copy is the destination's file as a run last saw it, and Own is set if the mirror has written that.
 	Copy stamp `json:",omitzero"`
 	Own  bool  `json:",omitempty"`
+	// Source is a hash of the Mirror.Source of the run that wrote the entry.
+	Source uint64
 	// Original is the source's file that Copy equals. It is zero if a later save could have had the same look.
 	Original remote.Look `json:",omitzero"`
 	// Sending or Deleting is synced before the call, so that a run which is cut short still knows its own work.
@@ -61,6 +64,30 @@ func (s *state) buckets() table[bucketEntry] {
 
 func (s *state) files() table[fileEntry] {
 	return table[fileEntry]{s.db, "/files/" + s.cluster + "/", pebble.Sync}
+}
+
+// sourceEntries are the files' entries as the runs from one source see them.
+type sourceEntries struct {
+	table[fileEntry]
+	source uint64
+}
+
+func (m *Mirror) entries() sourceEntries {
+	return sourceEntries{m.state.files(), xxhash.Sum64String(m.Source)}
+}
+
+// get disowns a copy from another source, which would look as if this source had replaced or deleted the file.
+func (e sourceEntries) get(path string) (fileEntry, error) {
+	entry, err := e.table.get(path)
+	if entry.Source != e.source {
+		entry.Own, entry.Sending = false, content{}
+	}
+	return entry, err
+}
+
+func (e sourceEntries) set(path string, entry fileEntry) error {
+	entry.Source = e.source
+	return e.table.set(path, entry)
 }
 
 func (s *state) restored() table[restoredEntry] {
