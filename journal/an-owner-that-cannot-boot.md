@@ -43,3 +43,8 @@ Every seed fails if an interim owner answers from a disk that has gone back.
 
 Plain seeds reach that in one run of a hundred. So for one batch of 600, every restart that had the proofs was held as an interim owner for up to 3 s, and 298 reached it. None failed, once the checker had been corrected:
 it took a position that the interim owner had shown for one that an old disk lacked. The first guess, that the boot forgot what the interim owner had seen of other servers' logs, was not the cause. It was true, though, and is mended.
+
+## What the full seeds found
+
+Seeds 4235 and 4755 of `TestCoding`, two in 5,000, had a whole disk fail its check. The check compares the disk with a config, and assumed that nothing changes the disk meanwhile. An interim owner does: it splits and drops routes by later configs.
+An interim owner has already proved its disk whole, so its boot now leaves that comparison out. Those seeds are the only test.

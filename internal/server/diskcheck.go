@@ -73,7 +73,11 @@ func (s *Server) checkDisk(cfg *config.Config, before *config.Server, boot *conf
 	if known {
 		seen = append(seen, shown)
 	}
-	forgot, err := owner.ForgotAFloor(s.Store, cfg, before)
+	// An interim owner has proved the disk whole, and may since have dropped routes by a later config than cfg.
+	forgot := false
+	if in := s.interim.Load(); in == nil || in.peers.Boot != before.Boot {
+		forgot, err = owner.ForgotAFloor(s.Store, cfg, before)
+	}
 	boot.Intact = !forgot && !slices.ContainsFunc(seen, func(p record.Position) bool { return !s.Store.Continues(p) })
 	boot.InDoubt = boot.Intact && !known && !left && before.Formats.Newest >= leavesProof
 	return err
