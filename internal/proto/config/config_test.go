@@ -72,7 +72,7 @@ func TestApplyRefuses(t *testing.T) {
 	for name, d := range map[string]Delta{
 		"a negative setting":            {Settings: &Settings{RenewEvery: time.Hour, Grace: -1}},
 		"a server with no name":         {Boots: []Boot{{}}},
-		"a bucket name in use":          {CreateBuckets: []NewBucket{{"a", 0, Owners{1, 2, 3}, 0, false}}},
+		"a bucket name in use":          {CreateBuckets: []NewBucket{{"a", 0, Owners{1, 2, 3}, 0, false, ""}}},
 		"an owner named twice":          {Fix: []Fix{{Route: 1, Owners: Owners{1, 2, 2}}}},
 		"an unknown owner":              {Plan: []Planning{{1, Planned{Owners: Owners{1, 2, 5}}}}},
 		"a deleted route":               {Fix: []Fix{{Route: 3, Owners: Owners{1, 2, 3}}}},
