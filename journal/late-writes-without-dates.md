@@ -54,6 +54,26 @@ Old owners give no age, so the new server refused 11 of its 40 calls that had no
 A Go client of 0.4.0 waits only 150 ms after an Abort, a DeleteObjects or a call on a bucket that is in doubt, and loses its cover from there to 1 s.
 Taking its calls for late after 100 ms would have kept the cover, and refused them for ever on a slow link.
 
+## A long call goes on top only on proof
+
+L5 first went on top whenever L4 had found no plain write to use. That was an inference. A reviewer (a model) showed by two simulator scripts that an abandoned copy could undo a plain write:
+
+- One owner alone had heard of a ballot from a clock that was ahead. The copy's look met that owner, and a later delete did not. So L4 took the delete for one from before the look.
+- Sixteen swaps between two queries of the pulse pushed a plain save out of the lineage. At format 4, where L4 trusts no lineage, one swap was enough.
+
+Now the pulse keeps a trail: the last value that it saw in time, moved on to each value whose lineage reaches it. Any other value breaks the trail, and the call then succeeds by L4 or gets 503.
+Writing that down showed a third case, which a script confirmed. A Complete with no condition has a lineage, so beneath one swap it passed for a swap. The lowest bit of its ballot's `Attempt` now marks it.
+
+| Option | Result |
+|---|---|
+| The trail, with four queries a second | Beside 150 swaps a second in the simulator, the copy was refused. A lineage holds 16. |
+| Each record names the last plain write | Not built. It needs a new field, and would not help at format 4. |
+| Before format 5, refuse unless the pulse saw every value | Not built. Two swaps between two queries would refuse a long call, throughout an upgrade. |
+| **The trail, and a pulse that quickens to see about four values a query** | Chosen. |
+
+**Cost.** About 110 lines, and no new kind of message or field. The pulse asks more often only beside over 16 swaps a second. If the look finds a lineage, it also asks while the client is sending.
+A sudden burst of over 16 swaps now refuses a late long call. The third case stays open until format 5, since 0.4.0 sets that bit at random.
+
 ## Tests
 
 Sixteen simulator tests had been changed for the fourth option. With ages, four went back to what they had asserted before.

@@ -8,6 +8,10 @@ func lateMutants() []scriptedMutant {
 		sim      = "check/sim"
 		late     = "server/coord/late.go"
 		decide   = "server/coord/decide.go"
+		pulse    = "server/coord/pulse.go"
+		trail    = "server/coord/trail.go"
+		inParts  = "TestAnAbandonedLongCopyUndoesNoSaveInPartsBeneathOneSwap"
+		busy     = "TestALongCopyOutlastsSwapsWithoutPause"
 		undone   = "a read finds|history: "
 		heldUp   = "TestAWriteThatWasHeldUpUndoesNoLaterOne"
 		underWay = "TestALateWriteThatHasLookedHidesNoLaterOneThatIsUnderWay"
@@ -42,9 +46,26 @@ func lateMutants() []scriptedMutant {
 		{"l4-older-program-in-a-lineage", sim, "TestALongCopyHidesBeneathNoLateWriteOfAnOlderProgram", undone,
 			one(late, "!s.mixed && ", "")},
 
-		{"l5-gap-forgotten", sim, longCopy, undone, one("server/coord/pulse.go", "p.broke = now", "")},
-		{"l5-delete-forgotten", sim, "TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile", undone,
-			one("server/coord/pulse.go", "p.hidden || hidden", "hidden")},
+		{"l5-gap-forgotten", sim, longCopy, undone, one(pulse, "p.broke = now", "")},
+		{"l5-delete-forgotten", sim, "TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile", "held up",
+			one(pulse, "p.hidden || hidden", "hidden")},
+		{"l5-no-proof", sim, "TestAnAbandonedLongCopyUndoesNoDeleteBelowAStrayBallot", undone,
+			one(decide, " && s.trail.leadsTo(s.winner)", "")},
+		{"l5-any-lineage-proves", sim, "TestAnAbandonedLongCopyUndoesNoSaveBeneathManySwaps", undone,
+			one(trail, "t.distance(v) >= 0", "t.distance(v) >= 0 || len(v.Lineage) > 0")},
+		{"l5-late-answer-starts-a-trail", sim, "TestAnAbandonedLongCopyUndoesNoSaveBeneathOneSwapAtFormat4", undone,
+			one(pulse, "if !Late(waited) {", "if true {")},
+		{"l5-break-forgotten", sim, "TestAnAbandonedLongCopyUndoesNoForgottenDeleteBelowAStrayBallot", undone,
+			one(trail, "t.place = place{}", "")},
+		{"l5-complete-taken-for-a-swap", "server/coord", "TestAWritesDecisions", "one in parts",
+			one(trail, "v.Blind || ", "")},
+		{"l5-complete-unmarked", sim, inParts, undone, one("server/coord/write.go", "w.attempt |= blindMark", "")},
+		{"l5-swaps-marked", sim, busy, "held up", one("server/coord/write.go", " &^ blindMark", "")},
+		{"l5-trail-stands-still", sim, busy, "held up", one(trail, "t.value = t.value.Max(v.Origin)", "")},
+		{"l5-only-the-look-starts-a-trail", sim, busy, "held up", one(pulse, "if !Late(waited) {", "if false {")},
+		{"l5-pulse-never-quickens", sim, busy, "held up", one(trail, "max(rest/4, shortestRest)", "rest")},
+		{"l5-no-pulse-while-sending", sim, "TestALongPutThatTurnsLateAtOnceOutlastsSwapsWithoutPause", "held up",
+			one(pulse, " && !p.first.swapped", "")},
 
 		{"l6-later-parts-uncounted", sim, "TestALateCompleteDropsNoLaterPart", "the Complete got <nil>",
 			one("server/upload/multipart.go", "n > seen", "n < 0")},

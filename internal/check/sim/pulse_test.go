@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -8,8 +9,13 @@ import (
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 func ifAnything(*record.Record) error { return nil }
@@ -25,11 +31,11 @@ func (s slowWriter) undoneBy(end func() error) error {
 	return nil
 }
 
+// deleteBelowAStrayBallot has a delete follow a long copy, which the result ends.
 // One owner alone has heard of a ballot from a clock that was ahead. The copy's look asks that owner, and the delete
 // does not. So the delete's ballot is below the copy's ceiling, as if it had been announced before the look.
-func TestAnAbandonedLongCopyUndoesNoDeleteBelowAStrayBallot(t *testing.T) {
-	s := newSlowWriter(t)
-	owners := s.config.Route(1).Last().Owners
+func (s slowWriter) deleteBelowAStrayBallot() (end func() error) {
+	t, owners := s.t, s.config.Route(1).Last().Owners
 	a, c := s.node(owners[0]), s.node(owners[2])
 	deleter, ahead := s.nonOwners()[1], s.nonOwners()[2]
 	s.do(t, deleter, saveK("first", nil))
@@ -42,28 +48,121 @@ func TestAnAbandonedLongCopyUndoesNoDeleteBelowAStrayBallot(t *testing.T) {
 	s.Run(100 * ms)
 	s.kill(ahead)
 
-	end := s.copyK()
+	end = s.copyK()
 	s.Run(2 * coord.Prompt)
 	s.do(t, deleter, putOf("b", "k", -1))
 	s.Run(coord.Prompt)
-	known.Bug(t, s.undoneBy(end))
+	return end
 }
 
-// The swaps push the plain save out of the lineage between two queries of the pulse.
-func TestAnAbandonedLongCopyUndoesNoSaveBeneathManySwaps(t *testing.T) {
+func TestAnAbandonedLongCopyUndoesNoDeleteBelowAStrayBallot(t *testing.T) {
 	s := newSlowWriter(t)
+	succeeds(t, s.undoneBy(s.deleteBelowAStrayBallot()))
+}
+
+// saveBeneathSwaps has a save and some swaps follow an abandoned long copy, between two queries of its pulse.
+// It returns an error if the copy undoes them.
+func (s slowWriter) saveBeneathSwaps(save func(*session) error, swaps int) error {
 	end := s.copyK()
 	s.Run(2 * coord.Prompt)
 	held := true
 	s.net.Meddle = func(p *world.Packet) { p.Reset = held && p.Reply == nil && queries().from(s.n)(p) }
-	s.do(t, s.nonOwners()[1], func(c *session) error {
-		err := saveK("plain", nil)(c)
-		for i := range 16 {
+	s.do(s.t, s.nonOwners()[1], func(c *session) error {
+		err := save(c)
+		for i := range swaps {
 			err = errors.Join(err, saveK(fmt.Sprint(i), ifAnything)(c))
 		}
 		return err
 	})
 	held = false
 	s.Run(coord.Prompt)
-	known.Bug(t, s.undoneBy(end))
+	return s.undoneBy(end)
+}
+
+// The swaps push the plain save out of the lineage.
+func TestAnAbandonedLongCopyUndoesNoSaveBeneathManySwaps(t *testing.T) {
+	succeeds(t, newSlowWriter(t).saveBeneathSwaps(saveK("plain", nil), 16))
+}
+
+func newSlowWriterAtFormat4(t *testing.T) slowWriter {
+	s := slowWriter{sim: scriptedAt(t, format.Five-1, 6, config.Settings{RenewEvery: time.Hour}, "b"), t: t}
+	s.Run(aWhile)
+	s.n = s.nonOwners()[0]
+	return s
+}
+
+// Rule L4 trusts no lineage before format 5.
+func TestAnAbandonedLongCopyUndoesNoSaveBeneathOneSwapAtFormat4(t *testing.T) {
+	succeeds(t, newSlowWriterAtFormat4(t).saveBeneathSwaps(saveK("plain", nil), 1))
+}
+
+// A Complete has a lineage, though its client gave no condition.
+func TestAnAbandonedLongCopyUndoesNoSaveInPartsBeneathOneSwap(t *testing.T) {
+	succeeds(t, newSlowWriter(t).saveBeneathSwaps(saveKInParts("plain"), 1))
+}
+
+// The ballots of a program of format 4 do not tell a Complete from a swap.
+func TestAnAbandonedLongCopyUndoesNoSaveInPartsAtFormat4(t *testing.T) {
+	known.Bug(t, newSlowWriterAtFormat4(t).saveBeneathSwaps(saveKInParts("plain"), 1))
+}
+
+// The pulse has seen the delete, and could not use it. The key then looks as it did at the copy's look.
+func TestAnAbandonedLongCopyUndoesNoForgottenDeleteBelowAStrayBallot(t *testing.T) {
+	s := newSlowWriter(t)
+	end := s.deleteBelowAStrayBallot()
+	s.net.Meddle = s.meddle
+	s.handOverAndForget()
+	succeeds(t, s.undoneBy(end))
+}
+
+// swapWithoutPause swaps "k" until the test ends. The result runs for a span, in which lineages must be cut.
+func (s slowWriter) swapWithoutPause() (run func(time.Duration)) {
+	swaps := 0
+	s.on(s.nonOwners()[1], func(c *session) {
+		for {
+			if saveK("swap", ifAnything)(c) == nil {
+				swaps++
+			}
+		}
+	})
+	return func(span time.Duration) {
+		before := swaps
+		s.Run(span)
+		if n := swaps - before; n <= 16*int(span/(coord.Prompt/4)) {
+			s.t.Fatalf("only %d swaps came in %v", n, span)
+		}
+	}
+}
+
+// More swaps than a lineage holds come in each quarter of a second, so the pulse must quicken.
+func TestALongCopyOutlastsSwapsWithoutPause(t *testing.T) {
+	s := newSlowWriter(t)
+	run := s.swapWithoutPause()
+	for range 3 {
+		end := s.copyK()
+		run(2 * coord.Prompt)
+		succeeds(t, end())
+	}
+}
+
+// A server learns that it has kept a body waiting only when it reads on.
+func TestALongPutThatTurnsLateAtOnceOutlastsSwapsWithoutPause(t *testing.T) {
+	s := newSlowWriter(t)
+	run := s.swapWithoutPause()
+	run(coord.Prompt / 4)
+	var waited time.Duration
+	var staged object.Staged
+	s.do(t, s.n, func(c *session) (err error) {
+		const size = record.MaxBlobSize + 1
+		w := object.Write{Bucket: "b", Key: "k", Body: blob.From(bytes.NewReader(make([]byte, size))), Size: size}
+		staged, err = c.For(access.Caller{Waited: func() time.Duration { return waited }}).Stage(w)
+		return err
+	})
+	run(2 * coord.Prompt)
+	waited = coord.Prompt
+	s.do(t, s.n, func(*session) error {
+		defer staged.Close()
+		_, err := staged.Commit(record.Meta{})
+		return err
+	})
 }

@@ -81,6 +81,7 @@ type situation struct {
 	sight Sight
 	// steady says that the write's Pulse has had no gap, and has seen no value that hides the write.
 	steady bool
+	trail  trail
 
 	step    step
 	winner  *record.Record
@@ -237,7 +238,7 @@ func (s *situation) replace() decision {
 	d := decision{askCondition: s.conditional, move: propose}
 	switch {
 	case !s.late, s.shared != nil: // judge has held the winner to a shared reservation
-	case s.steady && !s.conditional && !s.sight.hiddenBy(s.winner):
+	case s.steady && !s.conditional && !s.sight.hiddenBy(s.winner) && s.trail.leadsTo(s.winner):
 		// Rule L5. It could go neither before the winner nor after it, and its retry would take as long.
 	case !s.place.follows(s.winner.Origin):
 		d.move, d.outcome = end, ErrLate

@@ -24,7 +24,8 @@ func aDelete(s *situation)     { s.live = false }
 func noRetry(s *situation)     { s.noRetry = true }
 func late(s *situation)        { s.late = true }
 func sawNothing(s *situation)  { s.place = place{} }
-func steady(s *situation)      { s.steady = true }
+func steady(s *situation)      { s.steady, s.trail = true, trail{place: s.place} }
+func highCeiling(s *situation) { s.sight.ceiling = rival(99) }
 func floorRisen(s *situation)  { s.floor = 3 }
 func sent(s *situation)        { s.exposure, s.first = inDoubt, s.ballot }
 func kept(s *situation)        { s.step = keeping }
@@ -55,6 +56,8 @@ func TestAWritesDecisions(t *testing.T) {
 	absent, seen, newer := new(record.Record), file(rival(10)), file(rival(15))
 	plain, swapped := file(rival(30)), file(rival(30), rival(10))
 	endless := file(rival(40), slices.Repeat([]record.Ballot{rival(30)}, keptLineage)...)
+	assembled := *swapped
+	assembled.Blind = true
 	earlierAttempt := record.Ballot{Window: 2, Counter: 12, Write: 1, Attempt: 7}
 	expired := func(b basis, noAttempt bool) decision {
 		return decision{askCondition: true, outcome: ErrReservationExpired, basis: b, noAttempt: noAttempt}
@@ -79,6 +82,9 @@ func TestAWritesDecisions(t *testing.T) {
 		{"L3: and a delete undoes none", is{late, floorRisen, aDelete}, absent, decision{move: startRound}},
 		{"L5: it goes on top of a swap", is{late, steady}, swapped, decision{move: startRound}},
 		{"L5: but not of a plain write", is{late, steady}, plain, decision{outcome: ErrLate}},
+		{"L5: even one that L4 cannot use", is{late, steady, highCeiling}, plain, decision{outcome: ErrLate}},
+		{"L5: or one in parts", is{late, steady, highCeiling}, &assembled, decision{outcome: ErrLate}},
+		{"L5: nor of a lineage that is cut", is{late, steady}, endless, decision{outcome: ErrLate}},
 		{"L5: nor with a condition", is{late, steady, looked}, swapped,
 			decision{askCondition: true, outcome: ErrLate, basis: onLook}},
 

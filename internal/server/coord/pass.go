@@ -98,7 +98,7 @@ func (w *writer) situation(winner *record.Record, waited time.Duration) situatio
 		conditional: w.If != nil, live: w.Value.Live, hasBlobs: w.Bytes != nil,
 		exposure: w.exposure, ballot: w.Value.Ballot, first: w.first,
 		late: Late(waited), place: w.place(), sight: *w.Sight,
-		steady: w.Pulse.steadyFor(waited) && !w.Pulse.sawHidden(),
+		steady: w.Pulse.steadyFor(waited) && !w.Pulse.sawHidden(), trail: w.Pulse.trailOf(w.key),
 		winner: winner, floor: w.floor,
 	}
 }
