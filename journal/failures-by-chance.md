@@ -25,10 +25,13 @@ In real time `go test` would have timed out, and that had been the test's only l
 
 ## Tests that the new rules changed
 
-The first whole run failed four tests that set up a state which the new rules end on purpose. Each keeps its checks.
+The first two whole runs failed five tests that set up a state which the new rules end on purpose. Each keeps its checks.
 
 | Test | Why it failed | Now |
 |---|---|---|
 | `TestClientsLearnTheOutcomeOfAStuckCopy`, `TestTheLogNamesTheServersThatHeldARequestUp` | They hold a call by pausing two owners, which is now refused promptly | The control plane is down, so nobody is known to be down |
 | `TestTheControlPlaneStopsDuringADeleteBucket` | It closed a bucket while two of three servers were paused, and the config now needs half | Two owners of six servers are paused |
 | `TestABrowserUsesPresignedURLs` | It revokes a key beside a dead server, which now exits with 2 | It expects that server to be named |
+| `TestCommandsSayWhatTheyWaitForAndFinishedPlansSaySo` | A redeploy now begins with the dead server's zone, so it waited at once only if placement had chosen the lone server of a zone | That server is the one that dies |
+
+Three tests of HAProxy beside a frozen server had lost their limits of 2 and 5 s, in favour of a test that reads the configured waits. A review found that weaker, so they have their limits again.

@@ -68,7 +68,9 @@ func TestCommandsSayWhatTheyWaitForAndFinishedPlansSaySo(t *testing.T) {
 	c.awaitComplete()
 	same(t, "a finished plan", state(now.Plan), "complete")
 
-	leaver := c.owners("bucket")[0]
+	// s3 is alone in its zone, so it is in every route and group, and no other server may stop while it is down.
+	const dead = "s3"
+	leaver := slices.DeleteFunc(c.owners("bucket"), func(name string) bool { return name == dead })[0]
 	c.saysWhileWaiting("drain "+leaver+" --in 1h", "(plan p3 starts at")
 	if plans := c.status().Plans; !plans[1].Complete || plans[2].Complete {
 		t.Errorf("the plans are %+v", plans)
@@ -76,7 +78,6 @@ func TestCommandsSayWhatTheyWaitForAndFinishedPlansSaySo(t *testing.T) {
 	c.prints("cancel p3", "is cancelled")
 
 	// The route cannot complete without all three owners.
-	dead := c.owners("bucket")[1]
 	c.kill(dead)
 	c.awaitHealth(dead, api.Down)
 	c.saysWhileWaiting("wait --until complete", "servers down: ["+dead+"]")
