@@ -54,3 +54,31 @@ The three storms still have the whole machine. They scale to the capacity that t
 The other steps in real time draw from one list, one to each half, as the halves fall free. So nobody has to balance two lanes as tests are added.
 
 **Cost.** The scripts have more than doubled in length. The step `build` compiles some packages that `lint` is compiling at the same moment.
+
+## After: 37 minutes, so the goal is missed
+
+One whole run of `.ci/run` at `f19b4d3d` took 2,231 s, from a fresh clone with a warm build cache. One test on processes failed, by [its own set-up](failures-by-chance.md#tests-that-the-new-rules-changed).
+
+| Step | Began, s | Took, s | CPU-s |
+|---|---|---|---|
+| `tools`, `generated`, `mutants-apply`, `lint`, `build`, `mutants-compile` | 0 | 108 | 1,632 |
+| `storms` | 108 | 188 | 2,472 |
+| `fuzz` | 296 | 150 | 144 |
+| `lived-in`, `heavy`, `crowds` | 296 | 399 | 2,754 |
+| `coding-seeds` | 296 | 705 | 6,118 |
+| `race-in-fake-time` | 446 | 450 | 999 |
+| `processes` | 695 | 648 | 11,411 |
+| `mutants` | 896 | 1,083 | 6,440 |
+| `disk-seeds` | 1,001 | 883 | 5,284 |
+| `race` | 1,343 | 300 | 2,763 |
+| `readme-command` | 1,643 | 242 | 2,448 |
+| `seeds` | 1,884 | 179 | 1,722 |
+| `race-on-sockets`, `install` | 1,885 | 155 | 570 |
+| `simulator` | 1,979 | 252 | 1,911 |
+| `redeploy-seeds` | 2,040 | 19 | 262 |
+
+The steps take 46,900 CPU-s, which is 24 minutes on 32 cores, so the machine was two thirds busy. The model had the tests on processes far too cheap. None of these has been tried:
+
+- The last 170 s ran one step on half of the cores. Fake time could take both halves once no step in real time is left.
+- `race` and `readme-command` use about 10 of their 16 cores, for nine minutes.
+- A few mutants need thousands of seeds each. Scripts would catch them at once.
