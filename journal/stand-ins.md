@@ -66,3 +66,12 @@ The move completes later, since the server that was killed must first stay up fo
 
 A few thousand seeds had passed while this was built. Seed 841 of `TestCoding` then never settled. The borrower's timer had covered the borrower of an operator's brief loan too, and the rule that replaced it enlisted only stand-ins.
 Usually a stand-in for the silent owner hid that, but this chain had too many unsettled windows to take one. The server and the controller had each worked out for itself who sits a window out. Both now ask `Route.Keepers`. `TestABorrowerPullsIfAnOwnerCannot`
+
+## On a quiet machine
+
+One run of each, at `7bf40900`, on a quiet 32-vCPU AMD EPYC VM. The times are from the kill, and include the 3 s of `stand-in-after`.
+
+| Command | Routes | Could bear a fault after | p99.9 before, while dead, and from the restart |
+|---|---|---|---|
+| `baton-lab stand-ins` | 2,000 | 3.1 s | 4, 7 and 8 ms |
+| The same with `--servers 15 --routes 40000 --zone --rate 200` | 40,000 | 5.8 s | 5, 32 and 53 ms |
