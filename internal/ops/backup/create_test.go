@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -67,8 +68,43 @@ func TestAFileIsCopiedAsItsOneDownloadFindsIt(t *testing.T) {
 		}
 		return nil
 	})
-	same(t, "reads, files and failures", []int64{reads.Load(), created.Files, int64(created.Failures)}, []int64{10, 9, 0})
+	same(t, "reads", reads.Load(), 10)
+	must(t, created.Failed.Err())
 	same(t, "the snapshot", s.contents("s1"), s.cluster.files())
+}
+
+func TestABucketThatIsDeletedDuringABackupIsNoFailure(t *testing.T) {
+	for name, isTime := range map[string]func(*http.Request) bool{
+		"its first page": func(r *http.Request) bool { return r.URL.Query().Has("list-type") },
+		"a later page":   func(r *http.Request) bool { return r.URL.Query().Has("continuation-token") },
+		"a download":     isOfFile,
+	} {
+		t.Run("before "+name, func(t *testing.T) {
+			s := newSite(t)
+			s.fill("designs", 3)
+			left := s.cluster.files()
+			s.fill("brief", 150)
+			all := s.cluster.files()
+			s.create("s1")
+			s.cluster.save("brief/00000", "changed")
+			created := s.createShard("s2", Shard{}, func(r *http.Request) error {
+				if strings.HasPrefix(r.URL.Path, "/brief") && isTime(r) {
+					s.cluster.mu.Lock()
+					defer s.cluster.mu.Unlock()
+					delete(s.cluster.buckets, "brief")
+				}
+				return nil
+			})
+			same(t, "the cluster", s.cluster.files(), left)
+			must(t, created.Failed.Err())
+			same(t, "complete", created.Complete, true)
+			// The bucket was there for part of the run, so the snapshot may have some of its files.
+			others := s.contents("s2")
+			maps.DeleteFunc(others, func(path, _ string) bool { return strings.HasPrefix(path, "brief/") })
+			same(t, "the other bucket", others, left)
+			same(t, "the snapshot before", s.contents("s1"), all)
+		})
+	}
 }
 
 func TestWhatCannotBeReadIsNamedAndKeepsItsEarlierEntry(t *testing.T) {
@@ -130,7 +166,8 @@ func TestARunThatIsCutShortAnywhereResumes(t *testing.T) {
 		ended = err == nil
 		var listed int64
 		for _, path := range s.objects(listsFolder) {
-			if entries, _ := load[[]entry](t.Context(), s.vault(nil), object{Name: path[len("vault/"):]}); entries[0].Key != "" {
+			entries, _ := load[[]entry](t.Context(), s.vault(nil), object{Name: path[len("vault/"):]})
+			if entries[0].Key != "" {
 				listed += int64(len(entries))
 			}
 		}
@@ -217,9 +254,16 @@ func TestCreateRefuses(t *testing.T) {
 		"done": "complete already", "halves": "began with 2 shards", "abandoned": "cannot be used again",
 		"": "needs --snapshot", "a/b": "letters, digits",
 	} {
-		_, err := s.vault(nil).Create(t.Context(), Create{Cluster: s.cluster.client(nil), Name: name}, s.options(Shard{1, 3}))
+		order := Create{Cluster: s.cluster.client(nil), Name: name}
+		_, err := s.vault(nil).Create(t.Context(), order, s.options(Shard{1, 3}))
 		fails(t, err, want)
 	}
 	_, err = s.vault(nil).Create(t.Context(), Create{Cluster: s.store.client(nil)}, Options{})
 	fails(t, err, "would be lost with it")
+	hiding := s.vault(func(r *http.Request) error {
+		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, "prefix=ends", "prefix=nothing", 1)
+		return nil
+	})
+	_, err = hiding.Create(t.Context(), Create{Cluster: s.cluster.client(nil), Name: "hidden"}, Options{})
+	fails(t, err, "does not list")
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // errInUse is for a file of which nothing can tell whether it was lost or deleted.
-var errInUse = errors.New("the bucket is in use, so the file may have been deleted: to bring it back, list it in --only")
+var errInUse = errors.New("the bucket is in use, so the file may have been deleted: to get it, list it in --only")
 
 // filling restores a shard's portions of one bucket.
 //
@@ -35,13 +35,19 @@ func (f *filling) run(ctx context.Context, portions []portion) {
 	}
 }
 
-func (f *filling) fillAndEnd(ctx context.Context, portions []portion) (err error) {
-	var knows bool
-	if f.restoring, knows, err = f.Cluster.Restoring(ctx, f.bucket.Name); err != nil {
+func (f *filling) fillAndEnd(ctx context.Context, portions []portion) error {
+	state, err := f.Cluster.RestoreState(ctx, f.bucket.Name)
+	switch {
+	case err != nil:
 		return fmt.Errorf("asking the cluster about the bucket: %w", err)
-	} else if !knows {
+	case !state.Known:
 		return errors.New("--cluster names a store that is not Baton, or whose servers must be upgraded first")
+	// The other snapshot's files would pass for users' saves. A snapshot of this very cluster has come after them.
+	case state.Snapshot != "" && state.Snapshot != f.Snapshot && (state.Restoring || f.foreign):
+		return fmt.Errorf("the bucket has the files of the snapshot %s, and a restore replaces none: "+
+			"go on with that snapshot, or begin again with an empty cluster", state.Snapshot)
 	}
+	f.restoring = state.Restoring
 	alone := len(portions) == len(f.snapshot.buckets[f.bucket.Name])
 	for _, p := range portions {
 		alone = alone && p.share == wholeSpan()
@@ -68,7 +74,8 @@ func (f *filling) fill(ctx context.Context, p portion) error {
 	whole := f.eachSegment(ctx, p, func(after string, entries []entry) {
 		present.open(listing(ctx, f.Cluster, p.Bucket, after))
 		for i := range entries {
-			if look := present.of(entries[i].Key); present.err == nil && ctx.Err() == nil {
+			look := present.of(entries[i].Key)
+			if present.err == nil && ctx.Err() == nil {
 				f.visit(ctx, &entries[i], look)
 			}
 		}
@@ -81,8 +88,6 @@ func (f *filling) fill(ctx context.Context, p portion) error {
 
 func (f *filling) visit(ctx context.Context, e *entry, present remote.Look) {
 	switch {
-	case present.Exists() && f.restoring:
-		f.count(e.Size, false)
 	case present.Exists():
 		f.leave(ctx, f.bucket.Name, e, present)
 	case !f.restoring:
@@ -97,7 +102,7 @@ func (f *filling) visit(ctx context.Context, e *entry, present remote.Look) {
 	}
 }
 
-// isWhole reports whether the cluster lists every key of a bucket that shards share. The last of them finds that it does.
+// isWhole reports whether the cluster lists every key of a bucket that shards share. The last to end finds so.
 func (f *filling) isWhole(ctx context.Context) (bool, error) {
 	stripes := f.snapshot.buckets[f.bucket.Name]
 	cursors, err := f.vault.cursorsOn(ctx, stripes)

@@ -49,12 +49,14 @@ type restoration struct {
 	*job
 	snapshot  *contents
 	differing atomic.Int64
+	// foreign says that the snapshot is of another cluster.
+	foreign bool
 }
 
 // Restore may be repeated until it succeeds. It writes nothing to the vault.
 func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Restored, err error) {
 	if order.AcceptLoss && o.Shard.count() > 1 {
-		return nil, errors.New("--accept-loss takes no --shard, since it must know that the other files are in: use --bucket")
+		return nil, errors.New("--accept-loss takes no --shard, since other shards may be at work: use --bucket")
 	}
 	r := &restoration{Restore: order}
 	if r.snapshot, err = v.open(ctx, order.Snapshot); err != nil {
@@ -70,7 +72,7 @@ func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Resto
 	result.Tally, err = v.run(ctx, o, func(ctx context.Context, j *job) (err error) {
 		r.job = j
 		if n := r.snapshot.Failed; n > 0 {
-			r.say("the run that made this snapshot had %d failures, and has those files as the snapshot before it had", n)
+			r.say("this snapshot had %d failures, and has those files as the snapshot before it had", n)
 		}
 		if order.Only != nil {
 			return r.restoreSelected(ctx)
@@ -113,10 +115,11 @@ func (r *restoration) restoreBuckets(ctx context.Context) (ready bool, _ error) 
 
 // createBuckets creates the missing ones of each batch, and returns the buckets that the cluster then has.
 func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (map[string]remote.Bucket, error) {
-	buckets, _, err := r.Cluster.Buckets(ctx, nil)
+	buckets, header, err := r.Cluster.Buckets(ctx, nil)
 	if err != nil {
 		return nil, fmt.Errorf("listing the cluster's buckets: %w", err)
 	}
+	r.foreign = history{Point: header.Get(extension.HistoryHeader)}.cluster() != r.snapshot.History.cluster()
 	existing := map[string]remote.Bucket{}
 	for _, b := range buckets {
 		existing[b.Name] = b
@@ -135,7 +138,8 @@ func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (m
 }
 
 func (r *restoration) createBucket(ctx context.Context, name string) {
-	switch err := r.Cluster.BeginRestore(ctx, name, r.Revive || r.Bucket != ""); {
+	switch err := r.Cluster.BeginRestore(ctx, name, r.Snapshot, r.Revive || r.Bucket != ""); {
+	case remote.HasCode(err, extension.BucketWasDeletedCode) && r.NoFiles: // the import says that it stays deleted
 	case remote.HasCode(err, extension.BucketWasDeletedCode):
 		r.fail(ctx, name, "", errors.New("this cluster may have deleted the bucket: "+
 			"to bring it back, name it with --bucket or add --accept-revival"))
@@ -151,8 +155,8 @@ func (r *restoration) allFilled(ctx context.Context, buckets []string) (bool, er
 		if waiting.Load() {
 			return nil
 		}
-		restoring, _, err := r.Cluster.Restoring(ctx, buckets[i])
-		if restoring || remote.StatusOf(err) == http.StatusNotFound {
+		state, err := r.Cluster.RestoreState(ctx, buckets[i])
+		if state.Restoring || remote.StatusOf(err) == http.StatusNotFound {
 			waiting.Store(true)
 		} else if err != nil {
 			return fmt.Errorf("asking the cluster about the bucket %s: %w", buckets[i], err)

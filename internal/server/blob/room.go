@@ -2,9 +2,12 @@ package blob
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -15,33 +18,62 @@ const (
 	maxWaitingForRoom = 64
 	// roomPatience outlasts the garbage that there was when a write came, with time for a busy cluster to drop it.
 	roomPatience = 4 * wire.HoldHeard
-	// Once a write has waited that long in vain, garbage is not making room, and for vainFor others wait only for briefPatience.
-	vainFor       = time.Minute
-	briefPatience = time.Second
 )
 
 // roomWatch decides whether a blob that no group has room for should wait for garbage to be released.
 type roomWatch struct {
 	// garbageAt and noGarbageAt are when the controller last said that something waits to be released, and that nothing does.
-	garbageAt, noGarbageAt atomic.Int64 // each a time.Duration
-	waiting                atomic.Int32
-	vainUntil              atomic.Int64 // a time.Duration
+	garbageAt, noGarbageAt atomic.Int64                     // each a time.Duration
+	advice                 atomic.Pointer[wire.ReportReply] // its last word
+
+	mu      sync.Mutex
+	waiting []*wire.RoomWait
 }
 
-// HearReleasing takes the controller's word on whether any server has replaced blobs that are about to be released.
-func (c *Client) HearReleasing(releasing bool) {
+// HearReleasing takes the controller's word on the replaced blobs that are about to be released.
+func (c *Client) HearReleasing(advice *wire.ReportReply) {
+	c.room.advice.Store(advice)
 	now := int64(c.Runtime.Elapsed())
-	if releasing {
+	if advice.Releasing {
 		c.room.garbageAt.Store(now)
 	} else {
-		c.room.vainUntil.Store(0) // the next garbage is news
 		c.room.noGarbageAt.Store(now)
 	}
 }
 
-// quietSince reports whether there has been no garbage since a time, for long enough for the news of any, or of its room, to arrive.
-func (w *roomWatch) quietSince(t time.Duration) bool {
-	return time.Duration(w.noGarbageAt.Load()) >= max(t, time.Duration(w.garbageAt.Load()))+adviceLag
+// RoomWaits describes the blobs that are waiting for room.
+func (c *Client) RoomWaits() (waits []wire.RoomWait) {
+	c.room.mu.Lock()
+	defer c.room.mu.Unlock()
+	for _, w := range c.room.waiting {
+		waits = append(waits, *w)
+	}
+	return waits
+}
+
+// join returns how many are waiting now.
+func (w *roomWatch) join(wait *wire.RoomWait) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = append(w.waiting, wait)
+	return len(w.waiting)
+}
+
+func (w *roomWatch) leave(wait *wire.RoomWait) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = slices.DeleteFunc(w.waiting, func(other *wire.RoomWait) bool { return other == wait })
+}
+
+// lastWord returns when the controller last spoke, and whether it left garbage for a blob that began to wait at a time.
+func (w *roomWatch) lastWord(since config.Time) (at time.Duration, hope bool) {
+	at, advice := time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load())), w.advice.Load()
+	return at, advice != nil && advice.Releasing && (!advice.Rationed || slices.Contains(advice.RoomFor, since))
+}
+
+// quiet reports whether there has been no garbage for long enough for the news of any, or of its room, to arrive.
+func (w *roomWatch) quiet() bool {
+	return time.Duration(w.noGarbageAt.Load()) >= time.Duration(w.garbageAt.Load())+adviceLag
 }
 
 // patience is for a write that has waited since a time. If the controller has said nothing since, owners may still have believed
@@ -58,21 +90,26 @@ func (w *roomWatch) patience(since time.Duration) time.Duration {
 func (s *staging) waitForRoom() error {
 	if s.fullSince == 0 {
 		s.fullSince = s.Runtime.Elapsed()
-		if s.room.waiting.Add(1) > maxWaitingForRoom {
-			if !s.room.quietSince(0) {
+		s.wait = wire.RoomWait{Since: config.TimeOf(s.Peers.ClusterTime()), Bytes: s.shortfall()}
+		s.hopedAt = s.fullSince
+		if s.room.join(&s.wait) > maxWaitingForRoom {
+			if !s.room.quiet() {
 				return fmt.Errorf("%w: too many writes are waiting for room", ErrUnavailable)
 			}
 			return s.errFull()
 		}
 	}
+	heard, hope := s.room.lastWord(s.wait.Since)
+	if hope {
+		s.hopedAt = max(s.hopedAt, heard)
+	}
 	now := s.Runtime.Elapsed()
 	switch {
 	case s.lastTry:
 		return s.errFull()
-	case now-s.fullSince >= s.room.patience(s.fullSince), now-s.fullSince >= briefPatience && now < time.Duration(s.room.vainUntil.Load()):
-		s.room.vainUntil.Store(int64(now + vainFor))
+	case now-s.fullSince >= s.room.patience(s.fullSince):
 		return s.errFull()
-	case s.room.quietSince(s.fullSince):
+	case heard >= s.hopedAt+adviceLag:
 		s.lastTry = true // the refusal may be older than the last release
 		s.sendMissing()
 	case now >= s.restUntil:
@@ -81,9 +118,20 @@ func (s *staging) waitForRoom() error {
 	return nil
 }
 
+// shortfall returns the fewest bytes that would let one more holder take the blob.
+func (s *staging) shortfall() int64 {
+	var room int64
+	for slot, id := range s.group.Holders[:config.Copies] {
+		if s.copies[slot] == refusedAsFull {
+			room = max(room, s.Peers.Health(id, wire.WritingBytes).Room)
+		}
+	}
+	return max(int64(len(s.data))-room, 1)
+}
+
 func (s *staging) endWaitForRoom() {
 	if s.fullSince != 0 {
-		s.room.waiting.Add(-1)
+		s.room.leave(&s.wait)
 		s.fullSince, s.lastTry = 0, false
 	}
 }
