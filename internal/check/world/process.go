@@ -3,6 +3,7 @@ package world
 import (
 	"time"
 
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -15,6 +16,7 @@ type Process struct {
 
 	w       *World
 	began   time.Duration
+	buffers *buffer.Pool
 	dead    bool
 	paused  bool
 	held    []*event // what fell due during the pause
@@ -22,7 +24,12 @@ type Process struct {
 }
 
 // NewProcess returns a process with no tasks.
-func (w *World) NewProcess(name string) *Process { return &Process{Name: name, w: w, began: w.now} }
+func (w *World) NewProcess(name string) *Process {
+	return &Process{Name: name, w: w, began: w.now, buffers: buffer.NewChecked()}
+}
+
+// Buffers implements env.Runtime. The pool is a checked one.
+func (p *Process) Buffers() *buffer.Pool { return p.buffers }
 
 // Now implements env.Runtime.
 func (p *Process) Now() time.Time { return p.w.Now().Add(p.Skew) }

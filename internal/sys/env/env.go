@@ -1,4 +1,4 @@
-// Package env is the seam between protocol code and the machine: clocks, tasks and randomness.
+// Package env is the seam between protocol code and the machine: clocks, tasks, randomness and buffers.
 //
 // Code that the simulator runs is written in plain blocking style, under three rules that make it deterministic there:
 //   - It starts tasks with Runtime.Go and blocks only in Signal.Wait. It uses no go statement, channel or timer.
@@ -6,7 +6,11 @@
 //   - Nothing that it sends, stores or schedules depends on the order of a Go map.
 package env
 
-import "time"
+import (
+	"time"
+
+	"baton.example/baton/internal/sys/buffer"
+)
 
 // Forever is a timeout that never fires.
 const Forever time.Duration = 1<<63 - 1
@@ -22,6 +26,8 @@ type Runtime interface {
 	NewSignal() Signal
 	// Uint64 returns a random number that no other process will repeat.
 	Uint64() uint64
+	// Buffers returns the pool that the process keeps file bytes in.
+	Buffers() *buffer.Pool
 }
 
 // Signal wakes one waiting task. A Notify with no waiter is kept, and several collapse into one.

@@ -7,10 +7,11 @@ import (
 
 // Mailbox carries values from any number of tasks to one. Its user bounds it, by the number of answers it asks for.
 type Mailbox[T any] struct {
-	rt     Runtime
-	signal Signal
-	mu     sync.Mutex
-	queue  []T
+	rt      Runtime
+	signal  Signal
+	mu      sync.Mutex
+	queue   []T
+	discard func(T) // set by Close
 }
 
 // NewMailbox returns an empty mailbox.
@@ -19,9 +20,26 @@ func NewMailbox[T any](rt Runtime) *Mailbox[T] { return &Mailbox[T]{rt: rt, sign
 // Put never blocks.
 func (m *Mailbox[T]) Put(v T) {
 	m.mu.Lock()
+	if discard := m.discard; discard != nil {
+		m.mu.Unlock()
+		discard(v)
+		return
+	}
 	m.queue = append(m.queue, v)
 	m.mu.Unlock()
 	m.signal.Notify()
+}
+
+// Close is for values that own something, once nobody will take them. It hands discard those that are waiting,
+// and Put hands it those that come later. discard must not block.
+func (m *Mailbox[T]) Close(discard func(T)) {
+	m.mu.Lock()
+	waiting := m.queue
+	m.queue, m.discard = nil, discard
+	m.mu.Unlock()
+	for _, v := range waiting {
+		discard(v)
+	}
 }
 
 // Take returns the oldest value, waiting up to timeout for one.

@@ -3,14 +3,22 @@ package env
 import (
 	"math/rand/v2"
 	"time"
+
+	"baton.example/baton/internal/sys/buffer"
 )
 
-// Real returns the machine's own runtime, with its wall clock shifted by skew.
-func Real(skew time.Duration) Runtime { return &machine{began: time.Now(), skew: skew} }
+// Real returns the machine's own runtime, with its wall clock shifted by skew. It reuses no buffers.
+func Real(skew time.Duration) Runtime { return RealWith(skew, nil) }
+
+// RealWith is Real with a pool of buffers.
+func RealWith(skew time.Duration, buffers *buffer.Pool) Runtime {
+	return &machine{began: time.Now(), skew: skew, buffers: buffers}
+}
 
 type machine struct {
-	began time.Time
-	skew  time.Duration
+	began   time.Time
+	skew    time.Duration
+	buffers *buffer.Pool
 }
 
 func (m *machine) Now() time.Time         { return time.Now().Add(m.skew) }
@@ -18,6 +26,7 @@ func (m *machine) Elapsed() time.Duration { return time.Since(m.began) }
 func (m *machine) Go(f func())            { go f() }
 func (m *machine) NewSignal() Signal      { return make(channelSignal, 1) }
 func (m *machine) Uint64() uint64         { return rand.Uint64() }
+func (m *machine) Buffers() *buffer.Pool  { return m.buffers }
 
 type channelSignal chan struct{}
 
