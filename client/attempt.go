@@ -21,6 +21,7 @@ type attempt struct {
 	started int64 // an instant of the pool
 	cancel  context.CancelCauseFunc
 	upload  *upload // nil without a body
+	sender  Sender  // as in its call
 
 	// These are set before the attempt is sent to its call's results.
 	response *http.Response
@@ -31,8 +32,8 @@ type attempt struct {
 	sentBefore int64 // how much of its body had been read when streaming last looked
 }
 
-// succeeded is for a collected attempt.
-func (a *attempt) succeeded() bool { return a.err == nil && a.response.StatusCode < 300 }
+// succeeded is for a collected attempt. A form succeeds with a redirect.
+func (a *attempt) succeeded() bool { return a.err == nil && a.response.StatusCode < 400 }
 
 // final reports whether a collected attempt was refused in a way that holds for all attempts of its write.
 func (a *attempt) final() bool {
@@ -81,7 +82,7 @@ func (a *attempt) send(r *http.Request, results chan<- *attempt) {
 	a.server.inFlight.Add(1)
 	a.response, a.err = a.server.pool.transport.RoundTrip(r) //nolint:bodyclose // the call closes it, or hands it to its caller
 	if a.err == nil && awaitsOutcome(r, a.response) {
-		a.err = readOutcome(a.response)
+		a.err = readOutcome(a.response, a.sender)
 	}
 	a.server.inFlight.Add(-1)
 	results <- a

@@ -34,7 +34,7 @@ type call struct {
 	signed      time.Time     // about when that was, by the client's clock
 	query       sigv4.Query
 	bucket, key string
-	forwarded   *Forwarded // nil unless the request is somebody else's, which the client must never sign
+	sender      Sender // nil unless the request is somebody else's, which the client must never sign
 	owners      []*server
 	first       *server // if set, the server to start with
 	excluded    *server // if set, a server to leave out
@@ -42,8 +42,9 @@ type call struct {
 	repeatable bool
 	// retried means that the SDK can safely send it again, even if this call cannot.
 	retried bool
-	copied  int64 // the size of a copy's source
-	tail    *tail // nil unless one follows the body
+	copied  int64     // the size of a copy's source
+	tail    *tail     // nil unless one follows the body
+	dated   time.Time // when a write with no reservation got its date
 
 	attempts []*attempt
 	pending  int
@@ -161,6 +162,8 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 		latest.leave()
 	case gone && k.repeatable && k.pending < len(k.attempts) && latest.age() > lastHopeWait && !k.mayLaunch():
 		latest.leave() // the other servers may have recovered since they failed
+	case gone && k.sender != nil && min(latest.server.silence(), latest.age()) > maxSilence:
+		latest.leave() // a stock client may have no timeout
 	case !k.repeatable || len(k.attempts) == maxAttempts:
 	case gone:
 		if k.launch() {
@@ -184,7 +187,10 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 
 // slowUpload reports whether an attempt is slow because of its own size, so that its duration says nothing about its server.
 func (k *call) slowUpload(a *attempt, delay time.Duration) bool {
-	return k.completes() || k.copied > hugeUpload || a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))
+	if k.completes() || k.changes() && k.query.Has(extension.DeleteParam) || !k.dated.IsZero() || k.copied > hugeUpload {
+		return true
+	}
+	return a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))
 }
 
 // completes reports whether the call is a CompleteMultipartUpload. Its time grows with its parts, and its attempts get in each other's way.
@@ -195,16 +201,19 @@ func (k *call) completes() bool {
 func (k *call) latency() *latency {
 	h := &k.client.hedging
 	switch {
-	case k.key == "":
+	case k.key == "" && !k.isForm():
 		return &h.listings
-	case k.request.Method != http.MethodPut && k.request.Method != http.MethodDelete:
+	case k.request.Method != http.MethodPut && k.request.Method != http.MethodDelete && !k.isForm():
 		return &h.reads
-	case max(k.request.ContentLength, k.copied) <= smallUpload:
+	case max(k.size(), k.copied) <= smallUpload:
 		return &h.smallWrites
 	default:
 		return &h.largeWrites
 	}
 }
+
+// size returns the least that the call's body can have, or -1.
+func (k *call) size() int64 { return extension.AnnouncedBytes(k.request) }
 
 // untried returns the best server that has had no attempt, or nil.
 func (k *call) untried() *server {
@@ -220,7 +229,7 @@ func (k *call) launch() bool {
 	if len(k.attempts) == maxAttempts {
 		return false
 	}
-	a := &attempt{server: k.first, started: k.client.servers.instant()}
+	a := &attempt{server: k.first, sender: k.sender, started: k.client.servers.instant()}
 	if a.server == nil || len(k.attempts) > 0 {
 		a.server = k.untried()
 	}
@@ -228,7 +237,7 @@ func (k *call) launch() bool {
 		return false
 	}
 	if hasBody(k.request) {
-		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable, size: k.request.ContentLength}
+		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable, size: k.size()}
 		if k.repeatable && len(k.attempts) > 0 {
 			var err error
 			if a.upload.source, err = k.request.GetBody(); err != nil {
@@ -251,7 +260,7 @@ func (k *call) launch() bool {
 // renewSignature signs the request again if its signature is about to expire, as after a long upload. It leaves alone a request
 // that the caller signed with another key.
 func (k *call) renewSignature() error {
-	if k.forwarded != nil {
+	if k.sender != nil {
 		return nil
 	}
 	c := k.client

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 )
 
@@ -111,10 +112,10 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 	return c.serve(r, nil)
 }
 
-// serve runs a request, which is the client's own if forwarded is nil.
-func (c *Client) serve(r *http.Request, forwarded *Forwarded) (*http.Response, error) {
+// serve runs a request, which is the client's own if it has no sender.
+func (c *Client) serve(r *http.Request, sender Sender) (*http.Response, error) {
 	c.requests.Add(1)
-	k, err := c.newCall(r, forwarded)
+	k, err := c.newCall(r, sender)
 	if err != nil {
 		closeBody(r)
 		return nil, err
@@ -122,7 +123,7 @@ func (c *Client) serve(r *http.Request, forwarded *Forwarded) (*http.Response, e
 	if k.owners != nil {
 		c.routed.Add(1)
 	}
-	if isWrite(r) {
+	if k.changes() {
 		return k.throttled(k.writeWithinTimeout)
 	}
 	return k.throttled(k.read)
@@ -138,27 +139,27 @@ func (k *call) read() (*http.Response, error) {
 
 // newCall copies r, which a RoundTripper must not change. The copy keeps one Host whichever server it goes to,
 // so one signature serves every attempt.
-func (c *Client) newCall(r *http.Request, forwarded *Forwarded) (*call, error) {
+func (c *Client) newCall(r *http.Request, sender Sender) (*call, error) {
 	query, err := sigv4.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, err
 	}
-	k := &call{client: c, request: r.Clone(r.Context()), signed: c.options.Now(), query: query, forwarded: forwarded}
+	k := &call{client: c, request: r.Clone(r.Context()), signed: c.options.Now(), query: query, sender: sender}
 	if r.Host == "" {
 		k.request.Host = r.URL.Host
 	}
 	if r.Header == nil {
 		k.request.Header = http.Header{}
 	}
-	if forwarded == nil && r.Header.Get("Authorization") == "" && !query.Has("X-Amz-Signature") {
+	if sender == nil && r.Header.Get("Authorization") == "" && !query.Has("X-Amz-Signature") {
 		k.request.Host = c.servers.seed.Host // the cluster would refuse a host that it does not know
 		if err := c.keyring.Sign(k.request, k.signed); err != nil {
 			return nil, err
 		}
 	}
 	k.bucket, k.key, _ = strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	if forwarded != nil {
-		k.bucket, k.key = forwarded.Bucket, forwarded.Key
+	if sender != nil {
+		k.bucket, k.key = sender.Target()
 	}
 	k.owners = c.routes.lookup(k.bucket).owners(k.key, k.signed)
 	return k, nil
@@ -172,6 +173,11 @@ func (c *Client) ownCall(ctx context.Context, method, path, query string, header
 		k.repeatable = true
 	}
 	return k, err
+}
+
+// changes reports whether the call can change anything. A preflight cannot, nor can a Go client's reservation.
+func (k *call) changes() bool {
+	return isWrite(k.request) && k.request.Method != http.MethodOptions && !k.query.Has(extension.ReserveParam)
 }
 
 func isWrite(r *http.Request) bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }

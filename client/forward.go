@@ -1,97 +1,155 @@
 package client
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 )
 
-// Forwarded describes a request that somebody else has signed.
-type Forwarded struct {
-	// Bucket and Key are what the request's host and path name.
-	Bucket, Key string
-	// Hold is asked before a small download is read into memory. If it is nil or says no, the download is streamed.
-	Hold func(bytes int64) bool
-	// Abandoned, if set, reports whether the signer has hung up. It is asked after a write has got its reservation or
-	// date. One that was taken later than that could put the write above the signer's next.
-	Abandoned func() bool
+// Sender is whoever has sent a request to a proxy.
+type Sender interface {
+	// Target returns what the request's host and path name. A mistake costs routing, and never a right answer.
+	Target() (bucket, key string)
+	// Waited returns how long ago the sender's last byte may have reached the proxy's machine.
+	Waited() time.Duration
+	// HungUp reports whether the sender has closed its connection.
+	HungUp() bool
+	// Lead returns up to extension.LeadBytes from the start of the body, which still yields them afterwards.
+	Lead() ([]byte, error)
+	// KeepBody is called once a server has accepted the signature. It returns a GetBody, or nil if there is no room.
+	KeepBody() func() (io.ReadCloser, error)
+	// Hold is asked before a small download is read into memory. If it says no, the download is streamed.
+	Hold(bytes int64) bool
+	// KeepWaiting is called, from any goroutine, whenever a server shows by an early 200 that a long copy goes on.
+	KeepWaiting(header http.Header)
 }
 
-var errAbandoned = errors.New("baton: the write's signer has hung up")
+var errAbandoned = errors.New("baton: the write's sender has hung up")
 
-func (f *Forwarded) abandoned() bool { return f != nil && f.Abandoned != nil && f.Abandoned() }
+// Forward is RoundTrip for a proxy. Each request that it makes for the sender bears the sender's own signature, or none.
+// The client's key only fetches routes, and the rest of a download that a server has begun.
+func (c *Client) Forward(r *http.Request, from Sender) (*http.Response, error) {
+	return c.serve(r, from)
+}
 
-func (f *Forwarded) mayHold(bytes int64) bool { return f.Hold != nil && f.Hold(bytes) }
+// placeForwarded gives a forwarded write its place among its sender's writes (rule L7). That is a reservation which
+// came in time, or else the date of the write's arrival. It returns a response only if that ends the write.
+func (k *call) placeForwarded(state *writeState) (*http.Response, error) {
+	placedBySender := k.request.Header[extension.OnceHeader] != nil || k.request.Header[extension.TimeHeader] != nil
+	if !state.unreserved && !placedBySender {
+		if refusal, err := k.reserveByHead(state); refusal != nil || err != nil {
+			return refusal, err
+		}
+	}
+	if state.token == "" && k.dated.IsZero() {
+		if err := k.date(); err != nil {
+			return nil, err
+		}
+	}
+	if k.sender.HungUp() {
+		return nil, errAbandoned
+	}
+	return nil, nil
+}
 
-// Forward is RoundTrip for a proxy. Whatever it sends on behalf of the request bears the request's own signature, or
-// none. The client's key only fetches routes.
-func (c *Client) Forward(r *http.Request, f Forwarded) (*http.Response, error) { return c.serve(r, &f) }
+// reserveByHead asks a server, under the write's own signature, how the write may be sent.
+func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
+	reserving, err := k.reservingByHead()
+	if err != nil {
+		return nil, err
+	}
+	response, server, err := reserving.run(k.request.Context())
+	if err == nil && response.StatusCode == http.StatusOK && k.keepBody() && k.query.Has(extension.DeleteParam) {
+		_ = response.Body.Close()
+		reserving.body, reserving.length = k.request.GetBody, k.request.ContentLength
+		response, server, err = reserving.run(k.request.Context())
+	}
+	if err != nil || answersTheWrite(response) {
+		return response, err
+	}
+	_ = response.Body.Close()
+	switch {
+	case response.StatusCode != http.StatusOK:
+	case response.Header[extension.RepeatableHeader] != nil:
+		k.repeatable = replayable(k.request)
+		k.adoptDate(response, server)
+	case response.Header[extension.ReservationHeader] == nil:
+	case state.sendersOwn || extension.InTime(k.sender.Waited()):
+		k.adoptReservation(state, reserving, response, server)
+	}
+	return nil, nil
+}
+
+// answersTheWrite reports whether the refusal of a reservation by the head is the write's answer too. A 403 may only mean
+// an older server, and a 501 that the write takes no reservation. Such a write goes to one server, which answers for itself.
+func answersTheWrite(refusal *http.Response) bool {
+	unavailable := refusal.StatusCode > http.StatusNotImplemented
+	return unavailable || refusal.Header[extension.FinalHeader] != nil
+}
 
 // reservingByHead asks for a reservation under the write's signature. By its method and query the request is a
 // reservation to any server, so none can take it for the write.
-func (k *call) reservingByHead() reserving {
+func (k *call) reservingByHead() (reserving, error) {
 	write := k.request
-	header := write.Header.Clone()
-	header.Set(extension.CallHeader, rand.Text())
-	header.Set(extension.SignedAsHeader, url.Values{
-		"method":            {write.Method},
-		"content-length":    write.Header["Content-Length"],
-		"transfer-encoding": write.TransferEncoding,
-	}.Encode())
-	return reserving{
-		client: k.client, forwarded: k.forwarded, header: header,
+	r := reserving{
+		client: k.client, sender: k.sender, header: write.Header.Clone(),
 		host: write.Host, path: write.URL.Path, rawPath: write.URL.RawPath,
 		query: strings.TrimPrefix(write.URL.RawQuery+"&"+extension.ReserveParam, "&"),
 	}
+	r.header.Set(extension.CallHeader, rand.Text())
+	k.dropExpect(r.header)
+	if !k.isForm() {
+		r.header.Set(extension.SignedAsHeader, url.Values{
+			"method":            {write.Method},
+			"content-length":    write.Header["Content-Length"],
+			"transfer-encoding": write.TransferEncoding,
+		}.Encode())
+		return r, nil
+	}
+	lead, err := k.sender.Lead() // a form's signature is among its fields
+	r.body = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(lead)), nil }
+	r.length = int64(len(lead))
+	return r, err
 }
 
-// repeatForRest is askForRest under the signature of the first request. If that fixes the range, the bytes before the
-// offset come again, and are dropped. The ETag keeps it from splicing two versions.
-func (d *download) repeatForRest(excluded *server, offset int64) (*responseBody, error) {
-	k, err := d.origin.client.newCall(d.origin.request, d.origin.forwarded)
-	if err != nil {
-		return nil, err
-	}
-	if !sigv4.Covers(k.request.Header, k.query, "range") && !k.query.Has(partNumberParam) {
-		k.request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, d.end-1))
-	}
-	k.repeatable, k.excluded = replayable(k.request), excluded
-	response, err := k.run()
-	if err != nil {
-		return nil, err
-	}
-	if err := d.skipTo(offset, response); err != nil {
-		_ = response.Body.Close()
-		return nil, err
-	}
-	return response.Body.(*responseBody), nil
+func (k *call) isForm() bool {
+	return k.request.Method == http.MethodPost && len(k.query) == 0 && hasBody(k.request)
 }
 
-// skipTo checks that a response has the rest of the download, and reads it up to an offset in the file.
-func (d *download) skipTo(offset int64, response *http.Response) error {
-	var start int64
-	switch response.StatusCode {
-	case http.StatusOK:
-	case http.StatusPartialContent:
-		if _, err := fmt.Sscanf(response.Header.Get("Content-Range"), "bytes %d-", &start); err != nil {
-			return fmt.Errorf("the rest has no valid Content-Range: %w", err)
-		}
-	case http.StatusNotModified, http.StatusNotFound, http.StatusPreconditionFailed,
-		http.StatusRequestedRangeNotSatisfiable:
-		return errReplaced
-	default:
-		return fmt.Errorf("asking for the rest got %s", response.Status)
+// keepBody makes a forwarded write's body one that can be sent again. It reports whether there is such a body.
+func (k *call) keepBody() bool {
+	open := k.sender.KeepBody()
+	if open == nil {
+		return false
 	}
-	if response.Header.Get("Etag") != d.etag || start > offset || start+response.ContentLength != d.end {
-		return errReplaced
+	body, err := open()
+	if err != nil {
+		return false
 	}
-	_, err := io.CopyN(io.Discard, response.Body, offset-start)
-	return err
+	closeBody(k.request)
+	k.request.Body, k.request.GetBody = body, open
+	k.dropExpect(k.request.Header)
+	return true
+}
+
+// dropExpect saves the round trip of a 100 Continue, if the signature allows.
+func (k *call) dropExpect(h http.Header) {
+	if h["Expect"] != nil && !sigv4.Covers(h, k.query, "expect") {
+		delete(h, "Expect")
+	}
+}
+
+// backdated returns the cluster's time at which a forwarded write arrived, given the time in a server's response.
+func backdated(now string, waited time.Duration) string {
+	nanoseconds, _ := strconv.ParseInt(now, 10, 64) // without a time, the write counts as held up
+	return strconv.FormatInt(nanoseconds-int64(waited), 10)
 }

@@ -25,8 +25,12 @@ func awaitsOutcome(r *http.Request, response *http.Response) bool {
 }
 
 // readOutcome waits for the document that ends an early 200, and gives the response the status that it would have had.
-func readOutcome(response *http.Response) error {
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxOutcome))
+func readOutcome(response *http.Response, sender Sender) error {
+	document := io.LimitReader(response.Body, maxOutcome)
+	if sender != nil {
+		document = io.TeeReader(document, heartbeat{sender, response.Header})
+	}
+	body, err := io.ReadAll(document)
 	_ = response.Body.Close()
 	var outcome struct {
 		XMLName xml.Name
@@ -51,6 +55,17 @@ func readOutcome(response *http.Response) error {
 	response.Body, response.ContentLength, response.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
 	response.Header.Set("Content-Length", strconv.Itoa(len(body)))
 	return nil
+}
+
+// heartbeat tells a sender of each piece of an early 200.
+type heartbeat struct {
+	sender Sender
+	header http.Header
+}
+
+func (h heartbeat) Write(p []byte) (int, error) {
+	h.sender.KeepWaiting(h.header)
+	return len(p), nil
 }
 
 // conflictError tells the SDK's retryer to send a conditional write again, which it would not do after a 409.

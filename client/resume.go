@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"baton.example/baton/client/shared/extension"
 )
 
 const (
@@ -27,7 +30,8 @@ var errReplaced = errors.New("the file has been replaced or deleted")
 type download struct {
 	origin    *call
 	etag      string
-	next, end int64 // the offsets in the file of the next byte, and past the last
+	ticket    []string // by which a gateway may fetch the rest
+	next, end int64    // the offsets in the file of the next byte, and past the last
 	// resumes counts those since the download last made good progress, at the offset progressed.
 	resumes    int
 	progressed int64
@@ -50,7 +54,7 @@ type download struct {
 
 // makeResumable returns nil if the response has no body that can be resumed.
 func (k *call) makeResumable(response *http.Response) *download {
-	d := &download{origin: k, etag: response.Header.Get("Etag")}
+	d := &download{origin: k, etag: response.Header.Get("Etag"), ticket: response.Header[extension.TicketHeader]}
 	if d.etag == "" || response.ContentLength <= 0 {
 		return nil
 	}
@@ -189,13 +193,15 @@ func (d *download) resume() (err error) {
 
 // askForRest asks any server but one for the same content from an offset on. If-Match keeps it from splicing two versions.
 func (d *download) askForRest(excluded *server, offset int64) (*responseBody, error) {
-	if d.origin.forwarded != nil {
-		return d.repeatForRest(excluded, offset)
+	first, query := d.origin, ""
+	header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, d.end-1)}, "If-Match": {d.etag}}
+	if d.ticket != nil {
+		header[extension.TicketHeader] = d.ticket
 	}
-	r := d.origin.request
-	k, err := d.origin.client.ownCall(r.Context(), http.MethodGet, r.URL.Path, "", http.Header{
-		"Range": {fmt.Sprintf("bytes=%d-%d", offset, d.end-1)}, "If-Match": {d.etag},
-	})
+	if version, ok := first.query.Lookup(versionParam); ok {
+		query = url.Values{versionParam: {version}}.Encode()
+	}
+	k, err := first.client.ownCall(first.request.Context(), http.MethodGet, "/"+first.bucket+"/"+first.key, query, header)
 	if err != nil {
 		return nil, err
 	}

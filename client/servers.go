@@ -169,10 +169,15 @@ func (s *server) penalize() {
 
 // gone tells a dead, paused or cut-off server from a busy one, without blocking. Whoever waits on the server asks repeatedly.
 func (s *server) gone() bool {
-	if s.pool.instant()-max(s.heard.Load(), s.probed.Load()) > int64(quietSpan) {
+	if s.silence() > quietSpan {
 		s.probe()
 	}
 	return s.silent.Load()
+}
+
+// silence returns how long ago the server last gave a good answer, to a request or a probe.
+func (s *server) silence() time.Duration {
+	return time.Duration(s.pool.instant() - max(s.heard.Load(), s.probed.Load()))
 }
 
 func (s *server) probe() {

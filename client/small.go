@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"sync"
+
+	"baton.example/baton/client/shared/extension"
 )
 
 // smallDownload is the size up to which a body is read whole before the caller sees its response.
@@ -14,6 +16,9 @@ const smallDownload = 1 << 20
 
 // get runs a GET of a file. After maxResumes fresh starts, it treats a small body like a large one.
 func (k *call) get() (*http.Response, error) {
+	if k.sender != nil {
+		k.request.Header.Set(extension.TicketHeader, extension.TicketWanted)
+	}
 	for restarts := 0; ; restarts++ {
 		again := *k
 		response, err := k.run()
@@ -24,7 +29,7 @@ func (k *call) get() (*http.Response, error) {
 		if d == nil || response.ContentLength > smallDownload || hasBody(k.request) || restarts == maxResumes {
 			return response, nil
 		}
-		if k.forwarded != nil && !k.forwarded.mayHold(response.ContentLength) {
+		if k.sender != nil && !k.sender.Hold(response.ContentLength) {
 			return response, nil
 		}
 		d.restartable = true
@@ -72,6 +77,16 @@ func (b *heldBody) Read(p []byte) (int, error) {
 		return 0, http.ErrBodyReadAfterClose
 	}
 	return b.rest.Read(p)
+}
+
+// WriteTo spares io.Copy its buffer.
+func (b *heldBody) WriteTo(w io.Writer) (int64, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.buffer == nil {
+		return 0, http.ErrBodyReadAfterClose
+	}
+	return b.rest.WriteTo(w)
 }
 
 func (b *heldBody) Close() error {

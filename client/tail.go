@@ -59,8 +59,8 @@ func (t *tail) newerToken() string {
 		return ""
 	}
 	_ = response.Body.Close()
-	if t.reserving.forwarded.abandoned() {
-		return ""
+	if s := t.reserving.sender; s != nil && (s.HungUp() || !extension.InTime(s.Waited())) {
+		return "" // the sender may have left before this reservation was made (rule L7)
 	}
 	return response.Header.Get(extension.ReservationHeader)
 }

@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/client"
 	"baton.example/baton/internal/gateway"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/certs"
 	"baton.example/baton/internal/sys/connlimit"
 )
@@ -94,7 +95,7 @@ func (f *gatewayFlags) run(cmd *cobra.Command) error {
 	outliveTheLog()
 	server := g.Server()
 	limited := connlimit.Listener(server, listener, gatewayConnections)
-	go func() { failed <- server.Serve(f.tls.secure(limited)) }()
+	go func() { failed <- server.Serve(f.tls.secure(arrival.Listener(limited))) }()
 	cmd.PrintErrln("The gateway is at", scheme+"://"+listener.Addr().String())
 	select {
 	case err := <-failed:

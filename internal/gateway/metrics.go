@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -16,17 +15,12 @@ func newAnswers() *prometheus.CounterVec {
 	return prometheus.NewCounterVec(opts, []string{"status"})
 }
 
-func (g *Gateway) respond(w http.ResponseWriter, status int) {
-	g.answers.WithLabelValues(strconv.Itoa(status)).Inc()
-	w.WriteHeader(status)
-}
-
 // Metrics serves the gateway's metrics to Prometheus.
 func (g *Gateway) Metrics() http.Handler {
 	registry := prometheus.NewRegistry()
 	held := prometheus.GaugeOpts{Name: "baton_gateway_held_bytes", Help: "Bytes of bodies in memory."}
 	registry.MustRegister(g.answers, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.NewGaugeFunc(held, func() float64 { return float64(g.memory.used.Load()) }))
+		prometheus.NewGaugeFunc(held, func() float64 { return float64(g.memory.inUse()) }))
 	count := func(name, help string, of func(client.Stats) uint64) {
 		opts := prometheus.CounterOpts{Name: "baton_gateway_" + name + "_total", Help: help}
 		value := func() float64 { return float64(of(g.options.Client.Stats())) }

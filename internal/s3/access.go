@@ -24,6 +24,8 @@ const (
 	needsAdmin
 	// needsCreate is needsAdmin, but a key that has the bucket is told that it exists. rclone creates a bucket before it uploads.
 	needsCreate
+	// needsRoutes is needsRead, which a key that reads routes meets too.
+	needsRoutes
 )
 
 const copySourceHeader = "X-Amz-Copy-Source"
@@ -56,6 +58,8 @@ func (q *request) require(n need, b *config.Bucket) error {
 	switch right := q.access.RightOn(b); {
 	case n == needsKey, n == needsRead && right >= config.Read, n == needsWrite && right >= config.Write, right == config.Admin:
 		return nil
+	case n == needsRoutes && (right >= config.Read || q.access.ReadsRoutes):
+		return nil
 	case n == needsCreate && right != config.NoRight && b != nil:
 		return object.ErrBucketExists
 	}
@@ -63,9 +67,9 @@ func (q *request) require(n need, b *config.Bucket) error {
 }
 
 // bucketIn finds the request's bucket in a later config. There the name may belong to another team's new bucket.
-func (q *request) bucketIn(cfg *config.Config) (*config.Bucket, error) {
+func (q *request) bucketIn(cfg *config.Config, n need) (*config.Bucket, error) {
 	b := cfg.BucketNamed(q.bucket)
-	if err := q.require(needsRead, b); err != nil {
+	if err := q.require(n, b); err != nil {
 		return nil, err
 	}
 	if b == nil {

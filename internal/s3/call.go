@@ -30,7 +30,7 @@ func (q *request) namesCallsUniquely() bool {
 // no other caller and no other condition can be told that an earlier write was theirs.
 func (q *request) call(match string) coord.Call {
 	id := q.header(invocationHeader)
-	if id == "" || !q.namesCallsUniquely() {
+	if id == "" || !q.namesCallsUniquely() || q.attemptsMayDiffer() {
 		return coord.Call{}
 	}
 	call := coord.Call{Name: fmt.Sprintf("%q %v %q %q %q", id, q.access.ID, match, q.r.Header["If-None-Match"], q.query.Get(uploadIDParam))}

@@ -1,23 +1,17 @@
 package s3
 
 import (
-	"crypto/tls"
 	"net"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"baton.example/baton/internal/sys/cork"
-	"baton.example/baton/internal/sys/nonblock"
+	"baton.example/baton/internal/sys/arrival"
 )
 
 // writeStep is how much of a response a client must take within each idle timeout.
 const writeStep = 512 << 10
-
-// corkBytes takes four TLS records. Without TLS, whatever follows a full buffer is not copied.
-const corkBytes = 66 << 10
 
 // Deadlines follow the real clock, whatever Options.Now says. Setting one fails only on a closed connection,
 // which the next read or write reports.
@@ -29,7 +23,7 @@ func (q *request) Read(p []byte) (int, error) {
 	began := time.Now()
 	_ = q.conn.SetReadDeadline(began.Add(q.limits.idle))
 	q.turn.awaitClient(unix.POLLIN)
-	n, err := q.holdup.readFrom(q.r.Body, p)
+	n, err := q.arrival.ReadBody(q.r.Body, p)
 	q.turn.resume()
 	q.trace.watch.add(stepClient, time.Since(began))
 	q.trace.Received += int64(n)
@@ -56,29 +50,13 @@ func (q *request) Write(p []byte) (int, error) {
 }
 
 // Corkable wraps a TCP listener, under any TLS, so that a file's header and body leave in few system calls.
-func Corkable(l net.Listener) net.Listener {
-	return cork.NewBuffers(corkBytes).Listener(datingListener{nonblock.Listener(l)})
-}
+func Corkable(l net.Listener) net.Listener { return arrival.Listener(l) }
 
 // socket returns the connection under any TLS.
-func (q *request) socket() net.Conn {
-	if secure, ok := q.conn.(*tls.Conn); ok {
-		return secure.NetConn()
-	}
-	return q.conn
-}
+func (q *request) socket() net.Conn { return arrival.Socket(q.conn) }
 
-// abandoned reports whether the client has closed the connection. It asks the kernel: in a process that has just
-// woken from a pause, the goroutine that would cancel the request's context may not have run yet.
-func (q *request) abandoned() bool { return q.polls(unix.POLLRDHUP) }
+// abandoned reports whether the client has closed the connection.
+func (q *request) abandoned() bool { return arrival.HungUp(q.conn) }
 
-// polls is isReady for the request's socket.
-func (q *request) polls(event int16) bool {
-	raw, err := q.socket().(syscall.Conn).SyscallConn()
-	if err != nil {
-		return true
-	}
-	ready := false
-	err = raw.Control(func(fd uintptr) { ready = isReady(fd, event) })
-	return err != nil || ready
-}
+// polls reports whether the request's socket has an event, or is broken.
+func (q *request) polls(event int16) bool { return arrival.Polls(q.conn, event) }

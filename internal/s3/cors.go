@@ -44,7 +44,7 @@ func (q *request) setCORSHeaders() {
 	// Also without an Origin: a cache must not answer a script with what it fetched for an <img>.
 	q.set("Vary", "Origin")
 	if origin := q.header("Origin"); origin != "" {
-		q.allowOrigin(origin, q.r.Method, nil)
+		q.allowOrigin(origin, q.clientsMethod(), nil)
 	}
 }
 

@@ -130,7 +130,7 @@ func (q *request) getBucketCORS() error {
 	if err != nil {
 		return err
 	}
-	b, err := q.bucketIn(cfg)
+	b, err := q.bucketIn(cfg, needsRead)
 	if err != nil {
 		return err
 	}

@@ -15,11 +15,12 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/s3/spool"
 )
 
 // maxFormBytes bounds what comes before a form's file. It is read before the caller is known, like a request's header.
-const maxFormBytes = maxHeaderBytes
+const maxFormBytes = extension.LeadBytes
 
 // form is a browser's upload: fields, and then a file. Whatever follows the file is ignored.
 type form struct {
@@ -39,7 +40,10 @@ func errLongFields() error {
 
 // readForm reads up to the file, if the request is a form. Otherwise it returns nil.
 func (q *request) readForm() (*form, error) {
-	if q.r.Method != http.MethodPost || q.bucket == "" || q.key != "" || len(q.query) > 0 {
+	if q.r.Method != http.MethodPost || q.bucket == "" || q.key != "" {
+		return nil, nil
+	}
+	if len(q.query) > 1 || len(q.query) == 1 && !q.query.Has(extension.ReserveParam) {
 		return nil, nil
 	}
 	kind, params, err := mime.ParseMediaType(q.header("Content-Type"))
@@ -118,8 +122,15 @@ func (q *request) adoptForm() (err error) {
 	if next := f.redirect(); next != nil && len(next.String()) > maxRedirectBytes {
 		return invalidArgument("The field success_action_redirect may take 8 KiB once it is escaped.")
 	}
-	headers[forwardedProtoHeader] = q.r.Header[forwardedProtoHeader] // the proxy's, and not the form's
-	q.r = q.r.WithContext(q.r.Context())                             // a copy, since net/http still needs the original
+	for _, name := range [...]string{
+		forwardedProtoHeader, extension.ReservationHeader, extension.OnceHeader, extension.CallHeader, extension.TimeHeader,
+	} {
+		delete(headers, name) // these are the proxy's, and not the form's
+		if values := q.r.Header[name]; values != nil {
+			headers[name] = values
+		}
+	}
+	q.r = q.r.WithContext(q.r.Context()) // a copy, since net/http still needs the original
 	q.r.Header = headers
 	return nil
 }

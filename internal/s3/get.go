@@ -151,6 +151,7 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 	if d.part > 0 && file.Manifest != nil {
 		d.set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(file.Manifest.Parts)))
 	}
+	d.giveTicket(file.Meta.ETag, offset, length)
 	_ = d.respond(status)
 	if body == nil {
 		return nil

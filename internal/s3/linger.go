@@ -3,8 +3,9 @@ package s3
 import (
 	"io"
 	"net/http"
-	"strconv"
 	"time"
+
+	"baton.example/baton/client/shared/extension"
 )
 
 const (
@@ -19,15 +20,8 @@ func (q *request) stillSending() bool {
 	return q.access != nil && q.announcedBytes()-q.trace.Received > drainedByNetHTTP
 }
 
-// announcedBytes returns the body's length, or -1. Over TLS the SDKs send it in chunks, and give the length in a header of their own.
-func (q *request) announcedBytes() int64 {
-	if q.r.ContentLength < 0 {
-		if n, err := strconv.ParseInt(q.header("X-Amz-Decoded-Content-Length"), 10, 64); err == nil && n >= 0 {
-			return min(n, maxObjectBytes)
-		}
-	}
-	return q.r.ContentLength
-}
+// announcedBytes returns the body's length, or -1.
+func (q *request) announcedBytes() int64 { return min(extension.AnnouncedBytes(q.r), maxObjectBytes) }
 
 // answerAndLinger answers at once, and then drops the rest of the body for a while. Closing a socket with bytes unread
 // resets it, and a client that reads only once it has sent everything would see that instead of the error.

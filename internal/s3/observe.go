@@ -109,7 +109,7 @@ func (q *request) responding(status int) {
 }
 
 func (q *request) end() {
-	q.holdup.stop()
+	q.arrival.Stop()
 	t := &q.trace
 	t.Kind = q.kind()
 	if t.Status == 0 {

@@ -65,7 +65,7 @@ func operations() []operation {
 		{onKey, http.MethodHead, "", needsRead, (*request).getObject, readParams, readHeaders},
 		{onKey, http.MethodPut, "", needsWrite, (*request).putObject, nil, putHeaders},
 		{onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, nil, writeConditions},
-		{onBucket, http.MethodGet, extension.RoutesParam, needsRead, (*request).getRoutes, nil, nil},
+		{onBucket, http.MethodGet, extension.RoutesParam, needsRoutes, (*request).getRoutes, nil, nil},
 		{onBucket, http.MethodGet, extension.UsageParam, needsRead, (*request).getUsage, nil, nil},
 		{onBucket, http.MethodGet, "cors", needsRead, (*request).getBucketCORS, nil, nil},
 		{onBucket, http.MethodPut, "cors", needsAdmin, (*request).putBucketCORS, nil, digests},
@@ -79,8 +79,9 @@ func operations() []operation {
 		{onBucket, http.MethodHead, "", needsRead, (*request).headBucket, nil, nil},
 		{onBucket, http.MethodPut, "", needsCreate, (*request).createBucket, nil, digests},
 		{onBucket, http.MethodDelete, "", needsAdmin, (*request).deleteBucket, nil, nil},
-		{onBucket, http.MethodPost, "delete", needsWrite, (*request).deleteObjects, nil, digests},
-		{onBucket, http.MethodPost, "", needsWrite, (*request).postObject, nil, digests},
+		{onBucket, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserveByBody, []string{"delete"}, digests},
+		{onBucket, http.MethodPost, "delete", needsWrite, (*request).deleteObjects, nil, slices.Concat(digests, reservation)},
+		{onBucket, http.MethodPost, "", needsWrite, (*request).postObject, nil, slices.Concat(digests, reservation)},
 		{onService, http.MethodGet, extension.ExportParam, needsRead, (*request).getExport, nil, nil},
 		{onService, http.MethodGet, "", needsKey, (*request).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 	}...)
@@ -88,6 +89,9 @@ func operations() []operation {
 
 // operation picks the request's operation, and makes sure that the request asks for nothing that it lacks.
 func (q *request) operation() (*operation, error) {
+	if q.reservesRepeatable() {
+		return &operation{method: http.MethodPost, need: needsKey, serve: (*request).confirmRepeatable}, nil
+	}
 	on := onService
 	if q.key != "" && q.r.Header[copySourceHeader] != nil {
 		on = onCopy

@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/connlimit"
 )
 
@@ -42,7 +43,7 @@ type request struct {
 	trace      trace
 	seat       admission.Seat
 	turn       turn
-	holdup     *holdup
+	arrival    *arrival.Request  // nil unless the request is a write
 	beforeTail *io.LimitedReader // nil unless a tail follows the body
 	answer     *backlog          // what the client has yet to take of a large document, or nil
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
@@ -129,6 +130,7 @@ func (q *request) serve() (err error) {
 	if err != nil {
 		return err
 	}
+	q.redeemTicket(op)
 	if err := q.authorize(op); err != nil {
 		return err
 	}

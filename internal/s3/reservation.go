@@ -34,6 +34,8 @@ const (
 	plainFormat, plainTokenFields = 1, 52
 	swapFormat                    = 2
 	wholeFormat                   = 3
+	// namedFormat is wholeFormat for a gateway, all of whose attempts have the name that an SDK gave the call.
+	namedFormat = 4
 
 	keyTagBytes = 8
 )
@@ -52,6 +54,8 @@ func carried(tokenFormat byte, fields []byte) []byte {
 // tokenFormat returns the newest format that every server reads.
 func (q *request) tokenFormat(scope string) byte {
 	switch {
+	case q.config.Format >= format.Five && q.r.Header[extension.SignedAsHeader] != nil:
+		return namedFormat
 	case q.config.Format >= format.Five:
 		return wholeFormat
 	case scope == "":
@@ -72,11 +76,14 @@ func (q *request) tokenScope() string {
 }
 
 func (q *request) reserve() error {
+	if q.r.Header[extension.ReservationHeader] != nil {
+		return q.confirmToken()
+	}
 	scope := q.tokenScope()
 	var t token
 	var err error
 	if t.Reservation, err = q.reserveWrite(); err != nil {
-		return err
+		return q.finalIfCondition(err)
 	}
 	if q.source != nil {
 		file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.source.bucket, Key: q.source.key})
@@ -102,6 +109,12 @@ func (q *request) reserve() error {
 	q.set(extension.TailHeader, "true")
 	q.tellTime()
 	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(signed))
+	return q.respond(http.StatusOK)
+}
+
+// confirmToken gives a write that has a reservation the same one back. A gateway asks so for the Go client's writes.
+func (q *request) confirmToken() error {
+	q.set(extension.ReservationHeader, q.header(extension.ReservationHeader))
 	return q.respond(http.StatusOK)
 }
 
@@ -148,9 +161,9 @@ func (q *request) splitProofs(proofs []byte) (macs []byte, retired bool) {
 }
 
 // vouched reports whether one of the MACs is that of the fields under a key that this server has.
-func (q *request) vouched(fields, macs []byte) bool {
+func (q *request) vouched(fields, macs []byte, scope string) bool {
 	for _, key := range q.reservationKeys {
-		want := q.tokenMAC(key, fields, q.tokenScope())
+		want := q.tokenMAC(key, fields, scope)
 		for mac := range slices.Chunk(macs, sha256.Size) {
 			if hmac.Equal(mac, want) {
 				return len(macs) == sha256.Size || len(macs) == 2*sha256.Size
@@ -177,12 +190,18 @@ func (q *request) token() (*token, error) {
 	if err == nil && retired {
 		return nil, coord.ErrReservationExpired // the cluster's secret has been rotated
 	}
-	if err != nil || len(raw) < n || raw[0] > wholeFormat || !q.vouched(raw[:n], macs) {
+	if err != nil || len(raw) < n || raw[0] > namedFormat || !q.vouched(raw[:n], macs, q.tokenScope()) {
 		return nil, invalidArgument("The reservation is not one that this cluster gave out for this write.")
 	}
 	copy(given, raw[1:n])
 	_, err = binary.Decode(fields, binary.BigEndian, t)
 	return t, err
+}
+
+// attemptsMayDiffer reports whether the request may share its reservation with others that an SDK has named otherwise.
+func (q *request) attemptsMayDiffer() bool {
+	raw, _ := base64.RawURLEncoding.DecodeString(q.header(extension.ReservationHeader)) // token refuses a bad one
+	return len(raw) > 0 && raw[0] != namedFormat && q.r.Header[extension.OnceHeader] == nil
 }
 
 // reservation returns the request's reservation, or nil if it has none.

@@ -18,12 +18,16 @@ func (q *request) setStamp() {
 func (q *request) getRoutes() error {
 	if q.found == nil {
 		// This server's config may be behind. Asking for the bucket brings it up to date.
-		if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
+		caller := q.caller
+		if q.access.ReadsRoutes {
+			caller.Key = nil // it may know of every bucket
+		}
+		if err := q.Backend.HeadBucket(caller, q.bucket); err != nil {
 			return err
 		}
 	}
 	cfg := q.Backend.Config()
-	b, err := q.bucketIn(cfg)
+	b, err := q.bucketIn(cfg, needsRoutes)
 	if err != nil {
 		return err
 	}

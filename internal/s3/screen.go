@@ -78,7 +78,7 @@ func refuseFeature(op *operation, name, value string) error {
 	switch {
 	case name == extension.VersionHeader, name == extension.StampHeader: // s3cmd modify sends back what HEAD gave it
 		return nil
-	case name == extension.SignedAsHeader && op.selector == extension.ReserveParam:
+	case op.selector == extension.ReserveParam && (name == extension.SignedAsHeader || name == extension.ReservationHeader):
 		return nil
 	case name == extension.TimeHeader && op.writes(), name == extension.OnceHeader && op.honours(extension.ReservationHeader):
 		return nil

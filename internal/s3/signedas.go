@@ -1,12 +1,16 @@
 package s3
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
 // verify checks the request's signature. A gateway cannot sign, so it asks for a reservation under the signature of the
@@ -15,10 +19,10 @@ func (q *request) verify(keyring *sigv4.Keyring) error {
 	if q.r.Header[extension.SignedAsHeader] == nil {
 		return q.verifyAsItIs(keyring)
 	}
-	signed, err := url.ParseQuery(q.header(extension.SignedAsHeader))
-	reserves := q.r.Method == http.MethodPost && q.key != "" && q.query.Has(extension.ReserveParam)
+	signed := q.signedAs()
+	reserves := q.r.Method == http.MethodPost && q.form == nil && q.query.Has(extension.ReserveParam)
 	writes := slices.Contains([]string{http.MethodPut, http.MethodPost, http.MethodDelete}, signed.Get("method"))
-	if err != nil || !reserves || !writes {
+	if !reserves || !writes {
 		return invalidArgument(extension.SignedAsHeader + " is for a reservation, and must describe a write.")
 	}
 	asked, write := q.r, q.r.Clone(q.r.Context())
@@ -27,7 +31,48 @@ func (q *request) verify(keyring *sigv4.Keyring) error {
 	isReserve := func(p sigv4.Param) bool { return p.Name == extension.ReserveParam }
 
 	q.r, q.query = write, slices.DeleteFunc(slices.Clone(q.query), isReserve)
-	err = q.verifyAsItIs(keyring)
+	err := q.verifyAsItIs(keyring)
 	q.r, q.query = asked, append(q.query, sigv4.Param{Name: extension.ReserveParam})
 	return err
+}
+
+// signedAs leaves out what is malformed, so that the signature does not match.
+func (q *request) signedAs() url.Values {
+	signed, _ := url.ParseQuery(q.header(extension.SignedAsHeader))
+	return signed
+}
+
+// clientsMethod returns the method of the request that the client has sent, which a gateway's reservation lacks.
+func (q *request) clientsMethod() string {
+	if method := q.signedAs().Get("method"); method != "" {
+		return method
+	}
+	return q.r.Method
+}
+
+// finalIfCondition marks a gateway's reservation whose condition has failed, so that it serves as the write's answer.
+// It cannot for an SDK's retry: the first try may have landed, which only the write's own body can show.
+func (q *request) finalIfCondition(err error) error {
+	failed := errors.Is(err, object.ErrPrecondition) || errors.Is(err, object.ErrNoSuchKey)
+	call := q.call("")
+	if failed && q.r.Header[extension.SignedAsHeader] != nil && (call.Name == "" || call.First) {
+		return fmt.Errorf("%w: %w", coord.ErrNoAttempt, err)
+	}
+	return err
+}
+
+// reservesRepeatable reports whether a gateway asks to reserve a write that may be sent twice as it is. An upload that
+// has been aborted never comes back, and the controller orders the calls on a bucket by their dates.
+func (q *request) reservesRepeatable() bool {
+	if q.r.Header[extension.SignedAsHeader] == nil {
+		return false
+	}
+	method := q.clientsMethod()
+	return q.key == "" && method != http.MethodPost || method == http.MethodDelete && q.query.Has(uploadIDParam)
+}
+
+func (q *request) confirmRepeatable() error {
+	q.tellTime()
+	q.set(extension.RepeatableHeader, "true")
+	return q.respond(http.StatusOK)
 }

@@ -45,7 +45,7 @@ func TestAGatewaysAttemptsTakeEffectOnce(t *testing.T) {
 		defer func() { _ = c.put("k", strings.NewReader("second")) }()
 		loseTheAnswer(id, w, r, front)
 	})
-	c.must(c.putThroughGateway(gateway.MaxHeld, "first"))
+	c.must(c.putThroughGateway(gateway.MaxKept, "first"))
 	c.holds("k", "second")
 }
 
@@ -65,7 +65,7 @@ func TestAGatewayWritesToAServerThatCannotReserveByTheHead(t *testing.T) {
 		r.Header.Del(extension.SignedAsHeader)
 		front.ServeHTTP(w, r)
 	})
-	c.must(c.putThroughGateway(gateway.MaxHeld, "new"))
+	c.must(c.putThroughGateway(gateway.MaxKept, "new"))
 	if sent := c.arrived(http.MethodPut); len(sent) != 1 || sent[0].token != "" {
 		t.Errorf("the servers got %+v", sent)
 	}
@@ -75,7 +75,7 @@ func TestAGatewayWritesToAServerThatCannotReserveByTheHead(t *testing.T) {
 func TestAGatewaysReservationWritesNothing(t *testing.T) {
 	c := startWithoutHedges(t)
 	c.injectFirst(len(c.servers), http.MethodPut, answer(http.StatusServiceUnavailable))
-	err := c.putThroughGateway(gateway.MaxHeld, "")
+	err := c.putThroughGateway(gateway.MaxKept, "")
 	if !strings.Contains(fmt.Sprint(err), "StatusCode: 503") || c.arrived(http.MethodPut)[0].token == "" {
 		t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
 	}
@@ -84,7 +84,7 @@ func TestAGatewaysReservationWritesNothing(t *testing.T) {
 
 func TestAGatewayLendsNobodyItsKey(t *testing.T) {
 	c := start(t)
-	_, url := c.stock(gateway.MaxHeld)
+	_, url := c.stock(gateway.MaxKept)
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
 		r, err := http.NewRequestWithContext(t.Context(), method, url+"/"+bucket+"/k", nil)
 		c.must(err)
@@ -122,7 +122,7 @@ func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
 				_, _ = w.Write(whole.Body.Next(whole.Body.Len() / 2))
 				panic(http.ErrAbortHandler)
 			})
-			sdk, _ := c.stock(gateway.MaxHeld)
+			sdk, _ := c.stock(gateway.MaxKept)
 			in := &s3.GetObjectInput{Bucket: new(bucket), Key: new("k"), Range: test.signedRange}
 			out, err := sdk.GetObject(t.Context(), in)
 			c.must(err)
@@ -138,7 +138,7 @@ func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
 // A gateway that wakes from a pause may handle a request before net/http has noticed that its client is gone.
 func TestAGatewayDropsAWriteWhoseClientHasHungUp(t *testing.T) {
 	c := startWithoutHedges(t)
-	g := gateway.New(gateway.Options{Client: c.client, Memory: gateway.MaxHeld, Log: slog.New(slog.DiscardHandler)})
+	g := gateway.New(gateway.Options{Client: c.client, Memory: gateway.MaxKept, Log: slog.New(slog.DiscardHandler)})
 	call, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	handled := make(chan error)

@@ -3,6 +3,7 @@ package extension
 
 import (
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,6 +23,9 @@ const (
 	// SignedAsHeader comes with a request for a reservation that bears the signature of the write itself. It has, in
 	// the form of a query, what the write has and that request lacks: method, content-length and transfer-encoding.
 	SignedAsHeader = "X-Baton-Signed-As"
+	// RepeatableHeader comes instead of a token, for a write that needs none: an Abort, or a call on a bucket itself.
+	// Its attempts share one TimeHeader.
+	RepeatableHeader = "X-Baton-Repeatable"
 	// OnceHeader comes with a reservation that only one server will ever get. It then outlasts handovers.
 	OnceHeader = "X-Baton-Once"
 	// CallHeader has the same random text in all of one write's requests with ReserveParam. They are then not each other's rivals.
@@ -35,6 +39,13 @@ const (
 	// TimeHeader has the cluster's time in Unix nanoseconds, in the responses to ReserveParam and ReadyPath. A write that has
 	// no reservation sends it back, and so undoes nothing that began later. A cluster that gives none knows no OnceHeader either.
 	TimeHeader = "X-Baton-Time"
+	// TicketHeader is TicketWanted in a gateway's GET, and has a ticket in the response. With that, If-Match and a Range
+	// within the response, a key that reads routes may fetch those bytes again. Older servers ignore this name.
+	TicketHeader = "Baton-Ticket"
+	// TicketWanted asks for a ticket.
+	TicketWanted = "wanted"
+	// LeadBytes is how much of a body may be read before its caller is known. A form's fields end within it.
+	LeadBytes = 32 << 10
 	// StoppingHeader comes with the 503 at ReadyPath of a server that will still finish its requests.
 	StoppingHeader = "X-Baton-Stopping"
 	// SourceSizeHeader comes with a copy's reservation, and has the size of the file that it reads.
@@ -56,11 +67,29 @@ const (
 	// ExportParam makes a GET of the service return the teams' buckets, rules and keys, for a backup.
 	ExportParam = "baton-export"
 	// ReserveParam makes a POST to a key reserve one write. It has that write's conditions, source and multipart parameters.
+	// A POST to a bucket reserves the form that its body begins, or with DeleteParam the DeleteObjects that it holds.
 	ReserveParam = "baton-reserve"
+	// DeleteParam is S3's own, for DeleteObjects.
+	DeleteParam = "delete"
 
 	// ReadyPath answers 200, without authentication, on a server that is serving. No bucket can be named "-".
 	ReadyPath = "/-/ready"
 )
+
+// InTime reports whether the client of a call that has waited for so long can be relied on not to have left unseen.
+// It is the servers' own bound.
+func InTime(waited time.Duration) bool { return waited < time.Second }
+
+// AnnouncedBytes returns the least length that a request's body can have, or -1. Over TLS the SDKs send it in chunks,
+// and give the length of its content in a header of their own.
+func AnnouncedBytes(r *http.Request) int64 {
+	if r.ContentLength < 0 {
+		if n, err := strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64); err == nil && n >= 0 {
+			return n
+		}
+	}
+	return r.ContentLength
+}
 
 // ConflictCode comes with the 409 of a conditional write that lost to a rival. It had no effect, and may be sent again.
 const ConflictCode = "ConditionalRequestConflict"

@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -41,9 +42,13 @@ func (d *Draft) draftKey(order *api.CreateKey) (config.Key, error) {
 	k := config.Key{
 		ID:   config.KeyID{Born: d.Config.Version + 1, Token: order.Token},
 		Name: order.Name, Created: d.Now, Admin: order.Admin, ReadsAll: order.ReadAll, Secret: order.Secret,
+		ReadsRoutes: order.Gateway,
 	}
 	if err := order.Check(); err != nil {
 		return k, err
+	}
+	if order.Gateway && d.Config.Format < format.Five {
+		return k, errors.New("a gateway's key needs format 5: finish the upgrade first")
 	}
 	rights := map[record.BucketID]config.Right{}
 	for right, names := range [][]string{config.Read: order.Read, config.Write: order.Write} {

@@ -48,7 +48,7 @@ func inFormsWords(problem string) string {
 	return strings.NewReplacer(
 		"say what to move, with --routes N, --bucket B or --from SERVER", "say what to move",
 		": see drain --undo", "", "--routes", "“How many”", "--bucket", "“Bucket”", "--from", "“Server”", "--to", "“To server”",
-		"--replace", "“Owners to replace”",
+		"--replace", "“Owners to replace”", "--gateway", "gateway",
 		"--read-all", "read_all", "--read BUCKET", "read", "--write BUCKET", "write", "--read", "read", "--write", "write", "--admin", "admin",
 	).Replace(problem)
 }

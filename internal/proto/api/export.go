@@ -154,7 +154,10 @@ type ImportKey Key
 
 // Order returns the order that would create a key with the same rights.
 func (k *ImportKey) Order() *CreateKey {
-	return &CreateKey{Name: k.Name, Admin: k.Admin, ReadAll: k.ReadAll, Read: k.Read, Write: k.Write, Secret: k.Secret}
+	return &CreateKey{
+		Name: k.Name, Secret: k.Secret,
+		Admin: k.Admin, ReadAll: k.ReadAll, Gateway: k.Gateway, Read: k.Read, Write: k.Write,
+	}
 }
 
 // Arguments implements Logged.

@@ -29,6 +29,8 @@ type CreateKey struct {
 	Write []string `json:"write,omitempty"`
 	// ReadAll covers the buckets that are created later too.
 	ReadAll bool `json:"read_all,omitempty"`
+	// Gateway lets it fetch the routes of every bucket.
+	Gateway bool `json:"gateway,omitempty"`
 	// Secret is the digest of the cluster's secret from which the key's is to derive.
 	Secret uint64 `json:"secret_digest,string,omitempty"`
 }
@@ -41,7 +43,9 @@ func (k *CreateKey) Check() error {
 		return fmt.Errorf("a key's name is 1 to %d bytes of printable text", config.MaxKeyName)
 	case k.Admin && (grants > 0 || k.ReadAll):
 		return errors.New("--admin covers every bucket, and cannot be combined with --read, --read-all or --write")
-	case !k.Admin && !k.ReadAll && grants == 0:
+	case k.Gateway && (grants > 0 || k.ReadAll || k.Admin):
+		return errors.New("--gateway makes a key with no right to any file, and cannot be combined with another right")
+	case !k.Admin && !k.ReadAll && !k.Gateway && grants == 0:
 		return errors.New("say what the key may do, with --read BUCKET, --write BUCKET, --read-all or --admin")
 	case grants > config.MaxGrants:
 		return fmt.Errorf("a key can name at most %d buckets", config.MaxGrants)
@@ -51,7 +55,7 @@ func (k *CreateKey) Check() error {
 
 // Arguments implements Logged.
 func (k *CreateKey) Arguments() (string, bool) {
-	return k.Name + flagText("admin", k.Admin) + flagText("read-all", k.ReadAll) +
+	return k.Name + flagText("admin", k.Admin) + flagText("read-all", k.ReadAll) + flagText("gateway", k.Gateway) +
 		flagText("read", strings.Join(k.Read, ",")) + flagText("write", strings.Join(k.Write, ",")), true
 }
 
@@ -64,6 +68,7 @@ type Key struct {
 	Read      []string  `json:"read"`
 	Write     []string  `json:"write"`
 	ReadAll   bool      `json:"read_all"`
+	Gateway   bool      `json:"gateway,omitempty"`
 	Secret    uint64    `json:"secret_digest,string,omitempty"` // as in a config.Key
 }
 
@@ -71,7 +76,7 @@ type Key struct {
 func KeyOf(c *config.Config, k *config.Key) Key {
 	key := Key{
 		AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Secret: k.Secret,
-		Admin: k.Admin, ReadAll: k.ReadsAll, Read: []string{}, Write: []string{},
+		Admin: k.Admin, ReadAll: k.ReadsAll, Gateway: k.ReadsRoutes, Read: []string{}, Write: []string{},
 	}
 	for _, g := range k.Grants {
 		if b := c.Bucket(g.Bucket); b != nil && g.Right == config.Write {

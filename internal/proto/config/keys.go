@@ -80,6 +80,9 @@ type Key struct {
 	// Role is set for a credential, which S3 does not take. Proof is then the SHA-256 of its token.
 	Role  Role
 	Proof []byte
+
+	// ReadsRoutes lets a gateway fetch the routes of every bucket. It is false until the cluster has format 5.
+	ReadsRoutes bool
 }
 
 // Role is what a credential may do with the cluster. Each includes those before it.

@@ -1,4 +1,4 @@
-package s3
+package arrival
 
 import (
 	"io"
@@ -12,17 +12,21 @@ import (
 // TLS reads ahead, which lets the rest of a body in before any handler can ask the kernel.
 func TestARequestThatLayInItsSocketDatesFromThenThoughMoreHasCome(t *testing.T) {
 	const pause = 300 * time.Millisecond
-	must := (&fixture{TB: t}).must
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	defer l.Close()
 	client, err := net.Dial("tcp", l.Addr().String())
 	must(err)
 	defer client.Close()
-	conn, err := Corkable(l).Accept()
+	conn, err := Listener(l).Accept()
 	must(err)
 	defer conn.Close()
-	q := &request{conn: conn}
 	pass := func(from, to net.Conn, unread time.Duration) {
 		_, err := from.Write([]byte{1})
 		must(err)
@@ -34,11 +38,11 @@ func TestARequestThatLayInItsSocketDatesFromThenThoughMoreHasCome(t *testing.T) 
 	pass(client, conn, pause)
 	conn.(*cork.Conn).Conn.(*datedConn).read = time.Now().Add(time.Hour) // however slow this test is, no lull comes between
 	pass(client, conn, 0)
-	if got := q.layUnread(); got < pause-3*kernelTick {
+	if got := layUnread(conn); got < pause-3*kernelTick {
 		t.Errorf("it counts as %v old, and so replaces what was saved in the pause", got)
 	}
 	pass(conn, client, 0)
-	if got := q.layUnread(); got != 0 {
+	if got := layUnread(conn); got != 0 {
 		t.Errorf("the connection's next request counts as %v old", got)
 	}
 }

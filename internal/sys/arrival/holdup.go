@@ -1,4 +1,4 @@
-package s3
+package arrival
 
 import (
 	"io"
@@ -15,12 +15,12 @@ const (
 	dryRead, dryReads = 2 * lull, time.Second
 	// smallBody fits into any socket, so the kernel knows when it came.
 	smallBody = 16 << 10
-	// bufferedMiB is more than the sockets of a client, a proxy and this server hold between them.
+	// bufferedMiB is more than the sockets of a client, a proxy and this process hold between them.
 	// Linux lets each that receives grow to 32 MiB, and each that sends to 4.
 	bufferedMiB = 128
 )
 
-// holdup knows since when this server has kept a body waiting. The client may have sent all of it then, into its own
+// holdup knows since when this process has kept a body waiting. The client may have sent all of it then, into its own
 // socket or a proxy's, and given up. So the time at which the last byte comes in says nothing. A nil holdup knows of none.
 type holdup struct {
 	mu    sync.Mutex

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/sys/arrival"
+	"baton.example/baton/internal/sys/cork"
+)
+
+const (
+	// writeStep is how much of an answer a client must take within each idleWait.
+	writeStep = 512 << 10
+	// streamBytes is the buffer of a download that is streamed, if the budget has room for it.
+	streamBytes = 256 << 10
+)
+
+// Write writes the answer's body. It fails if the client stops taking it.
+func (x *exchange) Write(p []byte) (written int, err error) {
+	if corked, ok := arrival.Socket(x.conn).(*cork.Conn); ok {
+		corked.Cork()
+		defer func() { err = errors.Join(err, corked.Uncork()) }()
+	}
+	for step := range slices.Chunk(p, writeStep) {
+		x.allowWrite()
+		n, err := x.w.Write(step)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// allowWrite is short with a stranger, whose answers are small. It could otherwise hold its connection by not reading.
+func (x *exchange) allowWrite() {
+	wait := strangersWait
+	if x.known {
+		wait = idleWait
+	}
+	_ = x.conn.SetWriteDeadline(time.Now().Add(wait))
+}
+
+func (x *exchange) respond(status int) {
+	if x.bodyUnread() {
+		_ = http.NewResponseController(x.w).EnableFullDuplex() // HTTP/1 always can
+		x.w.Header().Set("Connection", "close")
+	}
+	x.answers.WithLabelValues(strconv.Itoa(status)).Inc()
+	x.allowWrite()
+	x.w.WriteHeader(status)
+}
+
+// relay passes a server's response on.
+func (x *exchange) relay(response *http.Response) {
+	if x.begun {
+		x.endEarlyAnswer(response)
+		return
+	}
+	// A server shows a bucket's stamp only to a caller who may use the bucket.
+	x.known = x.known || response.Header[extension.StampHeader] != nil || response.ContentLength > extension.LeadBytes
+	copyHeader(x.w.Header(), response.Header)
+	x.respond(response.StatusCode)
+	if err := x.copyBody(response); err != nil {
+		x.hangUp()
+	}
+}
+
+func (x *exchange) copyBody(response *http.Response) error {
+	if held, ok := response.Body.(io.WriterTo); ok {
+		_, err := held.WriteTo(x)
+		return err
+	}
+	size := extension.LeadBytes
+	if response.ContentLength > extension.LeadBytes && x.r.Method != http.MethodHead && x.share.take(streamBytes) {
+		size = streamBytes
+	}
+	through := x.buffers.Get(size)
+	defer through.Release()
+	_, err := io.CopyBuffer(x, response.Body, through.Bytes())
+	return err
+}
+
+// KeepWaiting does as a server does for a long copy: it sends status 200 and the XML declaration, and then spaces.
+func (x *exchange) KeepWaiting(header http.Header) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.answered {
+		return
+	}
+	beat := " "
+	if !x.begun {
+		x.begun, beat = true, xml.Header
+		copyHeader(x.w.Header(), header)
+		x.respond(http.StatusOK)
+	}
+	_, _ = io.WriteString(x, beat) // a failure cancels the request
+	_ = http.NewResponseController(x.w).Flush()
+}
+
+func (x *exchange) stopWaiting() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.answered = true
+}
+
+// endEarlyAnswer hangs up on a copy that has failed, since some clients take any whole answer of status 200 for success.
+func (x *exchange) endEarlyAnswer(response *http.Response) {
+	document, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		x.hangUp()
+		return
+	}
+	_, _ = x.Write(bytes.TrimPrefix(document, []byte(xml.Header))) // if the client has gone, there is nobody to tell
+}
+
+// hangUp breaks the connection, which is the only way left to say that an answer has failed once its status is sent.
+func (x *exchange) hangUp() {
+	_ = http.NewResponseController(x.w).Flush()
+	_ = arrival.Socket(x.conn).Close()
+}
+
+// fail answers as a server would: 500 says that something may have changed, and any other status that nothing has.
+func (x *exchange) fail(err error) {
+	malformed, isMalformed := errors.AsType[*sigv4.Error](err)
+	if x.r.Context().Err() == nil && !isMalformed && !x.bodyBroke() {
+		x.options.Log.Warn("no server answered", "method", x.r.Method, "error", err)
+	}
+	switch {
+	case x.begun:
+		x.hangUp()
+	case errors.Is(err, client.ErrIndeterminate):
+		x.refuse(http.StatusInternalServerError, "InternalError", "The write may or may not have taken effect.")
+	case isMalformed:
+		x.refuse(http.StatusBadRequest, malformed.Code, malformed.Message)
+	case x.bodyBroke():
+		x.refuse(http.StatusBadRequest, "IncompleteBody", "The request's body broke off. Nothing has changed.")
+	default:
+		x.refuse(http.StatusServiceUnavailable, "ServiceUnavailable", "No server could serve this. Nothing has changed.")
+	}
+}
+
+func (x *exchange) refuse(status int, code, message string) {
+	document, _ := xml.Marshal(struct { // a struct of strings always marshals
+		XMLName       xml.Name `xml:"Error"`
+		Code, Message string
+	}{Code: code, Message: message})
+	x.w.Header().Set("Content-Type", "application/xml")
+	x.w.Header().Set("Content-Length", strconv.Itoa(len(document)))
+	x.respond(status)
+	_, _ = x.Write(document) // if the client has gone, there is nobody to tell
+}

@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/sys/arrival"
+	"baton.example/baton/internal/sys/connlimit"
+)
+
+// exchange is one client's request and its answer. It implements client.Sender.
+//
+// Setting a deadline fails only on a closed connection, which the next read or write reports.
+type exchange struct {
+	*Gateway
+	w    http.ResponseWriter
+	r    *http.Request
+	conn net.Conn
+
+	bucket, key string
+	share       share
+	arrival     *arrival.Request // nil unless the request is a write
+	body        *body            // nil if it has none
+	// known says that a server has accepted the signature. Until then the client gets no share of the budget.
+	known bool
+
+	mu sync.Mutex // guards these two, and w while an attempt may run
+	// begun says that an early 200 has been sent, and answered that no more of it may be.
+	begun, answered bool
+}
+
+func (x *exchange) Target() (bucket, key string) { return x.bucket, x.key }
+func (x *exchange) Waited() time.Duration        { return x.arrival.Waited() }
+func (x *exchange) HungUp() bool                 { return arrival.HungUp(x.conn) }
+func (x *exchange) Lead() ([]byte, error)        { return x.body.lead(extension.LeadBytes) }
+func (x *exchange) Hold(bytes int64) bool        { return x.share.take(bytes) }
+
+func (x *exchange) KeepBody() func() (io.ReadCloser, error) {
+	x.known = true
+	connlimit.Keep(x.r)
+	if x.body == nil || !x.body.keep(extension.AnnouncedBytes(x.r)) {
+		return nil
+	}
+	return x.body.open
+}
+
+// Read reads the request's body. It fails if the client sends nothing for idleWait.
+func (x *exchange) Read(p []byte) (int, error) {
+	_ = x.conn.SetDeadline(time.Now().Add(idleWait)) // the first read may have to send 100 Continue
+	return x.arrival.ReadBody(x.r.Body, p)
+}
+
+func (x *exchange) forward() {
+	x.share = share{budget: x.memory, bucket: x.bucket}
+	defer x.share.release()
+	if x.r.Method != http.MethodGet && x.r.Method != http.MethodHead {
+		x.arrival = arrival.Watch(x.conn, time.Now(), x.r.ContentLength)
+		defer x.arrival.Stop()
+	}
+	out := outgoing(x.r)
+	if x.r.ContentLength == 0 {
+		connlimit.Keep(x.r) // it waits for a server, and not for its client
+	} else {
+		x.body = &body{from: x, pool: x.buffers, share: &x.share, length: x.r.ContentLength}
+		out.Body, _ = x.body.open() // nothing has been read yet
+		defer x.dropRest()
+	}
+	response, err := x.options.Client.Forward(out, x)
+	x.stopWaiting()
+	if err != nil {
+		x.fail(err)
+		return
+	}
+	defer func() { _ = response.Body.Close() }()
+	x.relay(response)
+}
+
+// bodyUnread reports whether the client may still be sending.
+func (x *exchange) bodyUnread() bool { return x.body != nil && x.body.ending() == nil }
+
+func (x *exchange) bodyBroke() bool {
+	return x.body != nil && !x.bodyUnread() && !errors.Is(x.body.ending(), io.EOF)
+}
+
+// dropRest follows the answer, and reads what is left of the body for a while. Closing a socket with bytes unread
+// resets it, and a client that reads only once it has sent everything would see that instead of its answer.
+func (x *exchange) dropRest() {
+	if !x.bodyUnread() {
+		x.body.close()
+		return
+	}
+	_ = http.NewResponseController(x.w).Flush()
+	wait := strangersWait
+	if x.known {
+		wait = lingerFor
+	}
+	giveUp := time.AfterFunc(wait, func() { _ = arrival.Socket(x.conn).Close() })
+	defer giveUp.Stop()
+	x.body.close()
+	x.share.release()
+	_, _ = io.Copy(io.Discard, x.r.Body)
+}

@@ -1,0 +1,96 @@
+package s3
+
+import (
+	"bytes"
+	"compress/flate"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/server/coord"
+)
+
+// A form and a DeleteObjects name their keys in the body. So the request for their reservation has a body too:
+// the start of the form, or the whole list of keys.
+
+// maxDeletionToken leaves room for the rest of a request's header. A thousand keys take about half of it.
+const maxDeletionToken = maxHeaderBytes * 3 / 4
+
+func (q *request) reserveByBody() error {
+	switch {
+	case q.config.Format < format.Five:
+		return notImplemented("this reservation before format 5") // an older server would ignore a form's token
+	case q.r.Header[extension.ReservationHeader] != nil:
+		return q.confirmToken()
+	case q.form != nil:
+		q.key = q.form.fields.Get("Key")
+		return q.reserve()
+	case !q.query.Has(extension.DeleteParam):
+		return notImplemented("this reservation")
+	case q.r.ContentLength == 0:
+		return q.respond(http.StatusOK) // a gateway asks so whether the body is worth holding
+	}
+	return q.withDeletion(q.reserveDeletion)
+}
+
+// reserveDeletion reserves a ballot for each key of a DeleteObjects, and answers with one token for them all.
+func (q *request) reserveDeletion(order deleteRequest) error {
+	for _, file := range order.Objects {
+		if file.ETag != nil || file.VersionID != "" && file.VersionID != nullVersion {
+			return notImplemented("the reservation of a DeleteObjects with conditions or versions")
+		}
+	}
+	reservations := make([]coord.Reservation, len(order.Objects))
+	var group errgroup.Group
+	group.SetLimit(parallelLooks)
+	for i, file := range order.Objects {
+		if file.Key == "" || checkKey(file.Key) != nil {
+			continue
+		}
+		group.Go(func() (err error) {
+			reservations[i], err = q.Backend.Reserve(q.caller, q.bucket, file.Key)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var packed bytes.Buffer
+	packer, _ := flate.NewWriter(&packed, flate.DefaultCompression) // the level is valid
+	if err := errors.Join(binary.Write(packer, binary.BigEndian, reservations), packer.Close()); err != nil {
+		return err
+	}
+	token := q.seal(forDeletion, deletionScope(order.Objects), packed.Bytes())
+	if len(token) > maxDeletionToken {
+		return notImplemented("so large a reservation")
+	}
+	q.tellTime()
+	q.set(extension.ReservationHeader, token)
+	return q.respond(http.StatusOK)
+}
+
+func deletionScope(files []keyToDelete) string {
+	var scope []byte
+	for _, file := range files {
+		scope = fmt.Appendf(scope, "\xff%q %q %t", file.Key, file.VersionID, file.ETag != nil)
+	}
+	return string(scope)
+}
+
+// deletionsReserved returns the reservation of each key of a DeleteObjects, or nil if the request has no token.
+func (q *request) deletionsReserved(files []keyToDelete) ([]coord.Reservation, error) {
+	if q.r.Header[extension.ReservationHeader] == nil {
+		return nil, nil
+	}
+	packed, ok := q.unseal(forDeletion, deletionScope(files), q.header(extension.ReservationHeader))
+	if !ok {
+		return nil, coord.ErrReservationExpired // as it has if the cluster's secret has been rotated
+	}
+	reservations := make([]coord.Reservation, len(files))
+	return reservations, binary.Read(flate.NewReader(bytes.NewReader(packed)), binary.BigEndian, reservations)
+}
