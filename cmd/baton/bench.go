@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"runtime/debug"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -20,8 +23,11 @@ type benchOptions struct {
 	endpoints []string
 	client    bench.Client
 	timeout   time.Duration
+	coded     bool
 	bench.Session
 }
+
+const awaitCodingUsage = "begin the load once the files written beforehand are coded; needs a short code-after"
 
 func benchCommand() *cobra.Command {
 	o := benchOptions{Session: bench.Session{Workload: bench.DefaultWorkload()}}
@@ -36,6 +42,16 @@ func benchCommand() *cobra.Command {
 			target, err := o.target()
 			if err != nil {
 				return err
+			}
+			if o.coded {
+				c, err := connect(cmd)
+				if err != nil {
+					return fmt.Errorf("--await-coding: %w", err)
+				}
+				defer c.network.Close()
+				o.Age = func(ctx context.Context) error {
+					return storm.AwaitCoding(ctx, c.operator, func(line string) { cmd.PrintErrln(line) })
+				}
 			}
 			return o.Run(cmd.Context(), target, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
@@ -56,6 +72,7 @@ func benchCommand() *cobra.Command {
 	f.DurationVar(&o.Split, "split", 0, "also report the waits before and after this time into the load")
 	f.Var((*byteSize)(&o.WriteLimit), "write-limit", "end the load early once the run has sent this much, the preload included")
 	f.BoolVar(&o.Keep, "keep", false, "leave the files in the store")
+	f.BoolVar(&o.coded, "await-coding", false, awaitCodingUsage)
 	workloadFlags(f, &o.Workload, &o.client)
 	cmd.MarkFlagsMutuallyExclusive("rate", "workers")
 	return cmd
@@ -86,6 +103,8 @@ func workloadFlags(f *pflag.FlagSet, w *bench.Workload, client *bench.Client) {
 	f.Float64Var(&w.Heads, "heads", w.Heads, "the share of HEADs")
 	f.Float64Var(&w.Lists, "lists", w.Lists, "the share of listings")
 	f.Float64Var(&w.NewKeys, "new-keys", w.NewKeys, "the share of PUTs that go to a key of their own")
+	f.IntVar(&w.ColdFiles, "cold-files", 0, "further files that are written beforehand, and never again")
+	f.Float64Var(&w.ColdGets, "cold-gets", 0, "the share of GETs that go evenly to those")
 	f.Float64Var(&w.HotGets, "hot-gets", 0, "the share of GETs that go to one key")
 	f.Float64Var(&w.HotPuts, "hot-puts", 0, "the share of PUTs that go to that key")
 	f.IntVar(&w.Tricklers, "tricklers", w.Tricklers, "extra clients that send slow uploads")

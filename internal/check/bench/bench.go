@@ -75,11 +75,17 @@ func (b *Bench) key(id keyID) history.Key {
 // Progress is told that done of total steps are done. Several goroutines may call it at once. It may be nil.
 type Progress func(step string, done, total int)
 
-// Prepare creates the buckets that are missing, and writes the preloaded keys.
+// Prepare creates the buckets that are missing, and writes the cold files and the preloaded keys.
 func (b *Bench) Prepare(ctx context.Context, progress Progress) error {
 	w := &b.workload
 	err := b.each(ctx, "creating buckets", w.Buckets, progress, func(c *caller, i int) error {
 		return c.createBucket(b.bucketNames[i])
+	})
+	if err != nil {
+		return err
+	}
+	err = b.each(ctx, "writing cold files", w.ColdFiles, progress, func(c *caller, i int) error {
+		return c.put(w.coldKey(i), putOptions{})
 	})
 	if err != nil {
 		return err

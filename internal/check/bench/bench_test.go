@@ -19,6 +19,7 @@ func smallWorkload() Workload {
 	w := DefaultWorkload()
 	w.Buckets, w.Keys, w.Preload, w.Tail = 3, 60, 40, 1.5
 	w.Deletes, w.Heads, w.Lists, w.HotGets, w.HotPuts = 0.1, 0.1, 0.02, 0.05, 0.1
+	w.ColdGets, w.ColdFiles = 0.1, 20
 	w.Tricklers, w.TrickleSize, w.TrickleFor, w.Swappers = 2, 100_000, 100*time.Millisecond, 6
 	return w
 }
@@ -43,6 +44,17 @@ func runUntil(t *testing.T, b *Bench, pace Pace, calls int64, swaps uint64) *Res
 		time.Sleep(10 * time.Millisecond)
 	}
 	return load.Stop()
+}
+
+func TestColdGetsFindFilesThatNoOtherCallTouches(t *testing.T) {
+	t.Parallel()
+	_, target := startFake(t, sound)
+	w := DefaultWorkload()
+	w.Buckets, w.Preload, w.Deletes, w.Heads, w.ColdGets, w.ColdFiles = 3, 0, 0.3, 0, 1, 20
+	result := runUntil(t, prepare(t, target, w), Pace{Workers: 4}, 1000, 0)
+	if result.ByKind["cold get"].Count < 300 || result.ByKind["get"].Count > 0 || result.Misses > 0 {
+		t.Fatal(result)
+	}
 }
 
 func TestEveryFlawIsCaught(t *testing.T) {

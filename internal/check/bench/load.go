@@ -257,6 +257,9 @@ func (w *worker) mixed(due time.Duration) {
 		c = classList
 		from := w.key(w.pickKey())
 		_, err = w.list(from.Bucket, w.prefix+string(sharedKeys), from.Name, listLimit)
+	case mix.ColdGets > 0 && w.rng.Float64() < mix.ColdGets:
+		c = classColdGet
+		_, err = w.read(history.Get, mix.coldKey(w.rng.IntN(mix.ColdFiles)))
 	case mix.HotGets > 0 && w.rng.Float64() < mix.HotGets:
 		c = classHotGet
 		_, err = w.read(history.Get, hotKey)

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-const samplesFormat = 1
+const samplesFormat = 2
 
 // savedSamples is every call of one Load, by the second of Unix time in which it was due. Waits are whole
 // microseconds, as in the figures, so percentiles over several loads are exact.

@@ -20,6 +20,8 @@ type Session struct {
 	StartAt    time.Time // the load does not begin before this
 	WriteLimit int64     // if above 0, the load ends once this many bytes have been sent
 	Keep       bool      // leaves the files in the store
+	// Age, if set, is called once the store is filled. The load begins when it has returned.
+	Age func(context.Context) error
 
 	// Boundary and Split, unless 0, are times into the load. The waits around the first, and on each side of the second, are reported too.
 	Boundary, Split time.Duration
@@ -53,6 +55,11 @@ func (s *Session) Run(ctx context.Context, target Target, stdout, stderr io.Writ
 	progress := StepPrinter(stderr)
 	if err := b.Prepare(ctx, progress); err != nil {
 		return err
+	}
+	if s.Age != nil {
+		if err := s.Age(ctx); err != nil {
+			return err
+		}
 	}
 
 	Sleep(ctx, time.Until(s.StartAt))

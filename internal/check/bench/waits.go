@@ -13,6 +13,7 @@ type class uint8
 const (
 	classGet class = iota
 	classPut
+	classColdGet
 	classHotGet
 	classHotPut
 	classDelete
@@ -25,7 +26,9 @@ const (
 )
 
 func (c class) String() string {
-	return [classes]string{"get", "put", "hot get", "hot put", "delete", "head", "list", "trickled", "swap", "shed"}[c]
+	return [classes]string{
+		"get", "put", "cold get", "hot get", "hot put", "delete", "head", "list", "trickled", "swap", "shed",
+	}[c]
 }
 
 // sample is one call. Its wait runs from when it was due until its last attempt ended.

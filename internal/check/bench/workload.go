@@ -32,6 +32,10 @@ type Workload struct {
 	// HotGets and HotPuts are the shares of GETs and of PUTs that go to one key, the first of the first bucket.
 	HotGets, HotPuts float64
 
+	// ColdGets is the share of GETs that go evenly to ColdFiles files, which are written beforehand and never again.
+	ColdGets  float64
+	ColdFiles int
+
 	// Tricklers clients each send one upload of TrickleSize bytes after another, taking TrickleFor over each.
 	Tricklers   int
 	TrickleSize int64
@@ -73,6 +77,10 @@ func (w Workload) Validate() error {
 		return errors.New("the shares of puts, deletes, heads and lists must not be negative or add up to more than 1")
 	case !within(w.NewKeys, 1) || !within(w.HotGets, 1) || !within(w.HotPuts, 1):
 		return errors.New("the shares of new keys and of the hot key must each be from 0 to 1")
+	case !within(w.ColdGets, 1) || !within(float64(w.ColdFiles), maxChoices):
+		return errors.New("the share of cold GETs must be from 0 to 1, and the cold files from 0 to 10,000,000")
+	case w.ColdGets > 0 && w.ColdFiles == 0:
+		return errors.New("cold GETs need some cold files")
 	case min(w.Tricklers, w.Swappers) < 0 || max(w.Tricklers, w.Swappers) > maxInFlight || w.TrickleFor <= 0:
 		return errors.New("tricklers and swappers must each be from 0 to 4096, and a trickle must take some time")
 	}
@@ -103,6 +111,7 @@ const (
 	sharedKeys family = 'k' // the Workload's Keys
 	newKeys    family = 'n'
 	swapKeys   family = 's'
+	coldKeys   family = 'c'
 )
 
 // keyID names a key without a pointer.
@@ -110,6 +119,11 @@ type keyID struct {
 	bucket int32
 	family family
 	index  uint64
+}
+
+// coldKey deals the cold files evenly into the buckets.
+func (w Workload) coldKey(i int) keyID {
+	return keyID{int32(i % w.Buckets), coldKeys, uint64(i / w.Buckets)}
 }
 
 func (k keyID) name(prefix string) string {

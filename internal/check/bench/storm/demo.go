@@ -10,17 +10,21 @@ import (
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/sys/abandon"
+	"baton.example/baton/internal/sys/inject"
 )
 
 // Demo is a storm on a cluster of its own, in a temporary directory under Cluster.Dir.
 type Demo struct {
 	Storm   Options
 	Cluster local.Options
+	// Cores, if set, holds the cluster's processes to some cores. It is a list as taskset takes it, such as 0-7.
+	Cores   string
 	LivedIn bool
 	JSON    bool
 }
 
-// Run prints its progress to stderr, and the figures and the verdict to stdout. The servers run this same program.
+// Run prints its progress to stderr, and the figures and the verdict to stdout.
+// The servers run this same program, unless Cluster.Binary names another.
 func (d *Demo) Run(ctx context.Context, stdout, stderr io.Writer) (err error) {
 	if err := d.Storm.Validate(); err != nil {
 		return err
@@ -28,8 +32,16 @@ func (d *Demo) Run(ctx context.Context, stdout, stderr io.Writer) (err error) {
 	if d.Cluster.Servers < 3+d.Storm.Replace {
 		return fmt.Errorf("replacing %d owners takes at least %d servers", d.Storm.Replace, 3+d.Storm.Replace)
 	}
-	if d.Cluster.Binary, err = os.Executable(); err != nil {
-		return err
+	if d.Cluster.Binary == "" {
+		if faultKinds()[d.Storm.Fault].injected && !inject.Enabled {
+			return fmt.Errorf("the fault %s needs a program built with `go build -tags inject`", d.Storm.Fault)
+		}
+		if d.Cluster.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if d.Cores != "" {
+		d.Cluster.Adjust = func(p *local.Process) { p.Command = append([]string{"taskset", "-c", d.Cores}, p.Command...) }
 	}
 	port, release, err := local.FreePorts(local.PortsFor(d.Cluster.Servers))
 	if err != nil {

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/proto/api"
-	"baton.example/baton/internal/sys/inject"
 )
 
 // runEvents makes the storm's events happen, and returns once the measured span is over and every window is complete.
@@ -88,10 +86,6 @@ func (s *storm) orderAgain(ctx context.Context) error {
 	return err
 }
 
-func (s *storm) toggle(fault syscall.Signal) func(server string) error {
-	return func(server string) error { return s.cluster.Signal(server, fault) }
-}
-
 // fail makes the victim suffer the fault for the outage. It calls begun once the fault, if there is one, is in force.
 func (s *storm) fail(ctx context.Context, begun func()) error {
 	if err := s.until(ctx, 0); err != nil {
@@ -101,29 +95,20 @@ func (s *storm) fail(ctx context.Context, begun func()) error {
 		begun()
 		return nil
 	}
-	begin, end, down, up := s.cluster.Kill, s.cluster.Restart, "is killed", "is serving again"
-	switch s.Fault {
-	case Pause:
-		begin, end, down, up = s.cluster.Pause, s.cluster.Resume, "is paused", "runs again"
-	case Cut:
-		begin, end, down, up = s.toggle(inject.Cut), s.toggle(inject.Cut), "is cut off", "is connected again"
-	case Slow:
-		begin, end, down, up = s.toggle(inject.SlowDisk), s.toggle(inject.SlowDisk), "has a slow disk", "has a sound disk again"
-	case Hang:
-		begin, end, down, up = s.toggle(inject.FrozenDisk), s.toggle(inject.FrozenDisk), "has a hung disk", "has a sound disk again"
-	}
-	if err := begin(victim); err != nil {
+	kind := faultKinds()[s.Fault]
+	end, err := kind.begin(s.cluster)
+	if err != nil {
 		return err
 	}
-	s.say("Server %s %s.", victim, down)
+	s.say("Server %s %s.", victim, kind.down)
 	begun()
-	if err := errors.Join(s.until(ctx, s.Outage), end(victim)); err != nil {
+	if err := errors.Join(s.until(ctx, s.Outage), end()); err != nil {
 		return err
 	}
 	if err := s.cluster.AwaitReady(ctx, victim); err != nil {
 		return err
 	}
-	s.say("Server %s %s.", victim, up)
+	s.say("Server %s %s.", victim, kind.up)
 	return nil
 }
 

@@ -14,25 +14,7 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
-	"baton.example/baton/internal/sys/inject"
 )
-
-// Fault is what happens to one server at the boundary.
-type Fault string
-
-// The faults.
-const (
-	NoFault Fault = "none"
-	Kill    Fault = "kill"  // SIGKILL, and a restart after the outage
-	Pause   Fault = "pause" // SIGSTOP for the outage
-	// These need a build with the tag "inject".
-	Cut  Fault = "cut"  // it is cut off from the cluster, but not from clients
-	Slow Fault = "slow" // its disk is 100 times slower
-	Hang Fault = "hang" // its disk finishes no sync
-)
-
-// silences reports whether the victim's clients get neither an answer nor an error.
-func (f Fault) silences() bool { return f == Pause || f == Cut }
 
 // Options describe a storm.
 type Options struct {
@@ -52,6 +34,8 @@ type Options struct {
 	AvoidVictim bool
 	// SecondMove orders another move of a fifth of the routes just after the boundary.
 	SecondMove bool
+	// AwaitCoding holds the load back until the files that were written beforehand are coded.
+	AwaitCoding bool
 
 	// Fleet is set if the cluster is a lived-in one. The storm fills it up first, and checks its old files too.
 	Fleet *LivedIn
@@ -88,11 +72,10 @@ func Default() Options {
 
 // Validate names the first option that is out of range.
 func (o Options) Validate() error {
+	_, known := faultKinds()[o.Fault]
 	switch {
-	case !slices.Contains([]Fault{NoFault, Kill, Pause, Cut, Slow, Hang}, o.Fault):
-		return fmt.Errorf("the fault must be %s, %s, %s, %s, %s or %s", Kill, Pause, Cut, Slow, Hang, NoFault)
-	case (o.Fault == Cut || o.Fault == Slow || o.Fault == Hang) && !inject.Enabled:
-		return fmt.Errorf("the fault %s needs a program built with `go build -tags inject`", o.Fault)
+	case !known:
+		return fmt.Errorf("the fault must be one of %s", Faults())
 	case o.Balancer != "" && (o.Client != bench.Plain || o.AvoidVictim):
 		return errors.New("a balancer is for plain clients that use every server")
 	case o.Loan < 0 || o.Loan > time.Minute:
@@ -130,7 +113,7 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 		}
 		defer stop()
 		target.Endpoints, target.Direct = []string{url}, false
-	} else if (o.AvoidVictim || o.Fault.silences()) && o.Client == bench.Plain {
+	} else if (o.AvoidVictim || faultKinds()[o.Fault].silences) && o.Client == bench.Plain {
 		target.Endpoints = slices.DeleteFunc(target.Endpoints, func(e string) bool { return e == cluster.Process(victim).Endpoint })
 	}
 	b, err := bench.New(target, o.Workload)
@@ -144,6 +127,11 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	if o.Fleet != nil {
 		o.Say(fmt.Sprintf("Filling the disks to %.0f%%.", 100*Fullness))
 		if err := o.Fleet.Fill(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if o.AwaitCoding {
+		if err := AwaitCoding(ctx, operator, o.Say); err != nil {
 			return nil, err
 		}
 	}
