@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -39,6 +40,26 @@ var errAbandoned = errors.New("baton: the write's sender has hung up")
 // The client's key only fetches routes, and the rest of a download that a server has begun.
 func (c *Client) Forward(r *http.Request, from Sender) (*http.Response, error) {
 	return c.serve(r, from)
+}
+
+// ErrKeyRefused means that the client's key may not read the routes of every bucket.
+var ErrKeyRefused = errors.New("the key is wrong, or may not read every bucket's routes")
+
+// CheckGatewayKey asks a server whether the client's key is fit for Forward.
+func (c *Client) CheckGatewayKey(ctx context.Context) error {
+	k, err := c.ownCall(ctx, http.MethodGet, "/-", extension.RoutesParam, nil) // no bucket has this name
+	if err != nil {
+		return err
+	}
+	response, err := k.run()
+	if err != nil {
+		return err
+	}
+	_ = response.Body.Close()
+	if response.StatusCode == http.StatusForbidden {
+		return ErrKeyRefused
+	}
+	return nil
 }
 
 // placeForwarded gives a forwarded write its place among its sender's writes (rule L7). That is a reservation which

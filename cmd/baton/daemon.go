@@ -17,7 +17,7 @@ import (
 	"baton.example/baton/internal/sys/prompt"
 )
 
-// daemonFlags are what a server and a control member have in common.
+// daemonFlags are what a server, a control member and a gateway have in common.
 type daemonFlags struct {
 	secretFile, monitor string
 	logLevel            slog.Level
@@ -28,9 +28,13 @@ type daemonFlags struct {
 }
 
 func (f *daemonFlags) register(cmd *cobra.Command) {
-	flags := cmd.Flags()
-	flags.StringVar(&f.secretFile, "secret-file", "", "the `FILE` that holds the cluster's secret")
+	cmd.Flags().StringVar(&f.secretFile, "secret-file", "", "the `FILE` that holds the cluster's secret")
 	cobra.CheckErr(cmd.MarkFlagRequired("secret-file"))
+	f.registerWithoutSecret(cmd)
+}
+
+func (f *daemonFlags) registerWithoutSecret(cmd *cobra.Command) {
+	flags := cmd.Flags()
 	flags.StringVar(&f.monitor, "monitor-listen", "", "the `HOST:PORT` for /metrics, /-/live, /-/ready and profiles")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` logged: debug, which logs every request, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "the `FORMAT` of log lines: text or json")

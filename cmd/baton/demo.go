@@ -34,6 +34,7 @@ func demoCommand() *cobra.Command {
 	f.DurationVar(&s.Loan, "loan", 0, "lend the routes, and hand them back after this long")
 	f.DurationVar(&s.Outage, "outage", s.Outage, "how long that server stays away")
 	f.StringVar(&s.Balancer, "balancer", "", "send plain clients through haproxy, configured by a `FILE` such as deploy/haproxy.cfg")
+	f.IntVar(&s.Gateways, "gateways", 0, "send plain clients through this many gateways")
 	f.BoolVar(&s.AvoidVictim, "avoid-victim", false, "keep plain clients off that server even if it is killed")
 	f.BoolVar(&s.SecondMove, "second-move", s.SecondMove, "order another move before the first is complete")
 	f.BoolVar(&o.JSON, "json", false, "print the result as JSON")

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
+	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,19 +20,15 @@ import (
 	"baton.example/baton/internal/sys/connlimit"
 )
 
-const (
-	gatewayConnections = 8192
-	gatewayMemory      = 256 << 20
-	// gatewayNotice is how long a stopping gateway fails its readiness check before it closes its port.
-	gatewayNotice = time.Second
-	// gatewayDrain is how long it then waits for the requests that it has.
-	gatewayDrain = time.Minute
-)
+// keyCheckTimeout is how long a gateway that starts waits for a server to judge its key.
+const keyCheckTimeout = 2 * time.Second
 
 type gatewayFlags struct {
-	listen, monitor string
-	domains         []string
-	tls             tlsFlags
+	daemonFlags
+	listen  string
+	domains []string
+	tls     tlsFlags
+	leave   stopFlags
 }
 
 func gatewayCommand() *cobra.Command {
@@ -40,20 +37,22 @@ func gatewayCommand() *cobra.Command {
 		Use:   "gateway",
 		Short: "Serve S3 to stock clients, and hide failed servers from them",
 		Long: "Sends each call to an owner of its key, and to another server if that one fails.\n" +
-			"Clients sign with their own keys. The key in the cluster file only fetches routes.",
-		Example: "  baton gateway --listen 127.0.0.1:9100 --cluster gateway.json",
+			"Clients sign with their own keys. The cluster's FILE needs only a --gateway key and some servers' endpoints.",
+		Example: "  baton gateway --listen 127.0.0.1:9200 --cluster gateway.json",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context(), clusterFile(cmd)) },
 	}
 	clusterFlag(cmd)
-	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:9100", "the `HOST:PORT` at which to serve S3")
-	cmd.Flags().StringVar(&f.monitor, "monitor", "", "the `HOST:PORT` at which to serve metrics")
+	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:9200", "the `HOST:PORT` at which to serve S3")
 	cmd.Flags().StringSliceVar(&f.domains, "domain", nil, "a `DOMAIN` of the cluster, under which hosts name buckets")
+	f.registerWithoutSecret(cmd)
+	f.leave.register(cmd)
 	f.tls.register(cmd)
 	return cmd
 }
 
-func routingClient(file string) (*client.Client, error) {
+// routingClient returns a client with the key in a file. It fails if a server refuses that key, but not if none answers.
+func routingClient(ctx context.Context, file string, log *slog.Logger) (*client.Client, error) {
 	if file == "" {
 		return nil, errNoCluster
 	}
@@ -65,49 +64,61 @@ func routingClient(file string) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Options{
+	routing, err := client.New(client.Options{
 		Endpoints: store.Endpoints(), AccessKey: store.AccessKey, SecretKey: store.SecretKey, TLS: trust,
 	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
+	defer cancel()
+	if err := routing.CheckGatewayKey(ctx); errors.Is(err, client.ErrKeyRefused) {
+		routing.Close()
+		return nil, fmt.Errorf("%s: %w; make one with baton key create NAME --gateway", file, err)
+	} else if err != nil {
+		log.Warn("no server has confirmed the gateway's key", "error", err)
+	}
+	return routing, nil
 }
 
-func (f *gatewayFlags) run(cmd *cobra.Command) error {
-	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	scheme, err := f.tls.load(cmd.Context(), log)
-	if err != nil {
+func (f *gatewayFlags) run(ctx context.Context, file string) error {
+	if err := f.leave.check(); err != nil {
 		return err
 	}
-	routing, err := routingClient(clusterFile(cmd))
+	routing, err := routingClient(ctx, file, f.logTo(os.Stderr))
 	if err != nil {
 		return err
 	}
 	defer routing.Close()
-	g := gateway.New(gateway.Options{Client: routing, Domains: f.domains, Memory: gatewayMemory, Log: log})
-	failed := make(chan error, 2)
-	if f.monitor != "" {
-		metrics := &http.Server{Addr: f.monitor, Handler: g.Metrics(), ReadHeaderTimeout: time.Minute}
-		defer func() { _ = metrics.Close() }()
-		go func() { failed <- fmt.Errorf("--monitor: %w", metrics.ListenAndServe()) }()
-	}
-	listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", f.listen)
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", f.listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	outliveTheLog()
-	server := g.Server()
-	limited := connlimit.Listener(server, listener, gatewayConnections)
-	go func() { failed <- server.Serve(f.tls.secure(arrival.Listener(limited))) }()
-	cmd.PrintErrln("The gateway is at", scheme+"://"+listener.Addr().String())
+	log, watch, err := f.start("gateway")
+	if err != nil {
+		return err
+	}
+	defer watch.Close()
+	scheme, err := f.tls.load(ctx, log)
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		defer runtime.KeepAlive(make([]byte, f.plan.GatewayBodies/32)) // a small heap would be collected very often
+	}
+	g := gateway.New(gateway.Options{Client: routing, Domains: f.domains, Memory: f.plan.GatewayBodies, Log: log})
+	watch.Register(g.Metrics()...)
+	front, failed := g.Server(), make(chan error, 1)
+	limited := connlimit.Listener(front, listener, int(f.plan.Connections/2)) // each has one to a server too
+	go func() { failed <- front.Serve(f.tls.secure(arrival.Listener(limited))) }()
+	log.Info("serving", "endpoint", scheme+"://"+listener.Addr().String())
+	watch.Ready.Store(true)
 	select {
 	case err := <-failed:
-		return errors.Join(err, server.Close())
-	case <-cmd.Context().Done():
+		return errors.Join(err, front.Close())
+	case <-ctx.Done():
 	}
+	watch.Ready.Store(false)
 	g.BeginStop()
-	time.Sleep(gatewayNotice)
-	draining, cancel := context.WithTimeout(context.WithoutCancel(cmd.Context()), gatewayDrain)
-	defer cancel()
-	if err := server.Shutdown(draining); err != nil {
-		return fmt.Errorf("some requests had not ended after %v: %w", gatewayDrain, err)
-	}
-	return nil
+	return f.leave.stop(front, context.Cause(ctx), log)
 }

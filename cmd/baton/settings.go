@@ -48,7 +48,7 @@ func takeSettings(cmd *cobra.Command) *settings {
 				return fmt.Errorf("%s: %w", *file, err)
 			}
 		}
-		if defaultDir != "" && !s.flags.Changed("dir") {
+		if defaultDir != "" && s.flags.Lookup("dir") != nil && !s.flags.Changed("dir") {
 			return s.flags.Set("dir", defaultDir)
 		}
 		return nil

@@ -43,7 +43,11 @@ func (x *exchange) Hold(bytes int64) bool        { return x.share.take(bytes) }
 func (x *exchange) KeepBody() func() (io.ReadCloser, error) {
 	x.known = true
 	connlimit.Keep(x.r)
-	if x.body == nil || !x.body.keep(extension.AnnouncedBytes(x.r)) {
+	if x.body == nil {
+		return nil
+	}
+	if !x.body.keep(extension.AnnouncedBytes(x.r)) {
+		x.streamed.Inc()
 		return nil
 	}
 	return x.body.open

@@ -47,11 +47,15 @@ type Gateway struct {
 	buffers  *buffer.Pool
 	stopping atomic.Bool
 	answers  *prometheus.CounterVec
+	streamed prometheus.Counter
 }
 
 // New returns a gateway. It contacts no server.
 func New(o Options) *Gateway {
-	return &Gateway{options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8), answers: newAnswers()}
+	return &Gateway{
+		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
+		answers: newAnswers(), streamed: newStreamed(),
+	}
 }
 
 // connKey finds a request's net.Conn in its context.

@@ -1,11 +1,7 @@
 package gateway
 
 import (
-	"net/http"
-
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"baton.example/baton/client"
 )
@@ -15,20 +11,25 @@ func newAnswers() *prometheus.CounterVec {
 	return prometheus.NewCounterVec(opts, []string{"status"})
 }
 
-// Metrics serves the gateway's metrics to Prometheus.
-func (g *Gateway) Metrics() http.Handler {
-	registry := prometheus.NewRegistry()
+func newStreamed() prometheus.Counter {
+	const help = "Uploads that were too large to keep, or found no room."
+	return prometheus.NewCounter(prometheus.CounterOpts{Name: "baton_gateway_streamed_total", Help: help})
+}
+
+// Metrics returns the gateway's metrics.
+func (g *Gateway) Metrics() []prometheus.Collector {
 	held := prometheus.GaugeOpts{Name: "baton_gateway_held_bytes", Help: "Bytes of bodies in memory."}
-	registry.MustRegister(g.answers, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.NewGaugeFunc(held, func() float64 { return float64(g.memory.inUse()) }))
+	metrics := []prometheus.Collector{
+		g.answers, g.streamed, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.memory.inUse()) }),
+	}
 	count := func(name, help string, of func(client.Stats) uint64) {
 		opts := prometheus.CounterOpts{Name: "baton_gateway_" + name + "_total", Help: help}
 		value := func() float64 { return float64(of(g.options.Client.Stats())) }
-		registry.MustRegister(prometheus.NewCounterFunc(opts, value))
+		metrics = append(metrics, prometheus.NewCounterFunc(opts, value))
 	}
 	count("routed", "Calls whose owners were known.", func(s client.Stats) uint64 { return s.Routed })
 	count("hedges", "Attempts made because an answer was late.", func(s client.Stats) uint64 { return s.Hedges })
 	count("failovers", "Attempts made because a server failed.", func(s client.Stats) uint64 { return s.Failovers })
 	count("resumes", "Downloads continued from another server.", func(s client.Stats) uint64 { return s.Resumes })
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return metrics
 }

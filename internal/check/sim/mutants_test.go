@@ -74,7 +74,7 @@ func hunts() (all []hunt) {
 	for _, m := range mutants() {
 		all = append(all, hunt{m.name, "check/sim", m.edits, m.catch})
 	}
-	for _, m := range slices.Concat(scriptedMutants(), groupMutants(), mirrorMutants()) {
+	for _, m := range slices.Concat(scriptedMutants(), groupMutants(), mirrorMutants(), gatewayMutants()) {
 		all = append(all, hunt{m.name, m.dir, m.edits, m.catch})
 	}
 	return all

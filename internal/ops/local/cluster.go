@@ -27,9 +27,10 @@ type Cluster struct {
 	Bucket          string    `json:"bucket,omitempty"` // only for a backup's vault
 	Servers         []Process `json:"servers,omitempty"`
 	Controls        []Process `json:"controls"`
+	Gateways        []Process `json:"-"`
 }
 
-// Process is a server or a control member.
+// Process is a server, a control member or a gateway.
 type Process struct {
 	Name     string   `json:"name,omitempty"`
 	Zone     string   `json:"zone,omitempty"`
@@ -99,7 +100,7 @@ func (c *Cluster) Process(name string) *Process {
 }
 
 func (c *Cluster) processes() (all []*Process) {
-	for _, group := range [][]Process{c.Controls, c.Servers} {
+	for _, group := range [][]Process{c.Controls, c.Servers, c.Gateways} {
 		for i := range group {
 			all = append(all, &group[i])
 		}

@@ -14,11 +14,8 @@ func CertFiles(dir string) certs.Files {
 // useTLS moves the servers' S3 ports to TLS.
 func (c *Cluster) useTLS(dir string) {
 	c.CAFile = filepath.Join(dir, "ca.pem")
-	files := CertFiles(dir)
 	for i := range c.Servers {
-		p := &c.Servers[i]
-		p.Endpoint = "https" + p.Endpoint[len("http"):]
-		p.Command = append(p.Command, "--tls-cert", files.Cert, "--tls-key", files.Key, "--domain", certs.LoopbackDomain)
+		c.Servers[i].useTLS(CertFiles(dir))
 	}
 }
 

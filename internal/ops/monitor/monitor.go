@@ -62,6 +62,9 @@ func New(role, build string, log *slog.Logger) *Monitor {
 	return m
 }
 
+// Register adds metrics.
+func (m *Monitor) Register(metrics ...prometheus.Collector) { m.registry.MustRegister(metrics...) }
+
 // UnreadyWhile fails the readiness check for as long as stalled reports true.
 func (m *Monitor) UnreadyWhile(stalled func() bool) { m.stalled.Store(&stalled) }
 

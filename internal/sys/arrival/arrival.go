@@ -75,22 +75,24 @@ func HungUp(conn net.Conn) bool { return Polls(conn, unix.POLLRDHUP) }
 
 // Polls reports whether a connection has an event, or is broken.
 func Polls(conn net.Conn, event int16) bool {
-	ready := true
-	control(conn, func(fd uintptr) { ready = isReady(fd, event) })
-	return ready
+	ready := false
+	err := control(conn, func(fd uintptr) { ready = isReady(fd, event) })
+	return err != nil || ready
 }
 
 // silence returns how long ago the last byte came. It returns 0 for a closed connection, which counts as hung up.
 func silence(conn net.Conn) (silence time.Duration) {
-	control(conn, func(fd uintptr) { silence = silenceOf(fd) })
+	_ = control(conn, func(fd uintptr) { silence = silenceOf(fd) })
 	return silence
 }
 
 // control calls f with the connection's descriptor, unless the connection is closed.
-func control(conn net.Conn, f func(fd uintptr)) {
-	if raw, err := Socket(conn).(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(f)
+func control(conn net.Conn, f func(fd uintptr)) error {
+	raw, err := Socket(conn).(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
 	}
+	return raw.Control(f)
 }
 
 // layUnread returns how long ago the request's first bytes came, if they had to wait for this process.

@@ -51,6 +51,8 @@ type Plan struct {
 	Repair     int64 // pieces that repair is fetching; the ids of recent drops take a fifth as much again
 	// PieceIndexCache is IndexCache for the piece store's indexes together.
 	PieceIndexCache int64
+	// GatewayBodies is what a gateway keeps of uploads and downloads. It has none of the buffers above.
+	GatewayBodies int64
 	// HeapFloor is an untouched block that counts as live, so that a small heap is not collected many times a second.
 	HeapFloor int64
 	// Connections is how many clients there may be.
@@ -74,6 +76,7 @@ func PlanFor(limit int64) Plan {
 		PieceQueue:      max(limit/64, 8<<20),
 		Repair:          max(limit/128, 4<<20),
 		PieceIndexCache: max(limit/64, 8<<20),
+		GatewayBodies:   limit / 8,
 		HeapFloor:       limit / 128 * 5,
 		Connections:     min(limit/2/connectionBytes, 16384),
 	}

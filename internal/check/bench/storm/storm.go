@@ -30,6 +30,8 @@ type Options struct {
 	// Balancer, if set, is a file such as deploy/haproxy.cfg. Plain clients then reach the servers through haproxy.
 	// Without it they use every server, but for a victim on which they would hang.
 	Balancer string
+	// Gateways, if above 0, is how many gateways plain clients use instead.
+	Gateways int
 	// AvoidVictim keeps plain clients off the victim whatever the fault.
 	AvoidVictim bool
 	// SecondMove orders another move of a fifth of the routes just after the boundary.
@@ -78,6 +80,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("the fault must be one of %s", Faults())
 	case o.Balancer != "" && (o.Client != bench.Plain || o.AvoidVictim):
 		return errors.New("a balancer is for plain clients that use every server")
+	case o.Gateways < 0 || o.Gateways > maxGateways:
+		return fmt.Errorf("the number of gateways must be from 0 to %d", maxGateways)
+	case o.Gateways > 0 && (o.Client != bench.Plain || o.AvoidVictim || o.Balancer != ""):
+		return errors.New("gateways are for plain clients that use every server, with no balancer")
 	case o.Loan < 0 || o.Loan > time.Minute:
 		return errors.New("the loan must be from 0 to a minute")
 	case o.Replace < 0 || o.Replace > 3:
@@ -113,6 +119,11 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 		}
 		defer stop()
 		target.Endpoints, target.Direct = []string{url}, false
+	} else if o.Gateways > 0 {
+		if target.Endpoints, err = startGateways(ctx, cluster, o.Gateways); err != nil {
+			return nil, err
+		}
+		target.Direct = false
 	} else if (o.AvoidVictim || faultKinds()[o.Fault].silences) && o.Client == bench.Plain {
 		target.Endpoints = slices.DeleteFunc(target.Endpoints, func(e string) bool { return e == cluster.Process(victim).Endpoint })
 	}

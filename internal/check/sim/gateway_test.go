@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+// throughAGateway lets a write of "k" reach a gateway, which follows rule L7. Either the gateway or the server that it
+// asks is paused, and the key is saved meanwhile if later is set. It returns the write's outcome.
+func (s slowWriter) throughAGateway(serverPauses bool, later string) error {
+	caller := s.arrive(s.n, nil)
+	var reserved *coord.Reservation
+	reserve := func() {
+		s.on(s.n, func(c *session) {
+			r, err := c.Reserve("b", "k")
+			if err != nil {
+				s.t.Errorf("the reservation: %v", err)
+			}
+			reserved = &r
+		})
+	}
+	wake := reserve
+	if serverPauses {
+		wake = s.pause(s.n.process)
+		reserve()
+	}
+	s.Run(coord.Prompt + 100*ms)
+	if later != "" {
+		s.do(s.t, s.nonOwners()[1], saveK(later, nil))
+	}
+	wake()
+	s.awaitOrFail(s.t, "the reservation", func() bool { return reserved != nil })
+	if extension.InTime(caller.Waited()) {
+		return s.try(s.n, writeK(object.Write{Reserved: reserved}))
+	}
+	return s.tryFor(s.n, caller, writeK(object.Write{}))
+}
+
+func TestAWriteThatAGatewayHeldBackUndoesNoLaterOne(t *testing.T) {
+	if extension.InTime(coord.Prompt) == extension.InTime(coord.Prompt-time.Nanosecond) {
+		t.Error("gateways and servers differ on when a call is in time")
+	}
+	for name, serverPauses := range map[string]bool{"a paused gateway": false, "a paused server": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSlowWriter(t)
+			s.do(t, s.n, saveK("first", nil))
+			succeeds(t, s.throughAGateway(serverPauses, ""))
+			err := s.throughAGateway(serverPauses, "later")
+			if got := s.metaOfK().ETag; got != "later" || !errors.Is(err, coord.ErrLate) {
+				t.Errorf("the write ends with %v, and a read finds %q", err, got)
+			}
+		})
+	}
+}

@@ -1,0 +1,64 @@
+package s3
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/config"
+)
+
+func TestAKeyThatReadsRoutesCanDoNothingElse(t *testing.T) {
+	f := start(t)
+	f.put("secret", "text")
+	gateway := f.as(f.addKey(config.Key{ID: config.KeyID{Token: 1}, ReadsRoutes: true}))
+	for _, op := range operations() {
+		want := http.StatusForbidden
+		if op.selector == extension.RoutesParam {
+			want = http.StatusOK
+		}
+		if r := gateway.try(op, bucket, bucket); op.target != onService && r.status != want {
+			t.Errorf("%s %s got %d %s", op.method, op.selector, r.status, r.body)
+		}
+	}
+}
+
+func TestATicketGivesAGatewayTheBytesOfOneDownloadAndNoOthers(t *testing.T) {
+	f := start(t)
+	f.put("a", "0123456789")
+	f.put("twin", "0123456789")
+	gateway := f.as(f.addKey(config.Key{ID: config.KeyID{Token: 1}, ReadsRoutes: true}))
+	stranger := f.as(f.addKey(config.Key{ID: config.KeyID{Token: 2}}))
+	first := f.do(http.MethodGet, "/files/a", "", "Range: bytes=2-7", extension.TicketHeader+": "+extension.TicketWanted)
+	given := extension.TicketHeader + ": " + first.header.Get(extension.TicketHeader)
+	same, rest := "If-Match: "+first.header.Get("Etag"), "Range: bytes=4-7"
+	if r := gateway.do(http.MethodGet, "/files/a", "", given, same, rest); r.body != "4567" {
+		t.Fatalf("the rest is %d %s", r.status, r.body)
+	}
+	refused := func(what string, r reply) {
+		t.Helper()
+		if r.status != http.StatusForbidden {
+			t.Errorf("%s got %d %s", what, r.status, r.body)
+		}
+	}
+	refused("another team", stranger.do(http.MethodGet, "/files/a", "", given, same, rest))
+	refused("another file", gateway.do(http.MethodGet, "/files/twin", "", given, same, rest))
+	refused("a delete", gateway.do(http.MethodDelete, "/files/a", "", given, same))
+	for what, headers := range map[string][]string{
+		"no ticket":      {same, rest},
+		"any content":    {given, rest},
+		"the whole file": {given, same},
+		"earlier bytes":  {given, same, "Range: bytes=1-7"},
+		"later bytes":    {given, same, "Range: bytes=4-8"},
+		"a suffix":       {given, same, "Range: bytes=-3"},
+		"a way round":    {given, same, rest, `If-Range: "other"`},
+	} {
+		refused(what, gateway.do(http.MethodGet, "/files/a", "", headers...))
+	}
+	newer := "If-Match: " + f.put("a", "abcdefghij").header.Get("Etag")
+	refused("a later save", gateway.do(http.MethodGet, "/files/a", "", given, newer, rest))
+	if (ticket{Last: 9, Until: 100}).covers(byteRange{last: 9}, time.Unix(101, 0)) {
+		t.Error("a ticket never expires")
+	}
+}

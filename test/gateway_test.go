@@ -1,0 +1,129 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"net"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/server/coord"
+)
+
+// gatewayFile writes a cluster file that has nothing but a key and two servers.
+func (c *cluster) gatewayFile(key keyPair) string {
+	const form = `{"access_key": %q, "secret_key": %q, "ca_file": %q, "servers": [{"endpoint": %q}, {"endpoint": %q}]}`
+	return tempFile(c.t, fmt.Appendf(nil, form, key.AccessKey, key.SecretKey, c.CAFile, c.Endpoints()[0], c.Endpoints()[1]))
+}
+
+// addGateway starts a gateway whose key only reads routes, and returns its name.
+func (c *cluster) addGateway() string {
+	c.t.Helper()
+	name, err := c.AddGateway(c.t.Context(), binary, c.gatewayFile(ask[keyPair](c, "key", "create", "gw", "--gateway")))
+	must(c.t, err)
+	return name
+}
+
+func TestAGatewaysKeyReadsRoutesAndNothingElse(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	must(t, c.user("s1").createBucket("ink"))
+	must(t, c.user("s1").put("ink", "file", []byte("text")))
+	gateway := c.team("gw", "--gateway")
+	for path, want := range map[string]int{
+		"ink?baton-routes": http.StatusOK, "absent?baton-routes": http.StatusNotFound,
+		"ink": http.StatusForbidden, "ink/file": http.StatusForbidden, "?baton-export": http.StatusForbidden,
+	} {
+		if status, answer := send(gateway.signed("s2", http.MethodGet, path, nil)); status != want {
+			t.Errorf("%s got %d: %s", path, status, answer)
+		}
+	}
+	if keys := ask[api.Export](c, "export").Keys; len(keys) != 1 || !keys[0].Gateway {
+		t.Errorf("the export has %+v", keys)
+	}
+	teams := c.gatewayFile(ask[keyPair](c, "key", "create", "ink", "--write", "ink"))
+	out, err := exec.CommandContext(t.Context(), binary, "gateway", "--listen", "127.0.0.1:0", "--cluster", teams).
+		CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "--gateway") {
+		t.Errorf("with a team's key, a gateway ends with %v: %s", err, out)
+	}
+}
+
+// Requests wait in the sockets of a paused gateway, which sees no close. Each that a save has followed must undo
+// nothing, and each of the others must succeed.
+func TestAPausedGatewayUndoesNoLaterWriteAndStoresTheRest(t *testing.T) {
+	share(t)
+	const bucket = "drafts"
+	c := startCluster(t, local.Options{Servers: 3, TLS: true})
+	u, gateway := c.user("s1"), c.addGateway()
+	must(t, c.user(gateway).createBucket(bucket))
+	type held struct {
+		conn     net.Conn
+		request  *http.Request
+		body     []byte
+		followed bool
+	}
+	calls := map[string]held{}
+	for i, size := range []int{10, 30_000, 10, 30_000} {
+		key, body := fmt.Sprint("file-", i), content(i, size)
+		must(t, u.put(bucket, key, []byte("first")))
+		request := c.signed(gateway, http.MethodPut, bucket+"/"+key, bytes.NewReader(body))
+		calls[key] = held{c.dialTLS(request.Host), request, body, i < 2}
+	}
+
+	must(t, c.Pause(gateway))
+	for _, call := range calls {
+		must(t, call.request.Write(call.conn))
+	}
+	time.Sleep(coord.Prompt + 100*time.Millisecond) // the promise's bound
+	for key, call := range calls {
+		if call.followed {
+			must(t, u.put(bucket, key, []byte("later")))
+		}
+	}
+	must(t, c.Resume(gateway))
+
+	for key, call := range calls {
+		status, body := http.StatusOK, call.body
+		if call.followed {
+			status, body = http.StatusServiceUnavailable, []byte("later")
+		}
+		response, err := http.ReadResponse(bufio.NewReader(call.conn), nil)
+		must(t, err)
+		must(t, response.Body.Close())
+		if response.StatusCode != status {
+			t.Errorf("%s got %s, want %d", key, response.Status, status)
+		}
+		must(t, u.expect(bucket, key, body))
+	}
+}
+
+// The answer to the first try is taken for lost, as when its gateway is killed.
+func TestAnSDKsRetryThroughAGatewayKnowsItsOwnConditionalWrite(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	gateway := c.addGateway()
+	must(t, c.user(gateway).createBucket("ink"))
+	for _, try := range []struct {
+		call, attempt string
+		want          int
+	}{
+		{"a", "1", http.StatusOK}, {"a", "2", http.StatusOK},
+		{"b", "1", http.StatusPreconditionFailed}, {"b", "2", http.StatusPreconditionFailed},
+	} {
+		r := c.signed(gateway, http.MethodPut, "ink/k", strings.NewReader("text"))
+		r.Header.Set("If-None-Match", "*")
+		r.Header.Set("User-Agent", "aws-sdk-js/3")
+		r.Header.Set("Amz-Sdk-Invocation-Id", try.call)
+		r.Header.Set("Amz-Sdk-Request", "attempt="+try.attempt)
+		if status, answer := send(r); status != try.want {
+			t.Errorf("%+v got %d: %s", try, status, answer)
+		}
+	}
+}
