@@ -146,54 +146,6 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-// Put returns once the piece is synced. It may be repeated. It fails with record.ErrChecksum if the sums do not match.
-func (s *Store) Put(p Piece) error {
-	err := p.check()
-	if err != nil || s.heldBehind(p.ID) {
-		return err
-	}
-	for range len(s.volumes) + 1 {
-		g, home, stored := s.queuePut(p)
-		if err = stored.Wait(); !errors.Is(err, ErrFull) || !s.overflow(g, home, p) {
-			break
-		}
-	}
-	return err
-}
-
-func (p Piece) check() error {
-	if p.ID == (record.BlobID{}) {
-		return fmt.Errorf("%w: the zero id, which no listing could show", ErrInvalid)
-	}
-	if len(p.Data) == 0 || len(p.Data) > record.MaxBlobSize || len(p.Key.Name) > MaxNameSize {
-		return fmt.Errorf("%w: a piece of %d bytes with a name of %d", ErrInvalid, len(p.Data), len(p.Key.Name))
-	}
-	return p.Sums.Check(p.ID, p.Data)
-}
-
-func putChange(p Piece) *change { return &change{op: op{Kind: opPut, ID: p.ID}, piece: p} }
-
-// heldBehind reports whether a part other than the home has the piece. If it cannot tell, a second copy does no harm.
-func (s *Store) heldBehind(id record.BlobID) bool {
-	parts, lost := s.partsOf(id.Group())
-	return lost == nil && len(parts) > 1 && parts[:len(parts)-1].have(id)
-}
-
-func (s *Store) queuePut(p Piece) (*group, *volume, *Ticket) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	g := s.groupOrNew(p.ID.Group())
-	for ; g.turning != nil; g = s.groupOrNew(g.id) {
-		if !s.awaitUnlocked(g.turning, stalledTicks*tick) {
-			return g, nil, s.failed(fmt.Errorf("%w: the group is changing disks", ErrBusy))
-		}
-	}
-	if err := g.failure(); err != nil {
-		return g, nil, s.failed(err)
-	}
-	return g, g.home(), g.home().submit(putChange(p))
-}
-
 // awaitUnlocked lets go of mu while it waits.
 func (s *Store) awaitUnlocked(l *env.Latch, timeout time.Duration) bool {
 	s.mu.Unlock()
