@@ -6,7 +6,7 @@
 
 **Cause.** A write that waited for room found out whether there was any by sending its body again.
 
-**Fix.** A writer keeps what each holder last said of its room, and asks again with an empty message. It sends a body only if two holders may have room. A write is refused within 2 s, unless garbage is about to be released. It then waits up to 8 s, so that overwrites on crowded disks still succeed. Once one has waited in vain, the next wait only 1 s.
+**Fix.** A writer keeps what each holder last said of its room, and asks again with an empty message. It sends a body only if two holders may have room. A write is refused within 2 s, unless garbage is about to be released. It then waits up to 8 s, so that overwrites on crowded disks still succeed. [A queue](who-waits-for-garbage.md) decides which writes wait.
 
 **Cost.** A write that would have found room between 8 and 20 s gets 507.
 

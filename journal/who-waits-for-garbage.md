@@ -32,3 +32,20 @@ The wrong 507 is gone, and a large write beside small deletes is refused within 
 Overwriters that together want more than all the garbage and room are now refused, where some used to get through slowly.
 
 A report that half of all PUTs get 503 while files are coded early did not show with 8 or 48 writers. With 600, about 85% got `SlowDown`, before and after this change, and whether or not coding was still under way. Under 1% got another 503.
+
+## Keeping to the order
+
+The explanation above was right. `TestRefusalsArePromptBesideATrickleOfDeletes` repeats the run in the simulator: eight writers, and a delete each second for 30 s. The controller named the oldest blobs, but every blob asked for the freed room.
+
+**The rule: a blob leaves room on a holder for the blobs that are before it in the queue.** The writer keeps it, by asking whether the holder has room for those and for itself. Holders need no reservations, and so no timers to end them.
+What a blob leaves is at most 1 MiB. The queue is the whole cluster's, so without that bound it would keep writers from holders that have plenty.
+
+The deal also counted the same room many times. Each blob reported what it lacked, so beside a remnant of nine tenths of a file, one deleted file gave hope to ten blobs. A blob now reports its size and its holders' room, and takes its whole size from the garbage.
+
+| Refusals that took over 2 s, and the longest | 3 servers | 6 | 12 |
+|---|---|---|---|
+| Before | 21 of 50, 8.1 s | 20 of 67, 8.1 s | 22 of 55, 8.1 s |
+| After | 0 of 285, 1.5 s | 1 of 214, 2.001 s | 0 of 211, 1.8 s |
+
+Each run stored 30 to 32 files. The test keeps only the first column, since the others cost 14 s of CPU. We did not find the cause of the one slow refusal. Probably a blob is named for a moment while one owner has freed some garbage and the other two still count it.
+The change adds about 30 lines, and deletes none.

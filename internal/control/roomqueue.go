@@ -9,7 +9,7 @@ import (
 )
 
 // roomQueue deals the garbage that is about to be released to the blobs that wait for room, in the order of their coming.
-// Those that get none are refused at once. It only advises: a holder takes whatever fits.
+// Those that get none are refused at once. Writers keep to the order: a holder takes whatever fits.
 type roomQueue struct {
 	waits        []wire.RoomWait
 	sum, largest int64 // of the servers' garbage
@@ -23,13 +23,13 @@ func (q *roomQueue) add(u wire.Usage, waits []wire.RoomWait) {
 }
 
 // deal returns the fields of a wire.ReportReply.
-func (q *roomQueue) deal() (rationed bool, roomFor []config.Time) {
+func (q *roomQueue) deal() (rationed bool, roomFor []wire.RoomWait) {
 	const mostNamed = 256                                     // every server is sent them
 	left := max(q.sum/int64(len(config.Owners{})), q.largest) // every owner of a key counts its garbage
 	slices.SortStableFunc(q.waits, func(a, b wire.RoomWait) int { return cmp.Compare(a.Since, b.Since) })
 	for _, w := range q.waits {
-		if w.Bytes <= left {
-			left, roomFor = left-w.Bytes, append(roomFor, w.Since)
+		if w.Bytes <= left+w.Room {
+			left, roomFor = left-w.Bytes, append(roomFor, w)
 		}
 	}
 	if q.uncounted || len(roomFor) == len(q.waits) || len(roomFor) > mostNamed {

@@ -32,12 +32,21 @@ func TestGarbageIsDealtToWaitingBlobsInOrder(t *testing.T) {
 		rationed, roomFor := q.deal()
 		var refused []config.Time
 		for since := range config.Time(len(test.waits)) {
-			if rationed && !slices.Contains(roomFor, since+1) {
+			if rationed && !slices.ContainsFunc(roomFor, func(w wire.RoomWait) bool { return w.Since == since+1 }) {
 				refused = append(refused, since+1)
 			}
 		}
 		if !slices.Equal(refused, test.refused) {
 			t.Errorf("%s: %v are refused, want %v", name, refused, test.refused)
 		}
+	}
+}
+
+func TestTheRoomThatIsThereIsDealtOnlyOnce(t *testing.T) {
+	var q roomQueue
+	waits := []wire.RoomWait{{Since: 1, Bytes: 10, Room: 9}, {Since: 2, Bytes: 10, Room: 9}}
+	q.add(wire.Usage{Releasing: true, Garbage: 5}, waits)
+	if rationed, roomFor := q.deal(); !rationed || !slices.Equal(roomFor, waits[:1]) {
+		t.Errorf("14 bytes are to suffice for %v, rationed: %t", roomFor, rationed)
 	}
 }

@@ -72,3 +72,46 @@ func TestAFullClusterRefusesPromptlyAndTakesAFileRightAfterADelete(t *testing.T)
 	}
 	s.do(t, s.nodes[0], putOf("b", "new", roomFile))
 }
+
+// With a delete each second there is always garbage, and always too little. The writes that are to get it wait, and
+// do get it. The others do not wait.
+func TestRefusalsArePromptBesideATrickleOfDeletes(t *testing.T) {
+	const writers, deletes = 8, 30
+	s := smallDisks(t)
+	for files := 0; s.try(s.nodes[0], putOf("b", fmt.Sprint(files), roomFile)) == nil; {
+		files++
+	}
+	var stored, refused, slow int
+	var longest time.Duration
+	running, end := writers, s.Elapsed()+(deletes+5)*time.Second
+	for w := range writers {
+		s.on(s.nodes[w%len(s.nodes)], func(co *session) {
+			for i := 0; s.Elapsed() < end; i++ {
+				began := s.Elapsed()
+				err := putOf("b", fmt.Sprint(w, "-", i), roomFile)(co)
+				took := s.Elapsed() - began
+				switch {
+				case err == nil:
+					stored++
+					continue
+				case !errors.Is(err, coord.ErrFull):
+					t.Errorf("put %d of writer %d: %v", i, w, err)
+				case took > 2*time.Second:
+					slow++
+				}
+				refused, longest = refused+1, max(longest, took)
+			}
+			running--
+		})
+		s.Run(130 * ms)
+	}
+	for i := range deletes {
+		s.do(t, s.nodes[1], putOf("b", fmt.Sprint(i), -1))
+		s.Run(time.Second)
+	}
+	s.RunUntil(time.Minute, func() bool { return running == 0 })
+	if running > 0 || stored < deletes || slow > 0 {
+		t.Errorf("%d deletes made room for %d files, and %d of %d refusals were slow, up to %v",
+			deletes, stored, slow, refused, longest)
+	}
+}

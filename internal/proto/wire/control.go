@@ -74,10 +74,12 @@ type Report struct {
 	Heard []config.ServerID `msg:",omitempty"`
 }
 
-// RoomWait is a blob that no group has had room for since a time, for lack of so many bytes.
+// RoomWait is a blob that no group has had room for since a time.
 type RoomWait struct {
 	Since config.Time
 	Bytes int64
+	// Room is what enough holders of the blob's group have already.
+	Room int64 `msg:",omitempty"`
 }
 
 // Backup describes the records that a rolled-back disk has of a route.
@@ -141,9 +143,9 @@ type ReportReply struct {
 	Roomy bool `msg:",omitempty"`
 	// Releasing says that some server has such garbage, so a write that finds no room should wait.
 	Releasing bool `msg:",omitempty"`
-	// Rationed says that the garbage suffices only for some RoomWaits, and RoomFor has the Since of each, in order.
-	Rationed bool          `msg:",omitempty"`
-	RoomFor  []config.Time `msg:",omitempty"`
+	// Rationed says that the garbage suffices only for some RoomWaits, and RoomFor has those, oldest first.
+	Rationed bool       `msg:",omitempty"`
+	RoomFor  []RoomWait `msg:",omitempty"`
 	// RollCall is the number of the last roll call to this server, and Down are the servers that it need not compare with.
 	RollCall uint64            `msg:",omitempty"`
 	Down     []config.ServerID `msg:",omitempty"`

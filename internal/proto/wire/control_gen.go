@@ -701,17 +701,35 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa9, 0x52, 0x6f, 0x6f, 0x6d, 0x57, 0x61, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RoomWaits)))
 			for za0007 := range z.RoomWaits {
-				// map header, size 2
-				// string "Since"
-				o = append(o, 0x82, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-				o, err = z.RoomWaits[za0007].Since.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RoomWaits", za0007, "Since")
-					return
+				// check for omitted fields
+				zb0005Len := uint32(3)
+				var zb0005Mask uint8 /* 3 bits */
+				_ = zb0005Mask
+				if z.RoomWaits[za0007].Room == 0 {
+					zb0005Len--
+					zb0005Mask |= 0x4
 				}
-				// string "Bytes"
-				o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-				o = msgp.AppendInt64(o, z.RoomWaits[za0007].Bytes)
+				// variable map header, size zb0005Len
+				o = append(o, 0x80|uint8(zb0005Len))
+
+				// skip if no fields are to be emitted
+				if zb0005Len != 0 {
+					// string "Since"
+					o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+					o, err = z.RoomWaits[za0007].Since.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "RoomWaits", za0007, "Since")
+						return
+					}
+					// string "Bytes"
+					o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+					o = msgp.AppendInt64(o, z.RoomWaits[za0007].Bytes)
+					if (zb0005Mask & 0x4) == 0 { // if not omitted
+						// string "Room"
+						o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x6d)
+						o = msgp.AppendInt64(o, z.RoomWaits[za0007].Room)
+					}
+				}
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
@@ -1180,6 +1198,12 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "RoomWaits", za0007, "Bytes")
 							return
 						}
+					case "Room":
+						z.RoomWaits[za0007].Room, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RoomWaits", za0007, "Room")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -1335,7 +1359,7 @@ func (z *Report) Msgsize() (s int) {
 	}
 	s += 10 + msgp.ArrayHeaderSize
 	for za0007 := range z.RoomWaits {
-		s += 1 + 6 + z.RoomWaits[za0007].Since.Msgsize() + 6 + msgp.Int64Size
+		s += 1 + 6 + z.RoomWaits[za0007].Since.Msgsize() + 6 + msgp.Int64Size + 5 + msgp.Int64Size
 	}
 	s += 8 + msgp.ArrayHeaderSize
 	for za0008 := range z.Backups {
@@ -1430,10 +1454,34 @@ func (z *ReportReply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa7, 0x52, 0x6f, 0x6f, 0x6d, 0x46, 0x6f, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RoomFor)))
 			for za0002 := range z.RoomFor {
-				o, err = z.RoomFor[za0002].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RoomFor", za0002)
-					return
+				// check for omitted fields
+				zb0002Len := uint32(3)
+				var zb0002Mask uint8 /* 3 bits */
+				_ = zb0002Mask
+				if z.RoomFor[za0002].Room == 0 {
+					zb0002Len--
+					zb0002Mask |= 0x4
+				}
+				// variable map header, size zb0002Len
+				o = append(o, 0x80|uint8(zb0002Len))
+
+				// skip if no fields are to be emitted
+				if zb0002Len != 0 {
+					// string "Since"
+					o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+					o, err = z.RoomFor[za0002].Since.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "RoomFor", za0002, "Since")
+						return
+					}
+					// string "Bytes"
+					o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+					o = msgp.AppendInt64(o, z.RoomFor[za0002].Bytes)
+					if (zb0002Mask & 0x4) == 0 { // if not omitted
+						// string "Room"
+						o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x6d)
+						o = msgp.AppendInt64(o, z.RoomFor[za0002].Room)
+					}
 				}
 			}
 		}
@@ -1554,13 +1602,52 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.RoomFor) >= int(zb0003) {
 				z.RoomFor = (z.RoomFor)[:zb0003]
 			} else {
-				z.RoomFor = make([]config.Time, zb0003)
+				z.RoomFor = make([]RoomWait, zb0003)
 			}
 			for za0002 := range z.RoomFor {
-				bts, err = z.RoomFor[za0002].UnmarshalMsg(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RoomFor", za0002)
 					return
+				}
+				if zb0004 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RoomFor", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Since":
+						bts, err = z.RoomFor[za0002].Since.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RoomFor", za0002, "Since")
+							return
+						}
+					case "Bytes":
+						z.RoomFor[za0002].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RoomFor", za0002, "Bytes")
+							return
+						}
+					case "Room":
+						z.RoomFor[za0002].Room, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RoomFor", za0002, "Room")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RoomFor", za0002)
+							return
+						}
+					}
 				}
 			}
 		case "RollCall":
@@ -1570,20 +1657,20 @@ func (z *ReportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Down":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Down")
 				return
 			}
-			if zb0004 > zf88ce922limitArrays {
+			if zb0005 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Down) >= int(zb0004) {
-				z.Down = (z.Down)[:zb0004]
+			if cap(z.Down) >= int(zb0005) {
+				z.Down = (z.Down)[:zb0005]
 			} else {
-				z.Down = make([]config.ServerID, zb0004)
+				z.Down = make([]config.ServerID, zb0005)
 			}
 			for za0003 := range z.Down {
 				bts, err = z.Down[za0003].UnmarshalMsg(bts)
@@ -1618,7 +1705,7 @@ func (z *ReportReply) Msgsize() (s int) {
 	}
 	s += 8 + z.Audited.Msgsize() + 6 + msgp.BoolSize + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 8 + msgp.ArrayHeaderSize
 	for za0002 := range z.RoomFor {
-		s += z.RoomFor[za0002].Msgsize()
+		s += 1 + 6 + z.RoomFor[za0002].Since.Msgsize() + 6 + msgp.Int64Size + 5 + msgp.Int64Size
 	}
 	s += 9 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
 	for za0003 := range z.Down {
@@ -1631,17 +1718,35 @@ func (z *ReportReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RoomWait) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Since"
-	o = append(o, 0x82, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-	o, err = z.Since.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Room == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Bytes"
-	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.Bytes)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Since"
+		o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+		o, err = z.Since.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		// string "Bytes"
+		o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.Bytes)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Room"
+			o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x6d)
+			o = msgp.AppendInt64(o, z.Room)
+		}
+	}
 	return
 }
 
@@ -1679,6 +1784,12 @@ func (z *RoomWait) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Bytes")
 				return
 			}
+		case "Room":
+			z.Room, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Room")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1693,7 +1804,7 @@ func (z *RoomWait) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RoomWait) Msgsize() (s int) {
-	s = 1 + 6 + z.Since.Msgsize() + 6 + msgp.Int64Size
+	s = 1 + 6 + z.Since.Msgsize() + 6 + msgp.Int64Size + 5 + msgp.Int64Size
 	return
 }
 

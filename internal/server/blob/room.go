@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -59,6 +60,12 @@ func (w *roomWatch) join(wait *wire.RoomWait) int {
 	return len(w.waiting)
 }
 
+func (w *roomWatch) noteRoom(wait *wire.RoomWait, room int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	wait.Room = room
+}
+
 func (w *roomWatch) leave(wait *wire.RoomWait) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -68,7 +75,26 @@ func (w *roomWatch) leave(wait *wire.RoomWait) {
 // lastWord returns when the controller last spoke, and whether it left garbage for a blob that began to wait at a time.
 func (w *roomWatch) lastWord(since config.Time) (at time.Duration, hope bool) {
 	at, advice := time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load())), w.advice.Load()
-	return at, advice != nil && advice.Releasing && (!advice.Rationed || slices.Contains(advice.RoomFor, since))
+	named := func(other wire.RoomWait) bool { return other.Since == since }
+	return at, advice != nil && advice.Releasing && (!advice.Rationed || slices.ContainsFunc(advice.RoomFor, named))
+}
+
+// promised returns the room that a blob must leave on a holder, for the blobs that the controller has put before it.
+// Without that, freed room would go to whoever asks first, and the oldest blob would wait in vain.
+// It is at most one blob's worth, so the queue holds up nobody whose holders are not full.
+func (w *roomWatch) promised(since config.Time, now time.Duration) int {
+	advice := w.advice.Load()
+	if advice == nil || now-time.Duration(w.garbageAt.Load()) > wire.HoldHeard {
+		return 0
+	}
+	var ahead int64
+	for _, other := range advice.RoomFor {
+		if other.Since == since {
+			break
+		}
+		ahead += other.Bytes
+	}
+	return int(min(ahead, record.MaxBlobSize))
 }
 
 // quiet reports whether there has been no garbage for long enough for the news of any, or of its room, to arrive.
@@ -90,7 +116,7 @@ func (w *roomWatch) patience(since time.Duration) time.Duration {
 func (s *staging) waitForRoom() error {
 	if s.fullSince == 0 {
 		s.fullSince = s.Runtime.Elapsed()
-		s.wait = wire.RoomWait{Since: config.TimeOf(s.Peers.ClusterTime()), Bytes: s.shortfall()}
+		s.wait = wire.RoomWait{Since: config.TimeOf(s.Peers.ClusterTime()), Bytes: int64(len(s.data))}
 		s.hopedAt = s.fullSince
 		if s.room.join(&s.wait) > maxWaitingForRoom {
 			if !s.room.quiet() {
@@ -99,6 +125,7 @@ func (s *staging) waitForRoom() error {
 			return s.errFull()
 		}
 	}
+	s.room.noteRoom(&s.wait, s.roomOfQuorum())
 	heard, hope := s.room.lastWord(s.wait.Since)
 	if hope {
 		s.hopedAt = max(s.hopedAt, heard)
@@ -118,21 +145,20 @@ func (s *staging) waitForRoom() error {
 	return nil
 }
 
-// shortfall returns the fewest bytes that would let one more holder take the blob.
-func (s *staging) shortfall() int64 {
-	var room int64
-	for slot, id := range s.group.Holders[:config.Copies] {
-		if s.copies[slot] == refusedAsFull {
-			room = max(room, s.Peers.Health(id, wire.WritingBytes).Room)
-		}
+// roomOfQuorum returns the room that a quorum of the group's holders have, by their last word.
+func (s *staging) roomOfQuorum() int64 {
+	var rooms []int64
+	for _, id := range s.group.Holders[:config.Copies] {
+		rooms = append(rooms, max(s.Peers.Health(id, wire.WritingBytes).Room, 0))
 	}
-	return max(int64(len(s.data))-room, 1)
+	slices.Sort(rooms)
+	return rooms[len(rooms)-config.Quorum]
 }
 
 func (s *staging) endWaitForRoom() {
 	if s.fullSince != 0 {
 		s.room.leave(&s.wait)
-		s.fullSince, s.lastTry = 0, false
+		s.fullSince, s.lastTry, s.wait = 0, false, wire.RoomWait{}
 	}
 }
 

@@ -22,10 +22,7 @@ func fullRig(t *testing.T, blobs int) *rig {
 		for {
 			advice := &wire.ReportReply{Releasing: true}
 			if waits := r.RoomWaits(); len(waits) > blobs {
-				advice.Rationed = true
-				for _, w := range waits[:blobs] {
-					advice.RoomFor = append(advice.RoomFor, w.Since)
-				}
+				advice.Rationed, advice.RoomFor = true, waits[:blobs]
 			}
 			r.HearReleasing(advice)
 			env.Sleep(r.process, 250*time.Millisecond)

@@ -106,10 +106,11 @@ func (s *staging) enter(g *config.Group) {
 
 // sendMissing sends the body only where there may be room, and nowhere unless that is enough to make it durable.
 func (s *staging) sendMissing() {
+	needed := len(s.data) + s.room.promised(s.wait.Since, s.Runtime.Elapsed())
 	for slot, id := range s.group.Holders[:config.Copies] {
 		switch {
 		case s.copies[slot] != unsent && s.copies[slot] != refusedAsFull:
-		case s.Peers.LacksRoom(id, len(s.data)):
+		case s.Peers.LacksRoom(id, needed):
 			s.copies[slot], s.problem = refusedAsFull, fmt.Errorf("server %d has no room", id)
 		default:
 			s.copies[slot] = unsent
