@@ -16,7 +16,8 @@ func (s *Store) PutAll(pieces []Piece) []error {
 	errs := make([]error, len(pieces))
 	puts := make([]queuedPut, 0, len(pieces))
 	for i, p := range pieces {
-		if errs[i] = p.check(); errs[i] == nil && !s.heldBehind(p.ID) {
+		errs[i] = p.check()
+		if errs[i] == nil && !s.heldBehind(p.ID) {
 			puts = append(puts, queuedPut{index: i})
 		}
 	}
