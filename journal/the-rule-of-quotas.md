@@ -61,6 +61,7 @@ It deleted `claims.go`, `keeper.go`, `unseen.go`, `owner/intake.go`, `owner/meas
 ## Wrong guesses, and what the tests found
 
 - "A count that has merged a quorum is right." It can include a delete that only one owner has, while the other two still show the file. Such a key now counts at its largest, and a write that this keeps out reads the key, which settles it. `TestADeleteOnOneOwnerMakesNoRoom`
+- "So a lone delete is recognised by the older value on another owner." Not if that owner missed the file, and the third is not heard: then a quorum's totals are both zero, and the file can still come back. A quorum sees every acknowledged *ballot*, but not every acknowledged *weight*. The quick bound now needs every owner, so it serves up to a third of a quota and not half. A count that misses an owner first reads the keys that are not confirmed. Each count waits up to 25 ms for that owner. `TestADeleteMakesNoRoomBesideAnOwnerThatMissedTheFile`
 - "Exact counts of the routes add up to an exact count." They are taken at different instants, so the sum can have a deleted file and the one that took its room. `TestAFileThatMovesBetweenRoutesCountsOnce`
 - A write that was refused kept its hold up for ever. The simulator showed it in its first seeds, as a tombstone that was never forgotten.
 - An owner of 0.4.0 says what it has merged only after a pull, and a route's first window has none. A new server beside old owners gave 503 for a full bucket, until such routes were listed. `TestQuotasHoldWhileTwoReleasesServe`
@@ -73,5 +74,4 @@ The simulator used to check quotas only in a calm cluster. `TestQuotas` now chec
 
 These come from reading the rules. No test has shown them.
 
-- A lone delete is recognised by the older value on another owner. If the only other owner that answers has never had the file, the delete frees its room at once. The bucket is then over by that file if the delete's owner is lost before any read or repair.
 - Servers of 0.4.0 keep their faults while they run. A count through their owners does not see a lone delete, or a file that moves between routes, and those owners forget a split bucket's holds with their own route's floor.

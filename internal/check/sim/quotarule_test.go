@@ -56,6 +56,37 @@ func TestADeleteOnOneOwnerMakesNoRoom(t *testing.T) {
 	}
 }
 
+// One owner has the delete, a second has never had the file, and the count does not hear the third.
+func TestADeleteMakesNoRoomBesideAnOwnerThatMissedTheFile(t *testing.T) {
+	s := splitWithQuota(t, 0, 1, 0)
+	s.do(t, s.nodes[0], putOf("b", "first", -1))
+	s.Run(15 * time.Second)
+	owners, dying, reader := s.config.Route(1).Last().Owners, s.nonOwners()[0], s.nonOwners()[1]
+	lone, behind, unheard := s.node(owners[0]), s.node(owners[1]), s.node(owners[2])
+	sent := false
+	s.net.Meddle = func(p *world.Packet) {
+		switch {
+		case commitsFile(p) && p.From == dying.name:
+			p.Lost, sent = p.To != lone.name, true
+		case commitsFile(p) && !sent:
+			p.Lost = p.To == behind.name
+		default:
+			p.Lost = p.Request.Scan != nil || p.Request.Count != nil && p.To == unheard.name
+		}
+	}
+	s.do(t, reader, putOf("b", "first", 10))
+	s.Run(15 * time.Second)
+	s.on(dying, func(c *session) { _ = putOf("b", "first", -1)(c) }) // it gets no answer
+	s.awaitOrFail(t, "the delete", func() bool { return sent })
+	s.Run(10 * ms)
+	s.kill(dying)
+	s.do(t, lone, putOf("b", "second", 10))
+	s.kill(lone)
+	if err := s.try(reader, getOf("b", "first")); !errors.Is(err, object.ErrNoSuchKey) {
+		t.Errorf("a quota of one file holds both: reading the first gives the error %v", err)
+	}
+}
+
 // The holds' own route moves and forgets its tombstones, while the record is on its way to another route.
 func TestAHoldOutlastsTheFloorOfItsRoute(t *testing.T) {
 	s := splitWithQuota(t, 1, 1, 0)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -18,6 +19,7 @@ import (
 const (
 	askTimeout = time.Second
 	// lastOwnerWait is how long a second try at a count waits for the owners beyond a quorum.
+	// The first waits for a quarter of that, since a count costs more without them.
 	lastOwnerWait = 100 * time.Millisecond
 )
 
@@ -37,15 +39,15 @@ type census struct {
 	newest config.Version
 }
 
-// take counts the buckets, and tries again for those whose count is not good. The first try goes by the
-// quickest quorum.
+// take counts the buckets, and tries again for those whose count is not good. The first try compares
+// only the quickest quorum.
 func (c *census) take(good func(count) bool) {
 	c.routes, c.opened = map[record.BucketID][]*route{}, map[config.RouteID]record.WindowNum{}
-	c.try(c.buckets, 0)
+	c.try(c.buckets, lastOwnerWait/4, (*route).quickestQuorum)
 	again := slices.DeleteFunc(slices.Clone(c.buckets), func(id record.BucketID) bool { return good(c.of(id)) })
 	if len(again) > 0 {
 		c.records.Feed.Await(c.newest, askTimeout)
-		c.try(again, lastOwnerWait)
+		c.try(again, lastOwnerWait, func(r *route) []*answer { return r.first })
 	}
 }
 
@@ -57,11 +59,14 @@ func (c *census) of(id record.BucketID) count {
 	return sum(c.routes[id])
 }
 
-func (c *census) try(buckets []record.BucketID, linger time.Duration) {
+func (c *census) try(buckets []record.BucketID, linger time.Duration, compared func(*route) []*answer) {
 	routes := c.plan(buckets)
 	c.poll(routes, linger)
 	if c.suffices != nil && c.suffices(c.of(buckets[0])) {
 		return
+	}
+	for _, r := range routes {
+		r.first = compared(r)
 	}
 	c.compare(routes)
 	c.weigh(routes)
@@ -163,9 +168,6 @@ func (c *census) answersIn(reply *wire.Reply, asked errands) iter.Seq2[*route, *
 
 // poll asks every owner for its weight and its cursors.
 func (c *census) poll(routes []*route, linger time.Duration) {
-	if slices.ContainsFunc(routes, func(r *route) bool { return r.Window(r.under.Window).Loan }) {
-		linger = max(linger, lastOwnerWait/4) // a quorum with a stand-in in it costs far more to compare
-	}
 	asked := errandsOf(routes, func(r *route) []config.ServerID { return config.OwnersOf(r.windows) })
 	request := func(id config.ServerID) wire.Request { return c.countRequest(asked[id], false) }
 	c.ask(asked, request, func(reply *wire.Reply) time.Duration {
@@ -173,7 +175,7 @@ func (c *census) poll(routes []*route, linger time.Duration) {
 			r.hear(a)
 			r.bound()
 		}
-		if slices.ContainsFunc(routes, func(r *route) bool { return !r.count.bounded }) {
+		if slices.ContainsFunc(routes, func(r *route) bool { return !r.covered(r.first) }) {
 			return askTimeout
 		}
 		return linger
@@ -249,9 +251,22 @@ func (c *census) weigh(routes []*route) {
 		}
 		return askTimeout
 	})
-	for _, r := range routes {
-		if last := keepMembers(r, weighed); last != nil && last[0].Exact {
+	env.Each(c.rt, routes, settlers, func(r *route) {
+		if last := keepMembers(r, weighed); last != nil && last[0].Exact && c.confirm(r, r.toConfirm(last)) {
 			r.prove(last)
 		}
-	}
+	})
+}
+
+// confirm reads some keys, and reports whether it could. Each then has the highest value that an owner
+// has shown, or a later one.
+func (c *census) confirm(r *route, names []string) bool {
+	var failed atomic.Bool
+	env.Each(c.rt, names, settlers, func(name string) {
+		if !failed.Load() {
+			_, err := c.records.Confirmed(record.Key{Bucket: r.Span.Bucket, Name: name}, askTimeout)
+			failed.CompareAndSwap(false, err != nil)
+		}
+	})
+	return !failed.Load()
 }

@@ -131,14 +131,41 @@ func scaled(w weight, by float64) weight {
 	return weight{Files: of(w.Files), Bytes: of(w.Bytes), Records: of(w.Records)}
 }
 
-// bound needs no comparison: the route holds no more than the first owners that cover it hold together.
+// everyOwnerIn reports whether no owner is left that could have a value which the answers lack. A quorum lacks one
+// if only one of its members had it, and has replaced it by a write that may never take effect.
+func (r *route) everyOwnerIn(answers []*answer) bool {
+	return len(answers) == len(config.OwnersOf(r.windows)) && r.covered(answers)
+}
+
+// bound needs no comparison: the route holds no more than its owners hold together.
 func (r *route) bound() {
-	for n := 1; n <= len(r.first); n++ {
-		if r.covered(r.first[:n]) {
-			r.boundBy(r.first[:n]...)
-			return
+	if r.everyOwnerIn(r.first) {
+		r.boundBy(r.first...)
+	}
+}
+
+// quickestQuorum returns the first answers that cover the route. In a loan it returns all, since a quorum with a
+// stand-in in it costs far more to compare.
+func (r *route) quickestQuorum() []*answer {
+	for n := range r.first {
+		if r.covered(r.first[:n]) && !r.Window(r.under.Window).Loan {
+			return r.first[:n]
 		}
 	}
+	return r.first
+}
+
+// toConfirm returns the names that must be read before the members' answers prove anything (rule 4).
+func (r *route) toConfirm(last []*answer) (names []string) {
+	if r.everyOwnerIn(last) {
+		return nil
+	}
+	for i, name := range r.names {
+		if k := r.keyCount(last, i); k.values[0].Ballot != k.confirmed {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (r *route) boundBy(answers ...*answer) {

@@ -148,7 +148,9 @@ func partsIn(w weight) int64 { return w.Records - w.Files }
 // logs of enough others, up to heads that were read after the question, and takes that owner's weight.
 // The keys that are wanted are read before and after.
 func (c *census) proveBesideFormat4(routes []*route) {
+	serves := map[*route]bool{}
 	for _, r := range routes {
+		serves[r] = r.covered(r.first)
 		r.first, r.members, r.count.keys = nil, nil, map[string]keyCount{}
 	}
 	c.readKeys(routes)
@@ -156,7 +158,7 @@ func (c *census) proveBesideFormat4(routes []*route) {
 	c.awaitMerges(slices.DeleteFunc(slices.Clone(routes), inFirstWindow))
 	giveUp := c.rt.Elapsed() + listPatience
 	env.Each(c.rt, routes, settlers, func(r *route) {
-		if inFirstWindow(r) && r.count.bounded {
+		if inFirstWindow(r) && serves[r] {
 			c.list(r, giveUp)
 		}
 	})
