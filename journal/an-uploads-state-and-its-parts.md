@@ -22,6 +22,17 @@ The verdict itself is still an ETag, which only `coord/verdict.go` reads.
 **A wrong guess.** That seemed to make all ordering of sendings needless: the count of rule L6, the search for a twin, and the shared proposals, with one listing for each part.
 But some clients resume an upload by giving Complete whatever ListParts shows. With no order, they would assemble abandoned bytes in silence. So nothing was deleted, and 19 lines were added.
 
-**What is left.** In that one race, ListParts still shows the late sending. The owners' proposals would show the rival, but those of parts spill under any load, so a check would only narrow the race.
+**The rule that ended the race.** ListParts still showed the late sending, and any check at the commit could only narrow that. The mistake was to choose the order at the end, when the client may have gone.
+Now a sending announces a ballot before it reads its body, and its origin is the last ballot that it announced in time. That is rule L2 for parts. It replaces a listing before each part, the count at its commit, and the special case for a part that outlasts its window.
 
-**Test.** `TestAnUploadsStateSurvivesEitherFormat`, `TestAVerdictIsNoUploadAndKeepsItsRoute`, `TestCompleteTakesTheSendingWhoseETagItNames` and its mutant.
+| Option | Verdict |
+|---|---|
+| Commit under the early ballot | The floor may pass it during a long upload |
+| A new field for the rank | It needs format 5, and 0.4.0 would order by something else |
+| The rank as the record's origin (chosen) | An origin may already be below its ballot, and every release orders sendings by it |
+| Give a late sending the lowest rank | If the late one is the retry, the abandoned one wins |
+
+A sending that is late from its start has no such ballot. To refuse it at once would refuse every large part that has queued for a second, so it tries again after its body: a client that was still sending was still there.
+It also passes if the owners have heard of no other sending. Their memory of that overflows after 256 parts in a window, so on a busy route a small part that is over 1 s late now gets 503, where it used to pass.
+
+**Test.** `TestALatePartUndoesNoneThatIsCommitting` with three mutants, `TestAnUploadsStateSurvivesEitherFormat`, `TestAVerdictIsNoUploadAndKeepsItsRoute`, `TestCompleteTakesTheSendingWhoseETagItNames` and its mutant.

@@ -69,6 +69,12 @@ func lateMutants() []scriptedMutant {
 
 		{"l6-later-parts-uncounted", sim, "TestALateCompleteDropsNoLaterPart", "the Complete got <nil>",
 			one("server/upload/multipart.go", "n > seen", "n < 0")},
+		{"l6-rank-raised-late", sim, "TestALatePartUndoesNoneThatIsCommitting", "counts",
+			one("server/coord/rank.go", " && !Late(r.Waited())", "")},
+		{"l6-late-rank-passes-a-rival", sim, "TestALatePartUndoesNoneThatIsCommitting", "the late part got <nil>",
+			one("server/coord/rank.go", "t.counter() == 0 && ", "")},
+		{"l6-late-rank-under-a-new-floor", sim, "TestALatePartUndoesNoneThatIsCommitting", "the late part got <nil>",
+			one("server/coord/rank.go", " && !Late(waited()-t.age)", "")},
 		{"l6-named-sending-ignored", sim, "TestCompleteTakesTheSendingWhoseETagItNames", "the file gets the sending",
 			one("server/upload/multipart.go", "; given && ", "; given && false && ")},
 		{"l6-late-deletion-ends-uploads", sim, "TestADeletionThatIsLateToCloseItsBucketUndoesNoLaterUpload",

@@ -117,15 +117,10 @@ func (p *Pass) Allows(bucket record.BucketID, needed config.Right) (err error) {
 	return p.check(cfg, cfg.Bucket(bucket), needed)
 }
 
-// Gated makes a write one of the caller's, which has to pass any checks of its own, and then the gate.
+// Gated makes a write one of the caller's, which has to pass the gate.
 // The clearing up after a call does not.
-func (p *Pass) Gated(w coord.Write, checks ...func() error) coord.Write {
+func (p *Pass) Gated(w coord.Write) coord.Write {
 	w.Allowed = func(bucket record.BucketID) error {
-		for _, check := range checks {
-			if err := check(); err != nil {
-				return err
-			}
-		}
 		if err := p.checkFill(bucket); err != nil {
 			return err
 		}

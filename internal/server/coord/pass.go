@@ -75,7 +75,9 @@ func (w *writer) ask(s step) (ballot record.Ballot, t *findings, err error) {
 	switch s {
 	case announcing:
 		w.placedIn = 0
-		ballot, t, err = w.announce(w.id, w.attempt, q)
+		if ballot, t, err = w.announce(w.id, w.attempt, q); err == nil {
+			w.Rank.raise(ballot)
+		}
 		w.originate(ballot)
 	case keeping:
 		ballot, q.ballot = w.Value.Ballot, w.Value.Ballot

@@ -151,11 +151,7 @@ func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
 func (u *resumed) Stage(number uint16, req object.Write) (object.Staged, error) {
 	p := &stagedPart{of: u.multipart, part: record.Part{Number: number, Attempt: u.rt.Uint64()}}
 	var err error
-	if p.seen, err = u.countInTime(u.NumberPrefix(number), u.Waited()); err != nil {
-		return nil, err
-	}
 	p.stopRenewing = u.keepAlive(u.found)
-	// A part keeps its reserved ballot, so it loses to a later sending that is still committing. twin finds those that have ended.
 	if p.Content, err = u.files.StagePart(u.Pass, u.key(u.PartName(p.part)), req); err != nil {
 		p.stopRenewing()
 		return nil, err
@@ -169,22 +165,15 @@ type stagedPart struct {
 	of           *multipart
 	part         record.Part
 	stopRenewing func()
-	// seen is how many other sendings of the part the call has seen in time.
-	seen int
 }
 
 // Commit looks first whether the upload has ended, since the body may have taken hours.
 func (p *stagedPart) Commit(meta record.Meta) (origin record.Ballot, err error) {
-	waited := p.of.Waited()
 	if _, err := p.of.state(); err != nil {
 		return origin, err
 	}
 	stored, err := p.twin(meta.ETag)
 	if err == nil && stored.Origin.IsZero() {
-		p.Checks = append(p.Checks, func() error { return p.of.yieldToParts(p.of.NumberPrefix(p.part.Number), p.seen, waited) })
-		if p.outlastedWindow() {
-			p.Request.Since = nil // or a long copy might never succeed
-		}
 		stored.Part = p.part
 		stored.Origin, err = p.Content.Commit(meta)
 	}
@@ -192,12 +181,6 @@ func (p *stagedPart) Commit(meta record.Meta) (origin record.Ballot, err error) 
 		return origin, err
 	}
 	return stored.Origin, p.of.confirmPart(stored.Part)
-}
-
-// outlastedWindow reports whether the part is sent only once, and its route has a later window than its reservation's.
-func (p *stagedPart) outlastedWindow() bool {
-	route := p.of.files.Config().RouteOf(p.of.key(p.of.File))
-	return p.Request.Since != nil && route != nil && route.Last().Num > p.Request.Since.Ballot.Window
 }
 
 // twin returns a sending of the same bytes since the part's reservation, if it is the call's own or the latest. The call has then
