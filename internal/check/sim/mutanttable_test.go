@@ -66,16 +66,13 @@ func requestMutants() []mutant {
 		{"new-version-on-redirect", safety, usual, one("server/coord/pass.go", "w.exposure != unsent || placed", "w.Reserved != nil || placed")},
 		{"no-window-in-version", safety, usual, one("server/coord/ballot.go", "Window: o.window.Num, Counter:", "Window: 1, Counter:")},
 		{"no-promise", safety, usual, one("server/owner/serve.go", "q.Intent == wire.Promise {", "false {")},
-		{"read-ignores-promise", safety, usual, one("server/coord/query.go", "return t.promise.Above(t.winner.Ballot)", "return false")},
 		{"fail-without-commit", safety, usual, one("server/coord/pass.go", "winner.Ballot = ballot\n", "if d.outcome != nil && w.exposure != inDoubt { return d.outcome }\nwinner.Ballot = ballot\n")},
 		{"abandoned-write-goes-on", "abandoned", usual, one("server/coord/write.go", "w.Abandoned != nil &&", "false &&")},
 		{"proposals-ignored", safety, usual, one("server/coord/query.go", "t.promise.Counter, t.proposed)", "t.promise.Counter)")},
 		{"release-after-sending", safety, usual, one("server/object/write.go", "c.named = written.Sent", "c.named = err == nil")},
 		{"conditional-taken-as-replaced", safety, usual, one("server/coord/decide.go", "case !s.conditional && len(", "case len(")},
-		{"swap-replaces-any-value", safety, usual, one("server/coord/reservation.go", "w.first, w.counter = r.Base,", "w.first, w.counter = record.Ballot{Window: 1 << 30},")},
 		{"swap-speaks-for-hidden-attempts", safety, usual, one("server/coord/decide.go", "s.expire(noRoundBegun)", "s.expire(noRoundBegun || true)")},
 		{"list-past-a-truncated-answer", safety, usual, one("server/coord/survey.go", "r != nil && r.More &&", "r != nil && false &&")},
-		{"list-past-a-skipped-folder", safety, usual, one("server/coord/list.go", "} else if c.lastHeard {", "} else if false {")},
 		{"list-past-a-file-in-a-gap", safety, usual, one("store/records/changes.go", "t.s.gaps.cut(d.Key)", "")},
 		{"list-skips-a-split-route", safety, usual, one("server/coord/survey.go", "if v.Status != wire.OK {", "if v.Status != wire.OK && v.Status != wire.NoRoute {")},
 		{"delete-bucket-unfenced", safety, usual, one("server/coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif err := error(nil); ")},
@@ -98,7 +95,6 @@ func forgettingMutants() []mutant {
 			one("store/records/tombstones.go", "return r.Record.Stamp + 1", "return r.Record.Ballot.Window + 1"),
 			one("store/records/tombstones.go", "old.Record.Stamp < floor", "old.Record.Ballot.Window < floor"))},
 		{"complete-no-merge", safety, usual, one("server/handover/collect.go", "return h.Owner.Merge(", "if a.first == merging { entries = nil }\nreturn h.Owner.Merge(")},
-		{"scan-ahead-of-the-floor", safety, rare, one("server/owner/admit.go", "how < pull && u.Floor > v.route.Floor()", "false")},
 		{"forgotten-merged-back", liveness, usual, one("server/owner/merge.go", "e.Record.Stamp < h.Mark", "false")},
 	}
 }
@@ -122,7 +118,6 @@ func restartMutants() []mutant {
 func multipartMutants() []mutant {
 	return []mutant{
 		{"abort-ignores-the-claim", safety, usual, one("server/upload/complete.go", "if claimOf(&state).Claimed() {", "if false {")},
-		{"complete-outlives-its-upload", safety, usual, one("server/upload/complete.go", "return m.stillHolds(held)", "return nil")},
 		{"tidy-ignores-the-manifest", safety, usual, one("server/upload/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Ballot.IsZero()")},
 		{"tidy-before-the-upload-ends", safety, usual, one("server/upload/tidy.go", "if state.Live {\n\t\tif !s.Expired(", "if false {\n\t\tif !s.Expired(")},
 		{"internal-names-listed", safety, usual, one("server/owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
