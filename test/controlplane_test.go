@@ -151,6 +151,29 @@ func TestRecoverControlPlaneWithoutDeadServers(t *testing.T) {
 	tr.verify()
 }
 
+func TestNoOrderWaitsInAFrozenConfig(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 7})
+	most := c.serversBut()[:4]
+	c.kill(most...)
+	c.eventually(func() error {
+		out, err := exec.Command(binary, "status", "--cluster", c.File).CombinedOutput()
+		if text := string(out); !strings.Contains(text, "Orders are refused:") || strings.Contains(text, "drain those") {
+			return errors.Join(err, errors.New(text))
+		}
+		return nil
+	})
+	_, err := c.operator.Drain(api.Drain{Server: "s1"})
+	if err == nil || !strings.Contains(err.Error(), "recover --lost") || strings.Contains(err.Error(), "doubt") {
+		t.Fatalf("the drain is not simply refused: %v", err)
+	}
+	c.restart(most...)
+	c.awaitComplete()
+	if s := c.status(); s.Frozen != "" || len(s.Plans) > 0 {
+		t.Fatalf("status says %q, and has the plans %+v", s.Frozen, s.Plans)
+	}
+}
+
 // With all six out of its reach, the controller does not even get the receipts for a version by itself.
 func TestTheControllerAloneIsCutOffFromServers(t *testing.T) {
 	t.Parallel()

@@ -65,6 +65,9 @@ func showMembers(w io.Writer, members []admin.Member) {
 
 func showStatus(w io.Writer, s *api.Status) {
 	r := s.Routes
+	if s.Frozen != "" {
+		fmt.Fprintf(w, "Orders are refused:\t%s\n", s.Frozen)
+	}
 	for _, advice := range s.Stopped.Advice() {
 		fmt.Fprintf(w, "Refusing:\t%s\n", advice)
 	}
@@ -121,7 +124,7 @@ func showStatus(w io.Writer, s *api.Status) {
 	if len(s.Erasing.Servers) > 0 {
 		fmt.Fprintf(w, "Erasing is late:\ton %s; look for a server that is down or full, or a damaged store\n", strings.Join(s.Erasing.Servers, ", "))
 	}
-	if s.MassOutage {
+	if s.MassOutage && s.Frozen == "" {
 		fmt.Fprintln(w, "Mass outage:\ttoo many servers are down for any to be replaced; drain those that are gone for good")
 	}
 

@@ -30,6 +30,7 @@ type controller struct {
 	settings config.Settings // that the timers were drawn up under
 
 	formatHeld time.Duration // when something last kept the format from rising
+	mustProbe  bool          // a server has gone down since the config was last known to be able to change
 }
 
 func newController(m *Member) *controller {
@@ -39,7 +40,7 @@ func newController(m *Member) *controller {
 			Term: term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c),
 			Audits: m.opts.Audit != nil, Audited: &m.audited,
 		},
-		member: m, requests: &queue{rt: m.rt, wake: m.wake}, settings: c.Settings,
+		member: m, requests: &queue{rt: m.rt, wake: m.wake, frozen: &term.Frozen}, settings: c.Settings,
 	}
 	var all []config.RouteID
 	for r := range c.Routes() {
@@ -67,7 +68,9 @@ func (t *controller) follow(next *config.Config, changed []config.RouteID) {
 
 // judge decides which servers are up, and what all of them are told.
 func (t *controller) judge() {
-	t.CheckHealth()
+	if t.CheckHealth() {
+		t.mustProbe = true
+	}
 	t.advice.Store(t.advise(*t.Health.Load()))
 }
 
@@ -89,6 +92,7 @@ func (t *controller) round() {
 		}
 	}
 	t.judge()
+	t.probe()
 	d := t.startDraft()
 	decided, deferred := decide(d, t.requests.take())
 	t.requests.putBack(deferred)

@@ -79,6 +79,32 @@ func TestADrainReturnsOnlyOnceItsServerIsNoMember(t *testing.T) {
 	})
 }
 
+// A server's pieces become strays only when its last group leaves it, so no earlier report shows them.
+func TestNoReportFromBeforeItsLastGroupLeftShowsAServerAsDrained(t *testing.T) {
+	withGroups(t, 6, func(c *cluster) {
+		id := c.strangers()[0]
+		c.editHolder(id, func(h *holder) { h.hoards = true })
+		plan := must(c.admin.Drain(api.Drain{Server: name(id)}))(c)
+		expect := func(over bool) {
+			s := must(c.admin.Status())(c)
+			equal(c, "the plan is complete", s.Plans[0].Complete, over)
+			equal(c, "the server is drained", len(s.Departed) > 0 || s.Servers[id-1].Drained, over)
+		}
+		for left := 1; left > 0; time.Sleep(reportEvery / 5) {
+			left = c.memberships(id)
+			expect(false)
+		}
+		c.failOver()
+		for range 40 {
+			expect(false)
+			time.Sleep(reportEvery / 5)
+		}
+		c.editHolder(id, func(h *holder) { h.hoards = false })
+		c.follow(plan)
+		expect(true)
+	})
+}
+
 func TestARebalanceOfSlotsAloneIsWaitedFor(t *testing.T) {
 	withGroups(t, 3, func(c *cluster) {
 		c.boot(4, true)

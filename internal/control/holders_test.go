@@ -16,6 +16,7 @@ type holder struct {
 	capacity int64
 	shares   []int64        // of its capacity, for each disk; nil if it has one disk for pieces and another for records
 	stalled  bool           // it finishes no epoch
+	hoards   bool           // once it is in no group, it reports strays
 	slow     bool           // it fetches nothing
 	idleAt   config.Version // a config under which it has nothing to do, which keeps long tests quick
 	groups   map[record.GroupID]wire.GroupProgress
@@ -95,6 +96,7 @@ func (c *cluster) addGroups(cfg *config.Config, id config.ServerID, report *wire
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.holder(id)
+	report.HasStrays = h.hoards && c.memberships(id) == 0
 	if h.idleAt == cfg.Version && len(c.stored) == 0 {
 		report.Disks = h.disks()
 		return

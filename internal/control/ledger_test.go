@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // fakeLog is the replicated log, and each member's fakeLedger is a view of it.
@@ -16,6 +17,37 @@ type fakeLog struct {
 	grown    chan struct{} // closed and replaced by each append
 	snapshot []byte
 	dropped  config.Version // the deltas up to here have been compacted away
+	frozen   bool           // too few servers answer for a version to be shown
+	unshown  []byte         // the delta that waits for them
+}
+
+func (l *fakeLog) freeze() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.frozen = true
+}
+
+func (l *fakeLog) thaw() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unshown != nil {
+		l.deltas = append(l.deltas, l.unshown)
+	}
+	l.frozen, l.unshown = false, nil
+}
+
+// holdBack returns nil unless the log is frozen. Like the real ledger, it keeps the first delta and refuses the others.
+func (l *fakeLedger) holdBack(delta []byte) (err error) {
+	var wait time.Duration
+	l.set(func() {
+		if l.unshown != nil {
+			err = FrozenError(wire.ConfigFrozen)
+		} else if l.frozen {
+			l.unshown, wait, err = delta, 5*time.Second, errors.New("timed out")
+		}
+	})
+	time.Sleep(wait)
+	return err
 }
 
 type appendFault int
@@ -50,6 +82,9 @@ func (l *fakeLedger) Leads() (leads bool) {
 
 func (l *fakeLedger) Append(v config.Version, delta []byte) error {
 	time.Sleep(appendTime)
+	if err := l.holdBack(delta); err != nil {
+		return err
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if int(v) != len(l.deltas)+1 {

@@ -1,7 +1,10 @@
 package control
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/orders"
@@ -11,6 +14,10 @@ import (
 
 // maxRequests bounds the requests that wait for the controller's task.
 const maxRequests = 8192
+
+// frozenWait is how long a request waits behind a probe of the config. Its sender is refused before it times out, and
+// so knows that the request has had no effect.
+const frozenWait = 500 * time.Millisecond
 
 // request is a call that may change the config.
 type request struct {
@@ -28,8 +35,9 @@ func (r *request) answer(reply *wire.Reply) {
 
 // queue passes requests to the controller's task. Every request that it accepts gets an answer.
 type queue struct {
-	rt   env.Runtime
-	wake env.Signal
+	rt     env.Runtime
+	wake   env.Signal
+	frozen *atomic.Pointer[string] // the term's
 
 	mu      sync.Mutex
 	waiting []*request
@@ -50,8 +58,27 @@ func (q *queue) submit(decide func(*orders.Draft) *wire.Reply) *wire.Reply {
 		q.wake.Notify()
 	}
 	q.mu.Unlock()
+	for q.frozen.Load() != nil {
+		if r.done.Wait(frozenWait) {
+			return r.reply
+		}
+		if why := q.frozen.Load(); why != nil && q.withdraw(r) {
+			return core.NotReady(*why)
+		}
+	}
 	r.done.Wait(env.Forever)
 	return r.reply
+}
+
+// withdraw reports whether it took a request back before the controller's task had taken it.
+func (q *queue) withdraw(r *request) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	i := slices.Index(q.waiting, r)
+	if i >= 0 {
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+	}
+	return i >= 0
 }
 
 func (q *queue) take() []*request {

@@ -216,6 +216,8 @@ func TestADrainedServerTakesNothingUntilAnOperatorSaysSo(t *testing.T) {
 		c.boot(1, true)
 		c.change(wire.BucketChange{Name: "late"})
 		equal(c, "routes that name s1 after a restart", c.naming(1), 0)
+		equal(c, "drained before it has said what it holds", must(c.admin.Status())(c).Servers[0].Drained, false)
+		time.Sleep(2 * reportEvery)
 		equal(c, "drained", must(c.admin.Status())(c).Servers[0].Drained, true)
 
 		c.kill(1)

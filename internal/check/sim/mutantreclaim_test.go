@@ -48,7 +48,7 @@ func reclaimMutants() []scriptedMutant {
 		script("release-waits-for-a-deleted-group", "TestANoteOnABlobOfADeletedGroupEnds", "keeps a note for ever",
 			one(release, "return cfg.GroupDeleted(id.Group())", "return false")),
 		script("release-one-by-one", "TestEachOwnerReleasesEachBlobOnceAndInBatches", "overwrites cost", one(release, "blobs < pageBlobs", "false")),
-		script("drain-leaves-notes", "TestNotesOutliveADrainOfEveryOwner", left, one("proto/api/reshape.go", " && !p.NotesLeft", "")),
+		script("drain-leaves-notes", "TestNotesOutliveADrainOfEveryOwner", left, one("proto/api/reshape.go", "l.NotesLeft || ", "")),
 		script("pull-skips-the-replaced", "TestAFileThatIsReplacedDuringAPullIsReleased", left,
 			one("server/handover/collect.go", "case p.mayHaveMissed(", "case false && p.mayHaveMissed(")),
 		script("deleted-bucket-leaves-no-notes", "TestTheUnfinishedUploadsOfADeletedBucketGo", left,

@@ -95,9 +95,9 @@ func (t *Term) SilentFor(id config.ServerID) time.Duration {
 	return t.Rt.Elapsed() - max(t.Heartbeats.latest[id].at, t.Began)
 }
 
-// HasNotes reports whether a server that is being drained has yet to give away its notes on replaced blobs.
+// hasNotes reports whether a server that is being drained has yet to give away its notes on replaced blobs.
 // One that is down is not waited for: the sweep finds those blobs.
-func (t *Term) HasNotes(s *config.Server) bool {
+func (t *Term) hasNotes(s *config.Server) bool {
 	b, _ := t.Heartbeats.Last(s)
 	return b.HasNotes && DescribeHealth(*t.Health.Load(), s.ID) == api.Up
 }

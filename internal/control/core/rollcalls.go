@@ -22,6 +22,7 @@ type rollCalls struct {
 	last     uint64
 	callers  []caller // oldest first
 	returned map[config.ServerID]RollCall
+	vacated  map[config.ServerID]RollCall // of leaving servers that nothing names
 }
 
 type caller struct {
@@ -55,9 +56,6 @@ func (t *Term) CallRoll(token uint64) RollCall {
 func (t *Term) callReturned(id config.ServerID) {
 	t.rolls.mu.Lock()
 	defer t.rolls.mu.Unlock()
-	if t.rolls.returned == nil {
-		t.rolls.returned = map[config.ServerID]RollCall{}
-	}
 	t.rolls.returned[id] = t.newRollCall()
 }
 
@@ -66,10 +64,11 @@ func (t *Term) LastRollCall(id config.ServerID) uint64 {
 	r := &t.rolls
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	own := max(r.returned[id].Number, r.vacated[id].Number)
 	if len(r.callers) == 0 {
-		return r.returned[id].Number
+		return own
 	}
-	return max(r.returned[id].Number, r.callers[len(r.callers)-1].call.Number)
+	return max(own, r.callers[len(r.callers)-1].call.Number)
 }
 
 // Answered reports whether a server's present boot has heard a call, and whether it has since caught up with its peers.

@@ -7,9 +7,9 @@ import (
 
 func (b Heartbeat) showsStrays() bool { return b.HasStrays || len(b.Backups) > 0 }
 
-// HasStrays reports whether a server has pieces or records outside its groups and routes that may be the only ones.
+// hasStrays reports whether a server has pieces or records outside its groups and routes that may be the only ones.
 // Every server has some for a while after a move, and may die then. So one that is down is waited for only after a salvage.
-func (t *Term) HasStrays(c *config.Config, s *config.Server) bool {
+func (t *Term) hasStrays(c *config.Config, s *config.Server) bool {
 	b, _ := t.Heartbeats.Last(s)
 	return s.HasStrays || b.showsStrays() && (DescribeHealth(*t.Health.Load(), s.ID) != api.Down || c.LeavesAfterSalvage(s))
 }

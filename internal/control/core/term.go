@@ -29,7 +29,8 @@ const (
 type RouteSet map[config.RouteID]struct{}
 
 // Term is what one controller knows of the servers, from the time that it took over.
-// Any task may use ID, Began, Heartbeats, Time, Health and the roll calls. All else belongs to the controller's task.
+// Any task may use ID, Began, Heartbeats, Time, Health, Frozen and the roll calls.
+// All else belongs to the controller's task.
 type Term struct {
 	Rt         env.Runtime
 	log        *slog.Logger
@@ -38,6 +39,7 @@ type Term struct {
 	Heartbeats *Heartbeats
 	Time       *timekeeper
 	Health     atomic.Pointer[place.Healths] // as of the last round
+	Frozen     atomic.Pointer[string]        // why the config cannot change; nil while it can
 	rolls      rollCalls
 
 	Config   *config.Config
@@ -60,7 +62,8 @@ type serverState struct {
 	heard      bool          // it registered in this term, which is as good as a report
 	health     place.Health
 	DownSince  time.Duration
-	inOutageAt time.Duration // when an outage last explained that it is down
+	inOutageAt time.Duration  // when an outage last explained that it is down
+	vacancyAt  config.Version // the config by which it was last found vacant, or not
 	presence   Presence
 	flaps      flaps
 	loop       crashLoop
@@ -77,6 +80,7 @@ func NewTerm(rt env.Runtime, log *slog.Logger, beats *Heartbeats) *Term {
 	return &Term{
 		Rt: rt, log: log, ID: rt.Uint64() | 1, Heartbeats: beats, Time: newTimekeeper(rt), Config: &config.Config{},
 		Servers: make([]serverState, 1), Pending: map[config.PlanID]int{}, Triples: map[config.Owners]int{}, Dirty: RouteSet{},
+		rolls: rollCalls{returned: map[config.ServerID]RollCall{}, vacated: map[config.ServerID]RollCall{}},
 	}
 }
 
@@ -153,7 +157,8 @@ func (t *Term) index(r *config.Route, sign int) {
 }
 
 // CheckHealth judges every server, and marks the routes of those whose health has changed.
-func (t *Term) CheckHealth() {
+// It reports whether a server has gone down.
+func (t *Term) CheckHealth() (wentDown bool) {
 	now := t.Rt.Elapsed()
 	all := make(place.Healths, len(t.Servers))
 	for s := range t.Config.Servers() {
@@ -171,11 +176,12 @@ func (t *Term) CheckHealth() {
 		case now-t.Began >= Silence:
 			all[s.ID] = place.Down
 		}
+		t.callVacated(s, all[s.ID])
 		if all[s.ID] == state.health {
 			continue
 		}
 		if all[s.ID] == place.Down {
-			state.DownSince = now
+			state.DownSince, wentDown = now, true
 			t.log.Warn("a server is down", "server", s.Name)
 		} else if state.health == place.Down {
 			t.log.Info("a server is up again", "server", s.Name)
@@ -187,6 +193,7 @@ func (t *Term) CheckHealth() {
 	}
 	t.checkPresence(all, now)
 	t.Health.Store(&all)
+	return wentDown
 }
 
 // Sorted returns the set's routes in order.

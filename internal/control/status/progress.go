@@ -26,8 +26,8 @@ func (v *View) PlanProgress(c *config.Config, query api.ProgressQuery) (*api.Pro
 		s := c.Server(plan.Server)
 		progress.Cancelled = progress.Cancelled || s.Leaves == 0
 		heard, _ := v.Answered(s, v.CallRoll(query.RollCall))
-		progress.Unheard = !heard && core.DescribeHealth(*v.Health.Load(), s.ID) != api.Down
-		progress.NotesLeft, progress.StraysLeft = v.HasNotes(s), v.HasStrays(c, s)
+		progress.Leftovers = v.Leftovers(c, s)
+		progress.Unheard = progress.Unheard || !heard && core.DescribeHealth(*v.Health.Load(), s.ID) != api.Down
 		for r := range c.Routes() {
 			if r.Names(plan.Server) || slices.Contains(c.OldHolders(r), plan.Server) {
 				left(r)

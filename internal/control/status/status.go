@@ -49,6 +49,9 @@ func (v *View) Status(c *config.Config) *api.Status {
 	now := v.Time.Now()
 	s := &api.Status{Version: c.Version, Cluster: c.Cluster.Random, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
 	s.Format, s.UnknownHosts = c.Format, v.UnknownHosts(c)
+	if frozen := v.Frozen.Load(); frozen != nil {
+		s.Frozen = *frozen
+	}
 	judged := *v.Health.Load()
 	for server := range c.Servers() {
 		b, _ := v.Heartbeats.Last(server)
@@ -72,7 +75,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
 	for server := range c.Servers() {
-		needed[server.ID] = v.HasNotes(server) || server.Leaves != 0 && v.HasStrays(c, server)
+		needed[server.ID] = server.Leaves != 0 && v.Leftovers(c, server).Any()
 		sound[server.ID] = server.Boot
 		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() {
 			sound[server.ID] = c.Version

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +39,16 @@ func NewClient(rt env.Runtime, net wire.Network, controls []string) *Client {
 	return &Client{rt: rt, net: net, plane: wire.NewControlPlane(rt, net, controls)}
 }
 
+// inDoubt follows the error of an order that may have reached the ledger.
+const inDoubt = "The order is in doubt: it may have been recorded, and may take effect later. " +
+	"Check `baton changes` once the config can change."
+
+// questions are the commands that never change the config.
+var questions = []string{
+	api.CommandStatus, api.CommandRoutes, api.CommandOverview, api.CommandChanges, api.CommandProgress,
+	api.CommandBuckets, api.CommandKeys, api.CommandRevoked, api.CommandCredentials, api.CommandCheckCredential,
+}
+
 func call[Result, Args any](c *Client, command string, args Args, patience time.Duration) (*Result, error) {
 	payload, err := json.Marshal(args)
 	if err != nil {
@@ -45,11 +56,10 @@ func call[Result, Args any](c *Client, command string, args Args, patience time.
 	}
 	req := &wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Payload: payload}
 	reply, doubt, err := c.plane.Order(req, attempt, patience)
-	// The version that waits for the servers may be an earlier attempt at this very order.
-	if err == nil && doubt && strings.HasPrefix(reply.Problem, wire.ConfigFrozen) {
-		return nil, fmt.Errorf("this order may have been recorded, and then takes effect later: %s", reply.Problem)
-	}
 	if err = refusal(reply, err); err != nil {
+		if doubt && !slices.Contains(questions, command) && !errors.As(err, new(Refusal)) {
+			return nil, fmt.Errorf("%w\n%s", err, inDoubt)
+		}
 		return nil, err
 	}
 	result := new(Result)

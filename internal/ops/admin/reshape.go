@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/api"
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -51,7 +50,7 @@ func (c *Client) Rebalance(r api.Rebalance) (*api.Moved, error) {
 // controller. show, which may be nil, sees the progress on the way.
 func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration, show func(*api.Progress)) (*api.Progress, error) {
 	var causes []string
-	query, calledAgain := api.ProgressQuery{Plan: plan, RollCall: c.token(0)}, false
+	query := api.ProgressQuery{Plan: plan, RollCall: c.token(0)}
 	for began, asked := c.rt.Elapsed(), -causesEvery; ctx.Err() == nil; env.Sleep(c.rt, followPoll) {
 		p, err := call[api.Progress](c, api.CommandProgress, query, attempt)
 		switch {
@@ -61,10 +60,6 @@ func (c *Client) Follow(ctx context.Context, plan string, timeout time.Duration,
 			c.waiting(err.Error())
 		case p.Cancelled:
 			return nil, fmt.Errorf("plan %s was cancelled", plan)
-		case p.IsOver() && p.Kind == config.Drain && !calledAgain:
-			// The server's last report may be from before its last group left it, and so show no strays.
-			query.RollCall, calledAgain = c.token(0), true
-			continue
 		default:
 			done := p.IsOver()
 			if now := c.rt.Elapsed(); !done && now-asked >= causesEvery {

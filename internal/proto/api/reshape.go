@@ -70,21 +70,29 @@ type Progress struct {
 	Moved
 	RoutesLeft int      `json:"routes_left"`
 	GroupsLeft int      `json:"groups_left"`
-	NotesLeft  bool     `json:"notes_left,omitempty"`  // a drained server has yet to give away its notes on replaced blobs
-	StraysLeft bool     `json:"strays_left,omitempty"` // or what it brought back from before a salvage or a restore
-	Unheard    bool     `json:"unheard,omitempty"`     // or has yet to answer the roll call
 	BytesLeft  int64    `json:"bytes_left"`
 	Cancelled  bool     `json:"cancelled"`
 	Down       []string `json:"down,omitempty"` // servers that may be holding it up
 	Full       []string `json:"full,omitempty"` // and so may these, whose disks are full
 	StuckGroups
+	Leftovers
 	// Causes is added by Follow. It has a phrase for each thing in the cluster that may be holding the plan up.
 	Causes []string `json:"-"`
 }
 
+// Leftovers is what a drained server must still be kept for, apart from its routes and groups.
+type Leftovers struct {
+	NotesLeft  bool `json:"notes_left,omitempty"`  // it has yet to give away its notes on replaced blobs
+	StraysLeft bool `json:"strays_left,omitempty"` // or what it brought back from before a salvage or a restore
+	Unheard    bool `json:"unheard,omitempty"`     // or has yet to answer a roll call
+}
+
+// Any reports whether the server must be kept.
+func (l Leftovers) Any() bool { return l.NotesLeft || l.StraysLeft || l.Unheard }
+
 // IsOver reports whether nothing remains.
 func (p *Progress) IsOver() bool {
-	return p.RoutesLeft+p.GroupsLeft == 0 && !p.NotesLeft && !p.StraysLeft && !p.Unheard
+	return p.RoutesLeft+p.GroupsLeft == 0 && !p.Any()
 }
 
 // OwnCauses are those that a Status does not show.
@@ -98,8 +106,8 @@ func (p *Progress) OwnCauses() (phrases []string) {
 	if p.StraysLeft {
 		phrases = append(phrases, "it must run until it has handed over what may be the only copies of files, or be salvaged if it is gone for good")
 	}
-	if p.Unheard {
-		phrases = append(phrases, "it has not reported since the command began")
+	if p.Unheard && p.RoutesLeft+p.GroupsLeft == 0 {
+		phrases = append(phrases, "it has yet to report that it holds nothing")
 	}
 	return phrases
 }

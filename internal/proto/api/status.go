@@ -39,6 +39,8 @@ type Status struct {
 	Storage  Storage           `json:"storage"`
 	Awaited  Awaited           `json:"awaited"`
 	Stopped  Stopped           `json:"stopped"`
+	// Frozen says why the config cannot change. It is empty while it can.
+	Frozen string `json:"frozen,omitempty"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
 	// UnknownHosts keep the format from rising: clients use them, and they are under none of the cluster's domains.
@@ -213,6 +215,9 @@ func (s *Status) Causes() (phrases []string) {
 		default:
 			phrases = append(phrases, fmt.Sprintf("plan %s is under way", p.Plan))
 		}
+	}
+	if s.Frozen != "" {
+		phrases = append(phrases, s.Frozen)
 	}
 	phrases = append(phrases, s.Stopped.Advice()...)
 	phrases = append(phrases, s.Troubles()...)

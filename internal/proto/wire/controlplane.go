@@ -15,6 +15,10 @@ import (
 // ConfigFrozen begins the Problem of a request that is refused because too few servers answer.
 const ConfigFrozen = "the config cannot change"
 
+// FrozenUntil follows ConfigFrozen.
+const FrozenUntil = " until half of the servers answer, " +
+	"or the others are declared lost with `baton control recover --lost`"
+
 // ControlPlane sends requests to whichever control member is the controller. Once a call has got no answer, it
 // asks the members to pass its requests on, until the controller itself answers again. So any one member is enough to reach.
 type ControlPlane struct {

@@ -11,11 +11,12 @@ const slowWait = 1e9;
 const manyFailures = 0.01;
 
 // verdict names the worst thing that is known. The recent samples say what clients get, whatever the cause.
-function verdict({servers, routes, stopped, groups, storage, members, mass_outage: massOutage, lost_files: lost}, recent) {
+function verdict({servers, routes, stopped, groups, storage, members, frozen, mass_outage: massOutage, lost_files: lost}, recent) {
   const counted = has => servers.filter(has).length, sum = key => recent.reduce((total, s) => total + s[key], 0);
   const down = counted(s => s.health === 'down'), unknown = counted(s => s.health === 'unknown');
   const failing = sum('failed_rate') / sum('rate'), wait = Math.max(0, ...recent.map(s => s.p99_ns));
   if (!counted(s => s.health === 'up')) return ['bad', unknown ? 'No server has been heard from' : 'No server is up'];
+  if (frozen) return ['bad', 'Most servers are down, so the config cannot change: start them'];
   if (stopped.for_resume.routes) {
     return ['bad', `${plural(routes.refusing, 'route')} refusing requests: start ${stopped.for_resume.down.join(', ')}, or run baton resume`];
   }
