@@ -32,7 +32,8 @@ func (t *Term) callVacated(s *config.Server, health place.Health) {
 	vacant := s.Leaves != 0 && len(state.Routes) == 0 && !isInAnyGroup(t.Config, s.ID)
 	t.rolls.mu.Lock()
 	defer t.rolls.mu.Unlock()
-	if _, called := t.rolls.vacated[s.ID]; !vacant {
+	_, called := t.rolls.vacated[s.ID]
+	if !vacant {
 		delete(t.rolls.vacated, s.ID)
 	} else if !called {
 		t.rolls.vacated[s.ID] = t.newRollCall()
