@@ -194,7 +194,9 @@ func (d *download) resume() (err error) {
 // askForRest asks any server but one for the same content from an offset on. If-Match keeps it from splicing two versions.
 func (d *download) askForRest(excluded *server, offset int64) (*responseBody, error) {
 	first, query := d.origin, ""
-	header := http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, d.end-1)}, "If-Match": {d.etag}}
+	header := http.Header{
+		"Range": {fmt.Sprintf("bytes=%d-%d", offset, d.end-1)}, "If-Match": {d.etag},
+	}
 	if d.ticket != nil {
 		header[extension.TicketHeader] = d.ticket
 	}
