@@ -68,11 +68,11 @@ Writing that down showed a third case, which a script confirmed. A Complete with
 |---|---|
 | The trail, with four queries a second | Beside 150 swaps a second in the simulator, the copy was refused. A lineage holds 16. |
 | Each record names the last plain write | Not built. It needs a new field, and would not help at format 4. |
-| Before format 5, refuse unless the pulse saw every value | Not built. Two swaps between two queries would refuse a long call, throughout an upgrade. |
+| Before format 5, refuse unless the pulse saw every value | Turned down at first, and [built later](a-trail-that-proved-too-much.md). |
 | **The trail, and a pulse that quickens to see about four values a query** | Chosen. |
 
 **Cost.** About 110 lines, and no new kind of message or field. The pulse asks more often only beside over 16 swaps a second. If the look finds a lineage, it also asks while the client is sending.
-A sudden burst of over 16 swaps now refuses a late long call. The third case stays open until format 5, since 0.4.0 sets that bit at random.
+A sudden burst of over 16 swaps now refuses a late long call.
 
 ## Tests
 

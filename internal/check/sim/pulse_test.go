@@ -1,13 +1,15 @@
 package sim
 
 import (
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
@@ -103,7 +105,7 @@ func TestAnAbandonedLongCopyUndoesNoSaveInPartsBeneathOneSwap(t *testing.T) {
 
 // The ballots of a program of format 4 do not tell a Complete from a swap.
 func TestAnAbandonedLongCopyUndoesNoSaveInPartsAtFormat4(t *testing.T) {
-	known.Bug(t, newSlowWriterAtFormat4(t).saveBeneathSwaps(saveKInParts("plain"), 1))
+	succeeds(t, newSlowWriterAtFormat4(t).saveBeneathSwaps(saveKInParts("plain"), 1))
 }
 
 // The pulse has seen the delete, and could not use it. The key then looks as it did at the copy's look.
@@ -135,13 +137,37 @@ func (s slowWriter) swapWithoutPause() (run func(time.Duration)) {
 }
 
 // More swaps than a lineage holds come in each quarter of a second, so the pulse must quicken.
-func TestALongCopyOutlastsSwapsWithoutPause(t *testing.T) {
-	s := newSlowWriter(t)
+func TestALongCopyOutlastsSwapsWithoutPause(t *testing.T) { newSlowWriter(t).copyBesideSwaps() }
+
+// The pulse must see every one of them.
+func TestALongCopyOutlastsSwapsAtFormat4(t *testing.T) { newSlowWriterAtFormat4(t).copyBesideSwaps() }
+
+func (s slowWriter) copyBesideSwaps() {
 	run := s.swapWithoutPause()
 	for range 3 {
 		end := s.copyK()
 		run(2 * coord.Prompt)
-		succeeds(t, end())
+		succeeds(s.t, end())
+	}
+}
+
+// stageK stages a long PUT whose client seems to be sending still. The result makes it late at once, and ends it.
+func (s slowWriter) stageK() (end func() error) {
+	var waited time.Duration
+	var staged object.Staged
+	s.do(s.t, s.n, func(c *session) (err error) {
+		const size = record.MaxBlobSize + 1
+		w := object.Write{Bucket: "b", Key: "k", Body: blob.From(bytes.NewReader(make([]byte, size))), Size: size}
+		staged, err = c.For(access.Caller{Waited: func() time.Duration { return waited }}).Stage(w)
+		return err
+	})
+	return func() error {
+		waited = coord.Prompt
+		return s.try(s.n, func(*session) error {
+			defer staged.Close()
+			_, err := staged.Commit(record.Meta{ETag: "copy"})
+			return err
+		})
 	}
 }
 
@@ -150,19 +176,78 @@ func TestALongPutThatTurnsLateAtOnceOutlastsSwapsWithoutPause(t *testing.T) {
 	s := newSlowWriter(t)
 	run := s.swapWithoutPause()
 	run(coord.Prompt / 4)
-	var waited time.Duration
-	var staged object.Staged
-	s.do(t, s.n, func(c *session) (err error) {
-		const size = record.MaxBlobSize + 1
-		w := object.Write{Bucket: "b", Key: "k", Body: blob.From(bytes.NewReader(make([]byte, size))), Size: size}
-		staged, err = c.For(access.Caller{Waited: func() time.Duration { return waited }}).Stage(w)
-		return err
-	})
+	end := s.stageK()
 	run(2 * coord.Prompt)
-	waited = coord.Prompt
-	s.do(t, s.n, func(*session) error {
-		defer staged.Close()
-		_, err := staged.Commit(record.Meta{})
-		return err
-	})
+	succeeds(t, end())
+}
+
+func TestALongPutThatTurnsLateAtOnceOutlastsAHandover(t *testing.T) {
+	s := newSlowWriter(t)
+	end := s.stageK()
+	s.do(t, s.nodes[0], putOf("b", "other", -1))
+	s.handOverAndForget()
+	succeeds(t, end())
+}
+
+// The pulse sees a swap on one owner. That swap then loses to a plain save with a lower ballot.
+func TestAnAbandonedLongCopyUndoesNoSaveBelowASwapThatLost(t *testing.T) {
+	s := newSlowWriterAtFormat4(t)
+	owners := s.config.Route(1).Last().Owners
+	a, b, c := s.node(owners[0]), s.node(owners[1]), s.node(owners[2])
+	saver, swapper := s.nonOwners()[1], s.nonOwners()[2]
+	await := func(n *node, etag string) {
+		key := record.Key{Bucket: s.config.Route(1).Span.Bucket, Name: "k"}
+		s.awaitOrFail(t, etag, func() bool { return s.recordOf(n.store, key).Meta.ETag == etag })
+	}
+	s.do(t, saver, saveK("first", nil))
+	end := s.copyK()
+	s.Run(2 * coord.Prompt)
+
+	blocked := []requests{repairs(), commits().from(saver).notTo(a), commits().from(swapper).notTo(c),
+		queries().from(swapper, s.n).to(a)}
+	s.net.Meddle = func(p *world.Packet) {
+		p.Reset = slices.ContainsFunc(blocked, func(r requests) bool { return r(p) })
+	}
+	saved := errors.New("the save has not ended")
+	s.on(saver, func(c *session) { saved = saveK("plain", nil)(c) })
+	await(a, "plain")
+	s.on(swapper, func(c *session) { _ = saveK("lost", ifAnything)(c) }) // its server dies
+	await(c, "lost")
+	s.kill(swapper)
+	resume := s.pause(saver.process)
+	s.Run(coord.Prompt / 2)
+
+	blocked = []requests{repairs(), queries().from(s.n), queries().from(b).to(c)}
+	s.do(t, b, saveK("swap", ifAnything))
+	blocked = nil
+	resume()
+	s.Run(coord.Prompt)
+	succeeds(t, errors.Join(saved, s.undoneBy(end)))
+}
+
+// The floor passes a delete, and the owners forget it, between two answers to the pulse.
+// How soon they forget depends on where in their round of work the window opens.
+func TestAnAbandonedLongCopyUndoesNoDeleteThatIsForgottenAtOnce(t *testing.T) {
+	for phase := range time.Duration(8) {
+		s := newSlowWriterWithGrace(t, time.Millisecond)
+		route := func() *config.Route { return s.config.Route(1) }
+		deleter, key := s.node(route().Last().Owners[0]), record.Key{Bucket: route().Span.Bucket, Name: "k"}
+		s.commandAndRun(t, time.Second, func(c *admin.Client) error {
+			_, err := c.Move(api.Move{Bucket: "b", In: 3*time.Second + phase*time.Second/8})
+			return err
+		})
+		s.Run(route().Last().Start.Std().Sub(s.Now()) - coord.Prompt - 50*ms)
+		end := s.copyK()
+		s.Run(coord.Prompt + 20*ms)
+		resume := s.pause(s.n.process)
+		s.do(t, deleter, putOf("b", "k", -1))
+		s.awaitOrFail(t, "forgetting", func() bool {
+			return !slices.ContainsFunc(route().Last().Owners[:], func(id config.ServerID) bool {
+				return id != s.n.id && !s.recordOf(s.node(id).store, key).Ballot.IsZero()
+			})
+		})
+		resume()
+		s.Run(coord.Prompt)
+		succeeds(t, s.undoneBy(end))
+	}
 }

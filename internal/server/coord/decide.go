@@ -240,6 +240,9 @@ func (s *situation) replace() decision {
 	case !s.late, s.shared != nil: // judge has held the winner to a shared reservation
 	case s.steady && !s.conditional && !s.sight.hiddenBy(s.winner) && s.trail.leadsTo(s.winner):
 		// Rule L5. It could go neither before the winner nor after it, and its retry would take as long.
+		if s.floor > s.trail.asked {
+			d.deletesFrom = s.trail.asked
+		}
 	case !s.place.follows(s.winner.Origin):
 		d.move, d.outcome = end, ErrLate
 	case s.live && !s.winner.Live && s.floor > s.place.window:

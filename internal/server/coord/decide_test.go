@@ -24,7 +24,7 @@ func aDelete(s *situation)     { s.live = false }
 func noRetry(s *situation)     { s.noRetry = true }
 func late(s *situation)        { s.late = true }
 func sawNothing(s *situation)  { s.place = place{} }
-func steady(s *situation)      { s.steady, s.trail = true, trail{place: s.place} }
+func steady(s *situation)      { s.steady, s.trail = true, trail{start: s.place, asked: 2} }
 func highCeiling(s *situation) { s.sight.ceiling = rival(99) }
 func floorRisen(s *situation)  { s.floor = 3 }
 func sent(s *situation)        { s.exposure, s.first = inDoubt, s.ballot }
@@ -81,6 +81,8 @@ func TestAWritesDecisions(t *testing.T) {
 		{"L3: but not under the same floor", is{late}, absent, decision{move: startRound}},
 		{"L3: and a delete undoes none", is{late, floorRisen, aDelete}, absent, decision{move: startRound}},
 		{"L5: it goes on top of a swap", is{late, steady}, swapped, decision{move: startRound}},
+		{"L5: a delete may be forgotten since its last pulse", is{late, steady, floorRisen}, absent,
+			decision{move: startRound, deletesFrom: 2}},
 		{"L5: but not of a plain write", is{late, steady}, plain, decision{outcome: ErrLate}},
 		{"L5: even one that L4 cannot use", is{late, steady, highCeiling}, plain, decision{outcome: ErrLate}},
 		{"L5: or one in parts", is{late, steady, highCeiling}, &assembled, decision{outcome: ErrLate}},
