@@ -228,12 +228,12 @@ func TestAnAbandonedLongCopyUndoesNoSaveBelowASwapThatLost(t *testing.T) {
 // The floor passes a delete, and the owners forget it, between two answers to the pulse.
 // How soon they forget depends on where in their round of work the window opens.
 func TestAnAbandonedLongCopyUndoesNoDeleteThatIsForgottenAtOnce(t *testing.T) {
-	for phase := range time.Duration(8) {
+	for phase := time.Duration(0); phase < time.Second; phase += time.Second / 8 {
 		s := newSlowWriterWithGrace(t, time.Millisecond)
 		route := func() *config.Route { return s.config.Route(1) }
 		deleter, key := s.node(route().Last().Owners[0]), record.Key{Bucket: route().Span.Bucket, Name: "k"}
 		s.commandAndRun(t, time.Second, func(c *admin.Client) error {
-			_, err := c.Move(api.Move{Bucket: "b", In: 3*time.Second + phase*time.Second/8})
+			_, err := c.Move(api.Move{Bucket: "b", In: 3*time.Second + phase})
 			return err
 		})
 		s.Run(route().Last().Start.Std().Sub(s.Now()) - coord.Prompt - 50*ms)
