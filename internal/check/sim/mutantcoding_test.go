@@ -46,7 +46,7 @@ func codingMutants() []scriptedMutant {
 			in("answer.go", "case g.Epoch > epoch:", "case false:"), in("code.go", " || !h.hasSlotFor(c, put.Shard)", ""))},
 		{"wrong-shard-counts", dir, "TestAWrongShardDoesNotCountAndIsReplaced", whole, in("code.go", "return h.Pieces.Discard(p.ID)", "return nil")},
 		{"shards-not-decoded-back", "proto/stripe", "TestEncodeReturnsNoStripeWithAWrongShard", "shard .*nil",
-			one("proto/stripe/stripe.go", "err := c.prove(id, pieces); err != nil", "err := c.prove(id, pieces); false")},
+			one("proto/stripe/stripe.go", "err := c.prove(pool, id, pieces); err != nil", "err := c.prove(pool, id, pieces); false")},
 		{"decoded-blob-unchecked", dir, "TestARebuildGetsPastAWrongShardAndHasItReplaced", "(whole|stuck): ",
 			one("proto/stripe/stripe.go", "if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {", "if false {")},
 
