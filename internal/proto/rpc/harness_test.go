@@ -42,7 +42,9 @@ func newRig(tb testing.TB, handler wire.Handler) *rig {
 	return r
 }
 
-func echo(req *wire.Request) *wire.Reply { return &wire.Reply{From: req.From, Payload: req.Payload.Share()} }
+func echo(req *wire.Request) *wire.Reply {
+	return &wire.Reply{From: req.From, Payload: req.Payload.Share()}
+}
 
 func ping() *wire.Request { return &wire.Request{Ping: &wire.Ping{}} }
 

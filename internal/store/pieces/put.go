@@ -54,10 +54,10 @@ func (p Piece) check() error {
 	if p.ID == (record.BlobID{}) {
 		return fmt.Errorf("%w: the zero id, which no listing could show", ErrInvalid)
 	}
-	if len(p.Data) == 0 || len(p.Data) > record.MaxBlobSize || len(p.Key.Name) > MaxNameSize {
-		return fmt.Errorf("%w: a piece of %d bytes with a name of %d", ErrInvalid, len(p.Data), len(p.Key.Name))
+	if p.Data.Len() == 0 || p.Data.Len() > record.MaxBlobSize || len(p.Key.Name) > MaxNameSize {
+		return fmt.Errorf("%w: a piece of %d bytes with a name of %d", ErrInvalid, p.Data.Len(), len(p.Key.Name))
 	}
-	return p.Sums.Check(p.ID, p.Data)
+	return p.Sums.Check(p.ID, p.Data.Bytes())
 }
 
 func putChange(p Piece) *change { return &change{op: op{Kind: opPut, ID: p.ID}, piece: p} }
