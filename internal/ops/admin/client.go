@@ -54,7 +54,7 @@ func call[Result, Args any](c *Client, command string, args Args, patience time.
 	if err != nil {
 		return nil, err
 	}
-	req := &wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Payload: payload}
+	req := &wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Attachment: payload}
 	reply, doubt, err := c.plane.Order(req, attempt, patience)
 	if err = refusal(reply, err); err != nil {
 		if doubt && !slices.Contains(questions, command) && !errors.As(err, new(Refusal)) {
@@ -63,7 +63,7 @@ func call[Result, Args any](c *Client, command string, args Args, patience time.
 		return nil, err
 	}
 	result := new(Result)
-	if err := json.Unmarshal(reply.Payload, result); err != nil {
+	if err := json.Unmarshal(reply.Attachment, result); err != nil {
 		return nil, fmt.Errorf("the controller's answer to %s: %w", command, err)
 	}
 	return result, nil
