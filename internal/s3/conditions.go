@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -138,6 +139,15 @@ func (q *request) writeCondition() (func(*record.Record) error, error) {
 		return ifVersion(q.header(extension.IfVersionHeader), ifMatch(q.header("If-Match"))), nil
 	}
 	return nil, nil
+}
+
+// expectation is zero unless the write's condition is one of the two usual ones.
+func (q *request) expectation() coord.Expectation {
+	etag := strings.Trim(q.header("If-Match"), `" `)
+	if strings.ContainsAny(etag, `*,"`) {
+		etag = ""
+	}
+	return coord.Expectation{Absent: q.header("If-None-Match") == "*", ETag: etag}
 }
 
 // ifVersion narrows a condition to the file that one write has made, unless version is empty.

@@ -21,6 +21,15 @@ import (
 // but nothing stalls. So every conditional write must learn its outcome.
 func TestWithNoStallAConditionalWriteLearnsItsOutcome(t *testing.T) {
 	t.Parallel()
+	raceSwapsAndDeletes(t, false)
+}
+
+func TestWithNoStallAConditionalWriteThatBidsLearnsItsOutcome(t *testing.T) {
+	t.Parallel()
+	raceSwapsAndDeletes(t, true)
+}
+
+func raceSwapsAndDeletes(t *testing.T, bid bool) {
 	s := scripted(t, 6, 3*time.Second, "b")
 	s.net.Meddle = func(p *world.Packet) { p.Delay += s.Between(0, world.Pick(s.World, 0, 0, 2*ms, 15*ms)) }
 	outcomes := map[string]int{}
@@ -28,7 +37,7 @@ func TestWithNoStallAConditionalWriteLearnsItsOutcome(t *testing.T) {
 		s.on(n, func(service *session) {
 			for {
 				env.Sleep(n.process, s.Between(0, 20*ms))
-				outcomes[s.swapOrDelete(service, world.Pick(s.World, 100, record.InlineLimit+1), s.Chance(0.5))]++
+				outcomes[s.swapOrDelete(service, world.Pick(s.World, 100, record.InlineLimit+1), s.Chance(0.5), bid)]++
 			}
 		})
 	}
@@ -68,7 +77,7 @@ func TestAConditionalWriteKeepsItsBallotAtABoundary(t *testing.T) {
 }
 
 // swapOrDelete reads the key, replaces what it found or deletes it, and returns the outcome.
-func (s *sim) swapOrDelete(service *session, size int, reserve bool) string {
+func (s *sim) swapOrDelete(service *session, size int, reserve, bid bool) string {
 	found, err := service.Records.Get(coord.Named("b", "k"), false)
 	if err != nil {
 		return err.Error()
@@ -78,6 +87,9 @@ func (s *sim) swapOrDelete(service *session, size int, reserve bool) string {
 	if !s.Chance(0.25) {
 		w.Body, w.Size, outcome = blob.From(bytes.NewReader(make([]byte, size))), int64(size), "won"
 		meta.ETag = fmt.Sprint(s.Steps())
+		if bid {
+			w.Expects = coord.Expectation{Absent: !found.Record.Live, ETag: found.Record.Meta.ETag}
+		}
 		w.If = func(present *record.Record) error {
 			if present.Meta.ETag != found.Record.Meta.ETag {
 				return object.ErrPrecondition

@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Under Query Commit ScanRoute ScanVerdict
+//msgp:vartuple Under Query Bid Commit ScanRoute ScanVerdict
 
 // Under heads every query, commit and scan: the window that it runs under, and the floor that it knew when it began.
 type Under struct {
@@ -34,6 +34,26 @@ type Query struct {
 	// KnowsEarlier says that the write has kept the Rival which it heard as it announced its ballot, or is announcing
 	// it now. Rival may then leave out what cannot share the second of a new ballot. Otherwise it can be too high.
 	KnowsEarlier bool
+	// Bid may come with Turn. A program of format 4 ignores it.
+	Bid *Bid
+}
+
+// Bid asks an owner to promise a query's ballot as soon as its turn has come, if the round is then likely to commit.
+// It only spares round trips. Whether the write may go on is still for its coordinator to say.
+type Bid struct {
+	// Absent expects no file, and ETag, unless it is empty, a file that has it.
+	Absent bool
+	ETag   string
+	// NeedsRoom expects a disk that takes new files.
+	NeedsRoom bool
+}
+
+// Expects reports whether the write would replace a record.
+func (b *Bid) Expects(r *record.Record) bool {
+	if b.Absent {
+		return !r.Live
+	}
+	return b.ETag == "" || r.Live && r.Meta.ETag == b.ETag
 }
 
 // Intent is what a Query is for.

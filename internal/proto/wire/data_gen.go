@@ -8,6 +8,68 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Bid) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Absent)
+	o = msgp.AppendString(o, z.ETag)
+	o = msgp.AppendBool(o, z.NeedsRoom)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Absent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Absent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NeedsRoom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsRoom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Bid) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Collect) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -624,8 +686,8 @@ func (z Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Under.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Under")
@@ -649,6 +711,15 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.KnowsEarlier)
+	if z.Bid == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBool(o, z.Bid.Absent)
+		o = msgp.AppendString(o, z.Bid.ETag)
+		o = msgp.AppendBool(o, z.Bid.NeedsRoom)
+	}
 	return
 }
 
@@ -721,6 +792,59 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Bid = nil
+		} else {
+			if z.Bid == nil {
+				z.Bid = new(Bid)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bid")
+				return
+			}
+			for zb0003 > 0 {
+				z.Bid.Absent, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bid", "Absent")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Bid.ETag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bid", "ETag")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Bid.NeedsRoom, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bid", "NeedsRoom")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -736,6 +860,11 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Query) Msgsize() (s int) {
 	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + msgp.BoolSize + msgp.Uint8Size + z.Ballot.Msgsize() + z.Write.Msgsize() + msgp.BoolSize
+	if z.Bid == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bid.ETag) + msgp.BoolSize
+	}
 	return
 }
 

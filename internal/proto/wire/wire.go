@@ -164,6 +164,7 @@ type Reply struct {
 	Proposed uint64           `msg:"p,omitempty"` // see Intent
 	Rival    uint64           `msg:"w,omitempty"` // see Query
 	Age      time.Duration    `msg:"a,omitempty"` // for at least so long, the sender has had a Query's record and floor
+	Promised bool             `msg:"b,omitempty"` // the sender has synced the promise that a Bid asks for
 	NoRoom   bool             `msg:",omitempty"`  // the sender's disk takes no new files
 	Room     int64            `msg:"r,omitempty"` // how many more bytes of pieces the sender takes
 	Sums     record.Sums      `msg:"k,omitempty"`

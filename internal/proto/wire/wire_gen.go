@@ -18,8 +18,8 @@ const (
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(39)
-	var zb0001Mask uint64 /* 39 bits */
+	zb0001Len := uint32(40)
+	var zb0001Mask uint64 /* 40 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -49,109 +49,113 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.NoRoom == false {
+	if z.Promised == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Room == 0 {
+	if z.NoRoom == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
+	if z.Room == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
 	if z.More == false {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x4000
 	}
 	if z.Scan == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x20000
 	}
 	if z.List == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	if z.Watch == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x80000
 	}
 	if z.Witness == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
 	}
 	if z.Report == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	if z.Locate == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	if z.Held == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800000
 	}
 	if z.Usage == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	if z.Counts == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x2000000
 	}
 	if z.OldHolds == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x4000000
 	}
 	if z.Inspect == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.Cover == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.Time == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	if z.Cluster.IsZero() {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x40000000
 	}
 	if z.Arrivals == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x80000000
 	}
 	if z.Key == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x100000000
 	}
 	if z.Has == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000
+		zb0001Mask |= 0x200000000
 	}
 	if z.Codes == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000
+		zb0001Mask |= 0x400000000
 	}
 	if z.Shown == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000000
+		zb0001Mask |= 0x800000000
 	}
 	if z.Lags == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000000
+		zb0001Mask |= 0x1000000000
 	}
 	if z.Presence == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000
+		zb0001Mask |= 0x2000000000
 	}
 	if z.Audit == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000
+		zb0001Mask |= 0x4000000000
 	}
 	if z.Disk == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000
+		zb0001Mask |= 0x8000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -222,11 +226,16 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendDuration(o, z.Age)
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "b"
+			o = append(o, 0xa1, 0x62)
+			o = msgp.AppendBool(o, z.Promised)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "NoRoom"
 			o = append(o, 0xa6, 0x4e, 0x6f, 0x52, 0x6f, 0x6f, 0x6d)
 			o = msgp.AppendBool(o, z.NoRoom)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendInt64(o, z.Room)
@@ -238,7 +247,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Sums")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "More"
 			o = append(o, 0xa4, 0x4d, 0x6f, 0x72, 0x65)
 			o = msgp.AppendBool(o, z.More)
@@ -257,7 +266,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Changed")
 			return
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -270,7 +279,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "List"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
 			if z.List == nil {
@@ -283,7 +292,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -301,7 +310,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Watch.Snapshot)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -314,7 +323,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -327,7 +336,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -340,7 +349,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -352,7 +361,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -364,7 +373,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Counts"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
@@ -376,7 +385,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Claimed"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			if z.OldHolds == nil {
@@ -389,7 +398,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -402,7 +411,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -417,7 +426,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -436,7 +445,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -445,7 +454,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -458,7 +467,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -471,7 +480,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -479,7 +488,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0007])
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
@@ -501,7 +510,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Shown"
 			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
@@ -513,7 +522,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -525,7 +534,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
@@ -533,7 +542,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Presence[za0011]))
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -546,7 +555,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -664,6 +673,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Age, bts, err = msgp.ReadDurationBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Age")
+				return
+			}
+		case "b":
+			z.Promised, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Promised")
 				return
 			}
 		case "NoRoom":
@@ -1348,7 +1363,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.DurationSize + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
+	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.DurationSize + 2 + msgp.BoolSize + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
 	if z.Scan == nil {
 		s += msgp.NilSize
 	} else {

@@ -48,6 +48,7 @@ const (
 	keeping                // the ballot that has been announced, reserved or sent
 	looking                // before a conditional write's round. It leaves no promise.
 	promising              // the first half of a round
+	bidding                // which turns out to have been one of the last two
 )
 
 // place says which values a late write may replace: those from before its client can have left (rule L3).
@@ -74,6 +75,8 @@ type situation struct {
 	exposure exposure
 	// ballot is the value's. first is the lowest under which any attempt may have sent the value.
 	ballot, first record.Ballot
+	// stray is the ballot of a lost bid, which some owner has promised all the same.
+	stray record.Ballot
 
 	// late means that a ballot which is chosen now could pass that of a write which began after the client left.
 	late  bool
@@ -181,6 +184,7 @@ func (s *situation) afterLook() decision {
 	switch {
 	case !s.confirmed && rivalsRound:
 		return decision{move: giveWay}
+	case s.stray.Above(s.winner.Ballot): // readers would wait for that round
 	case s.confirmed && !s.ballot.Above(s.winner.Ballot): // so nothing that the write has sent can still win
 		return s.judge().restingOn(confirmedWinner).or(startRound)
 	}

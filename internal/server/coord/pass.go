@@ -18,7 +18,7 @@ func (w *writer) pass() error {
 	if w.Bytes != nil && asked != looking {
 		w.Bytes.Send()
 	}
-	ballot, t, err := w.ask(asked)
+	asked, ballot, t, err := w.ask(asked)
 	outbid := asked == promising && w.If == nil && errors.Is(err, errBelowPromise)
 	if err != nil && !outbid {
 		return err
@@ -66,11 +66,14 @@ func (w *writer) nextStep() step {
 	if w.next == announcing && (w.exposure != unsent || placed) {
 		return keeping
 	}
+	if w.next == bidding && w.window.Num != w.chain.Settled {
+		return looking // a write that the boundary has turned away would take a bid's promise for a round that has won
+	}
 	return w.next
 }
 
-// ask makes a step's query, and returns the ballot that the query has named.
-func (w *writer) ask(s step) (ballot record.Ballot, t *findings, err error) {
+// ask makes a step's query. It returns the step that has come of that, and the ballot that the query has named.
+func (w *writer) ask(s step) (_ step, ballot record.Ballot, t *findings, err error) {
 	q := question{intent: wire.Propose, room: w.needsRoom()}
 	switch s {
 	case announcing:
@@ -89,8 +92,20 @@ func (w *writer) ask(s step) (ballot record.Ballot, t *findings, err error) {
 		w.needRound() // in case this one is lost
 		ballot = w.choose(w.id, w.attempt)
 		t, err = w.prepare(ballot, w.seen, fromAll)
+	case bidding:
+		w.needRound()
+		ballot = w.choose(w.id, w.attempt)
+		q.ballot, q.bid = ballot, &wire.Bid{Absent: w.Expects.Absent, ETag: w.Expects.ETag, NeedsRoom: q.room}
+		var won bool
+		if t, won, err = w.bid(q); won {
+			return promising, ballot, t, nil
+		}
+		if len(t.promisers) > 0 {
+			w.stray = ballot
+		}
+		s = looking
 	}
-	return ballot, t, err
+	return s, ballot, t, err
 }
 
 // situation leaves out what only a query's findings say.
@@ -98,7 +113,7 @@ func (w *writer) situation(winner *record.Record, waited time.Duration) situatio
 	return situation{
 		id: w.id, attempt: w.attempt, noRetry: w.Call.First, shared: w.Reserved,
 		conditional: w.If != nil, live: w.Value.Live, hasBlobs: w.Bytes != nil,
-		exposure: w.exposure, ballot: w.Value.Ballot, first: w.first,
+		exposure: w.exposure, ballot: w.Value.Ballot, first: w.first, stray: w.stray,
 		late: Late(waited), place: w.place(), sight: *w.Sight,
 		steady: w.Pulse.steadyFor(waited) && !w.Pulse.sawHidden(), trail: w.Pulse.trailOf(w.key),
 		winner: winner, floor: w.floor,
@@ -120,6 +135,11 @@ func (w *writer) check(d decision, winner *record.Record) error {
 
 // end returns a decision's outcome, once the winner on which that rests is the key's value.
 func (w *writer) end(d decision, asked step, ballot record.Ballot, winner record.Record) error {
+	if d.basis == promisedWinner && winner.LacksInline() { // a bid asks for no body
+		w.withdraw(ballot)
+		w.next, w.seen = promising, nil
+		return errAgain
+	}
 	if d.basis == promisedWinner {
 		winner.Ballot = ballot
 		if err := w.recommit(winner); err != nil {

@@ -15,6 +15,8 @@ type findings struct {
 	winner  record.Record
 	promise record.Ballot
 	holders []config.Voter // those that showed the winner
+	// promisers are those that have granted a bid.
+	promisers []config.Voter
 	// age is the longest for which any of the holders has had the winner, and the query's floor.
 	age time.Duration
 	// proposed is the highest counter that the owners have heard other writes announce.
@@ -142,6 +144,7 @@ type question struct {
 	inline inline
 	intent wire.Intent
 	ballot record.Ballot
+	bid    *wire.Bid
 	// confirm asks the third owner before settling for a winner that would have to be written back.
 	confirm bool
 	// room fails the query with ErrFull unless two owners can take a new file.
@@ -159,10 +162,14 @@ func (o *op) query(q question) (*findings, error) {
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
 		return wire.Request{Query: &wire.Query{
 			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
-			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten,
+			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten, Bid: q.bid,
 		}}
 	}, func(voter config.Voter, r *wire.Reply) {
-		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
+		same := func(v config.Voter) bool { return v.Server == voter.Server }
+		t.holders, t.promisers = slices.DeleteFunc(t.holders, same), slices.DeleteFunc(t.promisers, same)
+		if r.Promised {
+			t.promisers = append(t.promisers, voter)
+		}
 		t.addAge(&r.Entries[0].Record, r.Age)
 		t.add(voter, &r.Entries[0])
 		t.proposed = max(t.proposed, r.Proposed)

@@ -248,6 +248,7 @@ func hasBody(e record.Entry) bool { return len(e.Record.Inline) > 0 }
 
 // merge queues entries unless their assignment has ended. The lock keeps a pull from ending in between.
 func (h *Handover) merge(a *assignment, entries []record.Entry, essential bool) *owner.Ticket {
+	h.Owner.AwaitTurns(a.under.Route, entries)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if a.state == ended {

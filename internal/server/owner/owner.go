@@ -52,7 +52,8 @@ type Owner struct {
 	unreported btree.Set[config.RouteID]
 	ceiling    uint64 // as last told to RaiseCeiling
 
-	holds holds
+	holds     holds
+	rivalries rivalries
 	// mayHaveBackups is cleared for good once no route has records from before a lost disk.
 	mayHaveBackups atomic.Bool
 	// syncs is how long queries and commits wait for what they write.

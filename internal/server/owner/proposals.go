@@ -174,7 +174,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	if !a.counts || q.Intent == wire.Look {
 		return 0
 	}
-	if q.Intent == wire.Propose && q.Under.FixedAt <= o.Boot {
+	if (q.Intent == wire.Propose || q.Bid != nil) && q.Under.FixedAt <= o.Boot {
 		// The restart has wiped this window's proposals. The renewal that follows a restart has lost none.
 		if a.route.Last().Num > q.Under.Window {
 			a.Status, a.Fence = wire.Redirect, q.Under.Window+1
@@ -186,6 +186,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	subject := subjectOf(q.Key)
 	highest := a.held.proposals.highest(subject, func(v record.Ballot) bool { return v == q.Ballot })
 	if !q.Ballot.IsZero() {
+		o.noteRivals(&a.held.proposals, subject, q.Ballot.Write)
 		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, o.Runtime.Elapsed())
 	}
 	if q.Ballot.Counter > o.ceiling && o.RaiseCeiling != nil {
@@ -201,7 +202,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 // An early promise would get the lower commits refused, and a write that only some owners took may never learn its outcome.
 // No answer's safety depends on the wait.
 func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error) {
-	turn := turnWait + turnSyncs*o.syncs.Time()
+	turn := o.turn()
 	var deadline time.Duration
 	for waited := false; ; waited = true {
 		var ahead *env.Latch
@@ -211,6 +212,9 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			ahead, heard = a.held.proposals.ahead(subjectOf(q.Key), q.Ballot)
 			if !waited {
 				proposed, deadline = highest, heard+turn // what was left behind long ago has had its turn
+			}
+			if outbid(q, proposed) || o.shuns(q) {
+				ahead = nil
 			}
 			if ahead != nil || !a.counts || q.Intent == wire.Turn {
 				return nil
@@ -224,6 +228,24 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			deadline = o.Runtime.Elapsed() + turn // the next one's turn begins only now
 		}
 		ahead.Open() // if it has stalled, no other round waits for it again
+	}
+}
+
+func (o *Owner) turn() time.Duration { return turnWait + turnSyncs*o.syncs.Time() }
+
+// AwaitTurns comes before a merge. It holds the entries' promises back for the lower proposals here, as takeTurn
+// would. A bid may have left them on the one owner that had not heard of those. It waits for one turn at most.
+func (o *Owner) AwaitTurns(route config.RouteID, entries []record.Entry) {
+	began := o.Runtime.Elapsed()
+	for i := range entries {
+		for e := &entries[i]; e.Promise.Above(e.Record.Ballot); {
+			var ahead *env.Latch
+			var heard time.Duration
+			o.withProposals(route, func(p *proposals) { ahead, heard = p.ahead(subjectOf(e.Key), e.Promise) })
+			if ahead == nil || !ahead.Wait(o.Runtime, max(min(heard, began)+o.turn()-o.Runtime.Elapsed(), 0)) {
+				break
+			}
+		}
 	}
 }
 

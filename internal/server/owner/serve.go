@@ -10,6 +10,14 @@ import (
 
 // Query answers with a key's synced entry, after noting the proposal or making the promise that it carries.
 func (o *Owner) Query(q *wire.Query) *wire.Reply {
+	reply := o.query(q)
+	if q.Bid != nil && reply.Status == wire.OK {
+		return o.answerBid(q, reply)
+	}
+	return reply
+}
+
+func (o *Owner) query(q *wire.Query) *wire.Reply {
 	var proposed uint64
 	var a admission
 	var err error

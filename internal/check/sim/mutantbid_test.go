@@ -1,0 +1,26 @@
+//go:build mutants
+
+package sim_test
+
+// bidMutants break the conditional write of two round trips.
+func bidMutants() []scriptedMutant {
+	const (
+		sim   = "check/sim"
+		trips = "TestASwapWithNoRivalTakesAsManyTripsAsASave"
+		lost  = "TestALostBidRefusesNoCommitAndLeavesNoPromise"
+	)
+	return []scriptedMutant{
+		{"bid-granted-on-any-record", sim, trips, "a swap that fails",
+			one("server/owner/bid.go", " && q.Bid.Expects(&e.Record)", "")},
+		{"bid-won-by-one-promise", sim, "TestABidNeedsThePromisesOfAQuorum", "a commit follows",
+			one("server/coord/round.go", ">= o.window.Quorum()", "> 0")},
+		{"bid-below-an-announcement", sim, "TestABidCountsPastAnEarlierAnnouncement", "a read finds",
+			one("server/owner/bid.go", "!outbid(q, look.Proposed) && ", "")},
+		{"bid-leaves-its-promise", sim, lost, "a promise is left: true",
+			one("server/coord/pass.go", "w.stray = ballot", "")},
+		{"bid-on-a-busy-key", sim, "TestAKeyWithRivalsTakesNoBidsForAWhile", "round trips",
+			one("server/owner/bid.go", " || o.shuns(q)", "")},
+		{"repair-skips-its-turn", sim, lost, "the rival ends|the swap ends",
+			one("server/owner/proposals.go", "e.Promise.Above(e.Record.Ballot); {", "false; {")},
+	}
+}
