@@ -162,3 +162,25 @@ func TestAKeyWithRivalsTakesNoBidsForAWhile(t *testing.T) {
 		s.Run(time.Second)
 	}
 }
+
+func TestABidThatOnlyAnOwnerBehindGrantsLeavesNoPromise(t *testing.T) {
+	s := newSlowWriter(t)
+	owners := s.config.Route(1).Last().Owners
+	behind, slow := s.node(owners[0]), s.node(owners[2])
+	s.do(t, s.n, saveK("older", nil))
+	s.Run(100 * ms)
+	s.net.Meddle = func(p *world.Packet) { p.Reset = commits().to(behind)(p) || repairs()(p) }
+	s.do(t, s.n, saveK("old", nil))
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Reset = repairs()(p); queries().to(slow)(p) {
+			p.Delay += 2 * ms
+		}
+	}
+	if err := s.try(behind, swapK("older", "older", "new", 1)); !errors.Is(err, object.ErrPrecondition) {
+		t.Errorf("the swap ends with %v", err)
+	}
+	s.Run(100 * ms)
+	if left := s.contested(); left {
+		t.Errorf("a promise is left: %v", left)
+	}
+}
