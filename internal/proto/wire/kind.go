@@ -44,6 +44,9 @@ const (
 	KindPutShard
 	KindCoded
 	KindShardRoom
+	KindPutShards
+	KindFetchPieces
+	KindMakeShards
 	KindFetchOld
 	KindDropOld
 	KindWatch
@@ -111,6 +114,10 @@ var kinds = [kindCount]traits{
 	KindBucket:     {name: "Bucket"},
 	KindLatest:     {name: "Latest"},
 	KindAdmin:      {name: "Admin", bulk: true},
+
+	KindPutShards:   {name: "PutShards", bulk: true, errand: Coding},
+	KindFetchPieces: {name: "FetchPieces", bulk: true, errand: Coding, fetches: wholeBlob},
+	KindMakeShards:  {name: "MakeShards", bulk: true, errand: Coding, fetches: wholeBlob},
 }
 
 func wholeBlob(*Request) int64 { return record.MaxBlobSize }
@@ -206,6 +213,12 @@ func (r *Request) Kind() Kind {
 		return KindCoded
 	case r.ShardRoom != nil:
 		return KindShardRoom
+	case r.PutShards != nil:
+		return KindPutShards
+	case r.FetchPieces != nil:
+		return KindFetchPieces
+	case r.MakeShards != nil:
+		return KindMakeShards
 	case r.FetchOld != nil:
 		return KindFetchOld
 	case r.DropOld != nil:

@@ -103,6 +103,11 @@ type Request struct {
 	Coded      *Coded      `msg:",omitempty"`
 	ShardRoom  *ShardRoom  `msg:",omitempty"`
 
+	// To a member of a group, about a batch of pieces.
+	PutShards   *PutShards   `msg:",omitempty"`
+	FetchPieces *FetchPieces `msg:",omitempty"`
+	MakeShards  *MakeShards  `msg:",omitempty"`
+
 	// To a server that holds bytes in format 1.
 	FetchOld *FetchOld `msg:",omitempty"`
 	DropOld  *DropOld  `msg:",omitempty"`
@@ -186,6 +191,9 @@ type Reply struct {
 	Has      []bool              `msg:",omitempty"`
 	Codes    []GroupCode         `msg:",omitempty"` // of the wide groups that a HasPieces asks about
 	Shown    []record.PieceKinds `msg:",omitempty"`
+	Sizes    []int               `msg:",omitempty"` // see Show
+	Pieces   []PieceHead         `msg:",omitempty"`
+	Stored   []Status            `msg:",omitempty"` // answers PutShards
 	Lags     []GroupLag          `msg:",omitempty"`
 	Presence []Presence          `msg:",omitempty"`
 	Audit    *AuditPage          `msg:",omitempty"`

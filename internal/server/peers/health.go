@@ -119,6 +119,8 @@ type Health struct {
 	Wait time.Duration
 	// Failing says that the last call failed, or that none has been answered for a second. For wire.WritingBytes a full server fails too.
 	Failing bool
+	// Unanswered says that the last call failed. It is false of a server that is only slow.
+	Unanswered bool
 	// Named says that the controller takes it to be down or full.
 	Named bool
 	// Room is how many more bytes of pieces it last said that it takes, or zero.
@@ -134,7 +136,7 @@ func (p *Peers) Health(id config.ServerID, e wire.Errand) Health {
 	c := &k.calls[e]
 	h := Health{
 		Wait: c.wait(now), Failing: c.failed || c.silentFor(now) > hungAfter || e == wire.WritingBytes && k.full,
-		Named: slices.Contains(p.named, id), Room: k.room,
+		Named: slices.Contains(p.named, id), Room: k.room, Unanswered: c.failed,
 	}
 	probe := h.Failing && c.waiting == 0 && now-c.probed >= probeEvery
 	if probe {

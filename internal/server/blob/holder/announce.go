@@ -28,16 +28,15 @@ type audience struct {
 	telling bool
 }
 
-// noteArrival has the holders told whose pieces this one may call for: a copy concerns only those of copies.
-func (h *Holder) noteArrival(piece record.BlobID) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	g := h.Peers.Feed.Current().Group(piece.Group())
+// noteArrival has the holders told whose pieces a new one may call for: a copy concerns only those of copies.
+// The caller holds mu.
+func (h *Holder) noteArrival(id record.GroupID, kind record.PieceKind) {
+	g := h.Peers.Feed.Current().Group(id)
 	if g == nil {
 		return
 	}
 	holders := g.Holders
-	if !piece.IsShard() {
+	if kind == record.Copy {
 		holders = holdersOf(g, record.Copy)
 	}
 	for _, server := range holders {
@@ -49,7 +48,7 @@ func (h *Holder) noteArrival(piece record.BlobID) {
 			h.audiences = slices.Insert(h.audiences, i, &audience{server: server, untold: map[record.GroupID]time.Duration{}})
 		}
 		untold := h.audiences[i].untold
-		if !piece.IsShard() {
+		if kind == record.Copy {
 			untold[g.ID] = 0
 		} else if _, waiting := untold[g.ID]; !waiting {
 			untold[g.ID] = h.Runtime.Elapsed() + env.Jitter(h.Runtime, shardNewsAfter)

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
-	"baton.example/baton/internal/sys/env"
 )
 
 // configWait is how long a request waits for a config that its sender has.
@@ -100,51 +100,61 @@ func (h *Holder) putCopy(put *wire.PutCopy, data []byte) *wire.Reply {
 		if slices.Contains(h.Peers.Feed.Current().Excused(), h.Peers.Self) {
 			return errExcused
 		}
-		return h.store(pieces.Piece{ID: put.Blob, Key: put.Key, Sums: put.Sums, Data: data})
+		return h.store([]pieces.Piece{{ID: put.Blob, Key: put.Key, Sums: put.Sums, Data: data}})[0]
 	}))
 	reply.Room = h.Pieces.Room()
 	return reply
 }
 
-// store returns once the piece is synced. Attempts at one blob take turns, so that a piece is written once.
-func (h *Holder) store(p pieces.Piece) error {
-	defer lock(h, h.storing, p.ID.Blob())()
-	if h.wasDropped(p.ID) {
-		return errDropped
+// store returns nil for each piece that is synced. The pieces are of one group, and there is at least one.
+// Attempts at one blob take turns, so that a piece is written once.
+func (h *Holder) store(batch []pieces.Piece) []error {
+	id := batch[0].ID.Group()
+	defer h.depot.lock(idsOf(batch)...)()
+	var g *group
+	h.locked(func() { g = h.group(id) })
+	outcomes := h.depot.put(batch)
+	if !slices.Contains(outcomes, nil) {
+		return outcomes
 	}
-	put := h.Pieces.Put
-	if p.ID.IsShard() {
-		put = h.storeShard
-	}
-	if err := put(p); err != nil {
-		return err
-	}
-	h.noteArrival(p.ID)
-	return h.awaitListed(p.ID.Group())
-}
-
-// lock waits until nobody else has claimed a key, and keeps others from doing so until end is called.
-func lock[K comparable](h *Holder, claims map[K]*env.Latch, key K) (end func()) {
-	for {
-		h.mu.Lock()
-		earlier := claims[key]
-		if earlier == nil {
-			defer h.mu.Unlock()
-			return claim(h, claims, key)
+	var kinds record.PieceKinds
+	h.mu.Lock()
+	for i, p := range batch {
+		if outcomes[i] != nil {
+			continue
 		}
-		h.mu.Unlock()
-		earlier.Wait(h.Runtime, env.Forever)
+		kinds |= p.ID.Kind().Set()
+		if p.ID.IsShard() {
+			h.newShards.add(storedShard{g, p.ID})
+		}
 	}
+	for kind := range kinds.All() {
+		h.noteArrival(id, kind)
+	}
+	h.mu.Unlock()
+	unlisted := h.awaitListed(id)
+	for i := range outcomes {
+		outcomes[i] = cmp.Or(outcomes[i], unlisted)
+	}
+	return outcomes
 }
 
-// claim enters a key in one of the holder's maps of latches. The caller holds mu, and does not when it calls end.
-func claim[K comparable](h *Holder, claims map[K]*env.Latch, key K) (end func()) {
-	ended := &env.Latch{}
-	claims[key] = ended
-	return func() {
-		h.locked(func() { delete(claims, key) })
-		ended.Open()
+// storedShard is a shard that has been stored during the life of a group value. While Holder.newShards has it, the
+// shard is synced, or dead, or listed as lost.
+type storedShard struct {
+	group *group
+	id    record.BlobID
+}
+
+// drop is the member's half of rule B4: every piece of the blobs goes.
+func (h *Holder) drop(d *wire.Drop) *wire.Reply {
+	if slices.ContainsFunc(d.Blobs, record.BlobID.IsShard) {
+		return wire.Fail(errors.New("no record names a shard, so only a blob can be shown to be dead"))
 	}
+	reply := replyTo(h.depot.drop(d.Blobs, h.kindsHere))
+	reply.Room = h.Pieces.Room()
+	reply.NoRoom = reply.Room < record.MaxBlobSize
+	return reply
 }
 
 // getCopy needs no epoch, since a piece never changes and a missing one proves nothing (rule B3).

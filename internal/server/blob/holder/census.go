@@ -3,12 +3,12 @@ package holder
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -48,7 +48,7 @@ func (h *Holder) holds(id record.BlobID, read bool) (bool, error) {
 		return h.Pieces.Has(id)
 	}
 	_, err := h.Pieces.Get(id)
-	if errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt) {
+	if isGone(err) {
 		return false, nil
 	}
 	return err == nil, err
@@ -57,28 +57,26 @@ func (h *Holder) holds(id record.BlobID, read bool) (bool, error) {
 // mendShort fetches the pieces that an audit has found missing here, and that the cursors may have passed.
 // It leaves a group whose epoch this holder has yet to finish to the comparisons, which are fetching all that it lacks.
 func (h *Holder) mendShort(q *wire.Mend) *wire.Reply {
+	missing := map[record.GroupID][]record.BlobID{}
 	for _, id := range q.Blobs {
-		var g *group
+		missing[id.Group()] = append(missing[id.Group()], id)
+	}
+	for _, id := range slices.Sorted(maps.Keys(missing)) {
+		var c *config.Group
 		h.locked(func() {
-			if found := h.group(id.Group()); found != nil && found.finished == found.config.Epoch {
-				g = found
+			if g := h.group(id); g != nil && g.finished == g.config.Epoch {
+				c = g.config
 			}
 		})
-		if g == nil {
+		if c == nil {
 			continue
 		}
-		m := h.beginMending(g)
-		m.replace([]record.BlobID{id})
-		if m.failure != nil && !h.has(id) {
-			return replyTo(m.failure)
+		needed := slices.DeleteFunc(missing[id], func(piece record.BlobID) bool { return !h.hasSlotFor(c, piece) })
+		if o, err := h.repair.restore(c, needed); err != nil || len(o.left[open]) > 0 {
+			return replyTo(cmp.Or(err, o.unheard))
 		}
 	}
 	return &wire.Reply{}
-}
-
-func (h *Holder) has(id record.BlobID) bool {
-	held, _ := h.Pieces.Has(id) // a disk that cannot tell does not have it
-	return held
 }
 
 // TakeUnmended reports whether, since the last call, this server has given up on a damaged piece that no other member has.

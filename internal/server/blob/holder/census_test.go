@@ -7,7 +7,6 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	client "baton.example/baton/internal/server/blob"
@@ -40,7 +39,6 @@ func TestNoBlobIsLostUnderAnEpochThatIsNotTheLatest(t *testing.T) {
 
 func TestNoBlobIsLostWhileAServerOutsideItsGroupMayHaveIt(t *testing.T) {
 	r, a, b, c := newRig(t)
-	r.change(config.Delta{Format: format.Newest})
 	asker := r.servers[8]
 	r.kill(c)
 	only, never := r.put(a, b), r.newBlob(1, 100)

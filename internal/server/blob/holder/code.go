@@ -1,23 +1,17 @@
 package holder
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/env"
-	"baton.example/baton/internal/sys/pace"
 )
 
-// This file turns old copies into shards (rules B8 and B9a). One of the three holders of copies is a group's coder.
+// This file decides when old copies become shards, and stripes.go makes them.
+// One of the three holders of copies is a group's coder.
 // It goes through its copies in their order of arrival, and sends the shards of each that is older than code-after.
 // A holder's answer shows that it has synced the very shard that the coder has decoded. Once all have, the three copies go.
 //
@@ -31,8 +25,10 @@ const (
 	codersPause = 4 * time.Second
 	// firstCodingPage is small, since a coder that keeps up finds few copies that are old enough.
 	firstCodingPage = 16
-	// codedAtOnce is how many blobs of one group wait for a turn at a time.
-	codedAtOnce = 8
+	// codedAtOnce is how many batches of one group wait for a turn at a time.
+	codedAtOnce = 4
+	// gatherShare is the part of code-after for which a coder that has caught up lets copies gather, up to codersPause.
+	gatherShare = 8
 )
 
 // coder is how far this server has come with a group's copies. Holder.mu guards it.
@@ -49,8 +45,9 @@ type coder struct {
 	pieces int64
 	intake intake
 
-	running   bool
-	restUntil time.Duration
+	// worked says that this pass has coded something.
+	running, worked bool
+	restUntil       time.Duration
 }
 
 // startCoding begins a pass if the group has changed, or a copy has become old enough. The caller holds mu.
@@ -83,16 +80,20 @@ func (h *Holder) codeGroup(g *group) {
 	for limit := min(firstCodingPage, h.Page); limit > 0 && err == nil && !h.Tasks.Stopped(); {
 		limit, err = h.codePage(g, limit)
 	}
-	if err == nil {
-		return
-	}
-	h.Log.Debug("coding is put off", "group", g.id, "error", err)
+	rest := min(h.Peers.Feed.Current().Settings.CodingAge()/gatherShare, codersPause)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	g.coder.head, g.coder.restUntil = record.Position{}, h.Runtime.Elapsed()+env.Jitter(h.Runtime, codersPause)
+	if err != nil {
+		h.Log.Debug("coding is put off", "group", g.id, "error", err)
+		g.coder.head, rest = record.Position{}, codersPause
+	} else if !g.coder.worked || h.isShort(g.config) {
+		return
+	}
+	g.coder.worked, g.coder.restUntil = false, h.Runtime.Elapsed()+env.Jitter(h.Runtime, rest)
 }
 
-// codePage codes the copies among the next arrivals, unless one of them has to wait. It returns how many arrivals to take next, or 0.
+// codePage codes the copies among the next arrivals, up to the first that has to wait. It returns how many arrivals
+// to take next, or 0.
 func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 	h.mu.Lock()
 	c, cursor, ended := g.config, g.coder.cursor, g.ended
@@ -104,32 +105,25 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	var jobs []job
-	codec, may := h.codecs.For(c.Code), h.mayCode(c)
-	for i, id := range page.IDs {
-		if id.IsShard() {
-			continue
-		}
-		found, err := h.Pieces.LookUp(g.id, page.IDs[i:i+1])
-		if err != nil {
-			return 0, err
-		}
-		held := found[0]
-		if !held.Held() || !codec.Gains(held.Size) {
-			continue
-		}
-		ready := may && h.isDue(c, held.Stored)
-		overlooked := len(jobs) == 0 && h.noteFirstInLine(g, id, held.Stored, ready) >= codersLead
-		if !ready || !overlooked && !h.isMineToCode(c, id) {
-			return i, nil
-		}
-		jobs = append(jobs, job{id, held.Size})
+	jobs, ready, err := h.readyJobs(g, c, page.IDs)
+	switch {
+	case err != nil:
+		return 0, err
+	case ready == len(page.IDs) && len(jobs) > 0 && page.More && limit < h.Page:
+		return min(4*limit, h.Page), nil // a longer page makes fuller batches
+	case ready < len(page.IDs) && len(jobs) == 0:
+		return ready, nil // a shorter page brings the cursor up to the copy that waits
 	}
 	if err := h.codeAll(c, jobs); err != nil {
 		return 0, err
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	g.coder.worked = g.coder.worked || len(jobs) > 0
+	if ready < len(page.IDs) {
+		g.coder.head = record.Position{} // the next pass moves the cursor
+		return 0, nil
+	}
 	g.unsaved = g.unsaved || cursor != page.Next
 	g.coder.cursor = page.Next
 	if !page.More {
@@ -137,6 +131,26 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 		return 0, nil
 	}
 	return min(2*limit, h.Page), nil
+}
+
+// readyJobs returns the copies to be coded among the first of some arrivals, and how many arrivals come before a copy
+// that has to wait.
+func (h *Holder) readyJobs(g *group, c *config.Group, ids []record.BlobID) (jobs []job, ready int, _ error) {
+	copies := slices.DeleteFunc(slices.Clone(ids), record.BlobID.IsShard)
+	found, err := h.depot.lookUp(g.id, copies)
+	codec, may := h.codecs.For(c.Code), h.mayCode(c)
+	for i, held := range found {
+		if !held.Held() || !codec.Gains(held.Size) {
+			continue
+		}
+		id, due := copies[i], may && h.isDue(c, held.Stored)
+		overlooked := len(jobs) == 0 && h.noteFirstInLine(g, id, held.Stored, due) >= codersLead
+		if !due || !overlooked && !h.isMineToCode(c, id) {
+			return jobs, slices.Index(ids, id), nil
+		}
+		jobs = append(jobs, job{id, held.Size, codec.PieceSize(held.Size)})
+	}
+	return jobs, len(ids), err
 }
 
 // noteFirstInLine returns how long the copy at the cursor has been ready to be coded.
@@ -160,153 +174,6 @@ func (h *Holder) isMineToCode(c *config.Group, blob record.BlobID) bool {
 	if slot == int(c.ID%config.Copies) {
 		return true
 	}
-	found, err := h.lookUp(c.ID, []record.BlobID{blob.Shard(slot)})
+	found, err := h.depot.lookUp(c.ID, []record.BlobID{blob.Shard(slot)})
 	return err == nil && found[0].Held() && h.age(found[0].Stored) >= codersLead
-}
-
-// job is a copy to be coded.
-type job struct {
-	blob record.BlobID
-	size int
-}
-
-// codeAll returns nil once this server has none of the copies, but for those of dead blobs. It stops at the first failure.
-func (h *Holder) codeAll(c *config.Group, jobs []job) error {
-	var mu sync.Mutex
-	var coded []record.BlobID
-	failure := eachUntilFailure(h.Runtime, jobs, codedAtOnce, func(j job) error {
-		s, err := h.codeBlob(c, j)
-		if s.coded() {
-			h.codedBlobs.Add(1)
-			h.codedBytes.Add(int64(j.size))
-			mu.Lock()
-			defer mu.Unlock()
-			coded = append(coded, j.blob)
-		}
-		return err
-	})
-	if len(coded) == 0 {
-		return failure
-	}
-	surplus := wire.Request{Coded: &wire.Coded{Group: c.ID, Epoch: c.Epoch, Blobs: coded}}
-	env.Each(h.Runtime, holdersOf(c, record.Copy), config.Copies, func(holder config.ServerID) {
-		_, err := h.call(holder, surplus, fetchTimeout)
-		if holder == h.Peers.Self {
-			failure = cmp.Or(failure, err)
-		}
-	})
-	return failure
-}
-
-// codeBlob takes a turn, sends a copy's shards, and returns what the holders' answers show. A blob that has gone is no failure.
-func (h *Holder) codeBlob(c *config.Group, j job) (shown, error) {
-	s, codec := shown{group: c, blob: j.blob}, h.codecs.For(c.Code)
-	end, err := h.awaitShardRoom(c, codec.PieceSize(j.size))
-	defer end()
-	if err != nil {
-		return s, err
-	}
-	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Upkeep, Bytes: int64(codec.Width() * codec.PieceSize(j.size))})()
-	whole, err := h.Pieces.Get(j.blob)
-	if errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt) {
-		return s, nil // if mend brings it back, it arrives again
-	} else if err != nil {
-		return s, err
-	}
-	shards, err := codec.Encode(j.blob, whole.Sums, whole.Data)
-	if err != nil {
-		h.Log.Error("a blob keeps its copies, since this machine makes wrong shards", "blob", fmt.Sprintf("%x", j.blob[:]), "error", err)
-		return s, err
-	}
-	slots := slices.Collect(config.Slots(1<<len(shards) - 1).All())
-	outcomes := make([]error, len(slots))
-	env.Each(h.Runtime, slots, len(slots), func(slot int) { outcomes[slot] = h.sendShard(c, shardPiece(j.blob, whole.Key, shards, slot)) })
-	for slot, outcome := range outcomes {
-		if errors.Is(outcome, errDropped) {
-			return s, nil
-		}
-		if outcome == nil {
-			s.by = append(s.by, answer{c.Holders[slot], record.ShardKind(slot).Set()})
-		}
-	}
-	return s, cmp.Or(outcomes...)
-}
-
-// sendShard returns nil if the holder of the shard's slot has it under the epoch of c.
-func (h *Holder) sendShard(c *config.Group, p pieces.Piece) error {
-	put := wire.Request{PutShard: &wire.PutShard{Shard: p.ID, Epoch: c.Epoch, Key: p.Key, Sums: p.Sums}, Payload: p.Data}
-	reply, err := h.call(holdersOf(c, p.ID.Kind())[0], put, fetchTimeout)
-	if reply != nil && reply.Status == wire.Absent {
-		return errDropped
-	}
-	if reply != nil && reply.Status == wire.Full {
-		h.noteFullHolder()
-	}
-	return err
-}
-
-// putShard is the holder's half of rule B8. Its answer counts as that to a comparison, so it comes only under the epoch.
-func (h *Holder) putShard(put *wire.PutShard, data []byte) *wire.Reply {
-	return replyTo(h.within(put.Shard.Group(), put.Epoch, func(c *config.Group) error {
-		if !put.Shard.IsShard() || !h.hasSlotFor(c, put.Shard) {
-			return errNoSlot
-		}
-		return h.store(pieces.Piece{ID: put.Shard, Key: put.Key, Sums: put.Sums, Data: data, FreesMore: true})
-	}))
-}
-
-// storedShard is a shard that has been stored during the life of a group value. While Holder.newShards has it, the shard is synced,
-// or dead, or listed as lost.
-type storedShard struct {
-	group *group
-	id    record.BlobID
-}
-
-// storeShard is the store's Put for a shard. The caller has locked the blob.
-func (h *Holder) storeShard(p pieces.Piece) error {
-	stored := storedShard{id: p.ID}
-	h.locked(func() { stored.group = h.group(p.ID.Group()) })
-	if err := h.discardOther(p); err != nil {
-		return err
-	}
-	if err := h.Pieces.Put(p); err != nil {
-		return err
-	}
-	h.locked(func() { h.newShards.add(stored) })
-	return nil
-}
-
-// discardOther makes room for a piece, if this server has other bytes under its id, or cannot read them.
-// A new shard has just been decoded back to its blob, so the old one is wrong.
-func (h *Holder) discardOther(p pieces.Piece) error {
-	old, err := h.Pieces.Get(p.ID)
-	switch {
-	case errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt):
-		return nil
-	case errors.Is(err, pieces.ErrUnreadable):
-	case err != nil || bytes.Equal(old.Data, p.Data):
-		return err
-	}
-	if err := p.Sums.Check(p.ID, p.Data); err != nil {
-		return err
-	}
-	h.Log.Error("replacing a piece that cannot be read, or has sound checksums and wrong bytes", "blob", fmt.Sprintf("%x", p.ID[:]))
-	return h.Pieces.Discard(p.ID)
-}
-
-// dropCoded is rule B9(a). A surplus copy is not dead, so nothing remembers the drop, and repair may bring the copy back.
-//
-// The drop would be safe under a later epoch too. But a fault may have begun that one, and then the copy is worth keeping.
-func (h *Holder) dropCoded(q *wire.Coded) *wire.Reply {
-	if slices.ContainsFunc(q.Blobs, func(id record.BlobID) bool { return id.IsShard() || id.Group() != q.Group }) {
-		return wire.Fail(errors.New("only the group's copies can be surplus"))
-	}
-	c, err := h.enter(q.Group, q.Epoch)
-	if err != nil {
-		return replyTo(err)
-	}
-	if !c.IsWide() {
-		return wire.Fail(errors.New("a group of copies has no coded blobs"))
-	}
-	return replyTo(h.Pieces.Drop(q.Blobs...).Wait())
 }

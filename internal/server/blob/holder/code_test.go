@@ -61,12 +61,12 @@ func TestARestartNeitherMakesACopyYoungNorListsOldShards(t *testing.T) {
 
 func TestCodingWaitsForAHolderThatIsDownAndReportsItsBacklog(t *testing.T) {
 	r := newWideRig(t, 3, 3)
-	r.save(4 * codedAtOnce)
+	r.save(4 * smallPage)
 	r.kill(r.holder(5))
 	r.codeAfter(time.Second)
 	r.wait(time.Minute)
 	r.checkWhole()
-	if p := r.coder().holder.Stats(); p.DueBytes < 3*codedAtOnce*codedSize || r.count(to(r.holder(4), putShards)) > config.Copies*codedAtOnce {
+	if p := r.coder().holder.Stats(); p.DueBytes < 3*smallPage*codedSize || r.count(to(r.holder(4), putShards)) > config.Copies*smallPage {
 		t.Errorf("%+v, after %d shards to one holder", p, r.count(to(r.holder(4), putShards)))
 	}
 	r.boot(r.holder(5))

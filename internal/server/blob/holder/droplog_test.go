@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -19,7 +18,7 @@ func TestEveryDropOfAWholeGroupIsLoggedWithItsReason(t *testing.T) {
 		},
 		`has been deleted, `: func(r *rig, a, _, _ *server) {
 			r.put(a) // a stray, which was never acknowledged to a client
-			r.change(config.Delta{Format: format.Newest, SealGroups: []record.GroupID{1}})
+			r.change(config.Delta{SealGroups: []record.GroupID{1}})
 			r.awaitComplete()
 			r.change(config.Delta{DeleteGroups: []record.GroupID{1}})
 		},

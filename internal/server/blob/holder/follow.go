@@ -11,21 +11,20 @@ import (
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
-	"baton.example/baton/internal/sys/pace"
 )
 
 const (
 	compareTimeout = 2 * time.Second
 	firstRetry     = 50 * time.Millisecond
 	lastRetry      = time.Second
+	// lastRetryIfFull is longer, since each attempt asks all the members.
+	lastRetryIfFull = 4 * time.Second
 	// writerLead is how long a writer has to deliver its third copy, or a coder its shard, before the holder gets one elsewhere.
-	writerLead    = 500 * time.Millisecond
-	lookUpsAtOnce = 32
+	writerLead = 500 * time.Millisecond
 )
 
 // source is another member of a group, whose arrivals this holder follows. Holder.mu guards it.
 type source struct {
-	heard  bool // a comparison has ended, well or badly
 	group  *group
 	member config.ServerID
 	cursor record.Position
@@ -87,7 +86,11 @@ func (h *Holder) follow(s *source) {
 			continue
 		}
 		s.wake.Wait(env.Jitter(h.Runtime, retry))
-		retry = min(2*retry, lastRetry)
+		if errors.Is(err, pieces.ErrFull) {
+			retry = min(2*retry, lastRetryIfFull)
+		} else {
+			retry = min(2*retry, lastRetry)
+		}
 	}
 }
 
@@ -116,28 +119,42 @@ func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
 // makePieces returns nil once the cursor may pass the page.
 func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
 	g := c.source.group
-	lacking, err := h.lacking(g, h.mayNeed(g, page.Blobs))
+	lacking, err := h.depot.lacking(g.id, h.mayNeed(g, page.Blobs))
 	ripe := page.Next.Run == c.source.ripe.Run && page.Next.Seq <= c.source.ripe.Seq
 	if err == nil && len(lacking) > 0 && c.finished && !ripe {
 		h.Tasks.Sleep(writerLead)
 		c.source.ripe = page.Head
-		lacking, err = h.lacking(g, lacking)
+		lacking, err = h.depot.lacking(g.id, lacking)
 	}
 	if err != nil {
 		return err
 	}
 	h.locked(func() {
-		c.source.heard = true
 		c.source.held, c.source.shards, c.source.missing = page.Pieces, page.Shards, int64(len(lacking))
 	})
-	copies, others, err := h.sortOut(g, lacking)
-	if err == nil {
-		err = h.fetchAll(c, copies)
+	if len(lacking) == 0 {
+		return nil
 	}
-	if err != nil || len(others) == 0 {
+	return h.restoreListed(c, lacking)
+}
+
+// restoreListed repairs pieces that a member's arrivals may call for. It returns nil once the cursor may pass them.
+func (h *Holder) restoreListed(c comparison, ids []record.BlobID) error {
+	o, err := h.repair.restore(c.config, ids)
+	if err != nil {
 		return err
 	}
-	return h.rebuildShown(c, others)
+	if len(o.left[gone])+len(o.left[nowhere]) > 0 {
+		h.locked(func() { h.needAllAgain(c.source.group) })
+	}
+	switch {
+	case len(o.left[open]) == 0:
+		return nil
+	case (o.slots &^ c.config.SlotsOf(h.Peers.Self)).Count() < c.config.Code.K:
+		return o.unheard // no blob can be rebuilt until more members are back
+	}
+	// The member that is away may have what these need. They must not hold up later pieces, so mend takes them over.
+	return h.Pieces.Owe(c.config.ID, o.left[open]).Wait()
 }
 
 // mayNeed returns the pieces that some pieces at a member may call for here: a copy for a copy, and its shards for any shard.
@@ -155,61 +172,13 @@ func (h *Holder) mayNeed(g *group, shown []record.BlobID) (ids []record.BlobID) 
 	return slices.DeleteFunc(ids, func(id record.BlobID) bool { return h.newShards.has(storedShard{g, id}) })
 }
 
-// sortOut picks the copies that need no other member's answer: this holder lacks its shard of them too, so they are not coded.
-func (h *Holder) sortOut(g *group, lacking []record.BlobID) (copies, others []record.BlobID, _ error) {
-	if g.needs.Shards() == 0 {
-		return lacking, nil, nil
-	}
-	found, err := h.lookUp(g.id, ownShards(g, lacking))
-	for i, shard := range found {
-		if id := lacking[i]; id.IsShard() || shard.Held() {
-			others = append(others, id)
-		} else {
-			copies = append(copies, id)
-		}
-	}
-	return copies, others, err
-}
-
-// ownShards returns one of this holder's shards for each piece.
-func ownShards(g *group, ids []record.BlobID) (shards []record.BlobID) {
-	kind := slices.Collect(g.needs.Shards().All())[0]
-	for _, id := range ids {
-		shards = append(shards, id.Piece(kind))
-	}
-	return shards
-}
-
-// lacking returns the pieces that this server neither has nor knows to be dead.
-func (h *Holder) lacking(g *group, ids []record.BlobID) (lacking []record.BlobID, _ error) {
-	found, err := h.lookUp(g.id, ids)
-	for i, piece := range found {
-		if !piece.Held() && !h.wasDropped(ids[i]) {
-			lacking = append(lacking, ids[i])
-		}
-	}
-	return lacking, err
-}
-
-// lookUp asks the store about pieces of a group, a few at a time, since that takes the processor from requests.
-func (h *Holder) lookUp(g record.GroupID, ids []record.BlobID) (found []pieces.Holding, _ error) {
-	for _, some := range pace.Paced(h.Peers.Pacer, pace.Chore, slices.Collect(slices.Chunk(ids, lookUpsAtOnce))) {
-		more, err := h.Pieces.LookUp(g, some)
-		if err != nil {
-			return nil, err
-		}
-		found = append(found, more...)
-	}
-	return found, nil
-}
-
 func (h *Holder) endComparison(c comparison, page *wire.Arrivals, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s := c.source
 	s.err = err
 	if page == nil {
-		s.held, s.shards, s.heard = 0, 0, true
+		s.held, s.shards = 0, 0
 	}
 	if err != nil {
 		return

@@ -32,8 +32,6 @@ type group struct {
 	mendErr         error
 	// unmended says that a damaged piece was on no other member, and that TakeUnmended has yet to tell of it.
 	unmended bool
-	// refused is the size of the last piece for which the disk had no room.
-	refused int64
 
 	coder coder
 

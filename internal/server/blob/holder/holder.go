@@ -25,7 +25,7 @@ const (
 	maxPage = 512
 
 	defaultMemory = 64 << 20
-	// memoryPerDrop makes the ids of recent drops take about a fifth as much as Options.Memory.
+	// memoryPerDrop makes the ids of recent drops take about a quarter as much as Options.Memory.
 	memoryPerDrop = 512
 )
 
@@ -44,36 +44,34 @@ type Options struct {
 	// Judge says which of some pieces are of blobs that a record names, and which are proven dead. It may leave any open.
 	// unnamed counts the open ones whose owners have answered.
 	Judge func([]pieces.Info) (live, dead []record.BlobID, unnamed int64)
-	// Memory bounds the bytes of the pieces that are being fetched, and Page the blobs in one answer to a comparison.
-	// Zero is the default.
-	Memory int64
-	Page   int
+	// Memory bounds the bytes of the pieces that are being fetched, Page the blobs in one answer to a comparison,
+	// and Batch the pieces in one message. Zero is the default.
+	Memory      int64
+	Page, Batch int
 }
 
-// Holder is safe for concurrent use.
+// Holder answers under the groups' epochs, follows the other members, and codes. It is safe for concurrent use.
 type Holder struct {
 	Options
-	wake env.Signal
+	depot   *depot
+	repair  *repairer
+	courier courier
+	codecs  stripe.Codecs
+	wake    env.Signal
+	own     wire.Mux // the holder's handlers alone, with no cache in front
 
-	codecs stripe.Codecs
-
-	fetchedPieces, fetchedBytes, codedBlobs, codedBytes atomic.Int64
+	codedBlobs, codedBytes atomic.Int64
 	// carefulUntil is for how long its coding asks the holders for room first. It is a time.Duration.
-	carefulUntil atomic.Int64
-	own          wire.Mux // the holder's handlers alone, with no cache in front
+	carefulUntil    atomic.Int64
+	codingCarefully locks[struct{}]
 
 	// mu puts dropping a group in one order with the answers that depend on the config.
 	mu sync.Mutex
 	// applied is the config that groups reflects.
 	applied *config.Config
 	groups  []*group // those of which this server is a member, in order of id
-	// storing and fetching have a latch for each blob of which a piece is on its way. It opens when the attempt ends.
-	storing, fetching map[record.BlobID]*env.Latch
-	rebuilding        map[record.GroupID]*env.Latch
-	codingCarefully   map[struct{}]*env.Latch
 	// newShards spares the index a look for every other member that shows a shard of the same blob.
 	newShards recent[storedShard]
-	dropped   recentDrops
 	stock     stock
 	shedder   shedder
 	// unreadable counts, as of the last tick, each group's pieces that a disk has failed to read. mendUnreadable has a task if rereading.
@@ -87,13 +85,11 @@ type Holder struct {
 func Open(o Options) (*Holder, error) {
 	o.Memory = cmp.Or(o.Memory, defaultMemory)
 	o.Page = min(cmp.Or(o.Page, maxPage), maxPage)
-	h := &Holder{
-		Options: o, wake: o.Tasks.NewSignal(),
-		storing: map[record.BlobID]*env.Latch{}, fetching: map[record.BlobID]*env.Latch{},
-		rebuilding: map[record.GroupID]*env.Latch{}, codingCarefully: map[struct{}]*env.Latch{},
-		dropped:   recentDrops{limit: int(o.Memory / memoryPerDrop)},
-		newShards: recent[storedShard]{limit: int(o.Memory / memoryPerDrop / 4)},
-	}
+	o.Batch = min(cmp.Or(o.Batch, wire.BatchPieces), wire.BatchPieces)
+	h := &Holder{Options: o, wake: o.Tasks.NewSignal()}
+	h.newShards.limit = int(o.Memory / memoryPerDrop / 4)
+	h.depot, h.courier = newDepot(&h.Options), courier{&h.Options, h.Handle}
+	h.repair = &repairer{courier: h.courier, depot: h.depot, codecs: &h.codecs, store: h.store}
 	h.Register(&h.own)
 	o.Peers.Pacer.LimitTurns(int(o.Memory / record.MaxBlobSize))
 	return h, errors.Join(stripe.SelfTest(), h.loadInventory())

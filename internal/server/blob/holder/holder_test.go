@@ -77,7 +77,7 @@ func TestADroppedBlobDoesNotComeBack(t *testing.T) {
 }
 
 func TestRecentDropsAreBounded(t *testing.T) {
-	drops := recentDrops{limit: 10}
+	drops := recent[record.BlobID]{limit: 10}
 	id := func(i uint64) record.BlobID { return record.NewBlobID(1, 1, i) }
 	for i := range uint64(100) {
 		drops.add(id(i))
@@ -245,7 +245,7 @@ func fetchesAtOnceInAMove(t *testing.T, requests, lastCopy bool) (most int) {
 		r.meddle(p)
 		if from(d, fetches)(p) && p.Reply == nil {
 			underWay++
-			if d.holder.Stats().FetchedPieces >= 2*fetchesPerSource { // by then it has heard from every member
+			if d.holder.Stats().FetchedPieces >= 2*ordersAtOnce { // by then it has heard from every member
 				most = max(most, underWay)
 			}
 			p.Delay += 20 * ms

@@ -2,74 +2,54 @@ package holder
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/pieces"
-	"baton.example/baton/internal/sys/env"
 )
 
-// mend gets the pieces that the store lists as lost: those that it has found damaged, and those that a comparison had to leave open.
-// The cursors have passed them, so they are asked for by id. The store lists them, through restarts, until they are here,
-// or the answers of all the members do not call for them.
-func (h *Holder) mend(g *group) {
-	m := h.beginMending(g)
-	err := m.run()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	g.mendErr = errors.Join(err, m.failure)
-	h.checkFinished(g)
-}
-
-// mending is one pass over some pieces of a group.
+// mending is one pass over the pieces of a group that the store lists as lost: those that it has found damaged, and
+// those that a comparison had to leave open. The cursors have passed them, so they are asked for by id. The store lists
+// them, through restarts, until they are here, or the answers of all the members do not call for them.
 type mending struct {
 	*Holder
 	group  *group
 	config *config.Group
-	// sources loses each member that fails, so that a dead one costs one timeout. failure is the last such error.
-	sources []*source
-	failure error
 }
 
-func (h *Holder) beginMending(g *group) *mending {
+func (h *Holder) mend(g *group) {
+	m := &mending{Holder: h, group: g}
+	h.locked(func() { m.config = g.config })
+	err := m.run()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return &mending{Holder: h, group: g, config: g.config, sources: slices.Clone(g.sources)}
+	g.mendErr = err
+	h.checkFinished(g)
 }
 
-func (m *mending) run() error {
-	for after := (record.BlobID{}); len(m.sources) > 0; {
+// run goes on after a page has failed, and returns the first failure.
+func (m *mending) run() (failure error) {
+	for after := (record.BlobID{}); !m.Tasks.Stopped(); {
 		lost, err := m.Pieces.Lost(m.group.id, after, m.Page)
 		if err != nil || len(lost) == 0 {
-			return err
+			return cmp.Or(failure, err)
 		}
-		needless, nowhere := m.replace(lost)
-		if len(needless)+len(nowhere) > 0 && m.failure == nil {
-			if err := m.forget(needless, nowhere); err != nil {
-				return err
-			}
-		}
+		failure = cmp.Or(failure, m.mendPage(lost))
 		after = lost[len(lost)-1]
 	}
-	return nil
+	return errStopping
 }
 
-// replace gets some pieces. Unless a member has failed, it returns the others: those that this holder does not need,
-// and those whose blob cannot be had.
-func (m *mending) replace(ids []record.BlobID) (needless, nowhere []record.BlobID) {
-	var needed []record.BlobID
-	for _, id := range ids {
-		if m.group.needs.Has(id.Kind()) && !m.wasDropped(id) {
+func (m *mending) mendPage(lost []record.BlobID) error {
+	var needed, needless []record.BlobID
+	for _, id := range lost {
+		if m.group.needs.Has(id.Kind()) && !m.depot.isDead(id) {
 			needed = append(needed, id)
 		} else {
 			needless = append(needless, id)
 		}
-	}
-	if !m.config.IsWide() {
-		return needless, slices.DeleteFunc(needed, m.fetchCopy)
 	}
 	// Some of these may be given up on. Comparisons must not take those for stored, should a member show their blobs later.
 	m.locked(func() {
@@ -77,40 +57,21 @@ func (m *mending) replace(ids []record.BlobID) (needless, nowhere []record.BlobI
 			m.newShards.remove(storedShard{m.group, id})
 		}
 	})
-	r, err := m.rebuild(m.group, m.config, needed)
-	m.failure = cmp.Or(err, m.failure)
-	for _, id := range r.uncalled {
-		m.failure = cmp.Or(r.unheard, m.failure)
-		if slices.ContainsFunc(r.blobs, func(s shown) bool { return s.blob == id.Blob() && s.enough() }) {
-			needless = append(needless, id)
-		} else {
-			nowhere = append(nowhere, id)
-		}
+	o, err := m.repair.restore(m.config, needed)
+	if err != nil {
+		return err
 	}
-	return needless, nowhere
-}
-
-// fetchCopy reports whether the copy needs no more work. If not, and no source has failed, all have said that they lack it.
-func (m *mending) fetchCopy(id record.BlobID) bool {
-	for _, s := range slices.Clone(m.sources) {
-		rival, err := m.fetch(s, m.config.Epoch, id)
-		for rival != nil {
-			rival.Wait(m.Runtime, env.Forever)
-			rival, err = m.fetch(s, m.config.Epoch, id)
-		}
-		if err == nil {
-			return true
-		}
-		if !errors.Is(err, errAbsent) {
-			m.failure = err
-			m.sources = slices.DeleteFunc(m.sources, func(other *source) bool { return other == s })
-		}
+	if len(o.left[open]) > 0 {
+		return o.unheard
 	}
-	return false
+	return m.forget(slices.Concat(needless, o.left[coded], o.left[gone]), o.left[nowhere])
 }
 
 // forget takes pieces off the store's list. Should one turn up at a member, it arrives there after the cursor.
 func (m *mending) forget(needless, nowhere []record.BlobID) error {
+	if len(needless)+len(nowhere) == 0 {
+		return nil
+	}
 	// The disk may still have the cursor of a member that is no longer followed, and so was not asked.
 	if err := m.save(m.group); err != nil {
 		return err
@@ -142,22 +103,32 @@ func (m *mending) mayBeNeeded(ids []record.BlobID) (suspects []record.BlobID) {
 	if len(owed) == 0 {
 		return suspects
 	}
-	j, _ := m.join(m.config, blobsOf(owed)) // the next audit is not misled by a failure here
+	j, _ := m.courier.survey(m.config, blobsOf(owed)) // the next audit is not misled by a failure here
 	var stubs []pieces.Info
 	for _, s := range j.blobs {
-		if kinds := slices.Collect(s.all().All()); len(kinds) > 0 {
-			if p, err := (&reading{Holder: m.Holder, shown: s}).fetchKind(kinds[0]); err == nil {
-				stubs = append(stubs, pieces.Info{ID: s.blob, Key: p.Key})
-			}
+		if key, found := m.keyOf(s); found {
+			stubs = append(stubs, pieces.Info{ID: s.blob, Key: key})
 		}
 	}
 	live, _, _ := m.Judge(stubs)
 	return append(suspects, slices.DeleteFunc(owed, func(id record.BlobID) bool { return !slices.Contains(live, id.Blob()) })...)
 }
 
+// keyOf reads a blob's key from any piece that a member supplies.
+func (m *mending) keyOf(s shown) (_ record.Key, found bool) {
+	for _, a := range s.by {
+		for kind := range a.kinds.All() {
+			if got, _ := m.courier.fetch(m.config, []offer{{member: a.member, id: s.blob.Piece(kind)}}); len(got) > 0 {
+				return got[0].Key, true
+			}
+		}
+	}
+	return record.Key{}, false
+}
+
 // forgetOne must not drop a piece that has been stored since it was listed, or that a later epoch has listed again.
 func (m *mending) forgetOne(id record.BlobID, nowhere, suspect bool) error {
-	defer lock(m.Holder, m.storing, id.Blob())()
+	defer m.depot.lock(id)()
 	held, err := m.Pieces.Has(id)
 	if err != nil || held {
 		return err

@@ -35,7 +35,3 @@ func rankOf(redeploy *config.Redeploy, g *config.Group, self config.ServerID) (r
 	}
 	return rank
 }
-
-func (h *Holder) rank(g *config.Group) int {
-	return rankOf(h.Peers.Feed.Current().Redeploy, g, h.Peers.Self)
-}

@@ -33,7 +33,7 @@ func TestTheGroupThatARedeployWaitsForIsRepairedFirst(t *testing.T) {
 		info, _ := d.holder.Pieces.Group(groups[0])
 		return info.Pieces == count
 	})
-	fetched := d.holder.fetchedPieces.Load()
+	fetched := d.holder.Stats().FetchedPieces
 	t.Logf("%d of %d pieces", fetched, len(groups)*count)
 	if fetched > 2*count {
 		t.Errorf("the batch has waited for %d pieces, and needs %d", fetched, count)

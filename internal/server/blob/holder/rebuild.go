@@ -6,195 +6,150 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
-	"baton.example/baton/internal/sys/env"
-	"baton.example/baton/internal/sys/pace"
 )
 
-// rebuildsAtOnce is how many blobs of one group wait for a turn at a time.
-const rebuildsAtOnce = 32
+// This file gets pieces from what the members have shown: as they are, or from a copy, or from k shards.
 
-// rebuilt says which of some pieces this holder still lacks after a comparison with all the members.
-type rebuilt struct {
-	// uncalled are the pieces that the answers do not call for. That is final only if every member has answered.
-	uncalled []record.BlobID
-	joined
-}
+var (
+	errAbsent  = errors.New("no member has supplied the piece")
+	errHelping = fmt.Errorf("%w: this server is rebuilding as much for others as it has memory for", pieces.ErrBusy)
+)
 
-// rebuild is rule B6 for pieces of a wide group that this holder may need: it makes those that the members' answers call for.
-//
-// Every member's arrivals name the same blobs, so the group's tasks take turns, and a later one finds little left to do.
-func (h *Holder) rebuild(g *group, c *config.Group, ids []record.BlobID) (r rebuilt, err error) {
-	defer lock(h, h.rebuilding, g.id)()
-	if ids, err = h.lacking(g, ids); err != nil || len(ids) == 0 {
-		return r, err
-	}
-	if r.joined, err = h.join(c, blobsOf(ids)); err != nil {
-		return r, err
-	}
-	wanted := map[record.BlobID]record.PieceKinds{}
-	for _, s := range r.blobs {
-		wanted[s.blob] = s.wanted(g.needs)
-		if !h.Peers.Feed.Current().Codes(c) { // the stripe alone may not be safe, so no copy is surplus
-			wanted[s.blob] |= s.all() & g.needs & record.Copy.Set()
-		}
-	}
-	r.uncalled = slices.DeleteFunc(ids, func(id record.BlobID) bool { return wanted[id.Blob()].Has(id.Kind()) })
-
-	var mu sync.Mutex
-	env.Each(h.Runtime, r.blobs, rebuildsAtOnce, func(s shown) {
-		if lacks := wanted[s.blob] &^ s.of(h.Peers.Self); lacks != 0 {
-			failure := h.makeBlobsPieces(g, s, lacks)
-			mu.Lock()
-			defer mu.Unlock()
-			err = cmp.Or(err, failure)
-		}
-	})
-	return r, err
-}
-
-// rebuildShown is rebuild for pieces that a member's arrivals have named. It returns nil once the cursor may pass them.
-func (h *Holder) rebuildShown(c comparison, ids []record.BlobID) error {
-	r, err := h.rebuild(c.source.group, c.config, ids)
-	switch {
-	case err != nil || r.unheard == nil || len(r.uncalled) == 0:
-		return err
-	case (r.slots &^ c.config.SlotsOf(h.Peers.Self)).Count() < c.config.Code.K:
-		return r.unheard // no blob can be rebuilt until more members are back
-	}
-	// The member that is away may have what these need. They must not hold up the pieces after them, so mend takes them over.
-	return h.Pieces.Owe(c.config.ID, r.uncalled).Wait()
-}
-
-// makeBlobsPieces takes a turn, and returns once some pieces of one blob are synced here, or it is known to be dead.
-// It fetches a piece that a member has as it is, and makes the others from the blob.
-func (h *Holder) makeBlobsPieces(g *group, s shown, kinds record.PieceKinds) error {
-	bytes := h.usualPiece()
-	if kinds&^s.all() != 0 {
-		bytes *= int64(s.group.Code.K + 1)
-	}
-	defer h.Peers.Pacer.Turn(pace.Work{Class: urgency(s.spare()), Rank: h.rank(s.group), Bytes: bytes})()
-	var refusal error
-	h.locked(func() { refusal = h.mayFetch(g) })
-	if refusal != nil {
-		return refusal
-	}
-	r := &reading{Holder: h, shown: s}
-	for kind := range kinds.All() {
-		p, err := r.piece(kind)
-		if err == nil {
-			err = h.storeFetched(g, s.blob.Piece(kind), p)
-		}
-		if err != nil && !h.wasDropped(s.blob) {
-			return err
-		}
-	}
-	return nil
-}
-
-// urgency puts the blobs first that can lose the fewest more pieces. One that can lose two is as safe as three copies.
-func urgency(spare int) pace.Class {
-	return []pace.Class{pace.LastCopy, pace.Repair, pace.Move}[min(max(spare, 0), 2)]
-}
-
-// reading gets pieces of one blob from the members that have shown them.
-type reading struct {
-	*Holder
+// search is the way to one piece of a blob.
+type search struct {
 	shown
-	// key and stripe are set once the blob has been read and coded again.
-	key    record.Key
-	stripe []stripe.Shard
+	kind    record.PieceKind
+	untried []offer
+	// got are the pieces that have come, in that order.
+	got []pieces.Piece
 }
 
-func (r *reading) piece(kind record.PieceKind) (pieces.Piece, error) {
-	p, err := r.fetchKind(kind)
-	if err == nil || kind == record.Copy {
-		return p, err
+// suffices reports whether one piece gives the wanted one by itself.
+func (s *search) suffices(id record.BlobID) bool { return id.Kind() == s.kind || !id.IsShard() }
+
+// next returns the offers to take up now: one that suffices, or else shards up to k, and then one more at a time.
+func (s *search) next() (offers []offer) {
+	var have record.PieceKinds
+	for _, p := range s.got {
+		have |= p.ID.Kind().Set()
 	}
-	if r.stripe == nil {
-		if err := r.recode(); err != nil {
+	for {
+		i := slices.IndexFunc(s.untried, func(o offer) bool { return s.suffices(o.id) || !have.Has(o.id.Kind()) })
+		if i < 0 {
+			return offers
+		}
+		o := s.untried[i]
+		offers, s.untried = append(offers, o), slices.Delete(s.untried, i, i+1)
+		have |= o.id.Kind().Set()
+		if s.suffices(o.id) || have.Shards().Count() >= s.group.Code.K {
+			return offers
+		}
+	}
+}
+
+// obtain returns one kind of piece of as many of the blobs as it can, and the first reason why one is missing.
+// Each round sends a member one message for all the blobs. Another follows only for pieces that fail or are wrong.
+func (r *repairer) obtain(kind record.PieceKind, blobs []shown, lead int) (made []pieces.Piece, failure error) {
+	var searches []*search
+	for _, s := range blobs {
+		searches = append(searches, &search{shown: s, kind: kind, untried: s.offers(kind, r.Peers.Self, lead)})
+	}
+	for {
+		var offers []offer
+		for _, s := range searches {
+			offers = append(offers, s.next()...)
+		}
+		if len(offers) == 0 {
+			break
+		}
+		got, err := r.fetch(blobs[0].group, offers)
+		failure = cmp.Or(failure, err)
+		var unfinished []*search
+		for _, s := range searches {
+			if p, err := r.conclude(s, got); err == nil {
+				made = append(made, p)
+			} else {
+				unfinished, failure = append(unfinished, s), cmp.Or(failure, err)
+			}
+		}
+		searches = unfinished
+	}
+	if len(searches) == 0 {
+		return made, nil
+	}
+	return made, fmt.Errorf("cannot get a piece of blob %x: %w", searches[0].blob[:], cmp.Or(failure, errAbsent))
+}
+
+// conclude gives a search its share of a round's pieces, and returns the wanted piece if they are enough.
+func (r *repairer) conclude(s *search, round []pieces.Piece) (pieces.Piece, error) {
+	before := len(s.got)
+	for _, p := range round {
+		if p.ID.Blob() == s.blob {
+			s.got = append(s.got, p)
+		}
+	}
+	if len(s.got) == before {
+		return pieces.Piece{}, errAbsent
+	}
+	last := s.got[len(s.got)-1]
+	if last.ID.Kind() == s.kind {
+		return last, nil
+	}
+	return r.recode(s, last)
+}
+
+// recode makes the whole stripe again, from the last piece if that is a copy, and else from the shards that have come.
+func (r *repairer) recode(s *search, last pieces.Piece) (_ pieces.Piece, err error) {
+	codec, whole := r.codecs.For(s.group.Code), last
+	used := make([][]byte, codec.Width())
+	if last.ID.IsShard() {
+		for _, p := range s.got {
+			if p.ID.IsShard() {
+				used[p.ID.Kind().Number()] = p.Data
+			}
+		}
+		if whole.Data, whole.Sums, err = codec.Decode(s.blob, used); err != nil {
 			return pieces.Piece{}, err
 		}
 	}
-	return shardPiece(r.blob, r.key, r.stripe, kind.Number()), nil
-}
-
-// fetchKind asks the members that have shown a piece one after another, this server first.
-func (r *reading) fetchKind(kind record.PieceKind) (p pieces.Piece, err error) {
-	members := rotated(r.by, r.blob)
-	if own := slices.IndexFunc(members, func(a answer) bool { return a.member == r.Peers.Self }); own >= 0 {
-		members[0], members[own] = members[own], members[0]
-	}
-	fetch := wire.Request{FetchPiece: &wire.FetchPiece{Blob: r.blob.Piece(kind), Epoch: r.shown.group.Epoch}}
-	err = errAbsent
-	for _, a := range members {
-		if a.kinds.Has(kind) {
-			if p, err = pieceIn(r.call(a.member, fetch, fetchTimeout)); err == nil {
-				break
-			}
-		}
-	}
-	return p, err
-}
-
-// rotated returns a list that begins at a place which depends on the blob, so that all members share the reads.
-func rotated[T any](list []T, blob record.BlobID) []T {
-	first := int(blob[len(blob)-1]) % max(len(list), 1)
-	return slices.Concat(list[first:], list[:first])
-}
-
-// recode makes the whole stripe again, from a copy or else from shards.
-func (r *reading) recode() error {
-	codec := r.codecs.For(r.shown.group.Code)
-	whole, err := r.fetchKind(record.Copy)
-	var used [][]byte
+	shards, err := codec.Encode(s.blob, whole.Sums, whole.Data)
 	if err != nil {
-		if whole, used, err = r.decode(codec); err != nil {
-			return err
-		}
-	}
-	r.key = whole.Key
-	if r.stripe, err = codec.Encode(r.blob, whole.Sums, whole.Data); err != nil {
-		return err
+		return pieces.Piece{}, err
 	}
 	for number, data := range used {
-		if data != nil && !bytes.Equal(data, r.stripe[number].Data) {
-			_ = r.sendShard(r.shown.group, shardPiece(r.blob, r.key, r.stripe, number)) // its holder replaces a wrong one, and logs that
+		if data != nil && !bytes.Equal(data, shards[number].Data) {
+			// Its holder replaces the wrong shard, and logs that.
+			r.sendShards(s.group, []pieces.Piece{shardPiece(s.blob, whole.Key, shards, number)})
 		}
 	}
-	return nil
-}
-
-// decode fetches k shards at once, and more for those that fail or are wrong. It returns the blob, and the shards by number.
-func (r *reading) decode(codec *stripe.Codec) (whole pieces.Piece, shards [][]byte, err error) {
-	untried := rotated(slices.Collect(r.all().Shards().All()), r.blob)
-	fetched, failures := make([]pieces.Piece, codec.Width()), make([]error, codec.Width())
-	shards, err = make([][]byte, codec.Width()), stripe.ErrTooFew
-	for have := 0; err != nil && len(untried) > 0; {
-		next := untried[:min(max(codec.K-have, 1), len(untried))]
-		untried = untried[len(next):]
-		env.Each(r.Runtime, next, len(next), func(kind record.PieceKind) {
-			fetched[kind.Number()], failures[kind.Number()] = r.fetchKind(kind)
-		})
-		for _, kind := range next {
-			if p := fetched[kind.Number()]; p.Data != nil {
-				shards[kind.Number()], whole.Key, have = p.Data, p.Key, have+1
-			}
-		}
-		whole.Data, whole.Sums, err = codec.Decode(r.blob, shards)
-	}
-	if err != nil {
-		return whole, nil, fmt.Errorf("cannot rebuild blob %x: %w", r.blob[:], errors.Join(err, cmp.Or(failures...)))
-	}
-	return whole, shards, nil
+	wanted := shardPiece(s.blob, whole.Key, shards, s.kind.Number())
+	wanted.Data = bytes.Clone(wanted.Data) // a batch must not keep each blob's whole stripe in memory
+	return wanted, nil
 }
 
 func shardPiece(blob record.BlobID, key record.Key, shards []stripe.Shard, number int) pieces.Piece {
 	return pieces.Piece{ID: blob.Shard(number), Key: key, Sums: shards[number].Sums, Data: shards[number].Data}
+}
+
+// help is obtain for another holder, whose turn covers the work. It must take no turn here: two holders that help each
+// other would wait for ever. So it refuses what it has no memory for, and the holder then decodes for itself.
+func (r *repairer) help(kind record.PieceKind, blobs []shown) ([]pieces.Piece, error) {
+	most := max(int(r.Memory)/((blobs[0].group.Code.K+1)*wire.BatchBytes), 1)
+	defer r.countHelp(-1)
+	if r.countHelp(1) > most {
+		return nil, errHelping
+	}
+	return r.obtain(kind, blobs, r.nextLead())
+}
+
+func (r *repairer) countHelp(n int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.helping += n
+	return r.helping
 }

@@ -90,9 +90,8 @@ type Stats struct {
 func (h *Holder) Stats() Stats {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	total := Stats{
-		FetchedPieces: h.fetchedPieces.Load(), FetchedBytes: h.fetchedBytes.Load(), CodedBlobs: h.codedBlobs.Load(), CodedBytes: h.codedBytes.Load(),
-	}
+	total := Stats{CodedBlobs: h.codedBlobs.Load(), CodedBytes: h.codedBytes.Load()}
+	total.FetchedPieces, total.FetchedBytes = h.repair.fetched()
 	for _, g := range h.groups {
 		p := h.progress(g)
 		total.Pieces += p.Pieces

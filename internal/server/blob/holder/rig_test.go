@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
@@ -31,7 +32,8 @@ const (
 	// slowSync is long enough for an epoch to pass meanwhile, and too short for a disk to count as stalled.
 	slowSync = 4 * time.Second
 
-	smallPage = 8
+	smallPage  = 8
+	smallBatch = 3
 )
 
 // rig runs holders on piece stores in a simulated world. It stands in for the controller, which completes and renews
@@ -46,6 +48,9 @@ type rig struct {
 	memory  int64
 	// size is how many servers it starts.
 	size int
+	// format is the cluster's, and batch the most pieces in a message.
+	format format.Level
+	batch  int
 
 	// controlling is false while the controller is away.
 	controlling bool
@@ -126,9 +131,12 @@ func (b *blob) acknowledged() bool {
 type requests func(*world.Packet) bool
 
 func comparisons(p *world.Packet) bool   { return p.Request.Compare != nil }
-func fetches(p *world.Packet) bool       { return p.Request.FetchPiece != nil }
 func announcements(p *world.Packet) bool { return p.Request.Arrived != nil }
 func everything(*world.Packet) bool      { return true }
+
+func fetches(p *world.Packet) bool {
+	return p.Request.FetchPiece != nil || p.Request.FetchPieces != nil || p.Request.MakeShards != nil
+}
 
 func to(s *server, r requests) requests {
 	return func(p *world.Packet) bool { return p.To == s.name && r(p) }
@@ -150,11 +158,13 @@ func seededRig(t *testing.T, seed uint64, tune ...func(*rig)) *rig {
 	r := &rig{
 		World: w, t: t, net: world.NewNetwork(w), outside: w.NewProcess("outside"),
 		config: &config.Config{}, controlling: true, blocks: map[int]requests{}, size: 9,
+		format: format.Newest, batch: smallBatch,
 	}
 	for _, f := range tune {
 		f(r)
 	}
 	r.net.Meddle = r.meddle
+	r.change(config.Delta{Format: r.format})
 	for i := range r.size {
 		s := &server{id: config.ServerID(i + 1), name: fmt.Sprint("s", i+1)}
 		r.servers = append(r.servers, s)
@@ -195,13 +205,26 @@ func (r *rig) block(which requests) (lift func()) {
 
 func (r *rig) forgetSent() { r.sent, r.listed = nil, 0 }
 
+// count takes a batch for as many requests as it has pieces.
 func (r *rig) count(which requests) (n int) {
 	for _, p := range r.sent {
-		if which(p) {
+		switch req := p.Request; {
+		case !which(p):
+		case req.PutShards != nil:
+			n += len(req.PutShards.Shards)
+		case req.FetchPieces != nil:
+			n += len(req.FetchPieces.IDs)
+		case req.MakeShards != nil:
+			n += len(req.MakeShards.Blobs)
+		default:
 			n++
 		}
 	}
 	return n
+}
+
+func (r *rig) messages(which requests) int {
+	return len(slices.DeleteFunc(slices.Clone(r.sent), func(p *world.Packet) bool { return !which(p) }))
 }
 
 func (r *rig) must(err error) {
@@ -363,7 +386,8 @@ func (r *rig) boot(s *server) {
 		Head: func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
 	})
 	h, err = Open(Options{
-		Runtime: p, Tasks: env.NewGroup(p), Peers: calls, Pieces: store, Log: log, Page: smallPage, Memory: r.memory,
+		Runtime: p, Tasks: env.NewGroup(p), Peers: calls, Pieces: store, Log: log,
+		Page: smallPage, Batch: r.batch, Memory: r.memory,
 		Progressed: func() {}, Diskless: func(error) { r.kill(s) }, Inventory: &s.inventory, Judge: r.judge,
 	})
 	r.must(err)

@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
 func TestASealedGroupTakesNoCopyAndADeletedOneLeavesNoPiece(t *testing.T) {
 	r, a, b, c := newRig(t)
 	first, before := []record.GroupID{1}, r.group().Epoch
-	r.change(config.Delta{Format: format.Newest, SealGroups: first})
+	r.change(config.Delta{SealGroups: first})
 	r.awaitComplete()
 	late := r.newBlob(1, 3000)
 	r.send(late, before, a, b, c)
@@ -40,7 +39,7 @@ func TestASealedGroupThatIsSalvagedTakesBackAPiece(t *testing.T) {
 	first := []record.GroupID{1}
 	r.kill(c)
 	r.put(a, b)
-	r.change(config.Delta{Format: format.Newest, SealGroups: first})
+	r.change(config.Delta{SealGroups: first})
 	plugIn := r.unplug(a)
 	r.unplug(b)
 	r.boot(c)

@@ -8,7 +8,6 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
-	"baton.example/baton/internal/sys/env"
 )
 
 // This file keeps coding going on disks that are short of room, since it frees more than it takes.
@@ -39,32 +38,41 @@ func (h *Holder) isSteady(c *config.Group) bool {
 	return c.IsComplete() || len(c.Former)+len(c.Past)+len(c.GivenUp)+len(c.Wiped) == 0 && h.hasFullHolder(c)
 }
 
-// hasFullHolder also reports one that is down.
-func (h *Holder) hasFullHolder(c *config.Group) bool {
-	return slices.ContainsFunc(c.Holders, func(id config.ServerID) bool { return h.Peers.Health(id, wire.Coding).Named })
+// hasFullHolder reports whether the controller takes a holder to be full. One that it takes to be down does not count:
+// on an overloaded machine that happens often, and coding carefully for a minute each time would stall the server.
+func (h *Holder) hasFullHolder(c *config.Group) bool { return slices.ContainsFunc(c.Holders, h.isFull) }
+
+func (h *Holder) isFull(id config.ServerID) bool {
+	return h.Peers.Health(id, wire.Coding).Named && !slices.Contains(h.Peers.Fleet().Down, id)
 }
 
 // takesShards reports whether a holder is likely to store a shard.
 func (h *Holder) takesShards(id config.ServerID) bool {
 	health := h.Peers.Health(id, wire.Coding)
-	merelyFull := !slices.Contains(h.Peers.Fleet().Down, id)
-	return !health.Failing && (!health.Named || merelyFull)
+	return !health.Unanswered && (!health.Named || h.isFull(id))
 }
 
 func (h *Holder) noteFullHolder() { h.carefulUntil.Store(int64(h.Runtime.Elapsed() + carefulFor)) }
 
-// awaitShardRoom returns nil if a blob's shards of this size may be sent. The caller calls end once they have been, whatever the error.
-func (h *Holder) awaitShardRoom(c *config.Group, size int) (end func(), _ error) {
+// isCareful reports whether a group's blobs are coded one at a time.
+func (h *Holder) isCareful(c *config.Group) bool {
 	if h.hasFullHolder(c) {
 		h.noteFullHolder()
 	}
-	if h.Runtime.Elapsed() >= time.Duration(h.carefulUntil.Load()) {
+	return h.Runtime.Elapsed() < time.Duration(h.carefulUntil.Load())
+}
+
+// awaitShardRoom returns nil if each holder may be sent shards of this size. The caller calls end once they have been,
+// whatever the error.
+func (h *Holder) awaitShardRoom(c *config.Group, size int) (end func(), _ error) {
+	if !h.isCareful(c) {
 		return func() {}, nil
 	}
-	end = lock(h, h.codingCarefully, struct{}{})
+	end = h.codingCarefully.lock(h.Runtime, struct{}{})
+	question := wire.Request{ShardRoom: &wire.ShardRoom{Group: c.ID, Size: size}}
 	outcomes := make([]error, len(c.Holders))
-	env.Each(h.Runtime, c.Holders, len(c.Holders), func(id config.ServerID) {
-		_, outcomes[slices.Index(c.Holders, id)] = h.call(id, wire.Request{ShardRoom: &wire.ShardRoom{Group: c.ID, Size: size}}, fetchTimeout)
+	eachIndex(h.Runtime, len(c.Holders), len(c.Holders), func(slot int) {
+		_, outcomes[slot] = h.courier.call(c.Holders[slot], question, fetchTimeout)
 	})
 	return end, cmp.Or(outcomes...)
 }

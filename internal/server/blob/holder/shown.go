@@ -2,16 +2,12 @@ package holder
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/server/peers"
-	"baton.example/baton/internal/sys/env"
 )
 
 // shown is what the members of a group have shown of one blob, all under one epoch. The answers need not be a snapshot.
@@ -20,6 +16,8 @@ type shown struct {
 	blob  record.BlobID
 	// by has an entry for each member that has answered.
 	by []answer
+	// size is about the size of the blob, or zero if no member has said.
+	size int
 }
 
 type answer struct {
@@ -71,21 +69,6 @@ func (s shown) coded() bool {
 	return true
 }
 
-// wanted is rule B6: the pieces that the answers call for at a holder whose slots need those kinds.
-func (s shown) wanted(needs record.PieceKinds) (kinds record.PieceKinds) {
-	if !s.enough() {
-		return 0 // a release has left these behind
-	}
-	all := s.all()
-	if all.Shards() != 0 {
-		kinds |= needs.Shards()
-	}
-	if all.Has(record.Copy) && !s.coded() {
-		kinds |= needs & record.Copy.Set()
-	}
-	return kinds
-}
-
 // spare returns how many more pieces the blob can lose.
 func (s shown) spare() int {
 	copies := 0
@@ -97,84 +80,65 @@ func (s shown) spare() int {
 	return max(copies-1, s.all().Shards().Count()-s.group.Code.K)
 }
 
-// show is the member's half of a comparison of some blobs.
-func (h *Holder) show(q *wire.Show) *wire.Reply {
-	reply := &wire.Reply{Shown: make([]record.PieceKinds, len(q.Blobs))}
-	err := h.within(q.Group, q.Epoch, func(*config.Group) error {
-		kinds := h.kindsHere(q.Group)
-		var ids []record.BlobID
-		for _, blob := range q.Blobs {
-			ids = piecesOf(ids, blob, kinds)
-		}
-		found, err := h.lookUp(q.Group, ids)
-		for i, piece := range found {
-			if piece.Held() {
-				reply.Shown[i/kinds.Count()] |= ids[i].Kind().Set()
+// sizeOf returns about the size of one of the blob's pieces. It only decides how many go into a batch.
+func (s shown) sizeOf(kind record.PieceKind) int {
+	size := cmp.Or(s.size, record.MaxBlobSize)
+	if kind == record.Copy {
+		return size
+	}
+	return (&stripe.Codec{Code: s.group.Code}).PieceSize(size)
+}
+
+// offers returns the pieces from which one kind can be had, the cheapest first: that very piece, a copy, other shards.
+// Among equals this server comes first, and then the others from a place that lead decides.
+func (s shown) offers(kind record.PieceKind, self config.ServerID, lead int) (offers []offer) {
+	tiers := []record.PieceKinds{kind.Set()}
+	if kind != record.Copy {
+		all := kindsFor(s.group, 1<<len(s.group.Holders)-1)
+		tiers = append(tiers, record.Copy.Set(), all.Shards()&^kind.Set())
+	}
+	for _, tier := range tiers {
+		var others []offer
+		for _, a := range s.by {
+			for k := range (a.kinds & tier).All() {
+				if o := (offer{a.member, s.blob.Piece(k), s.sizeOf(k)}); a.member == self {
+					offers = append(offers, o)
+				} else {
+					others = append(others, o)
+				}
 			}
 		}
-		return err
-	})
-	if err != nil {
-		return replyTo(err)
+		first := lead % max(len(others), 1)
+		offers = slices.Concat(offers, others[first:], others[:first])
 	}
-	return reply
+	return offers
 }
 
-// joined is a comparison of some blobs with all the members.
-type joined struct {
-	blobs []shown
-	// slots are those that the members who answered have held.
-	slots config.Slots
-	// unheard is why a member has not answered. If it is nil, all have but those that are given up.
-	unheard error
-}
-
-// join asks every member about some blobs, under the epoch of c. It does not wait for one that has stopped answering.
-func (h *Holder) join(c *config.Group, blobs []record.BlobID) (joined, error) {
-	type asked struct {
-		member config.ServerID
-		reply  *wire.Reply
-		err    error
-	}
-	var members []*asked
-	for _, id := range c.Members() {
-		if !slices.Contains(c.GivenUp, id) {
-			members = append(members, &asked{member: id})
-		}
-	}
-	env.Each(h.Runtime, members, len(members), func(a *asked) {
-		a.reply, a.err = h.call(a.member, wire.Request{Show: &wire.Show{Group: c.ID, Epoch: c.Epoch, Blobs: blobs}}, compareTimeout)
-		if a.err == nil && len(a.reply.Shown) != len(blobs) {
-			a.err = errors.New("a member has not answered for every blob")
-		}
-	})
-	j := joined{blobs: make([]shown, len(blobs))}
+// byBlob joins the answers of members. Each has answered for every blob.
+func byBlob(c *config.Group, blobs []record.BlobID, showings []wire.Showing) []shown {
+	all := make([]shown, len(blobs))
 	for i, blob := range blobs {
-		j.blobs[i] = shown{group: c, blob: blob}
-	}
-	for _, a := range members {
-		if a.err != nil && a.member == h.Peers.Self {
-			return joined{}, a.err
-		}
-		j.unheard = cmp.Or(j.unheard, a.err)
-		if a.err == nil {
-			j.slots |= c.SlotsHeld(a.member)
-			for i, kinds := range a.reply.Shown {
-				j.blobs[i].by = append(j.blobs[i].by, answer{a.member, kinds})
+		s := shown{group: c, blob: blob, by: make([]answer, len(showings))}
+		for j, showing := range showings {
+			s.by[j] = answer{showing.Member, showing.Shown[i]}
+			if i < len(showing.Sizes) {
+				s.size = max(s.size, min(showing.Sizes[i], record.MaxBlobSize))
 			}
 		}
+		all[i] = s
 	}
-	return j, nil
+	return all
 }
 
-// call asks a member, which may be this server. It fails at once for one that has stopped answering.
-func (h *Holder) call(member config.ServerID, req wire.Request, timeout time.Duration) (*wire.Reply, error) {
-	if member == h.Peers.Self {
-		reply := h.Handle(&req)
-		return reply, peers.Answer{From: member, Reply: reply}.Problem()
+// byMember undoes byBlob, for some blobs of one survey.
+func byMember(blobs []shown) []wire.Showing {
+	showings := make([]wire.Showing, len(blobs[0].by))
+	for _, s := range blobs {
+		for j, a := range s.by {
+			showings[j].Member = a.member
+			showings[j].Shown = append(showings[j].Shown, a.kinds)
+		}
+		showings[0].Sizes = append(showings[0].Sizes, s.size)
 	}
-	if h.Peers.Health(member, wire.Coding).Failing {
-		return nil, fmt.Errorf("server %d has stopped answering", member)
-	}
-	return h.Peers.Call(member, req, timeout)
+	return showings
 }

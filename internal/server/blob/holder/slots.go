@@ -20,6 +20,11 @@ func kindsFor(c *config.Group, slots config.Slots) (kinds record.PieceKinds) {
 	return kinds
 }
 
+// hasKind reports whether any slot of a group calls for a kind of piece.
+func hasKind(c *config.Group, kind record.PieceKind) bool {
+	return kind == record.Copy || c.IsWide() && kind.Number() < len(c.Holders)
+}
+
 // holdersOf returns the servers whose slots call for a kind of piece.
 func holdersOf(c *config.Group, kind record.PieceKind) []config.ServerID {
 	if kind == record.Copy {

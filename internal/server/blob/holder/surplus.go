@@ -180,22 +180,23 @@ func (s *shedding) shedPage(ids []record.BlobID) error {
 // It leaves out those that they can have from each other, until the group is at rest.
 func (s *shedding) compareSurplus(ids []record.BlobID) (safe, doubtful []record.BlobID, _ error) {
 	c, kind := s.config, ids[0].Kind()
-	if c == nil || kind != record.Copy && (!c.IsWide() || kind.Number() >= len(c.Holders)) {
+	if c == nil || !hasKind(c, kind) {
 		return nil, ids, nil
 	}
-	j, err := s.join(c, blobsOf(ids))
+	found, err := s.courier.survey(c, blobsOf(ids))
 	if err != nil {
 		return nil, nil, err
 	}
-	s.unheard = s.unheard || j.unheard != nil
-	for i, b := range j.blobs {
-		switch {
-		case b.atAll(holdersOf(c, kind), kind), kind == record.Copy && b.coded():
+	s.unheard = s.unheard || found.unheard != nil
+	at := standpoint{self: s.Peers.Self, surplus: kind.Set(), heardAll: found.unheard == nil}
+	for i, b := range found.blobs {
+		switch plan(b, kind, at) {
+		case drop:
 			safe = append(safe, ids[i])
-		case (j.unheard != nil || !c.IsComplete()) && b.without(s.Peers.Self).enough():
-			s.why = cmp.Or(s.why, j.unheard, errRepairing)
-		default:
+		case handBack:
 			doubtful = append(doubtful, ids[i])
+		default:
+			s.why = cmp.Or(s.why, found.unheard, errRepairing)
 		}
 	}
 	return safe, doubtful, nil
@@ -221,9 +222,9 @@ func (s *shedding) judge(ids []record.BlobID) (live, dead []record.BlobID) {
 
 // handBack returns nil once each holder whose slot calls for a piece has synced it, or knows that it is dead.
 func (s *shedding) handBack(id record.BlobID) error {
-	defer s.Peers.Pacer.Turn(pace.Work{Class: pace.LastCopy, Bytes: s.usualPiece()})()
+	defer s.Peers.Pacer.Turn(pace.Work{Class: pace.LastCopy, Bytes: record.MaxBlobSize})()
 	p, err := s.Pieces.Get(id)
-	if errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt) {
+	if isGone(err) {
 		return nil // there is nothing left to keep
 	} else if err != nil {
 		return err
@@ -236,14 +237,9 @@ func (s *shedding) handBack(id record.BlobID) error {
 		s.stranded, s.code = true, cmp.Or(code, s.code)
 		return errStranded
 	}
-	put := wire.Request{PutCopy: &wire.PutCopy{Blob: id, Epoch: c.Epoch, Key: p.Key, Sums: p.Sums}, Payload: p.Data}
-	if id.IsShard() {
-		put = wire.Request{PutShard: &wire.PutShard{Shard: id, Epoch: c.Epoch, Key: p.Key, Sums: p.Sums}, Payload: p.Data}
-	}
 	var failure error
 	for _, holder := range holdersOf(c, id.Kind()) {
-		// Absent means that the holder has been told that it is dead.
-		if reply, err := s.call(holder, put, fetchTimeout); reply == nil || reply.Status != wire.Absent {
+		if err := s.courier.sendAlone(c, holder, p); !errors.Is(err, errDropped) {
 			failure = cmp.Or(failure, err)
 		}
 	}

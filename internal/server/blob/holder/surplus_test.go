@@ -6,7 +6,6 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -116,7 +115,7 @@ func TestALivePieceOfADeletedGroupIsKeptAndReported(t *testing.T) {
 	r, a, b, c := newRig(t)
 	x, first := r.put(a, b, c), []record.GroupID{1}
 	r.giveUp(1)
-	r.change(config.Delta{Format: format.Newest, SealGroups: first})
+	r.change(config.Delta{SealGroups: first})
 	r.awaitComplete()
 	r.change(config.Delta{DeleteGroups: first})
 	r.boot(b)

@@ -32,28 +32,27 @@ func (h *Holder) mendUnreadable() {
 
 // replaceUnreadable gives the piece up only once it has the same bytes from the other members.
 func (h *Holder) replaceUnreadable(id record.BlobID) error {
-	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Repair, Bytes: h.usualPiece()})()
+	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Repair, Bytes: record.MaxBlobSize})()
 	_, err := h.Pieces.Get(id)
 	c := h.Peers.Feed.Current().Group(id.Group())
 	if !errors.Is(err, pieces.ErrUnreadable) || c == nil || !h.hasSlotFor(c, id) {
 		return err
 	}
-	j, err := h.join(c, []record.BlobID{id.Blob()})
+	s, err := h.courier.survey(c, []record.BlobID{id.Blob()})
 	if err != nil {
 		return err
 	}
-	p, err := (&reading{Holder: h, shown: j.blobs[0]}).piece(id.Kind())
+	batch, err := h.repair.obtain(id.Kind(), s.blobs, h.repair.nextLead())
 	if err != nil {
 		return err
 	}
-	p.ID = id
-	unlock := lock(h, h.storing, id.Blob())
-	err = h.discardOther(p)
+	unlock := h.depot.lock(id)
+	_, err = h.depot.discardOther(batch[0])
 	unlock()
 	if err != nil {
 		return err
 	}
-	return h.store(p)
+	return h.store(batch)[0]
 }
 
 // unreadableIn counts those pieces by group.

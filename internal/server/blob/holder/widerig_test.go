@@ -30,19 +30,21 @@ type wideRig struct {
 	stripes map[*blob][]stripe.Shard
 }
 
-func putShards(p *world.Packet) bool  { return p.Request.PutShard != nil }
+func putShards(p *world.Packet) bool  { return p.Request.PutShard != nil || p.Request.PutShards != nil }
 func codedWords(p *world.Packet) bool { return p.Request.Coded != nil }
 func shows(p *world.Packet) bool      { return p.Request.Show != nil }
 
-func newWideRig(t *testing.T, k, m int) wideRig { return seededWideRig(t, 1, k, m) }
+func newWideRig(t *testing.T, k, m int, tune ...func(*rig)) wideRig {
+	return seededWideRig(t, 1, k, m, tune...)
+}
 
-func seededWideRig(t *testing.T, seed uint64, k, m int) wideRig {
+func seededWideRig(t *testing.T, seed uint64, k, m int, tune ...func(*rig)) wideRig {
+	tune = append(tune, func(r *rig) { r.size = k + 2*m })
 	code := config.NewCode(k, m)
-	r := wideRig{seededRig(t, seed, func(r *rig) { r.size = k + 2*m }), new(stripe.Codecs).For(code), map[*blob][]stripe.Shard{}}
+	r := wideRig{seededRig(t, seed, tune...), new(stripe.Codecs).For(code), map[*blob][]stripe.Shard{}}
 	if !r.codec.Gains(codedSize) {
 		t.Fatalf("nothing would be coded with %s", code)
 	}
-	r.change(config.Delta{Format: config.CodingFormat})
 	r.codeAfter(never)
 	widening := config.Widening{Group: 1, Code: code}
 	for _, s := range r.servers[config.Copies:code.Width()] {

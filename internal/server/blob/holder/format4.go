@@ -1,0 +1,35 @@
+package holder
+
+import (
+	"errors"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/pieces"
+)
+
+// A program of format 4 knows no message with several pieces. Until the last one has gone, a batch travels as a
+// message for each piece, and each holder decodes for itself.
+
+// speaksBatches never turns false again, since the format only rises.
+func (k courier) speaksBatches() bool { return k.Peers.Feed.Current().Format >= format.Five }
+
+// perMessage returns how many pieces a message may have.
+func (k courier) perMessage() int {
+	if !k.speaksBatches() {
+		return 1
+	}
+	return k.Batch
+}
+
+func (k courier) fetchAlone(c *config.Group, o offer) ([]pieces.Piece, error) {
+	reply, err := k.call(o.member, wire.Request{FetchPiece: &wire.FetchPiece{Blob: o.id, Epoch: c.Epoch}}, fetchTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Key == nil {
+		return nil, errors.New("a piece came without its key")
+	}
+	return []pieces.Piece{{ID: o.id, Key: *reply.Key, Sums: reply.Sums, Data: reply.Payload}}, nil
+}
