@@ -164,7 +164,7 @@ func TestAFileIsNotLostWhileAHolderIsSilent(t *testing.T) {
 func TestAFileIsNotLostWhileAnEpochIsIncomplete(t *testing.T) {
 	s, file, holders := newAuditScript(t)
 	s.takeAway(file, holders[:2]...)
-	s.block(func(p *world.Packet) bool { return p.Request.FetchPiece != nil })
+	s.block(func(p *world.Packet) bool { return fetchesPieces(p.Request) })
 	s.drain(holders[2], 0)
 	s.until("moving the slot", func() bool { return !s.config.Group(file.Blobs[0].ID.Group()).HasHolder(holders[2].id) })
 	s.wait(time.Second)
@@ -180,7 +180,7 @@ func TestAFileIsNotLostWhileAnEpochIsIncomplete(t *testing.T) {
 func TestAFileIsNotLostWhileAFormerHolderIsSilent(t *testing.T) {
 	s, file, holders := newAuditScript(t)
 	s.takeAway(file, holders[:2]...)
-	s.block(func(p *world.Packet) bool { return p.Request.FetchPiece != nil })
+	s.block(func(p *world.Packet) bool { return fetchesPieces(p.Request) })
 	s.drain(holders[2], 0)
 	s.until("moving the slot", func() bool { return !s.config.Group(file.Blobs[0].ID.Group()).HasHolder(holders[2].id) })
 	s.wait(time.Second)

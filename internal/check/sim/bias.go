@@ -175,7 +175,7 @@ func (s *sim) steerRequest(p *world.Packet) {
 		if who := (asker{p.From, put.Key}); s.starved[who] == 0 && s.Chance(s.pDoze/2) {
 			s.starved[who] = s.Elapsed() + s.Between(0, s.long)
 		}
-	case req.PutShard != nil, req.Coded != nil:
+	case req.PutShard != nil, req.PutShards != nil, req.Coded != nil:
 		s.raceCoder(p)
 	case req.Query != nil && s.Elapsed() < s.starved[asker{p.From, req.Query.Key}]:
 		p.Reset = true
@@ -187,7 +187,7 @@ func (s *sim) steerRequest(p *world.Packet) {
 		if !s.finishing(req.Scan) && (s.nodeNamed(p.From) == s.idler || s.Chance(s.pNoRepair)) {
 			p.Reset = true
 		}
-	case req.GetCopy != nil, req.FetchPiece != nil:
+	case req.GetCopy != nil, fetchesPieces(req):
 		p.Reset = p.Reset || s.Chance(s.pNoFetch)
 	}
 }

@@ -20,6 +20,7 @@ const (
 	codingRedirected  Mark = "coder met a later epoch"
 	codingOvertaken   Mark = "coder met a release"
 	shardFetched      Mark = "shard fetched for repair"
+	rebuiltByAnother  Mark = "shard rebuilt for another holder"
 	parityRead        Mark = "read of a parity shard"
 	wideSlotMoved     Mark = "slot of a wide group moved"
 	wideGivenUp       Mark = "member of a wide group given up"
@@ -32,7 +33,7 @@ const (
 func ExpectedOfCoding() []Mark {
 	return []Mark{
 		codedInStorm, codedNine, codedByAnother, codingRedirected, codingOvertaken, shardFetched, parityRead,
-		wideSlotMoved, wideGivenUp, severalSlots, holdersDestroyed, stripeCheckedWide,
+		wideSlotMoved, wideGivenUp, severalSlots, holdersDestroyed, stripeCheckedWide, rebuiltByAnother,
 	}
 }
 
@@ -92,13 +93,18 @@ func (s *sim) raceCoder(p *world.Packet) {
 	}
 }
 
+// fetchesPieces reports whether a request is one by which repair gets pieces.
+func fetchesPieces(req *wire.Request) bool {
+	return req.FetchPiece != nil || req.FetchPieces != nil || req.MakeShards != nil
+}
+
 // observeCoding sees every answer.
 func (s *sim) observeCoding(p *world.Packet) {
 	req, status := p.Request, p.Reply.Status
 	switch {
-	case req.PutShard != nil:
+	case req.PutShard != nil, req.PutShards != nil:
 		s.reachIf(codingRedirected, status == wire.Redirect)
-		s.reachIf(codingOvertaken, status == wire.Absent)
+		s.reachIf(codingOvertaken, status == wire.Absent || slices.Contains(p.Reply.Stored, wire.Absent))
 	case status != wire.OK:
 	case req.Coded != nil:
 		s.reachIf(codedInStorm, s.storming)
@@ -108,6 +114,10 @@ func (s *sim) observeCoding(p *world.Packet) {
 		}
 	case req.FetchPiece != nil:
 		s.reachIf(shardFetched, req.FetchPiece.Blob.IsShard())
+	case req.FetchPieces != nil:
+		s.reachIf(shardFetched, slices.ContainsFunc(req.FetchPieces.IDs, record.BlobID.IsShard))
+	case req.MakeShards != nil:
+		s.reach(rebuiltByAnother)
 	case req.GetCopy != nil:
 		g := s.config.Group(req.GetCopy.Blob.Group())
 		s.reachIf(parityRead, g != nil && g.IsWide() && req.GetCopy.Blob.Kind().Number() >= g.Code.K)

@@ -102,7 +102,7 @@ func TestAProofCoversALoneRecord(t *testing.T) {
 }
 
 func pieceFetches() requests {
-	return func(p *world.Packet) bool { return p.Request.FetchPiece != nil }
+	return func(p *world.Packet) bool { return fetchesPieces(p.Request) }
 }
 
 // putOnTwo leaves the key's blob on a server and only one other. No piece can be fetched until repair is called.

@@ -169,6 +169,11 @@ func describeRequest(req *wire.Request) (text string) {
 		text = fmt.Sprintf("put blob %s under epoch %d", blobText(req.PutCopy.Blob), req.PutCopy.Epoch)
 	case req.PutShard != nil:
 		text = fmt.Sprintf("put %s under epoch %d", blobText(req.PutShard.Shard), req.PutShard.Epoch)
+	case req.PutShards != nil:
+		text = fmt.Sprintf("put under epoch %d:", req.PutShards.Epoch)
+		for _, shard := range req.PutShards.Shards {
+			text += " " + blobText(shard.ID)
+		}
 	case req.Coded != nil:
 		text = fmt.Sprintf("%d blobs from %s on are coded under epoch %d", len(req.Coded.Blobs), blobText(req.Coded.Blobs[0]), req.Coded.Epoch)
 	case req.GetCopy != nil:

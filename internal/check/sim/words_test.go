@@ -229,7 +229,7 @@ func TestARedeployThatEmptiesEachServerLosesNothing(t *testing.T) {
 	}
 	each(func(bucket, name string, size int) { s.do(t, s.nodes[0], putOf(bucket, name, size)) })
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Request.FetchPiece != nil || p.Request.Collect != nil {
+		if fetchesPieces(p.Request) || p.Request.Collect != nil {
 			p.Delay += 400 * ms // so that a refill takes longer than a restart
 		}
 	}

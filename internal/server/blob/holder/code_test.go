@@ -165,7 +165,7 @@ func TestAWrongShardDoesNotCountAndIsReplaced(t *testing.T) {
 }
 
 func TestARebuildGetsPastAWrongShardAndHasItReplaced(t *testing.T) {
-	r := newWideRig(t, 3, 3)
+	r := newWideRig(t, 3, 3, singly)
 	r.saveCoded(smallPage)
 	for _, b := range r.blobs {
 		r.plantAs(b, 0, spoiled(r.shards(b)[0].Data))
@@ -629,7 +629,7 @@ func TestCodedBlobsOutliveRandomFaults(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			t.Log("seed", seed)
-			r := seededWideRig(t, seed, 3+2*int(seed%2), 3+int(seed%2))
+			r := seededWideRig(t, seed, 3+2*int(seed%2), 3+int(seed%2), varied)
 			r.codeAfter(time.Duration(1+seed%5) * 200 * ms)
 			for range 4 {
 				r.storm()

@@ -47,7 +47,8 @@ func (k courier) call(member config.ServerID, req wire.Request, timeout time.Dur
 // survey is what the members of a group have shown of some blobs.
 type survey struct {
 	blobs []shown
-	// slots are those that the members who answered have held.
+	// heard are the members that have answered, and slots those that they have held.
+	heard []config.ServerID
 	slots config.Slots
 	// unheard is why a member has not answered. If it is nil, all have but those that are given up.
 	unheard error
@@ -68,7 +69,7 @@ func (k courier) survey(c *config.Group, blobs []record.BlobID) (s survey, _ err
 	for i, member := range members {
 		switch {
 		case failures[i] == nil:
-			s.slots |= c.SlotsHeld(member)
+			s.heard, s.slots = append(s.heard, member), s.slots|c.SlotsHeld(member)
 			showings = append(showings, wire.Showing{Member: member, Shown: replies[i].Shown, Sizes: replies[i].Sizes})
 		case member == k.Peers.Self:
 			return survey{}, failures[i]

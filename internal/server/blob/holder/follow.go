@@ -150,6 +150,8 @@ func (h *Holder) restoreListed(c comparison, ids []record.BlobID) error {
 	switch {
 	case len(o.left[open]) == 0:
 		return nil
+	case !slices.Contains(o.heard, c.source.member) && slices.ContainsFunc(o.left[open], isCopy):
+		return o.unheard // the member may well have the copy, and must not count as read
 	case (o.slots &^ c.config.SlotsOf(h.Peers.Self)).Count() < c.config.Code.K:
 		return o.unheard // no blob can be rebuilt until more members are back
 	}

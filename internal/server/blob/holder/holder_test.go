@@ -176,7 +176,7 @@ func TestRepairReadsFromEveryMemberAndEachPieceOnce(t *testing.T) {
 
 func TestTheLeastRedundantGroupIsRepairedFirst(t *testing.T) {
 	const count = 100
-	r, a, b, c := newRig(t, func(r *rig) { r.memory = 2 * record.MaxBlobSize })
+	r, a, b, c := newRig(t, singly, func(r *rig) { r.memory = 2 * record.MaxBlobSize })
 	d, e := r.servers[3], r.servers[4]
 	urgent := r.createGroup(a, b, e)
 	for range count {
@@ -220,7 +220,7 @@ func TestAMissedCopyDoesNotWaitForAnotherGroupsMove(t *testing.T) {
 
 // fetchesAtOnceInAMove returns the most fetches of 300 KB that a new holder has under way. Only two members have the pieces.
 func fetchesAtOnceInAMove(t *testing.T, requests, lastCopy bool) (most int) {
-	r, a, b, c := newRig(t)
+	r, a, b, c := newRig(t, singly)
 	d, have := r.servers[3], []*server{a, b}
 	r.block(from(b, fetches))
 	r.block(from(c, fetches))
@@ -368,6 +368,8 @@ func TestAFailedDiskCostsOnlyItsGroups(t *testing.T) {
 			r.expect(wire.NotReady, a, r.newBlob(1, 100).under(epoch))
 			r.expect(wire.NotReady, a, wire.Request{Compare: &wire.Compare{Group: 1, Epoch: epoch}})
 			r.expect(wire.NotReady, a, wire.Request{FetchPiece: &wire.FetchPiece{Blob: r.blobs[0].ID, Epoch: epoch}})
+			batch := &wire.FetchPieces{Group: 1, Epoch: epoch, IDs: []record.BlobID{r.blobs[0].ID}}
+			r.expect(wire.NotReady, a, wire.Request{FetchPieces: batch})
 			r.putIn(spared, a, b, c)
 			if p, disks := a.reports[1], a.holder.Disks(); p.Lost != epoch || p.Pieces != 0 || (disks[0].Problem == "") == (disks[1].Problem == "") {
 				t.Errorf("it reports %+v and %+v", p, disks)
@@ -433,7 +435,7 @@ func TestAcknowledgedBlobsOutliveRandomFaults(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			t.Log("seed", seed)
-			r := seededRig(t, seed)
+			r := seededRig(t, seed, varied)
 			for range 4 {
 				r.storm()
 				r.awaitComplete()

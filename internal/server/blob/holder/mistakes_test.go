@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/disk"
 )
@@ -146,19 +147,27 @@ func TestAFailedFetchIsNeverSkipped(t *testing.T) {
 	r.finish()
 }
 
-// D has read C to its end when the blob goes from A to C, and then A's copy turns out to be damaged.
+// D has read C to its end, and C has told D that it lacks the blob. The blob then goes from A to C, and A's copy turns
+// out to be damaged, all before D's question reaches A.
 func TestAPieceThatMovesBetweenAnswersIsFound(t *testing.T) {
 	r, a, b, c := newRig(t)
 	d := r.servers[3]
 	r.block(announcements)
 	moving := r.put(a, b)
-	liftC, liftD := r.block(from(c, fetches)), r.block(from(d, fetches))
+	liftC := r.block(from(c, comparisons))
+	r.net.Meddle = func(p *world.Packet) {
+		r.meddle(p)
+		if p.Reply == nil && from(d, to(a, shows))(p) {
+			p.Delay += compareTimeout - 100*ms
+		}
+	}
 	r.replace(b, d)
-	r.wait(aWhile)
+	r.within(aWhile, "D's question", func() bool { return r.count(from(d, shows)) > 0 })
+	r.wait(100 * ms)
 	liftC()
-	r.wait(aWhile)
+	r.within(time.Second, "C's fetch", func() bool { return c.holder.Stats().FetchedPieces == 1 })
 	r.rot(a, moving)
-	liftD()
+	r.expect(wire.Absent, a, getCopy(moving))
 	r.finish()
 }
 

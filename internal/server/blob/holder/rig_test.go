@@ -48,9 +48,9 @@ type rig struct {
 	memory  int64
 	// size is how many servers it starts.
 	size int
-	// format is the cluster's, and batch the most pieces in a message.
-	format format.Level
-	batch  int
+	// format is the cluster's, and page and batch are the holders' options.
+	format      format.Level
+	page, batch int
 
 	// controlling is false while the controller is away.
 	controlling bool
@@ -146,6 +146,18 @@ func from(s *server, r requests) requests {
 	return func(p *world.Packet) bool { return p.From == s.name && r(p) }
 }
 
+// singly makes each piece a batch, so that small pieces wait for turns as large ones do.
+func singly(r *rig) { r.batch = 1 }
+
+// fullSize gives pages and batches their default sizes.
+func fullSize(r *rig) { r.page, r.batch = 0, 0 }
+
+// varied lets the seed choose the size of batches, and now and then the format before them.
+func varied(r *rig) {
+	r.batch = world.Pick(r.World, 1, smallBatch, 0)
+	r.format = world.Pick(r.World, format.OldestPeer, format.Newest, format.Newest, format.Newest)
+}
+
 // newRig starts nine servers. The first three hold group 1.
 func newRig(t *testing.T, tune ...func(*rig)) (r *rig, a, b, c *server) {
 	r = seededRig(t, 1, tune...)
@@ -158,7 +170,7 @@ func seededRig(t *testing.T, seed uint64, tune ...func(*rig)) *rig {
 	r := &rig{
 		World: w, t: t, net: world.NewNetwork(w), outside: w.NewProcess("outside"),
 		config: &config.Config{}, controlling: true, blocks: map[int]requests{}, size: 9,
-		format: format.Newest, batch: smallBatch,
+		format: format.Newest, page: smallPage, batch: smallBatch,
 	}
 	for _, f := range tune {
 		f(r)
@@ -387,7 +399,7 @@ func (r *rig) boot(s *server) {
 	})
 	h, err = Open(Options{
 		Runtime: p, Tasks: env.NewGroup(p), Peers: calls, Pieces: store, Log: log,
-		Page: smallPage, Batch: r.batch, Memory: r.memory,
+		Page: r.page, Batch: r.batch, Memory: r.memory,
 		Progressed: func() {}, Diskless: func(error) { r.kill(s) }, Inventory: &s.inventory, Judge: r.judge,
 	})
 	r.must(err)

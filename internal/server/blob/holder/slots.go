@@ -48,6 +48,8 @@ func (h *Holder) kindsHere(id record.GroupID) record.PieceKinds {
 	return cmp.Or(kinds, record.Copy.Set())
 }
 
+func isCopy(id record.BlobID) bool { return !id.IsShard() }
+
 // piecesOf appends the ids of some pieces of a blob.
 func piecesOf(ids []record.BlobID, blob record.BlobID, kinds record.PieceKinds) []record.BlobID {
 	for kind := range kinds.All() {

@@ -1,0 +1,71 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+const backlog = 300
+
+// overloadedRig has a backlog of copies, on busy servers whose disks are always in the middle of a slow sync.
+func overloadedRig(t *testing.T, sync time.Duration) wideRig {
+	r := newWideRig(t, 5, 4, fullSize)
+	r.save(backlog)
+	r.setSyncTime(sync, r.servers...)
+	var serve func()
+	serve = func() {
+		for _, id := range r.group().Holders {
+			h := r.server(id).holder
+			h.Peers.Pacer.CountRequest()
+			h.Pieces.QueueValue(1, nil)
+		}
+		r.After(100*ms, serve)
+	}
+	serve()
+	r.forgetSent()
+	r.codeAfter(time.Second)
+	return r
+}
+
+func (r wideRig) hasCodedAll() bool {
+	info, _ := r.coder().holder.Pieces.Group(1)
+	return info.Count(record.Copy) == 0
+}
+
+func TestCodingKeepsUpWhileEverySyncIsSlow(t *testing.T) {
+	for _, sync := range []time.Duration{400 * ms, 1500 * ms, slowSync} {
+		r := overloadedRig(t, sync)
+		r.within(2*time.Second+10*sync, "coding, with syncs of "+sync.String(), r.hasCodedAll)
+		if n := r.count(fetches); n > 0 {
+			t.Errorf("with syncs of %v, repair has fetched %d pieces", sync, n)
+		}
+	}
+}
+
+func TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards(t *testing.T) {
+	r := overloadedRig(t, 100*ms)
+	r.coder().holder.Batch = smallPage // so that most batches have yet to begin
+	r.within(aWhile, "the coder's start", func() bool { return r.count(putShards) > 0 })
+	for _, down := range [][]config.ServerID{{r.holder(8).id}, nil} {
+		r.coder().holder.Peers.HearUnfit(down)
+		r.coder().holder.Peers.HearFleet(&wire.Fleet{Down: down})
+		r.wait(time.Second)
+	}
+	r.within(2*aWhile, "coding", r.hasCodedAll)
+}
+
+func TestAShardThatIsSentAgainWaitsForNoSync(t *testing.T) {
+	r := newWideRig(t, 3, 3)
+	b := r.save(1)
+	r.plant(b, 5)
+	r.setSyncTime(slowSync, r.holder(5))
+	began := r.Elapsed()
+	r.plant(b, 5)
+	if took := r.Elapsed() - began; took > 10*ms {
+		t.Errorf("it took %v", took)
+	}
+}
