@@ -68,7 +68,7 @@ func codingMutants() []scriptedMutant {
 		{"down-holder-is-taken-for-full", dir, "TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards", "stuck: ",
 			in("short.go", "c.Holders, h.isFull)",
 				"c.Holders, func(id config.ServerID) bool { return h.Peers.Health(id, wire.Coding).Named })")},
-		{"slow-holder-is-taken-for-dead", dir, "TestCodingKeepsUpWhileEverySyncIsSlow", "stuck: ",
+		{"slow-holder-is-taken-for-dead", dir, "TestCodingKeepsUpWhileEverySyncIsSlow", "(stuck: |has fetched)",
 			in("courier.go", ".Unanswered {", ".Failing {")},
 
 		{"no-surplus", dir, "TestOneCoderCodesEachOldBlobOnce", tidy, in("stripes.go", "h.Pieces.Drop(q.Blobs...).Wait()", "nil")},

@@ -166,8 +166,11 @@ func TestAPieceThatMovesBetweenAnswersIsFound(t *testing.T) {
 	r.wait(100 * ms)
 	liftC()
 	r.within(time.Second, "C's fetch", func() bool { return c.holder.Stats().FetchedPieces == 1 })
+	liftA := r.block(from(a, fetches))
 	r.rot(a, moving)
 	r.expect(wire.Absent, a, getCopy(moving))
+	r.wait(aWhile)
+	liftA()
 	r.finish()
 }
 

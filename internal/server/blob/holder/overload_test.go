@@ -55,7 +55,7 @@ func TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards(t *testing.T)
 		r.coder().holder.Peers.HearFleet(&wire.Fleet{Down: down})
 		r.wait(time.Second)
 	}
-	r.within(2*aWhile, "coding", r.hasCodedAll)
+	r.within(aWhile, "coding", r.hasCodedAll)
 }
 
 func TestAShardThatIsSentAgainWaitsForNoSync(t *testing.T) {
