@@ -18,12 +18,16 @@ import (
 	"baton.example/baton/internal/proto/api"
 )
 
+const codingClients = 128
+
 // coding measures what erasure coding costs the main job, and how fast a lost server's shards are rebuilt.
 type coding struct {
 	code, saves         string
 	servers, rebuild    int
 	after, warm, length time.Duration
 	pace                bench.Pace
+	share               float64
+	refill              bool
 
 	cluster  *local.Running
 	operator *admin.Client
@@ -47,7 +51,9 @@ func codingCommand() *cobra.Command {
 	f.Float64Var(&c.pace.Rate, "rate", 0, "requests a second; 0 is as many as 128 clients get")
 	f.DurationVar(&c.warm, "warm-up", 10*time.Second, "how long the load runs before it is measured")
 	f.DurationVar(&c.length, "duration", 15*time.Second, "how long it is measured")
-	f.IntVar(&c.rebuild, "rebuild", 0, "instead, code this many `files`, destroy a server, and time the rebuild; --rate adds load")
+	f.IntVar(&c.rebuild, "rebuild", 0, "instead, code this many `files`, destroy a server, and time the rebuild")
+	f.Float64Var(&c.share, "share", 0, "the load during a rebuild, as a share of the capacity, which is measured first")
+	f.BoolVar(&c.refill, "refill", false, "in a rebuild, start the server again with no pieces")
 	return cmd
 }
 
@@ -75,8 +81,10 @@ func (c *coding) run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer release()
-	// Space is freed, and every piece is swept, within the run.
-	settings := []string{"grace=1s", "renew-every=5s", "code=" + c.code, "code-after=" + c.after.String(), "replace-after=5s"}
+	settings := []string{"grace=1s", "code=" + c.code, "code-after=" + c.after.String(), "replace-after=5s"}
+	if c.rebuild == 0 {
+		settings = append(settings, "renew-every=5s") // every piece is swept within the run
+	}
 	o := local.Options{Binary: program(), Servers: c.servers, Port: port, Settings: settings}
 	if o.Dir, err = os.MkdirTemp("", "baton-coding-"); err != nil {
 		return err
@@ -105,9 +113,6 @@ func (c *coding) runIn(ctx context.Context, o local.Options, w bench.Workload, o
 	if err := errors.Join(c.bench.Prepare(ctx, nil), c.bench.Grow(ctx, c.rebuild)); err != nil {
 		return err
 	}
-	if c.pace.Rate == 0 {
-		c.pace.Workers = 128
-	}
 	if err := measure(ctx, out); err != nil {
 		return err
 	}
@@ -115,29 +120,18 @@ func (c *coding) runIn(ctx context.Context, o local.Options, w bench.Workload, o
 	return err
 }
 
-// victim is the server that a rebuild is for. No client uses it.
-func (c *coding) victim() string { return c.cluster.Servers[c.servers-1].Name }
-
 // spent is what the servers have done since they started.
-type spent struct{ saved, coded, repaired float64 }
+type spent struct{ saved, coded float64 }
 
-func (c *coding) spent() (s spent, _ error) {
-	s.saved = float64(c.bench.Written())
-	for _, p := range c.cluster.Servers {
-		if c.rebuild > 0 && p.Name == c.victim() {
-			continue
-		}
-		coded, errCoded := counter(p.Monitor, "baton_coded_bytes_total")
-		repaired, errRepaired := counter(p.Monitor, "baton_repair_bytes_total")
-		if err := errors.Join(errCoded, errRepaired); err != nil {
-			return s, err
-		}
-		s.coded, s.repaired = s.coded+coded, s.repaired+repaired
-	}
-	return s, nil
+func (c *coding) spent() (spent, error) {
+	coded, err := sumOf(c.cluster.Servers, "baton_coded_bytes_total")
+	return spent{float64(c.bench.Written()), coded}, err
 }
 
 func (c *coding) measureLoad(ctx context.Context, out io.Writer) error {
+	if c.pace.Rate == 0 {
+		c.pace.Workers = codingClients
+	}
 	warm := c.bench.Run(ctx, c.pace, c.warm)
 	before, errBefore := c.spent()
 	r := c.bench.Run(ctx, c.pace, c.length)
@@ -151,46 +145,4 @@ func (c *coding) measureLoad(ctx context.Context, out io.Writer) error {
 		c.saves, c.code, c.after, r.Rate, r.ServerCPU, r.Waits.P50, r.Waits.P99, r.Waits.P999, r.ByKind["put"].P50,
 		(after.coded-before.coded)/saved, float64(s.StoredBytes)/float64(s.FileBytes), s.Overdue.Seconds())
 	return nil
-}
-
-// measureRebuild counts from the last look that found nothing rebuilt, until every group is complete.
-func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
-	bench.Sleep(ctx, c.after+time.Second)
-	if _, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil); err != nil {
-		return err
-	}
-	var load *bench.Load
-	if c.pace.Rate > 0 {
-		load = c.bench.Start(ctx, c.pace)
-	}
-	calmFrom := time.Now()
-	bench.Sleep(ctx, c.warm)
-	calmUntil := time.Now()
-	if err := c.cluster.Kill(c.victim()); err != nil {
-		return err
-	}
-	bench.Sleep(ctx, 4*time.Second) // in which the copies that it was about to get are made good
-	before, err := c.spent()
-	began := time.Now()
-	for now, asked := before, began; err == nil && now.repaired == before.repaired && bench.Sleep(ctx, 20*time.Millisecond); {
-		began, asked = asked, time.Now()
-		now, err = c.spent()
-	}
-	for short := true; err == nil && short && bench.Sleep(ctx, 50*time.Millisecond); {
-		var status *api.Status
-		status, err = c.operator.Status()
-		short = err == nil && status.Groups.Short > 0
-	}
-	ended := time.Now()
-	after, errAfter := c.spent()
-	megabytes, took := (after.repaired-before.repaired)/1e6, ended.Sub(began).Seconds()
-	_, _ = fmt.Fprintf(out, "rebuilt %.0f MB in %.1f s: %.0f MB/s\n", megabytes, took, megabytes/took)
-	if load != nil {
-		r := load.Stop()
-		calm, during := r.Between(calmFrom, calmUntil), r.Between(began, ended)
-		_, _ = fmt.Fprintf(out, "at %.0f/s, p50, p99 and p99.9 calm %.1f %.1f %.1f ms, during %.1f %.1f %.1f ms\n",
-			c.pace.Rate, calm.P50, calm.P99, calm.P999, during.P50, during.P99, during.P999)
-		err = errors.Join(err, r.Err())
-	}
-	return errors.Join(err, errAfter)
 }

@@ -164,13 +164,17 @@ func (r *refill) timeRepair(ctx context.Context, before float64, servers ...loca
 	return (fetched - before) / 1e6 / time.Since(began).Seconds(), began, err
 }
 
-func fetchedByAll(servers []local.Process) (sum float64, _ error) {
+const repairBytes = "baton_repair_bytes_total"
+
+func fetchedByAll(servers []local.Process) (float64, error) { return sumOf(servers, repairBytes) }
+
+func sumOf(servers []local.Process, name string) (sum float64, _ error) {
 	for _, p := range servers {
-		fetched, err := counter(p.Monitor, "baton_repair_bytes_total")
+		value, err := counter(p.Monitor, name)
 		if err != nil {
 			return 0, err
 		}
-		sum += fetched
+		sum += value
 	}
 	return sum, nil
 }

@@ -71,15 +71,9 @@ func (d *depot) put(batch []pieces.Piece) []error {
 			fresh, places = append(fresh, p), append(places, i)
 		}
 	}
-	for i, err := range d.putAll(fresh) {
+	for i, err := range d.Pieces.PutAll(fresh) {
 		outcomes[places[i]] = err
 	}
-	return outcomes
-}
-
-func (d *depot) putAll(batch []pieces.Piece) []error {
-	outcomes := make([]error, len(batch))
-	eachIndex(d.Runtime, len(batch), len(batch), func(i int) { outcomes[i] = d.Pieces.Put(batch[i]) })
 	return outcomes
 }
 

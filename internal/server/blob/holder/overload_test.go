@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -56,6 +57,11 @@ func TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards(t *testing.T)
 		r.wait(time.Second)
 	}
 	r.within(aWhile, "coding", r.hasCodedAll)
+	r.save(1)
+	r.wait(2 * time.Second)
+	if n := r.count(func(p *world.Packet) bool { return p.Request.ShardRoom != nil }); n > 0 {
+		t.Errorf("stuck: it codes one blob at a time, and has asked for room %d times", n)
+	}
 }
 
 func TestAShardThatIsSentAgainWaitsForNoSync(t *testing.T) {

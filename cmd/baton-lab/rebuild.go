@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+)
+
+// measureRebuild has the files coded, and then destroys the last server, which no client uses.
+func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
+	if err := c.measureBacklog(ctx, out); err != nil {
+		return err
+	}
+	if c.share > 0 {
+		closed := bench.Pace{Workers: codingClients}
+		c.bench.Run(ctx, closed, c.warm/2)
+		c.pace.Rate = c.share * c.bench.Run(ctx, closed, c.warm/2).Rate
+	}
+	if c.pace.Rate == 0 {
+		_, err := c.timeRebuild(ctx, out)
+		return err
+	}
+	load, calmFrom := c.bench.Start(ctx, c.pace), time.Now()
+	bench.Sleep(ctx, c.warm)
+	calmUntil := time.Now()
+	began, err := c.timeRebuild(ctx, out)
+	ended, r := time.Now(), load.Stop()
+	calm, during := r.Between(calmFrom, calmUntil), r.Between(began, ended)
+	_, _ = fmt.Fprintf(out, "at %.0f/s, p50, p99 and p99.9 calm %.1f %.1f %.1f ms, during %.1f %.1f %.1f ms\n",
+		c.pace.Rate, calm.P50, calm.P99, calm.P999, during.P50, during.P99, during.P999)
+	return errors.Join(err, r.Err())
+}
+
+// measureBacklog prints the CPU that the cluster takes to code the files, less what it takes when idle.
+// All of them must have been written within code-after.
+func (c *coding) measureBacklog(ctx context.Context, out io.Writer) error {
+	// The holders go on hearing of each other's shards for a while, which is a part of the cost.
+	const comparing, idling = 16 * time.Second, 4 * time.Second
+	var failures []error
+	read := func(processes []local.Process, name string) float64 {
+		sum, err := sumOf(processes, name)
+		failures = append(failures, err)
+		return sum
+	}
+	all := slices.Concat(c.cluster.Servers, c.cluster.Controls)
+	cpu := func() float64 { return read(all, "process_cpu_seconds_total") }
+	coded := func() float64 { return read(c.cluster.Servers, "baton_coded_blobs_total") }
+
+	began, cpuBefore, codedBefore := time.Now(), cpu(), coded()
+	bench.Sleep(ctx, c.after+time.Second)
+	if _, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil); err != nil {
+		return err
+	}
+	bench.Sleep(ctx, comparing)
+	took, cpuAfter, blobs := time.Since(began), cpu(), coded()-codedBefore
+	bench.Sleep(ctx, idling)
+	idle := (cpu() - cpuAfter) / idling.Seconds()
+	_, _ = fmt.Fprintf(out, "coded %.0f blobs for %.0f us each, less %.2f idle cores\n",
+		blobs, 1e6*(cpuAfter-cpuBefore-idle*took.Seconds())/blobs, idle)
+	return errors.Join(failures...)
+}
+
+// timeRebuild counts from the last look that found nothing rebuilt, until every group is complete.
+func (c *coding) timeRebuild(ctx context.Context, out io.Writer) (began time.Time, _ error) {
+	victim, repairers := c.cluster.Servers[c.servers-1], c.cluster.Servers[:c.servers-1]
+	err := c.cluster.Kill(victim.Name)
+	if c.refill {
+		repairers = []local.Process{victim}
+		err = errors.Join(err, os.RemoveAll(filepath.Join(victim.Dir, "pieces")),
+			c.cluster.Restart(victim.Name), c.cluster.AwaitReady(ctx, victim.Name))
+	} else {
+		bench.Sleep(ctx, 4*time.Second) // in which the copies that it was about to get are made good
+	}
+	last := make([]float64, len(repairers))
+	// look returns the bytes that have been repaired since the last look, and by how many servers.
+	look := func() (bytes float64, servers int) {
+		for i, p := range repairers {
+			now, failure := counter(p.Monitor, repairBytes)
+			if err = errors.Join(err, failure); now > last[i] {
+				bytes, servers, last[i] = bytes+now-last[i], servers+1, now
+			}
+		}
+		return bytes, servers
+	}
+	look()
+	began = time.Now()
+	total, most := 0.0, 0
+	for short := true; err == nil && short && bench.Sleep(ctx, 200*time.Millisecond); {
+		asked := time.Now()
+		status, failure := c.operator.Status()
+		bytes, servers := look()
+		total, most, err = total+bytes, max(most, servers), errors.Join(err, failure)
+		if total == 0 {
+			began = asked
+		}
+		short = total == 0 || err == nil && status.Groups.Short > 0 && time.Since(began) < refillLimit
+	}
+	took := time.Since(began).Seconds()
+	_, _ = fmt.Fprintf(out, "rebuilt %.0f MB in %.1f s: %.0f MB/s, onto up to %d servers at once\n",
+		total/1e6, took, total/1e6/took, most)
+	return began, err
+}
