@@ -15,7 +15,6 @@ import (
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
-	"baton.example/baton/internal/proto/api"
 )
 
 const codingClients = 128
