@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/proto/config"
@@ -28,7 +27,6 @@ import (
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
-	"baton.example/baton/internal/sys/nonblock"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -178,7 +176,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 
 	rt := env.Real(f.clockOffset)
-	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls}
+	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls, Connections: f.connections.Peers}
 	network := peerLimits.NewClient(key.TLS())
 	defer network.Close()
 	self := identity.Self{Name: f.name, Secret: key.Digest()}
@@ -212,7 +210,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	erasure.Follow(node)
 	watch.RefusesWhile(node.Deposed)
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
-	defer peerLimits.Serve(netutil.LimitListener(nonblock.Listener(peerListener), f.connections.Peers), key.TLS(), node.Handle).Close()
+	defer peerLimits.Serve(peerListener, key.TLS(), node.Handle).Close()
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)

@@ -60,3 +60,13 @@ func BenchmarkStage(b *testing.B) {
 		b.Run(fmt.Sprint("KiB=", kb), func(b *testing.B) { benchmarkCalls(b, 8, stage(make([]byte, kb<<10)), &wire.Reply{}) })
 	}
 }
+
+// BenchmarkHandshake dials, makes one call and hangs up. cpu-µs/op covers the client and the server.
+func BenchmarkHandshake(b *testing.B) {
+	r, began := newRig(b, echo), cpuTime()
+	for b.Loop() {
+		must(r.call(ping(), patience))
+		r.client.sweep(never)
+	}
+	b.ReportMetric(float64((cpuTime()-began).Microseconds())/float64(b.N), "cpu-µs/op")
+}

@@ -12,21 +12,24 @@ const never time.Duration = 1<<63 - 1
 
 // call is a request that awaits its answer. Whoever removes it from its set must call done, exactly once.
 type call struct {
-	id       callID
-	deadline time.Duration
-	done     func(*wire.Reply, error)
-	index    int // in byDeadline
-	ended    atomic.Bool
+	id        callID
+	deadline  time.Duration
+	done      func(*wire.Reply, error)
+	bulkBytes int64 // of the request and its answer, as far as they are known; 0 for a small call
+	index     int   // in byDeadline
+	ended     atomic.Bool
 }
 
 // calls is a set of calls, by id and by deadline.
 type calls struct {
 	byID       map[callID]*call
 	byDeadline deadlineHeap
+	bulkBytes  int64
 }
 
 func (s *calls) add(c *call) {
 	s.byID[c.id] = c
+	s.bulkBytes += c.bulkBytes
 	heap.Push(&s.byDeadline, c)
 }
 
@@ -35,6 +38,7 @@ func (s *calls) take(id callID) *call {
 	c := s.byID[id]
 	if c != nil {
 		delete(s.byID, id)
+		s.bulkBytes -= c.bulkBytes
 		heap.Remove(&s.byDeadline, c.index)
 		c.ended.Store(true)
 	}

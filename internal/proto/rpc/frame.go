@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -55,6 +56,8 @@ func appendFrame(b []byte, id callID, message msgp.Marshaler, payloadBytes int) 
 type frameReader struct {
 	from   io.Reader
 	header [headerBytes]byte
+	// arriving is the length of the message that is being read.
+	arriving atomic.Int64
 }
 
 func (r *frameReader) next() (f frame, err error) {
@@ -66,6 +69,8 @@ func (r *frameReader) next() (f frame, err error) {
 	if n := max(messageBytes, payloadBytes); n > maxPartBytes {
 		return f, tooLarge(int(n))
 	}
+	r.arriving.Store(int64(messageBytes))
+	defer r.arriving.Store(0)
 	if f.message, err = r.read(int(messageBytes)); err != nil {
 		return f, err
 	}

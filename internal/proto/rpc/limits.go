@@ -1,17 +1,22 @@
 package rpc
 
-// Limits bound the memory of a Client or a Server.
+// Limits bound the memory and the descriptors of a Client or a Server.
 type Limits struct {
 	// QueueBytes bounds what waits for one connection. An empty queue takes any frame.
 	QueueBytes int64
 	// HandledBytes bounds a Server's requests in progress, with the bytes that they fetch.
 	HandledBytes int64
+	// Connections bounds those that a Server accepts. A Client that has more closes idle ones at its next tick.
+	Connections int
 }
 
 // The limits of a process that has plenty of memory, or few large frames.
 const (
 	queueBytes      = 64 << 20
 	maxHandledBytes = 512 << 20
+	maxConnections  = 1 << 16
 )
 
-func defaultLimits() Limits { return Limits{QueueBytes: queueBytes, HandledBytes: maxHandledBytes} }
+func defaultLimits() Limits {
+	return Limits{QueueBytes: queueBytes, HandledBytes: maxHandledBytes, Connections: maxConnections}
+}

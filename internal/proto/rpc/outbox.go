@@ -41,8 +41,8 @@ type outbox struct {
 
 func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
 
-// push queues a frame unless that would take the queue past limit. A closed outbox discards it.
-func (o *outbox) push(f outgoing, limit int64) error {
+// measure sets bytes, or says that the frame is too large.
+func (f *outgoing) measure() error {
 	messageBytes := 0
 	if f.message != nil {
 		messageBytes = f.message.Msgsize()
@@ -51,7 +51,11 @@ func (o *outbox) push(f outgoing, limit int64) error {
 		return tooLarge(n)
 	}
 	f.bytes = int64(entryBytes + messageBytes + len(f.payload))
+	return nil
+}
 
+// push queues a measured frame unless that would take the queue past limit. A closed outbox discards it.
+func (o *outbox) push(f outgoing, limit int64) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed {

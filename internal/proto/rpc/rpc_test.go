@@ -188,9 +188,9 @@ func TestPausedClientCostsBoundedMemory(t *testing.T) {
 }
 
 func (r *rig) rawLink() *link {
-	l := newLink(must(net.Dial("tcp", r.address)), tls.Client, r.config, &bufferPool{})
+	l := newLink(must(net.Dial("tcp", r.address)).(*net.TCPConn), r.client.endpoint)
 	r.tb.Cleanup(l.close)
-	return must(l, l.greet())
+	return must(l, l.greet(tls.Client))
 }
 
 func TestHandlersAreBounded(t *testing.T) {

@@ -15,40 +15,31 @@ import (
 const (
 	// maxHandlers and Limits.HandledBytes bound the requests in progress. Past either, the answer is NotReady.
 	maxHandlers = 8192
-	// noticeBytes is room in a full queue for the frames that say a reply was dropped.
-	noticeBytes = maxPartBytes + 1<<20
-	// stalledTicks is how long a client may leave its replies unread before it is dropped.
-	stalledTicks = 50
 	// acceptPause follows a failed accept, which means that descriptors or memory have run out.
 	acceptPause = 50 * time.Millisecond
 )
 
 // Server answers calls on one listener.
 type Server struct {
+	*endpoint
 	listener     net.Listener
-	config       *tls.Config
-	limits       Limits
 	handler      wire.Handler
-	open         context.Context
-	close        context.CancelFunc
 	callers      sync.Map // *caller to struct{}
 	workers      workers
 	handledBytes atomic.Int64
-	buffers      *bufferPool
 }
 
-// Serve starts answering connections from listener, which it takes over.
+// Serve starts answering connections from a TCP listener, which it takes over.
 func Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Server {
 	return defaultLimits().Serve(listener, config, handler)
 }
 
 // Serve starts a server that keeps to the limits.
 func (l Limits) Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Server {
-	s := &Server{listener: listener, config: config, limits: l, handler: handler, buffers: newBufferPool()}
+	s := &Server{endpoint: newEndpoint(config, l), listener: listener, handler: handler}
 	s.workers.do = s.answer
-	s.open, s.close = context.WithCancel(context.Background())
 	go s.accept()
-	go everyTick(s.open.Done(), s.checkCallers)
+	go everyTick(s.open.Done(), s.watchlist.check)
 	return s
 }
 
@@ -62,15 +53,22 @@ func (s *Server) Close() {
 	s.workers.stop()
 }
 
+// accept leaves connections past the limit in the kernel's backlog, where they take no descriptor.
 func (s *Server) accept() {
+	accepted := make(chan struct{}, s.limits.Connections)
 	for {
+		accepted <- struct{}{}
 		conn, err := s.listener.Accept()
 		switch {
 		case err == nil:
-			go s.serve(newLink(conn, tls.Server, s.config, s.buffers))
+			go func() {
+				s.serve(newLink(conn.(*net.TCPConn), s.endpoint))
+				<-accepted
+			}()
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
+			<-accepted
 			time.Sleep(acceptPause)
 		}
 	}
@@ -80,24 +78,31 @@ func (s *Server) accept() {
 func (s *Server) serve(l *link) {
 	defer l.close()
 	defer context.AfterFunc(s.open, l.close)()
-	if l.greet() != nil {
-		return
-	}
 	c := &caller{link: l, outbox: newOutbox(), queueBytes: s.limits.QueueBytes}
 	defer c.outbox.close()
+	defer c.ended.Store(true)
+	c.watch.check = c.check
+	s.watchlist.add(&c.watch)
+	if l.greet(tls.Server) != nil {
+		return
+	}
+	l.socket.didRead.Store(false)
+	l.socket.onRead = func() { s.watchlist.add(&c.watch) }
+	c.greeted.Store(true)
 	s.callers.Store(c, struct{}{})
 	defer s.callers.Delete(c)
 	go func() {
 		_ = c.outbox.drain(l)
 		l.close()
 	}()
-	for frames := (frameReader{from: l.stream}); ; {
-		f, err := frames.next()
+	for {
+		f, err := l.frames.next()
 		if err != nil || s.open.Err() != nil {
 			return
 		}
 		j := job{c, f}
 		c.unanswered.Add(1)
+		s.watchlist.add(&c.watch)
 		if !s.charge(j.bytes()) || !s.workers.start(j) {
 			s.finish(j, tooBusy())
 		}
@@ -139,50 +144,4 @@ func (s *Server) finish(j job, reply *wire.Reply) {
 	j.caller.reply(j.frame.id, reply)
 	j.caller.unanswered.Add(-1)
 	s.handledBytes.Add(-j.bytes())
-}
-
-func (s *Server) checkCallers() {
-	for c := range s.callers.Range {
-		c.(*caller).check()
-	}
-}
-
-// caller is a client's connection.
-type caller struct {
-	link       *link
-	outbox     *outbox
-	queueBytes int64
-	unanswered atomic.Int32
-	stalled    int // in ticks; only check uses it
-}
-
-func (c *caller) reply(id callID, reply *wire.Reply) {
-	err := c.outbox.push(outgoing{id: id, message: reply, payload: reply.Payload}, c.queueBytes)
-	if err == nil {
-		return
-	}
-	// The request has been handled, so the notice must not be a status that says it was refused.
-	notice := outgoing{id: id}
-	if !errors.Is(err, ErrBusy) {
-		notice.message = wire.Fail(err)
-	}
-	if c.outbox.push(notice, noticeBytes) != nil {
-		c.link.close()
-	}
-}
-
-// check runs at each tick. A client that may be waiting hears that the server is alive; an idle one costs no traffic.
-func (c *caller) check() {
-	read, wrote, queued := c.link.socket.didRead.Swap(false), c.link.socket.didWrite.Swap(false), c.outbox.bytes.Load() > 0
-	if queued && !wrote {
-		c.stalled++
-		if c.stalled >= stalledTicks {
-			c.link.close()
-		}
-		return
-	}
-	c.stalled = 0
-	if !wrote && (read || c.unanswered.Load() > 0) {
-		_ = c.outbox.push(outgoing{id: heartbeatID}, c.queueBytes) // a full queue is sending anyway
-	}
 }

@@ -6,80 +6,95 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/sys/nonblock"
 )
 
 const (
-	// dialTimeout is short because the kernel spaces its own retries ever further apart, long after a partition has healed.
+	// dialTimeout is short because the kernel spaces its own retries ever further apart, long after a partition has
+	// healed.
 	dialTimeout = time.Second
-	// A server that owes an answer sends something every two ticks. After silentTicks without a byte, the session ends.
+	// A server that owes an answer sends something every two ticks. After silentTicks without a byte, the calls fail.
 	silentTicks = 8
+	// Calls wait for a handshake for greetTicks.
+	greetTicks = 25
+	// A silent peer whose machine still acknowledges is paused or short of CPU, and a new connection would only add to
+	// its work. So the old one is kept until giveUpTicks, which is for a proxy that acknowledges what it cannot deliver.
+	giveUpTicks = 75
+	// probeTicks is how often that machine is given something to acknowledge.
+	probeTicks = 4
 	// maxCalls bounds the calls that await an answer on one connection.
 	maxCalls = 1 << 16
 )
 
-var errSilent = errors.New("the peer is silent")
+var (
+	errSilent = errors.New("the peer is silent")
+	errIdle   = errors.New("the connection was idle")
+)
 
 // session is one attempt to connect, the connection if it succeeds, and the calls that were sent its way.
 type session struct {
-	client  *Client
-	address string
+	peer    *peer
 	began   time.Duration
 	suspect bool // the session before it ended in silence
 	outbox  *outbox
 	cancel  context.CancelFunc
-	link    atomic.Pointer[link]   // set once the peer has greeted
-	ending  atomic.Pointer[ending] // set once, under mu
+	watch   watch
 
-	mu     sync.Mutex
+	// The peer's lock guards the rest.
+	link   *link   // set once the peer has greeted
+	ending *ending // set once
 	calls  calls
 	lastID callID
+	used   time.Duration // when the latest call was sent
 	// One timer serves all calls. It is moved only for an earlier deadline, so steady traffic seldom touches it.
 	timer *time.Timer
 	armed time.Duration // when it fires: armed <= calls.earliest()
 	// unheard is set while a call has timed out with nothing heard since, so that short timeouts cannot hide silence.
 	unheard bool
-	silence int // in ticks
+	silence int  // in ticks
+	mute    bool // the silence has lasted so long that calls fail at once
 }
 
 type ending struct {
-	err    error
-	at     time.Duration
-	silent bool
+	err     error
+	at      time.Duration
+	silent  bool
+	refused bool // the peer was reached, and the handshake failed
 }
 
-func startSession(c *Client, address string, suspect bool) *session {
-	ctx, cancel := context.WithCancel(c.open)
+func startSession(p *peer, now time.Duration, suspect bool) *session {
+	ctx, cancel := context.WithCancel(p.client.open)
 	s := &session{
-		client: c, address: address, began: c.now(), suspect: suspect, outbox: newOutbox(), cancel: cancel,
+		peer: p, began: now, used: now, suspect: suspect, outbox: newOutbox(), cancel: cancel,
 		calls: calls{byID: map[callID]*call{}}, armed: never,
 	}
-	s.timer = time.AfterFunc(never, s.expire)
+	s.timer, s.watch.check = time.AfterFunc(never, s.expire), s.check
+	p.client.sessions.Add(1)
+	p.client.watchlist.add(&s.watch)
 	go func() { s.end(s.run(ctx)) }()
 	return s
 }
 
 func (s *session) run(ctx context.Context) error {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	conn, err := dialer.DialContext(ctx, "tcp", s.address)
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(ctx, "tcp", s.peer.address)
 	if err != nil {
 		return err
 	}
-	l := newLink(nonblock.Wrap(conn), tls.Client, s.client.config, s.client.buffers)
+	l := newLink(conn.(*net.TCPConn), s.peer.client.endpoint)
 	context.AfterFunc(ctx, l.close)
-	if err := l.greet(); err != nil {
-		return err
+	if err := l.greet(tls.Client); err != nil {
+		return handshakeError{err}
 	}
-	s.link.Store(l)
+	s.peer.mu.Lock()
+	s.link = l
+	s.heard()
+	s.peer.mu.Unlock()
 	go func() { s.end(s.outbox.drain(l)) }()
-	for frames := (frameReader{from: l.stream}); ; {
-		f, err := frames.next()
+	for {
+		f, err := l.frames.next()
 		if err != nil {
 			return err
 		}
@@ -87,33 +102,45 @@ func (s *session) run(ctx context.Context) error {
 	}
 }
 
-// send queues a call. If it returns nil, the session will call done exactly once.
-func (s *session) send(req *wire.Request, deadline time.Duration, done func(*wire.Reply, error)) error {
-	c := &call{deadline: deadline, done: done}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if end := s.ending.Load(); end != nil {
-		return end.err
+// answers reports whether a call would be written at once, to a peer that is not known to be silent.
+func (s *session) answers() bool { return s.link != nil && s.ending == nil && !s.mute }
+
+func (s *session) crowded() bool {
+	bytes := s.calls.bulkBytes
+	if s.answers() {
+		bytes += s.link.frames.arriving.Load()
 	}
+	return bytes > crowdBytes
+}
+
+func (s *session) heard() { s.silence, s.unheard, s.mute = 0, false, false }
+
+// add queues a call on a session that has not ended. The caller holds the peer's lock.
+func (s *session) add(c *call, f outgoing, now time.Duration) error {
 	if len(s.calls.byID) >= maxCalls {
 		return ErrBusy
 	}
 	s.lastID++
-	c.id = s.lastID
-	if err := s.outbox.push(outgoing{id: c.id, message: req, payload: req.Payload, ended: &c.ended}, s.client.limits.QueueBytes); err != nil {
+	c.id, f.id, f.ended, s.used = s.lastID, s.lastID, &c.ended, now
+	if err := s.outbox.push(f, s.peer.client.limits.QueueBytes); err != nil {
 		return err
 	}
 	s.calls.add(c)
-	if deadline < s.armed {
-		s.arm(deadline)
+	if c.deadline < s.armed {
+		s.arm(c.deadline, now)
 	}
+	s.peer.client.watchlist.add(&s.watch)
 	return nil
 }
 
 func (s *session) deliver(f frame) {
-	s.mu.Lock()
+	s.peer.mu.Lock()
 	c := s.calls.take(f.id)
-	s.mu.Unlock()
+	s.heard()
+	if len(f.message) > crowdBytes {
+		s.peer.expressUntil = s.peer.client.now() + expressFor
+	}
+	s.peer.mu.Unlock()
 	if c == nil {
 		return
 	}
@@ -129,70 +156,103 @@ func (s *session) deliver(f frame) {
 	c.done(reply, nil)
 }
 
-func (s *session) arm(at time.Duration) {
+func (s *session) arm(at, now time.Duration) {
 	s.armed = at
-	s.timer.Reset(at - s.client.now())
+	s.timer.Reset(at - now)
 }
 
 func (s *session) expire() {
-	s.mu.Lock()
-	due := s.calls.takeDue(s.client.now())
+	s.peer.mu.Lock()
+	now := s.peer.client.now()
+	due := s.calls.takeDue(now)
 	s.unheard = s.unheard || len(due) > 0
 	s.armed = s.calls.earliest()
 	if s.armed != never {
-		s.arm(s.armed)
+		s.arm(s.armed, now)
 	}
-	s.mu.Unlock()
-	for _, c := range due {
-		c.done(nil, wire.ErrTimeout)
-	}
+	s.peer.mu.Unlock()
+	fail(due, wire.ErrTimeout)
 }
 
-// check runs at each tick, and ends the session if its peer has owed an answer for too long without sending a byte.
-func (s *session) check() {
-	l := s.link.Load()
-	if l == nil {
-		return
-	}
-	s.mu.Lock()
-	if l.socket.didRead.Swap(false) || len(s.calls.byID) == 0 && !s.unheard {
-		s.silence, s.unheard = 0, false
+// check runs at each tick while the peer owes a handshake or an answer, and reports whether it still does.
+func (s *session) check() bool {
+	s.peer.mu.Lock()
+	l := s.link
+	if l != nil && (l.socket.didRead.Swap(false) || !s.owed()) {
+		s.heard()
 	} else {
 		s.silence++
+	}
+	var failed []*call
+	if s.silence >= greetTicks || l != nil && s.silence >= silentTicks {
+		s.mute, failed = true, s.calls.takeDue(never)
 	}
 	if len(s.calls.byID) == 0 && s.armed != never {
 		s.armed = never
 		s.timer.Stop() // or it would wake the process for nothing
 	}
-	silent := s.silence == silentTicks
-	s.mu.Unlock()
-	if silent {
-		s.end(errSilent)
+	mute, silence, again := s.mute, s.silence, s.owed() && s.ending == nil
+	s.peer.mu.Unlock()
+
+	if !mute {
+		return again
 	}
+	if silence >= giveUpTicks || l != nil && l.unacknowledged() {
+		s.end(errSilent)
+	} else if l != nil && silence%probeTicks == 0 {
+		s.probe()
+	}
+	fail(failed, s.peer.failure(errSilent))
+	return again
+}
+
+func (s *session) owed() bool { return s.link == nil || s.mute || s.unheard || len(s.calls.byID) > 0 }
+
+// probe sends an empty request, whose refusal ends the silence.
+func (s *session) probe() {
+	f := outgoing{id: heartbeatID, message: &wire.Request{}, bytes: entryBytes}
+	_ = s.outbox.push(f, s.peer.client.limits.QueueBytes) // a full queue is sending anyway
+}
+
+// endIfUnusedSince closes an idle connection. Calls are added under the same lock, so none is lost.
+func (s *session) endIfUnusedSince(lastID callID) {
+	s.endIf(errIdle, func() bool { return s.lastID == lastID })
 }
 
 // end closes the connection and fails its calls. Only the first cause counts.
-func (s *session) end(cause error) {
-	s.mu.Lock()
-	if s.ending.Load() != nil {
-		s.mu.Unlock()
+func (s *session) end(cause error) { s.endIf(cause, func() bool { return true }) }
+
+func (s *session) endIf(cause error, due func() bool) {
+	s.peer.mu.Lock()
+	if s.ending != nil || !due() {
+		s.peer.mu.Unlock()
 		return
 	}
-	end := &ending{
-		err: fmt.Errorf("%s: %w", s.address, cause), at: s.client.now(),
-		silent: errors.Is(cause, errSilent) || errors.Is(cause, os.ErrDeadlineExceeded) || errors.Is(cause, context.DeadlineExceeded),
-	}
-	if s.client.open.Err() != nil {
-		end.err = ErrClosed
-	}
-	s.ending.Store(end)
+	network, _ := errors.AsType[net.Error](cause)
+	silent := errors.Is(cause, errSilent) || network != nil && network.Timeout()
+	_, inHandshake := errors.AsType[handshakeError](cause)
+	end := &ending{err: s.peer.failure(cause), at: s.peer.client.now(), silent: silent, refused: inHandshake && !silent}
+	s.ending = end
+	s.peer.client.sessions.Add(-1)
 	failed := s.calls.takeDue(never)
 	s.timer.Stop()
-	s.mu.Unlock()
+	s.peer.mu.Unlock()
 
 	s.cancel()
 	s.outbox.close()
-	for _, c := range failed {
-		c.done(nil, end.err)
+	fail(failed, end.err)
+}
+
+// failure returns the error that a call gets.
+func (p *peer) failure(cause error) error {
+	if p.client.open.Err() != nil {
+		return ErrClosed
+	}
+	return fmt.Errorf("%s: %w", p.address, cause)
+}
+
+func fail(calls []*call, err error) {
+	for _, c := range calls {
+		c.done(nil, err)
 	}
 }

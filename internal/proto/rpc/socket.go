@@ -18,7 +18,8 @@ type socket struct {
 	didRead, didWrite atomic.Bool // cleared at each tick
 
 	// Only the reading goroutine uses these.
-	flowing bool // the last read filled its buffer, so more is waiting
+	onRead  func() // may be nil
+	flowing bool   // the last read filled its buffer, so more is waiting
 	ahead   *[transferBytes]byte
 	unread  []byte // the rest of ahead
 }
@@ -48,6 +49,9 @@ func (s *socket) receive(b []byte) (int, error) {
 	n, err := s.Conn.Read(b)
 	s.flowing = n == len(b)
 	s.didRead.Store(true)
+	if s.onRead != nil {
+		s.onRead()
+	}
 	return n, err
 }
 

@@ -23,6 +23,8 @@ func (s Secret) TLS() *tls.Config {
 	for _, ca := range authorities {
 		roots.AddCert(ca)
 	}
+	// A peer with the same newest secret shows this very certificate, whose signature then needs no check.
+	roots.AddCert(chain[0])
 	own := tls.Certificate{PrivateKey: key, Leaf: chain[0]}
 	for _, c := range chain {
 		own.Certificate = append(own.Certificate, c.Raw)
@@ -43,7 +45,7 @@ func (s Secret) TLS() *tls.Config {
 func (s Secret) StrictTLS() *tls.Config {
 	config := s.TLS()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if !slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool { return len(chain) == 2 }) {
+		if !slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool { return len(chain) <= 2 }) {
 			return errors.New("the peer has a newer secret")
 		}
 		return nil

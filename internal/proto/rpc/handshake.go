@@ -1,0 +1,103 @@
+package rpc
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"time"
+
+	"baton.example/baton/internal/proto/format"
+)
+
+const magic = "baton"
+
+// hello is what each end sends first. Its layout is the same in every format.
+func hello(speaks format.Range) []byte {
+	b := binary.BigEndian.AppendUint32([]byte(magic), uint32(speaks.Oldest))
+	return binary.BigEndian.AppendUint32(b, uint32(speaks.Newest))
+}
+
+func checkHello(greeting []byte) error {
+	rest, ok := bytes.CutPrefix(greeting, []byte(magic))
+	if !ok {
+		return errors.New("it is not the peer port of a Baton process")
+	}
+	oldest, newest := binary.BigEndian.Uint32(rest), binary.BigEndian.Uint32(rest[4:])
+	return format.CheckPeer(format.Range{Oldest: format.Level(oldest), Newest: format.Level(newest)})
+}
+
+// handshakeError is the failure of a connection that the peer's machine had accepted.
+type handshakeError struct{ error }
+
+func (e handshakeError) Unwrap() error { return e.error }
+
+// greet authenticates the peer and checks that they have a format in common. It has no deadline: the ticks end it.
+func (l *link) greet(side func(net.Conn, *tls.Config) *tls.Conn) error {
+	// No frame can probe the peer's machine yet, so the kernel does.
+	l.keepAlive(time.Second, 3)
+	defer l.keepAlive(time.Minute, 3)
+
+	paced := &pacedConn{Conn: l.socket, turns: l.endpoint.handshakes}
+	l.stream = side(paced, l.endpoint.config)
+	err := l.stream.Handshake()
+	paced.stop()
+	if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); foreign {
+		return errors.New("it belongs to a cluster with another secret")
+	} else if err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	greeting := hello(format.Spoken())
+	if _, err := l.stream.Write(greeting); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(l.stream, greeting); err != nil {
+		return err
+	}
+	l.frames.from = l.stream
+	return checkHello(greeting)
+}
+
+func (l *link) keepAlive(every time.Duration, probes int) {
+	// It fails only on a closed socket, and then the next read does.
+	_ = l.conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: every, Interval: every, Count: probes})
+}
+
+// turnstile bounds how many handshakes compute at once, so that a wave of them leaves most cores to the calls.
+type turnstile chan struct{}
+
+func newTurnstile() turnstile { return make(turnstile, max(1, runtime.GOMAXPROCS(0)/4)) }
+
+// pacedConn takes a turn when a handshake has read something to work on, and gives it back at the next read.
+// A handshake that waits for the network has no turn, so dead peers and strangers hold up nobody.
+type pacedConn struct {
+	net.Conn
+	turns   turnstile // nil once the handshake is over
+	hasTurn bool
+}
+
+func (c *pacedConn) Read(b []byte) (int, error) {
+	c.giveBack()
+	n, err := c.Conn.Read(b)
+	if err == nil && c.turns != nil {
+		c.turns <- struct{}{}
+		c.hasTurn = true
+	}
+	return n, err
+}
+
+func (c *pacedConn) giveBack() {
+	if c.hasTurn {
+		<-c.turns
+		c.hasTurn = false
+	}
+}
+
+func (c *pacedConn) stop() {
+	c.giveBack()
+	c.turns = nil
+}
