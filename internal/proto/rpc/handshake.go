@@ -72,7 +72,7 @@ type turnstile chan struct{}
 
 func newTurnstile() turnstile { return make(turnstile, max(1, runtime.GOMAXPROCS(0)/4)) }
 
-// pacedConn takes a turn when a handshake has read something to work on, and gives it back at the next read.
+// pacedConn takes a turn when a handshake has read something to work on, and gives it back when the work is done.
 // A handshake that waits for the network has no turn, so dead peers and strangers hold up nobody.
 type pacedConn struct {
 	net.Conn
@@ -88,6 +88,11 @@ func (c *pacedConn) Read(b []byte) (int, error) {
 		c.hasTurn = true
 	}
 	return n, err
+}
+
+func (c *pacedConn) Write(b []byte) (int, error) {
+	c.giveBack()
+	return c.Conn.Write(b)
 }
 
 func (c *pacedConn) giveBack() {
