@@ -28,7 +28,7 @@ type caller struct {
 }
 
 func (c *caller) reply(id callID, reply *wire.Reply) {
-	err := c.send(outgoing{id: id, message: reply, payload: reply.Payload}, c.queueBytes)
+	err := c.send(outgoing{id: id, message: reply, payload: reply.Cargo().Bytes()}, c.queueBytes)
 	if err == nil {
 		return
 	}

@@ -16,7 +16,7 @@ import (
 func TestOneConnectionServesUntilBulkCrowdsIt(t *testing.T) {
 	release := make(chan struct{})
 	r := newRig(t, func(req *wire.Request) *wire.Reply {
-		if len(req.Payload) > crowdBytes {
+		if req.Payload.Len() > crowdBytes {
 			<-release
 		}
 		return &wire.Reply{}

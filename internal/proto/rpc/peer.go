@@ -36,12 +36,12 @@ type peer struct {
 
 // send queues a call. If it returns nil, a session will call done exactly once.
 func (p *peer) send(req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) error {
-	f := outgoing{message: req, payload: req.Payload}
+	f := outgoing{message: req, payload: req.Cargo().Share().Bytes()}
 	if err := f.measure(); err != nil {
 		return err
 	}
 	now, bulk := p.client.now(), req.Kind().Bulk()
-	c := &call{deadline: now + min(timeout, never-now), done: done}
+	c := &call{kind: req.Kind(), deadline: now + min(timeout, never-now), done: done}
 	if bulk {
 		c.bulkBytes = f.bytes + req.FetchedBytes()
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -148,11 +149,12 @@ func (s *session) deliver(f frame) {
 		c.done(nil, ErrBusy)
 		return
 	}
-	reply := &wire.Reply{Payload: f.payload}
+	reply := &wire.Reply{}
 	if err := f.decode(reply); err != nil {
 		c.done(nil, err)
 		return
 	}
+	reply.SetCargo(c.kind, buffer.Of(f.payload))
 	c.done(reply, nil)
 }
 

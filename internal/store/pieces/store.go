@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/assert"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -64,7 +65,8 @@ type Piece struct {
 	ID   record.BlobID
 	Key  record.Key
 	Sums record.Sums
-	Data []byte
+	// Data is lent to Put, and given by Get.
+	Data buffer.Buffer
 	// FreesMore lets Put use a part of the reserve, since the piece will let a larger one be dropped. It is not stored.
 	FreesMore bool
 }
