@@ -115,7 +115,8 @@ func TestSlowPeerKeepsItsConnection(t *testing.T) {
 				t.Errorf("the first call: %v", err)
 			}
 			outcomes := make(chan outcome, 1)
-			if r.send(ping(), patience, outcomes); len(outcomes) == 0 {
+			r.send(ping(), patience, outcomes)
+			if len(outcomes) == 0 {
 				t.Error("a further call waits for the silent peer")
 			}
 			tap.held.Unlock()
