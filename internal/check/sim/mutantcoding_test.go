@@ -49,7 +49,7 @@ func codingMutants() []scriptedMutant {
 			in("answer.go", "case g.Epoch > epoch:", "case false:"), in("supply.go", " || !h.hasSlotFor(c, p.ID)", ""))},
 		{"wrong-shard-counts", dir, "TestAWrongShardDoesNotCountAndIsReplaced", whole, in("depot.go", "d.Pieces.Discard(p.ID)", "nil")},
 		{"shards-not-decoded-back", "proto/stripe", "TestEncodeReturnsNoStripeWithAWrongShard", "shard .*nil",
-			one("proto/stripe/stripe.go", "err := c.prove(id, pieces); err != nil", "err := c.prove(id, pieces); false")},
+			one("proto/stripe/stripe.go", "err := c.prove(pool, id, pieces); err != nil", "err := c.prove(pool, id, pieces); false")},
 		{"decoded-blob-unchecked", dir, "TestARebuildGetsPastAWrongShardAndHasItReplaced", "(whole|stuck): ",
 			one("proto/stripe/stripe.go", "if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {", "if false {")},
 

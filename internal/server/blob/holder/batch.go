@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -27,17 +28,26 @@ func batches[T any](items []T, most int, size func(T) int) (runs [][]T) {
 }
 
 // pack joins pieces into the payload of a message.
-func pack(batch []pieces.Piece) (heads []wire.PieceHead, payload []byte) {
+func pack(pool *buffer.Pool, batch []pieces.Piece) (heads []wire.PieceHead, payload buffer.Buffer) {
+	size := 0
 	for _, p := range batch {
-		heads = append(heads, wire.PieceHead{ID: p.ID, Key: p.Key, Sums: p.Sums, Size: len(p.Data)})
-		payload = append(payload, p.Data...)
+		heads = append(heads, wire.PieceHead{ID: p.ID, Key: p.Key, Sums: p.Sums, Size: sizeOf(p)})
+		size += sizeOf(p)
+	}
+	if len(batch) == 1 {
+		return heads, batch[0].Data.Share()
+	}
+	payload = pool.Get(size)
+	rest := payload.Bytes()
+	for _, p := range batch {
+		rest = rest[copy(rest, p.Data.Bytes()):]
 	}
 	return heads, payload
 }
 
-// unpack undoes pack. It leaves checking the sums to the store.
-func unpack(g record.GroupID, heads []wire.PieceHead, payload []byte) (batch []pieces.Piece, _ error) {
-	left := len(payload)
+// unpack undoes pack. Each piece has a reference of its own to the payload. It leaves checking the sums to the store.
+func unpack(g record.GroupID, heads []wire.PieceHead, payload buffer.Buffer) (batch []pieces.Piece, _ error) {
+	left := payload.Len()
 	for _, head := range heads {
 		if head.ID.Group() != g || head.Size <= 0 || head.Size > left {
 			return nil, errBadBatch
@@ -49,7 +59,7 @@ func unpack(g record.GroupID, heads []wire.PieceHead, payload []byte) (batch []p
 	}
 	from := 0
 	for _, head := range heads {
-		data := payload[from : from+head.Size]
+		data := payload.Slice(from, from+head.Size).Share()
 		batch = append(batch, pieces.Piece{ID: head.ID, Key: head.Key, Sums: head.Sums, Data: data})
 		from += head.Size
 	}
@@ -77,7 +87,13 @@ func idsOf(batch []pieces.Piece) []record.BlobID {
 	return ids
 }
 
-func sizeOf(p pieces.Piece) int { return len(p.Data) }
+func sizeOf(p pieces.Piece) int { return p.Data.Len() }
+
+func release(batch []pieces.Piece) {
+	for _, p := range batch {
+		p.Data.Release()
+	}
+}
 
 // eachIndex is env.Each for the numbers below n. A single call needs no task.
 func eachIndex(rt env.Runtime, n, workers int, f func(i int)) {

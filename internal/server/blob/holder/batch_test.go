@@ -118,7 +118,7 @@ func TestAPieceThatABatchLeavesOutIsNeverSkipped(t *testing.T) {
 	r, a, b, c := newRig(t)
 	r.block(announcements)
 	r.fill(smallBatch, a, b)
-	lift, mend := r.block(from(c, comparisons)), r.diskOf(a).FailReadsOf(r.blobs[1].Data[:32])
+	lift, mend := r.block(from(c, comparisons)), r.diskOf(a).FailReadsOf(r.blobs[1].Data.Bytes()[:32])
 	d := r.servers[3]
 	r.replace(b, d)
 	r.wait(aWhile)
@@ -153,7 +153,7 @@ func TestBadBatchesAreRefusedAndStoreNothing(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	b, epoch, target := r.save(1), r.group().Epoch, r.holder(3)
 	shard, stranger := r.shards(b)[3], r.newBlob(2, 100).ID
-	head := wire.PieceHead{ID: b.ID.Shard(3), Key: b.Key, Sums: shard.Sums, Size: len(shard.Data)}
+	head := wire.PieceHead{ID: b.ID.Shard(3), Key: b.Key, Sums: shard.Sums, Size: shard.Data.Len()}
 	put := func(edit func(*wire.PieceHead)) wire.Request {
 		edited := head
 		edit(&edited)

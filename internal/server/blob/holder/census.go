@@ -47,7 +47,8 @@ func (h *Holder) holds(id record.BlobID, read bool) (bool, error) {
 	if !read {
 		return h.Pieces.Has(id)
 	}
-	_, err := h.Pieces.Get(id)
+	p, err := h.Pieces.Get(id)
+	p.Data.Release()
 	if isGone(err) {
 		return false, nil
 	}

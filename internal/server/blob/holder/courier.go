@@ -133,6 +133,7 @@ func (k courier) callForPieces(
 	if err != nil {
 		return nil, err
 	}
+	defer reply.Payload.Release()
 	awaited := slices.Clone(ids)
 	for _, head := range reply.Pieces {
 		i := slices.Index(awaited, head.ID)
@@ -161,7 +162,8 @@ func (k courier) sendBatch(c *config.Group, shards []pieces.Piece) (outcomes []e
 	if !k.speaksBatches() {
 		return []error{k.sendAlone(c, holder, shards[0])}
 	}
-	heads, payload := pack(shards)
+	heads, payload := pack(k.Runtime.Buffers(), shards)
+	defer payload.Release()
 	put := wire.Request{PutShards: &wire.PutShards{Group: c.ID, Epoch: c.Epoch, Shards: heads}, Payload: payload}
 	reply, err := k.call(holder, put, putTimeout)
 	if err == nil && len(reply.Stored) != len(shards) {

@@ -81,6 +81,7 @@ func (d *depot) put(batch []pieces.Piece) []error {
 // A new shard has just been decoded back to its blob, so the old one is wrong. The caller has locked the blob.
 func (d *depot) discardOther(p pieces.Piece) (same bool, _ error) {
 	old, err := d.Pieces.Get(p.ID)
+	defer old.Data.Release()
 	switch {
 	case isGone(err):
 		return false, nil
@@ -88,10 +89,10 @@ func (d *depot) discardOther(p pieces.Piece) (same bool, _ error) {
 	case err != nil:
 		return false, err
 	}
-	if err := p.Sums.Check(p.ID, p.Data); err != nil {
+	if err := p.Sums.Check(p.ID, p.Data.Bytes()); err != nil {
 		return false, err
 	}
-	if bytes.Equal(old.Data, p.Data) {
+	if bytes.Equal(old.Data.Bytes(), p.Data.Bytes()) {
 		return true, nil
 	}
 	d.Log.Error("replacing a piece that cannot be read, or has sound checksums and wrong bytes",
@@ -119,7 +120,7 @@ func (d *depot) read(ids []record.BlobID, most int) (batch []pieces.Piece, failu
 		mu.Lock()
 		defer mu.Unlock()
 		if err == nil {
-			batch, most = append(batch, p), most-len(p.Data)
+			batch, most = append(batch, p), most-sizeOf(p)
 		} else if failure == nil {
 			failure = err
 		}

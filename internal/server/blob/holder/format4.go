@@ -29,6 +29,7 @@ func (k courier) fetchAlone(c *config.Group, o offer) ([]pieces.Piece, error) {
 		return nil, err
 	}
 	if reply.Key == nil {
+		reply.Payload.Release()
 		return nil, errors.New("a piece came without its key")
 	}
 	return []pieces.Piece{{ID: o.id, Key: *reply.Key, Sums: reply.Sums, Data: reply.Payload}}, nil

@@ -119,6 +119,7 @@ func (m *mending) keyOf(s shown) (_ record.Key, found bool) {
 	for _, a := range s.by {
 		for kind := range a.kinds.All() {
 			if got, _ := m.courier.fetch(m.config, []offer{{member: a.member, id: s.blob.Piece(kind)}}); len(got) > 0 {
+				release(got)
 				return got[0].Key, true
 			}
 		}

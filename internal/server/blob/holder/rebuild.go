@@ -25,7 +25,7 @@ type search struct {
 	shown
 	kind    record.PieceKind
 	untried []offer
-	// got are the pieces that have come, in that order.
+	// got are the pieces that have come, in that order. The search only borrows them.
 	got []pieces.Piece
 }
 
@@ -55,6 +55,8 @@ func (s *search) next() (offers []offer) {
 // obtain returns one kind of piece of as many of the blobs as it can, and the first reason why one is missing.
 // Each round sends a member one message for all the blobs. Another follows only for pieces that fail or are wrong.
 func (r *repairer) obtain(kind record.PieceKind, blobs []shown, lead int) (made []pieces.Piece, failure error) {
+	var fetched []pieces.Piece
+	defer func() { release(fetched) }()
 	var searches []*search
 	for _, s := range blobs {
 		searches = append(searches, &search{shown: s, kind: kind, untried: s.offers(kind, r.Peers.Self, lead)})
@@ -68,7 +70,7 @@ func (r *repairer) obtain(kind record.PieceKind, blobs []shown, lead int) (made 
 			break
 		}
 		got, err := r.fetch(blobs[0].group, offers)
-		failure = cmp.Or(failure, err)
+		fetched, failure = append(fetched, got...), cmp.Or(failure, err)
 		var unfinished []*search
 		for _, s := range searches {
 			if p, err := r.conclude(s, got); err == nil {
@@ -98,6 +100,7 @@ func (r *repairer) conclude(s *search, round []pieces.Piece) (pieces.Piece, erro
 	}
 	last := s.got[len(s.got)-1]
 	if last.ID.Kind() == s.kind {
+		last.Data = last.Data.Share()
 		return last, nil
 	}
 	return r.recode(s, last)
@@ -110,25 +113,27 @@ func (r *repairer) recode(s *search, last pieces.Piece) (_ pieces.Piece, err err
 	if last.ID.IsShard() {
 		for _, p := range s.got {
 			if p.ID.IsShard() {
-				used[p.ID.Kind().Number()] = p.Data
+				used[p.ID.Kind().Number()] = p.Data.Bytes()
 			}
 		}
-		if whole.Data, whole.Sums, err = codec.Decode(s.blob, used); err != nil {
+		if whole.Data, whole.Sums, err = codec.Decode(r.Runtime.Buffers(), s.blob, used); err != nil {
 			return pieces.Piece{}, err
 		}
+		defer whole.Data.Release()
 	}
-	shards, err := codec.Encode(s.blob, whole.Sums, whole.Data)
+	shards, err := codec.Encode(r.Runtime.Buffers(), s.blob, whole.Sums, whole.Data.Bytes())
 	if err != nil {
 		return pieces.Piece{}, err
 	}
+	defer shards.Release()
 	for number, data := range used {
-		if data != nil && !bytes.Equal(data, shards[number].Data) {
+		if data != nil && !bytes.Equal(data, shards[number].Data.Bytes()) {
 			// Its holder replaces the wrong shard, and logs that.
 			r.sendShards(s.group, []pieces.Piece{shardPiece(s.blob, whole.Key, shards, number)})
 		}
 	}
 	wanted := shardPiece(s.blob, whole.Key, shards, s.kind.Number())
-	wanted.Data = bytes.Clone(wanted.Data) // a batch must not keep each blob's whole stripe in memory
+	wanted.Data = wanted.Data.Share()
 	return wanted, nil
 }
 

@@ -133,6 +133,7 @@ func (r *repairer) inTurn(
 		batch, unsupplied := get(worthwhile)
 		var refusal error
 		stored, refusal = r.keep(c, batch)
+		release(batch)
 		failure = cmp.Or(failure, refusal, unsupplied)
 	}
 	lacking = slices.DeleteFunc(slices.Clone(o.blobs), func(s shown) bool {

@@ -67,6 +67,7 @@ func (h *Holder) sendStripes(c *config.Group, jobs []job) (blobs []record.BlobID
 			shards[i] = shardPiece(s.blob, s.key, s.shards, slot)
 		}
 		outcomes[slot] = h.courier.sendShards(c, shards)
+		release(shards)
 	})
 	for i, made := range stripes {
 		s, refusal := shown{group: c, blob: made.blob}, error(nil)
@@ -97,7 +98,7 @@ func (h *Holder) sendStripes(c *config.Group, jobs []job) (blobs []record.BlobID
 type encoded struct {
 	job
 	key    record.Key
-	shards []stripe.Shard
+	shards stripe.Shards
 }
 
 // encodeAll returns the stripes of the copies that are still here, and the first failure.
@@ -114,7 +115,8 @@ func (h *Holder) encode(c *config.Group, j job) (encoded, error) {
 	} else if err != nil {
 		return encoded{}, err
 	}
-	shards, err := h.codecs.For(c.Code).Encode(j.blob, whole.Sums, whole.Data)
+	defer whole.Data.Release()
+	shards, err := h.codecs.For(c.Code).Encode(h.Runtime.Buffers(), j.blob, whole.Sums, whole.Data.Bytes())
 	if err != nil {
 		h.Log.Error("a blob keeps its copies, since this machine makes wrong shards",
 			"blob", fmt.Sprintf("%x", j.blob[:]), "error", err)

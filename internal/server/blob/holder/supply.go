@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // This file has a member's answers to a holder that repairs or codes. Each counts only under its epoch.
@@ -75,17 +76,19 @@ func (h *Holder) supply(
 		}
 		return nil
 	})
+	defer release(batch)
 	if err != nil {
 		return replyTo(err)
 	}
 	reply := &wire.Reply{Problem: replyTo(missing).Problem}
-	reply.Pieces, reply.Payload = pack(batches(batch, wire.BatchPieces, sizeOf)[0])
+	reply.Pieces, reply.Payload = pack(h.Runtime.Buffers(), batches(batch, wire.BatchPieces, sizeOf)[0])
 	return reply
 }
 
 // putShards is the holder's half of rule B8.
-func (h *Holder) putShards(put *wire.PutShards, payload []byte) *wire.Reply {
+func (h *Holder) putShards(put *wire.PutShards, payload buffer.Buffer) *wire.Reply {
 	shards, err := unpack(put.Group, put.Shards, payload)
+	defer release(shards)
 	if err := cmp.Or(err, checkBatch(put.Group, idsOf(shards))); err != nil {
 		return wire.Fail(err)
 	}
@@ -100,7 +103,7 @@ func (h *Holder) putShards(put *wire.PutShards, payload []byte) *wire.Reply {
 	return reply
 }
 
-func (h *Holder) putShard(put *wire.PutShard, data []byte) *wire.Reply {
+func (h *Holder) putShard(put *wire.PutShard, data buffer.Buffer) *wire.Reply {
 	shard := pieces.Piece{ID: put.Shard, Key: put.Key, Sums: put.Sums, Data: data}
 	outcomes, err := h.takeShards(put.Shard.Group(), put.Epoch, []pieces.Piece{shard})
 	return replyTo(cmp.Or(err, cmp.Or(outcomes...)))

@@ -224,6 +224,7 @@ func (s *shedding) judge(ids []record.BlobID) (live, dead []record.BlobID) {
 func (s *shedding) handBack(id record.BlobID) error {
 	defer s.Peers.Pacer.Turn(pace.Work{Class: pace.LastCopy, Bytes: record.MaxBlobSize})()
 	p, err := s.Pieces.Get(id)
+	defer p.Data.Release()
 	if isGone(err) {
 		return nil // there is nothing left to keep
 	} else if err != nil {
@@ -231,7 +232,7 @@ func (s *shedding) handBack(id record.BlobID) error {
 	}
 	c, code := s.config, config.Code{}
 	if id.IsShard() {
-		code = stripe.CodeOf(p.Data)
+		code = stripe.CodeOf(p.Data.Bytes())
 	}
 	if c == nil || c.Sealed || id.IsShard() && code != c.Code {
 		s.stranded, s.code = true, cmp.Or(code, s.code)

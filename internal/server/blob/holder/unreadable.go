@@ -33,7 +33,8 @@ func (h *Holder) mendUnreadable() {
 // replaceUnreadable gives the piece up only once it has the same bytes from the other members.
 func (h *Holder) replaceUnreadable(id record.BlobID) error {
 	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Repair, Bytes: record.MaxBlobSize})()
-	_, err := h.Pieces.Get(id)
+	old, err := h.Pieces.Get(id)
+	old.Data.Release()
 	c := h.Peers.Feed.Current().Group(id.Group())
 	if !errors.Is(err, pieces.ErrUnreadable) || c == nil || !h.hasSlotFor(c, id) {
 		return err
@@ -46,6 +47,7 @@ func (h *Holder) replaceUnreadable(id record.BlobID) error {
 	if err != nil {
 		return err
 	}
+	defer release(batch)
 	unlock := h.depot.lock(id)
 	_, err = h.depot.discardOther(batch[0])
 	unlock()

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"baton.example/baton/client"
+)
+
+func newAnswers() *prometheus.CounterVec {
+	opts := prometheus.CounterOpts{Name: "baton_gateway_answers_total", Help: "Answers to clients."}
+	return prometheus.NewCounterVec(opts, []string{"status"})
+}
+
+func newStreamed() prometheus.Counter {
+	const help = "Uploads that were too large to keep, or found no room."
+	return prometheus.NewCounter(prometheus.CounterOpts{Name: "baton_gateway_streamed_total", Help: help})
+}
+
+// Metrics returns the gateway's metrics.
+func (g *Gateway) Metrics() []prometheus.Collector {
+	held := prometheus.GaugeOpts{Name: "baton_gateway_held_bytes", Help: "Bytes of bodies in memory."}
+	metrics := []prometheus.Collector{
+		g.answers, g.streamed, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.memory.inUse()) }),
+	}
+	count := func(name, help string, of func(client.Stats) uint64) {
+		opts := prometheus.CounterOpts{Name: "baton_gateway_" + name + "_total", Help: help}
+		value := func() float64 { return float64(of(g.options.Client.Stats())) }
+		metrics = append(metrics, prometheus.NewCounterFunc(opts, value))
+	}
+	count("routed", "Calls whose owners were known.", func(s client.Stats) uint64 { return s.Routed })
+	count("hedges", "Attempts made because an answer was late.", func(s client.Stats) uint64 { return s.Hedges })
+	count("failovers", "Attempts made because a server failed.", func(s client.Stats) uint64 { return s.Failovers })
+	count("resumes", "Downloads continued from another server.", func(s client.Stats) uint64 { return s.Resumes })
+	return metrics
+}
