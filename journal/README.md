@@ -134,6 +134,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [What an operation on 300 KB costs, against what it must](what-an-operation-costs.md)
 - [Getting the handover out of the tail](the-tail-of-a-storm.md)
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
+- [Why coding stalled](why-coding-stalled.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)

@@ -11,6 +11,4 @@ Coding [stalled for 110 s](reading-coded-blobs.md) in one soak, and [a backlog d
 - Beside repair or a move, coding gets one blob at a time, with 100 ms between them.
 - A group is not coded while its epoch is incomplete, or while any holder has been silent for a second. One failed shard costs it 4 s.
 
-**Fix.** None was tried.
-
-**Test.** None.
+**Since then,** K45 has been [reproduced and fixed](why-coding-stalled.md).

@@ -70,6 +70,8 @@ func codingMutants() []scriptedMutant {
 				"c.Holders, func(id config.ServerID) bool { return h.Peers.Health(id, wire.Coding).Named })")},
 		{"slow-holder-is-taken-for-dead", dir, "TestCodingKeepsUpWhileEverySyncIsSlow", "(stuck: |has fetched)",
 			in("courier.go", ".Unanswered {", ".Failing {")},
+		{"held-shard-is-synced-again", dir, "TestAShardThatIsSentAgainWaitsForNoSync", "it took",
+			in("depot.go", " && !same {", " && (!same || true) {")},
 
 		{"no-surplus", dir, "TestOneCoderCodesEachOldBlobOnce", tidy, in("stripes.go", "h.Pieces.Drop(q.Blobs...).Wait()", "nil")},
 		{"only-the-coder-drops", dir, "TestADeadCopyHoldsUpNoSurplusBehindIt", tidy, in("code.go", "return err == nil && found[0].Held()", "return false && err == nil && found[0].Held()")},

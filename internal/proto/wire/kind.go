@@ -124,9 +124,9 @@ var kinds = [kindCount]traits{
 	KindLatest:     {name: "Latest"},
 	KindAdmin:      {name: "Admin", bulk: true},
 
-	KindPutShards:   {name: "PutShards", bulk: true, errand: Coding},
-	KindFetchPieces: {name: "FetchPieces", bulk: true, errand: Coding, fetches: wholeBlob},
-	KindMakeShards:  {name: "MakeShards", bulk: true, errand: Coding, fetches: wholeBlob},
+	KindPutShards:   {name: "PutShards", bulk: true, errand: Coding, payload: inRequest},
+	KindFetchPieces: {name: "FetchPieces", bulk: true, errand: Coding, payload: inReply, fetches: wholeBlob},
+	KindMakeShards:  {name: "MakeShards", bulk: true, errand: Coding, payload: inReply, fetches: wholeBlob},
 }
 
 func wholeBlob(*Request) int64 { return record.MaxBlobSize }

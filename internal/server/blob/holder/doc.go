@@ -6,8 +6,13 @@
 // a comparison. Take a piece that a member had at the cursor, and still has. Each piece that it may call for here is synced,
 // or is dead, or is in the piece store's list of lost pieces, or was not called for by the answers of all the members.
 //
-// A copy is simply fetched if this holder has no shard of its blob (fetch.go). Any other piece takes the joined answers of
-// the members (shown.go, rebuild.go). docs/internals/bytes.md has the rules, and doc.go the design.
+// docs/internals/bytes.md has the rules, and follows a lost disk from start to end. Three types have a lock each:
+//
+//   - Holder answers under the groups' epochs, follows the other members, and codes.
+//   - depot reads, stores and drops this server's pieces.
+//   - repairer gets the pieces that this server lacks.
+//
+// A courier makes their calls to other members, and plan says what the answers call for. Neither has any state.
 //
 // # Coding
 //
@@ -16,12 +21,15 @@
 // pages, so some of up to 24 KB do.
 //
 // One of a group's three holders of copies is its coder. It goes through its copies in their order of arrival, while the
-// group is complete and every holder answers:
+// group is complete and every holder answers. It takes them in batches of up to 1 MiB of shards for each holder:
 //
-//  1. It makes the shards, and decodes them through every parity shard back to the uploader's checksums.
-//  2. It sends each to its slot. A holder answers under the epoch once it has synced those very bytes, and replaces any
-//     others.
-//  3. Once all have, it tells the three to drop their copies.
+//  1. It makes each blob's shards, and decodes them through every parity shard back to the uploader's checksums.
+//  2. It sends each slot its shards in one message. A holder answers for each shard, under the epoch, once it has synced
+//     those very bytes. It replaces any others.
+//  3. It tells the three to drop the copies of those blobs for which all have.
+//
+// A coder that has caught up lets copies gather for up to 4 s. It waits for a holder that is slow, and rests only after
+// a call has failed.
 //
 // Another of the three does the job if a copy is still there 10 s after its shard came, or after its turn. A server checks
 // the library against known answers at every start.
@@ -35,16 +43,19 @@
 //   - Twice a second, a server tells the other holders which groups have new copies, and about every 10 s which have new
 //     shards. An idle group costs no message.
 //   - A holder waits 0.5 s before it fetches a new piece, since the writer's third copy is usually on its way.
-//   - A holder that lacks its shard of a blob simply fetches a copy. For anything else it asks all members what they have,
-//     and then fetches its piece, or rebuilds it from a copy or k shards. If the answers are too few while a member is
-//     away, it lists the piece as lost and goes on.
-//   - It fetches from all members at once, the blobs that can lose least first, and gives way to requests.
+//   - Whatever the reason why it lacks a piece, it asks all members what they have of the blob (a survey). It then fetches
+//     the piece, or has it rebuilt from a copy or k shards. If the answers are too few while a member is away, it lists
+//     the piece as lost and goes on.
+//   - Pieces travel in batches of up to 1 MiB. The batches of all groups wait in the pacer's queue, those whose blobs can
+//     lose least first, and give way to requests.
+//   - The members take turns to rebuild a batch, so a holder receives only its own shards. It decodes for itself if the
+//     member fails or is too busy.
 //   - If a member lacks a piece that it listed, all members are read to the end again, since the piece may have moved
 //     between two answers.
 //   - A damaged piece is fetched or rebuilt. If the members cannot supply it, the server logs a warning and forgets it.
 //   - A piece that the device fails to read stays, counts as missing, and is replaced once the members have supplied it.
 //   - Drops are remembered for a while, so that a late copy does not bring a dead blob back. One that returns all the same
-//     is only garbage.
+//     is only garbage. A drop that is repeated writes nothing.
 //
 // Fetches that were queued for a disk when it began to hang keep their memory, so repair onto other disks can pause for up
 // to a minute.

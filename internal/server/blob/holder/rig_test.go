@@ -187,7 +187,18 @@ func seededRig(t *testing.T, seed uint64, tune ...func(*rig)) *rig {
 	r.createGroup(r.servers[:3]...)
 	r.control()
 	r.wait(time.Second)
+	t.Cleanup(r.checkBuffers)
 	return r
+}
+
+// checkBuffers ends every script. Work that is still being tried holds buffers only now and then.
+func (r *rig) checkBuffers() {
+	for _, s := range r.servers {
+		released := func() bool { return r.t.Failed() || s.holder == nil || s.process.Buffers().Leaks() == nil }
+		if !released() && !r.RunUntil(2*time.Minute, released) {
+			r.t.Errorf("%s: %v", s.name, s.process.Buffers().Leaks())
+		}
+	}
 }
 
 func (r *rig) meddle(p *world.Packet) {
@@ -511,6 +522,7 @@ func (r *rig) has(s *server, b *blob) (has bool) {
 	s.process.Do(time.Minute, func() {
 		p, err := store.Get(b.ID)
 		has = err == nil && p.Key == b.Key && bytes.Equal(p.Data.Bytes(), b.Data.Bytes())
+		p.Data.Release()
 	})
 	return has
 }

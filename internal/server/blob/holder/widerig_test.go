@@ -132,9 +132,11 @@ func (r wideRig) kinds(s *server, b *blob) (kinds record.PieceKinds) {
 	store, shards := s.holder.Pieces, r.shards(b)
 	s.process.Do(time.Minute, func() {
 		for number, want := range shards {
-			if p, err := store.Get(b.ID.Shard(number)); err == nil && p.Key == b.Key && bytes.Equal(p.Data.Bytes(), want.Data.Bytes()) {
+			p, err := store.Get(b.ID.Shard(number))
+			if err == nil && p.Key == b.Key && bytes.Equal(p.Data.Bytes(), want.Data.Bytes()) {
 				kinds |= record.ShardKind(number).Set()
 			}
+			p.Data.Release()
 		}
 	})
 	return kinds
