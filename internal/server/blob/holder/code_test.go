@@ -389,8 +389,7 @@ func TestAFailedRebuildIsNeverSkipped(t *testing.T) {
 	r.saveCoded(3 * smallPage)
 	r.net.Meddle = func(p *world.Packet) {
 		if fetches(p) && p.Reply != nil {
-			p.Reply.Payload.Release()
-			*p.Reply = wire.Reply{Status: wire.NotReady}
+			*p.Reply = wire.Reply{Status: wire.NotReady, Payload: p.Reply.Payload}
 		}
 	}
 	r.destroy(3)

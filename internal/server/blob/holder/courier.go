@@ -41,7 +41,11 @@ func (k courier) call(member config.ServerID, req wire.Request, timeout time.Dur
 	if k.Peers.Health(member, wire.Coding).Unanswered {
 		return nil, fmt.Errorf("server %d has stopped answering", member)
 	}
-	return k.Peers.Call(member, req, timeout)
+	reply, err := k.Peers.Call(member, req, timeout)
+	if err != nil && reply != nil {
+		reply.Payload.Release()
+	}
+	return reply, err
 }
 
 // survey is what the members of a group have shown of some blobs.
