@@ -9,7 +9,8 @@ import (
 
 // These requests carry many pieces of one group in a message. They are sent from format 5 on.
 
-// A batch has at most BatchPieces pieces, of BatchBytes together. So a batch holds a link no longer than one large copy.
+// A batch has at most BatchPieces pieces, of BatchBytes together. So a batch holds a link no longer than one large
+// copy.
 const (
 	BatchPieces = 64
 	BatchBytes  = record.MaxBlobSize
@@ -38,7 +39,8 @@ type FetchPieces struct {
 	IDs   []record.BlobID
 }
 
-// MakeShards asks a member to rebuild one shard of each of some blobs for the sender. The answer is that of FetchPieces.
+// MakeShards asks a member to rebuild one shard of each of some blobs for the sender. The answer is that of
+// FetchPieces.
 type MakeShards struct {
 	Group record.GroupID
 	Epoch config.Epoch

@@ -157,7 +157,8 @@ func TestBadBatchesAreRefusedAndStoreNothing(t *testing.T) {
 	put := func(edit func(*wire.PieceHead)) wire.Request {
 		edited := head
 		edit(&edited)
-		return wire.Request{PutShards: &wire.PutShards{Group: 1, Epoch: epoch, Shards: []wire.PieceHead{edited}}, Payload: shard.Data}
+		q := &wire.PutShards{Group: 1, Epoch: epoch, Shards: []wire.PieceHead{edited}}
+		return wire.Request{PutShards: q, Payload: shard.Data}
 	}
 	fetch := func(ids ...record.BlobID) wire.Request {
 		return wire.Request{FetchPieces: &wire.FetchPieces{Group: 1, Epoch: epoch, IDs: ids}}

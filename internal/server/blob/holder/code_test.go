@@ -67,7 +67,8 @@ func TestCodingWaitsForAHolderThatIsDownAndReportsItsBacklog(t *testing.T) {
 	r.codeAfter(time.Second)
 	r.wait(time.Minute)
 	r.checkWhole()
-	if p := r.coder().holder.Stats(); p.DueBytes < 3*smallPage*codedSize || r.count(to(r.holder(4), putShards)) > config.Copies*smallPage {
+	p := r.coder().holder.Stats()
+	if p.DueBytes < 3*smallPage*codedSize || r.count(to(r.holder(4), putShards)) > config.Copies*smallPage {
 		t.Errorf("%+v, after %d shards to one holder", p, r.count(to(r.holder(4), putShards)))
 	}
 	r.boot(r.holder(5))

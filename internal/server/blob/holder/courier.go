@@ -103,7 +103,9 @@ func (k courier) fetch(c *config.Group, offers []offer) ([]pieces.Piece, error) 
 		messages = append(messages, batches(byMember[member], k.perMessage(), func(o offer) int { return o.size })...)
 	}
 	got, failures := make([][]pieces.Piece, len(messages)), make([]error, len(messages))
-	eachIndex(k.Runtime, len(messages), fetchesAtOnce, func(i int) { got[i], failures[i] = k.fetchBatch(c, messages[i]) })
+	eachIndex(k.Runtime, len(messages), fetchesAtOnce, func(i int) {
+		got[i], failures[i] = k.fetchBatch(c, messages[i])
+	})
 	return slices.Concat(got...), cmp.Or(failures...)
 }
 

@@ -18,16 +18,16 @@ const (
 	readsAtOnce = 4
 )
 
-// depot reads, stores and drops this server's pieces. It puts the stores and the drops of one blob in an order, and knows
-// nothing of epochs or of other servers.
+// depot reads, stores and drops this server's pieces. It puts the stores and the drops of one blob in an order, and
+// knows nothing of epochs or of other servers.
 type depot struct {
 	*Options
 	// blobs is locked for a blob while one of its pieces is stored, replaced or forgotten.
 	blobs locks[record.BlobID]
 
 	mu sync.Mutex
-	// dead has the blobs that were last said to be dead, and gone those whose drop is durable. No piece of either is stored.
-	// Nothing but space depends on them: a dead blob that comes back is garbage, which the sweep finds.
+	// dead has the blobs that were last said to be dead, and gone those whose drop is durable. No piece of either is
+	// stored. Nothing but space depends on them: a dead blob that comes back is garbage, which the sweep finds.
 	dead, gone recent[record.BlobID]
 }
 
@@ -49,7 +49,8 @@ func (d *depot) lock(ids ...record.BlobID) (unlock func()) {
 
 // put returns nil for each piece that is synced. The pieces are of one group, and the caller has locked their blobs.
 //
-// A shard that is here already costs no sync. So a coder that has given up on a slow disk gets further at its next attempt.
+// A shard that is here already costs no sync. So a coder that has given up on a slow disk gets further at its next
+// attempt.
 func (d *depot) put(batch []pieces.Piece) []error {
 	outcomes, held := make([]error, len(batch)), make([]pieces.Holding, len(batch))
 	if slices.ContainsFunc(batch, func(p pieces.Piece) bool { return p.ID.IsShard() }) {
@@ -105,8 +106,8 @@ func isGone(err error) bool {
 	return errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt)
 }
 
-// read returns those of some pieces that can be read, and the first reason why one cannot. It begins no read once it has
-// most bytes.
+// read returns those of some pieces that can be read, and the first reason why one cannot. It begins no read once it
+// has most bytes.
 func (d *depot) read(ids []record.BlobID, most int) (batch []pieces.Piece, failure error) {
 	var mu sync.Mutex
 	eachIndex(d.Runtime, len(ids), readsAtOnce, func(i int) {
@@ -128,8 +129,8 @@ func (d *depot) read(ids []record.BlobID, most int) (batch []pieces.Piece, failu
 	return batch, failure
 }
 
-// drop returns once every piece of some dead blobs is durably gone. It may have overtaken a piece that is on its way, so
-// such pieces are refused from now on, and it waits for any that has reached the store.
+// drop returns once every piece of some dead blobs is durably gone. It may have overtaken a piece that is on its way,
+// so such pieces are refused from now on, and it waits for any that has reached the store.
 //
 // Each owner of a key releases its blobs. Only the first of them costs a write.
 func (d *depot) drop(blobs []record.BlobID, kindsHere func(record.GroupID) record.PieceKinds) error {

@@ -24,8 +24,8 @@
 // group is complete and every holder answers. It takes them in batches of up to 1 MiB of shards for each holder:
 //
 //  1. It makes each blob's shards, and decodes them through every parity shard back to the uploader's checksums.
-//  2. It sends each slot its shards in one message. A holder answers for each shard, under the epoch, once it has synced
-//     those very bytes. It replaces any others.
+//  2. It sends each slot its shards in one message. A holder answers for each shard, under the epoch, once it has
+//     synced those very bytes. It replaces any others.
 //  3. It tells the three to drop the copies of those blobs for which all have.
 //
 // A coder that has caught up lets copies gather for up to 4 s. It waits for a holder that is slow, and rests only after
@@ -43,11 +43,11 @@
 //   - Twice a second, a server tells the other holders which groups have new copies, and about every 10 s which have new
 //     shards. An idle group costs no message.
 //   - A holder waits 0.5 s before it fetches a new piece, since the writer's third copy is usually on its way.
-//   - Whatever the reason why it lacks a piece, it asks all members what they have of the blob (a survey). It then fetches
-//     the piece, or has it rebuilt from a copy or k shards. If the answers are too few while a member is away, it lists
-//     the piece as lost and goes on.
-//   - Pieces travel in batches of up to 1 MiB. The batches of all groups wait in the pacer's queue, those whose blobs can
-//     lose least first, and give way to requests.
+//   - Whatever the reason why it lacks a piece, it asks all members what they have of the blob (a survey). It then
+//     fetches the piece, or has it rebuilt from a copy or k shards. If the answers are too few while a member is away,
+//     it lists the piece as lost and goes on.
+//   - Pieces travel in batches of up to 1 MiB. The batches of all groups wait in the pacer's queue, those whose blobs
+//     can lose least first, and give way to requests.
 //   - The members take turns to rebuild a batch, so a holder receives only its own shards. It decodes for itself if the
 //     member fails or is too busy.
 //   - If a member lacks a piece that it listed, all members are read to the end again, since the piece may have moved

@@ -89,7 +89,8 @@ func Open(o Options) (*Holder, error) {
 	h := &Holder{Options: o, wake: o.Tasks.NewSignal()}
 	h.newShards.limit = int(o.Memory / memoryPerDrop / 4)
 	h.depot, h.courier = newDepot(&h.Options), courier{&h.Options, h.Handle}
-	h.repair = &repairer{courier: h.courier, depot: h.depot, codecs: &h.codecs, store: h.store, orders: int(o.Peers.Self)}
+	h.repair = &repairer{courier: h.courier, depot: h.depot, codecs: &h.codecs, store: h.store}
+	h.repair.orders = int(o.Peers.Self) // so that the servers do not all begin with the same member
 	h.Register(&h.own)
 	o.Peers.Pacer.LimitTurns(int(o.Memory / record.MaxBlobSize))
 	return h, errors.Join(stripe.SelfTest(), h.loadInventory())

@@ -77,7 +77,8 @@ func TestWhatTheAnswersCallFor(t *testing.T) {
 			at.surplus = test.kind.Set()
 		}
 		if got := plan(s, test.kind, at); got != test.want {
-			t.Errorf("the %v of server %d, with %q: got step %d, want %d", test.kind, test.self, test.answers, got, test.want)
+			t.Errorf("the %v of server %d, with %q: got step %d, want %d",
+				test.kind, test.self, test.answers, got, test.want)
 		}
 	}
 }

@@ -19,8 +19,8 @@ const ordersAtOnce = 8
 
 var errStopping = errors.New("the server is stopping")
 
-// repairer gets the pieces that this server lacks, whatever the reason (rule B6), and rebuilds shards for other holders.
-// It knows nothing of cursors.
+// repairer gets the pieces that this server lacks, whatever the reason (rule B6), and rebuilds shards for other
+// holders. It knows nothing of cursors.
 type repairer struct {
 	courier
 	depot  *depot

@@ -140,9 +140,11 @@ func (h *Holder) dropCopies(c *config.Group, blobs []record.BlobID) (failure err
 	return failure
 }
 
-// dropCoded is rule B9(a). A surplus copy is not dead, so nothing remembers the drop, and repair may bring the copy back.
+// dropCoded is rule B9(a). A surplus copy is not dead, so nothing remembers the drop, and repair may bring the copy
+// back.
 //
-// The drop would be safe under a later epoch too. But a fault may have begun that one, and then the copy is worth keeping.
+// The drop would be safe under a later epoch too. But a fault may have begun that one, and then the copy is worth
+// keeping.
 func (h *Holder) dropCoded(q *wire.Coded) *wire.Reply {
 	if slices.ContainsFunc(q.Blobs, func(id record.BlobID) bool { return id.IsShard() || id.Group() != q.Group }) {
 		return wire.Fail(errors.New("only the group's copies can be surplus"))

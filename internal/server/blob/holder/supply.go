@@ -110,7 +110,9 @@ func (h *Holder) putShard(put *wire.PutShard, data buffer.Buffer) *wire.Reply {
 }
 
 // takeShards stores a coder's shards. The outcomes count as a member's answer to a survey, unless there is an error.
-func (h *Holder) takeShards(id record.GroupID, epoch config.Epoch, shards []pieces.Piece) (outcomes []error, err error) {
+func (h *Holder) takeShards(
+	id record.GroupID, epoch config.Epoch, shards []pieces.Piece,
+) (outcomes []error, err error) {
 	err = h.within(id, epoch, func(c *config.Group) error {
 		for i, p := range shards {
 			if !p.ID.IsShard() || !h.hasSlotFor(c, p.ID) {
