@@ -177,7 +177,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		defer runtime.KeepAlive(make([]byte, f.plan.HeapFloor))
 	}
 
-	rt := env.Real(f.clockOffset)
+	rt := env.RealWith(f.clockOffset, newBuffers(f.plan.IdleBuffers))
 	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls}
 	network := peerLimits.NewClient(key.TLS())
 	defer network.Close()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // intake turns an upload into chunks in memory. It makes a request's body a blob.Body.
@@ -32,46 +33,56 @@ func (q *request) newIntake(from io.Reader) intake {
 }
 
 // TryNext reads a chunk straight into memory, unless the client is slow or the quick budget is used up.
-func (in *intake) TryNext(size int64) ([]byte, error) {
+func (in *intake) TryNext(pool *buffer.Pool, size int64) (buffer.Buffer, error) {
 	if in.memory.budget == nil {
 		in.memory = in.budgets.quick.emptyShare(in.bucket)
 	}
 	if in.slow || in.memory.budget != in.budgets.quick || !in.memory.tryGrow(size) {
-		return nil, nil
+		return buffer.Buffer{}, nil
 	}
-	data, began := make([]byte, size), time.Now()
+	chunk := pool.Get(int(size))
+	if whole, err := in.readPromptly(chunk.Bytes()); !whole {
+		chunk.Release()
+		return buffer.Buffer{}, err
+	}
+	return chunk, nil
+}
+
+// readPromptly fills data, unless that takes too long and the spool takes over what has come.
+func (in *intake) readPromptly(data []byte) (whole bool, _ error) {
+	began := time.Now()
 	for have := 0; have < len(data); {
 		if time.Since(began) > in.prompt && !in.slow {
 			in.slow = true
 			if _, err := in.spooled.Write(data[:have]); err == nil {
-				return nil, nil
+				return false, nil
 			}
 		}
 		n, err := in.from.Read(data[have:])
 		if err != nil {
-			return nil, err
+			return false, err
 		}
 		have += n
 	}
-	return data, nil
+	return true, nil
 }
 
 // Next returns a chunk by way of the spool, if TryNext cannot.
-func (in *intake) Next(size int64) ([]byte, error) {
+func (in *intake) Next(pool *buffer.Pool, size int64) (buffer.Buffer, error) {
 	in.memory.release()
 	if size <= freeBytes {
-		return in.assemble(size)
+		return in.assemble(pool, size)
 	}
 	if err := in.awaitStart(); err != nil {
-		return nil, err
+		return buffer.Buffer{}, err
 	}
-	if data, err := in.TryNext(size); data != nil || err != nil {
+	if data, err := in.TryNext(pool, size); data.Len() > 0 || err != nil {
 		return data, err
 	}
 	in.memory.release()
 	whole, err := in.spool(size)
 	if err != nil {
-		return nil, err
+		return buffer.Buffer{}, err
 	}
 	if whole {
 		in.memory, err = in.budgets.slow.await(in.ctx, in.bucket, size)
@@ -80,9 +91,9 @@ func (in *intake) Next(size int64) ([]byte, error) {
 		in.memory, err = in.budgets.quick.admit(in.ctx, in.bucket, size)
 	}
 	if err != nil {
-		return nil, err
+		return buffer.Buffer{}, err
 	}
-	return in.assemble(size)
+	return in.assemble(pool, size)
 }
 
 // awaitStart buffers the body's first freeBytes before any memory is reserved. So a client that sends slowly, or not at all,
@@ -117,16 +128,17 @@ func (in *intake) spool(size int64) (whole bool, err error) {
 }
 
 // assemble joins what is in the spool and whatever the client has yet to send.
-func (in *intake) assemble(size int64) ([]byte, error) {
-	data := make([]byte, size)
-	have, err := io.ReadFull(&in.spooled, data[:in.spooled.Len()])
+func (in *intake) assemble(pool *buffer.Pool, size int64) (buffer.Buffer, error) {
+	chunk := pool.Get(int(size))
+	have, err := io.ReadFull(&in.spooled, chunk.Bytes()[:in.spooled.Len()])
+	if err == nil {
+		_, err = io.ReadFull(in.from, chunk.Bytes()[have:])
+	}
 	if err != nil {
-		return nil, err
+		chunk.Release()
+		return buffer.Buffer{}, err
 	}
-	if _, err := io.ReadFull(in.from, data[have:]); err != nil {
-		return nil, err
-	}
-	return data, nil
+	return chunk, nil
 }
 
 func (in *intake) close() {

@@ -18,10 +18,11 @@ const (
 // decodeXML verifies a whole body and then decodes it into a struct. An empty body leaves the struct as it is.
 // maxTags bounds its elements, its depth and its namespaces, and so the memory that decoding it takes.
 func decodeXML(b *body, maxTags int, into any) error {
-	text, err := b.Next(b.size)
+	whole, err := b.Next(nil, b.size) // from no pool, so it needs no release
 	if err != nil {
 		return err
 	}
+	text := whole.Bytes()
 	b.md5.Write(text)
 	if _, err := b.finish(); err != nil || len(text) == 0 {
 		return err

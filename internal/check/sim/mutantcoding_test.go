@@ -48,7 +48,7 @@ func codingMutants() []scriptedMutant {
 		{"shards-not-decoded-back", "proto/stripe", "TestEncodeReturnsNoStripeWithAWrongShard", "shard .*nil",
 			one("proto/stripe/stripe.go", "err := c.prove(pool, id, pieces); err != nil", "err := c.prove(pool, id, pieces); false")},
 		{"decoded-blob-unchecked", dir, "TestARebuildGetsPastAWrongShardAndHasItReplaced", "(whole|stuck): ",
-			one("proto/stripe/stripe.go", "if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {", "if false {")},
+			one("proto/stripe/decode.go", "if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {", "if false {")},
 
 		{"no-surplus", dir, "TestOneCoderCodesEachOldBlobOnce", tidy, in("code.go", "h.Pieces.Drop(q.Blobs...).Wait()", "nil")},
 		{"only-the-coder-drops", dir, "TestADeadCopyHoldsUpNoSurplusBehindIt", tidy, in("code.go", "return err == nil && found[0].Held()", "return false && err == nil && found[0].Held()")},

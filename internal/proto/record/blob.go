@@ -66,20 +66,48 @@ type Sums []uint32
 // BlockCount returns how many blocks size bytes make.
 func BlockCount(size int) int { return (size + BlockSize - 1) / BlockSize }
 
-// SumBlob makes the checksums of a new blob.
-func SumBlob(id BlobID, data []byte) Sums {
-	sums := make(Sums, BlockCount(len(data)))
+// SumBlob makes the checksums of a blob, whose bytes are those of the parts in turn.
+func SumBlob(id BlobID, parts ...[]byte) Sums {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	s, sums, at := newSummer(id, size), make(Sums, BlockCount(size)), 0
 	for i := range sums {
-		sums[i] = sumBlock(id, len(data), i, data[i*BlockSize:])
+		sums[i] = s.begin(i)
+	}
+	for _, part := range parts {
+		for len(part) > 0 {
+			block, n := at/BlockSize, min(len(part), BlockSize-at%BlockSize)
+			sums[block] = crc32.Update(sums[block], s.table, part[:n])
+			part, at = part[n:], at+n
+		}
 	}
 	return sums
 }
 
-// sumBlock sums the block with which data begins.
-func sumBlock(id BlobID, size, number int, data []byte) uint32 {
-	table := crc32.MakeTable(crc32.Castagnoli) // the library makes it only once
-	place := binary.BigEndian.AppendUint64(id[:], uint64(size)<<32|uint64(number))
-	return crc32.Update(crc32.Checksum(place, table), table, data[:min(len(data), BlockSize)])
+// summer makes the checksums of one blob.
+type summer struct {
+	table *crc32.Table
+	place [24]byte // the blob's id and size, and a block's number
+}
+
+func newSummer(id BlobID, size int) *summer {
+	s := &summer{table: crc32.MakeTable(crc32.Castagnoli)} // the library makes the table only once
+	copy(s.place[:], id[:])
+	binary.BigEndian.PutUint32(s.place[16:], uint32(size))
+	return s
+}
+
+// begin returns the checksum of a block before its first byte.
+func (s *summer) begin(number int) uint32 {
+	binary.BigEndian.PutUint32(s.place[20:], uint32(number))
+	return crc32.Checksum(s.place[:], s.table)
+}
+
+// block sums the block with which data begins.
+func (s *summer) block(number int, data []byte) uint32 {
+	return crc32.Update(s.begin(number), s.table, data[:min(len(data), BlockSize)])
 }
 
 // Check returns ErrChecksum unless data is the whole blob that these sums were made for.
@@ -102,9 +130,10 @@ func (b Blocks) Check(id BlobID) error {
 		return fmt.Errorf("%w: %d bytes and %d sums from block %d do not fit a blob of %d bytes",
 			ErrChecksum, len(b.Data), len(b.Sums), b.First, b.Size)
 	}
+	s := newSummer(id, b.Size)
 	for i, sum := range b.Sums {
-		if sum != sumBlock(id, b.Size, b.First+i, b.Data[i*BlockSize:]) {
-			return fmt.Errorf("%w: block %d of %x", ErrChecksum, b.First+i, id[:])
+		if sum != s.block(b.First+i, b.Data[i*BlockSize:]) {
+			return fmt.Errorf("%w: block %d of %x", ErrChecksum, b.First+i, id)
 		}
 	}
 	return nil

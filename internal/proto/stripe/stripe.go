@@ -15,7 +15,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +22,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/buffer"
 )
 
@@ -98,54 +98,70 @@ func (c *Codec) Gains(size int) bool {
 
 // Encode returns all the shards of a blob, once it has decoded them back to the blob's sums through every parity shard.
 func (c *Codec) Encode(pool *buffer.Pool, id record.BlobID, sums record.Sums, blob []byte) (Shards, error) {
-	trailer := binary.BigEndian.AppendUint32([]byte{byte(c.Codec), byte(c.K), byte(c.M), 0}, uint32(len(blob)))
-	trailer = binary.BigEndian.AppendUint64(trailer, digest(sums))
-	length, size := c.ShardLen(len(blob)), c.PieceSize(len(blob))
-	shards := make(Shards, c.Width())
-	pieces, bare := make([][]byte, c.Width()), make([][]byte, c.Width())
+	pieces := make(buffer.List, c.Width())
 	for i := range pieces {
-		shards[i].Data = pool.Get(size)
-		pieces[i] = shards[i].Data.Bytes()
-		bare[i] = pieces[i][:length]
-		if i < c.K {
-			filled := copy(bare[i], blob[min(i*length, len(blob)):])
-			clear(bare[i][filled:])
-		}
-		copy(pieces[i][length:], trailer)
+		pieces[i] = pool.Get(c.PieceSize(len(blob)))
 	}
-	if err := c.rs.Encode(bare); err != nil {
-		shards.Release()
+	pieceSums, err := c.EncodeInto(pool, id, sums, blob, pieces.Bytes())
+	if err != nil {
+		pieces.Release()
 		return nil, err
 	}
-	// The sums come before the proof, so that no byte can change unnoticed between the two.
-	for i, piece := range pieces {
-		shards[i].Sums = record.SumBlob(id.Shard(i), piece)
-	}
-	if err := c.prove(pool, id, pieces); err != nil {
-		shards.Release()
-		return nil, fmt.Errorf("new shards do not decode to their blob: %w", err)
+	shards := make(Shards, len(pieces))
+	for i := range shards {
+		shards[i] = Shard{pieceSums[i], pieces[i]}
 	}
 	return shards, nil
 }
 
+// EncodeInto is Encode into the caller's memory: Width slices of PieceSize bytes, which it overwrites.
+// It returns the sums of each shard.
+func (c *Codec) EncodeInto(
+	pool *buffer.Pool, id record.BlobID, sums record.Sums, blob []byte, pieces [][]byte,
+) ([]record.Sums, error) {
+	trailer := binary.BigEndian.AppendUint32([]byte{byte(c.Codec), byte(c.K), byte(c.M), 0}, uint32(len(blob)))
+	trailer = binary.BigEndian.AppendUint64(trailer, digest(sums))
+	length, bare := c.ShardLen(len(blob)), make([][]byte, len(pieces))
+	for i, piece := range pieces {
+		assert.That(len(piece) == length+trailerSize, "a shard of %d bytes has room for %d", length+trailerSize, len(piece))
+		bare[i] = piece[:length]
+		copy(piece[length:], trailer)
+	}
+	for i, shard := range bare[:c.K] {
+		filled := copy(shard, blob[min(i*length, len(blob)):])
+		clear(shard[filled:])
+	}
+	if err := c.rs.Encode(bare); err != nil {
+		return nil, err
+	}
+	// The sums come before the proof, so that no byte can change unnoticed between the two.
+	pieceSums := make([]record.Sums, len(pieces))
+	for i, piece := range pieces {
+		pieceSums[i] = record.SumBlob(id.Shard(i), piece)
+	}
+	if err := c.prove(pool, id, pieces); err != nil {
+		return nil, fmt.Errorf("new shards do not decode to their blob: %w", err)
+	}
+	return pieceSums, nil
+}
+
 // prove decodes runs of k shards, from the last parity shard backwards, until every parity shard has been used.
-// The data shards that the first run leaves out must be the bytes that it gives, padding included.
+// The data shards that a run leaves out must be the bytes that it gives, padding included.
 func (c *Codec) prove(pool *buffer.Pool, id record.BlobID, pieces [][]byte) error {
 	for end := len(pieces); end > c.K; end -= c.K {
 		run := make([][]byte, len(pieces))
 		copy(run[end-c.K:], pieces[end-c.K:end])
-		d, err := c.decode(pool, id, run)
+		d, err := c.decode(pool, id, borrow(run))
 		if err != nil {
 			return err
 		}
-		length := c.ShardLen(d.size)
 		for i, piece := range pieces[:min(end-c.K, c.K)] {
-			if !bytes.HasPrefix(piece, d.padded.Bytes()[i*length:][:length]) {
-				d.padded.Release()
-				return fmt.Errorf("%w: data shard %d of %x", record.ErrChecksum, i, id[:])
+			if !bytes.HasPrefix(piece, d.shards[i].Bytes()) {
+				d.shards.Release()
+				return fmt.Errorf("%w: data shard %d of %x", record.ErrChecksum, i, id)
 			}
 		}
-		d.padded.Release()
+		d.shards.Release()
 	}
 	return nil
 }
@@ -157,78 +173,6 @@ func CodeOf(piece []byte) config.Code {
 	}
 	trailer := piece[len(piece)-trailerSize:]
 	return config.Code{Codec: config.Codec(trailer[0]), K: int(trailer[1]), M: int(trailer[2])}
-}
-
-// Decode returns a blob, and the sums that its writer made. pieces has the Data of shard i at index i, or nil.
-// It fails with record.ErrChecksum rather than return other bytes. Given more than k shards, it gets past one that is wrong.
-func (c *Codec) Decode(pool *buffer.Pool, id record.BlobID, pieces [][]byte) (buffer.Buffer, record.Sums, error) {
-	d, err := c.decode(pool, id, pieces)
-	for i := 0; i < len(pieces) && errors.Is(err, record.ErrChecksum); i++ {
-		others := slices.Clone(pieces)
-		others[i] = nil
-		if d, without := c.decode(pool, id, others); without == nil {
-			return d.padded.Slice(0, d.size), d.sums, nil
-		}
-	}
-	return d.padded.Slice(0, d.size), d.sums, err
-}
-
-// decoded is a blob of size bytes, followed by the padding of its data shards.
-type decoded struct {
-	padded buffer.Buffer
-	size   int
-	sums   record.Sums
-}
-
-// decode uses the first k pieces.
-func (c *Codec) decode(pool *buffer.Pool, id record.BlobID, pieces [][]byte) (decoded, error) {
-	first := slices.IndexFunc(pieces, func(p []byte) bool { return p != nil })
-	if first < 0 || len(pieces) != c.Width() {
-		return decoded{}, ErrTooFew
-	}
-	trailer := pieces[first][max(len(pieces[first])-trailerSize, 0):]
-	if len(trailer) < trailerSize || !bytes.HasPrefix(trailer, []byte{byte(c.Codec), byte(c.K), byte(c.M)}) {
-		return decoded{}, fmt.Errorf("%w: shard %d of %x is not of code %s", record.ErrChecksum, first, id[:], c.Code)
-	}
-	size := int(binary.BigEndian.Uint32(trailer[4:]))
-	misfit := func(p []byte) bool { return p != nil && len(p) != c.PieceSize(size) }
-	if size == 0 || size > record.MaxBlobSize || slices.ContainsFunc(pieces, misfit) {
-		return decoded{}, fmt.Errorf("%w: the shards of %x do not fit a blob of %d bytes", record.ErrChecksum, id[:], size)
-	}
-	length := c.ShardLen(size)
-	padded := pool.Get(c.K * length)
-	blob, bare := padded.Bytes(), make([][]byte, len(pieces))
-	for i, piece := range pieces {
-		switch {
-		case piece != nil:
-			bare[i] = piece[:length]
-		case i < c.K:
-			bare[i] = blob[i*length:][:0:length] // the library decodes into the room of an empty shard
-		}
-	}
-	if err := c.Reconstruct(bare); err != nil {
-		padded.Release()
-		return decoded{}, err
-	}
-	for i, piece := range pieces[:c.K] {
-		copy(blob[i*length:][:length], piece)
-	}
-	sums := record.SumBlob(id, blob[:size])
-	if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {
-		padded.Release()
-		return decoded{}, fmt.Errorf("%w: %x, decoded from its shards", record.ErrChecksum, id[:])
-	}
-	return decoded{padded, size, sums}, nil
-}
-
-// Reconstruct fills in the data shards that are empty. ranges has the same range of at least k shards, by number, within ShardLen.
-// It checks nothing: only a whole blob can be held against its writer's sums.
-func (c *Codec) Reconstruct(ranges [][]byte) error {
-	err := c.rs.ReconstructData(ranges)
-	if errors.Is(err, reedsolomon.ErrTooFewShards) {
-		return ErrTooFew
-	}
-	return err
 }
 
 func digest(sums record.Sums) uint64 {

@@ -12,6 +12,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 func codec(k, m int) *Codec { return new(Codecs).For(config.NewCode(k, m)) }
@@ -177,5 +178,31 @@ func BenchmarkCodec(b *testing.B) {
 				_, _, _ = c.Decode(nil, id, pieces)
 			}
 		})
+	}
+}
+
+func TestShardsDoNotDependOnWhatTheirMemoryHeld(t *testing.T) {
+	c, dirty := codec(5, 4), buffer.NewChecked()
+	for _, size := range []int{1, 7, 20_001} {
+		id, blob, want := encode(t, c, size)
+		shards, err := c.Encode(dirty, id, record.SumBlob(id, blob), blob)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, shard := range shards {
+			if !bytes.Equal(shard.Data.Bytes(), want[i]) {
+				t.Errorf("shard %d of %d bytes differs", i, size)
+			}
+		}
+		shards.Release()
+		want[0][0], want[1] = ^want[0][0], nil
+		got, _, err := c.Decode(dirty, id, want)
+		if err != nil || !bytes.Equal(got.Bytes(), blob) {
+			t.Errorf("the decoded blob of %d bytes differs: %v", size, err)
+		}
+		got.Release()
+	}
+	if err := dirty.Leaks(); err != nil {
+		t.Error(err)
 	}
 }

@@ -43,6 +43,7 @@ type rig struct {
 func newRig(t *testing.T, groups ...[]config.ServerID) *rig {
 	r := &rig{t: t, world: world.New(1), servers: map[config.ServerID]*fakeHolder{}}
 	t.Cleanup(r.world.Close)
+	t.Cleanup(r.checkBuffers)
 	r.process = r.world.NewProcess("s7")
 	updates := feed.New(r.process, &config.Config{})
 	r.Client = NewClient(Options{Runtime: r.process, Feed: updates, Peers: peers.New(peers.Options{
@@ -62,6 +63,15 @@ func newRig(t *testing.T, groups ...[]config.ServerID) *rig {
 	return r
 }
 
+// checkBuffers lets late answers arrive. Only the cache may then hold any memory.
+func (r *rig) checkBuffers() {
+	r.world.Run(time.Minute)
+	r.LimitCache(0)
+	if err := errors.Join(r.world.Err(), r.process.Buffers().Leaks()); err != nil {
+		r.t.Error(err)
+	}
+}
+
 func (r *rig) change(d config.Delta) {
 	next, _, err := r.Feed.Current().Apply(d.Encode())
 	if err != nil {
@@ -78,14 +88,21 @@ func (r *rig) Send(_ string, req *wire.Request, timeout time.Duration, done func
 	if req.GetCopy != nil {
 		r.asked = append(r.asked, req.GetCopy.Blob.Kind())
 	}
+	sent := *req
+	sent.Payload = req.Payload.Share()
 	r.process.Go(func() {
+		defer sent.Payload.Release()
 		if h.dead {
 			env.Sleep(r.process, timeout)
 			done(nil, wire.ErrTimeout)
 			return
 		}
 		env.Sleep(r.process, h.delay)
-		done(r.answer(h, req), nil)
+		arrived := sent
+		arrived.Payload = buffer.Of(bytes.Clone(sent.Payload.Bytes()))
+		reply := r.answer(h, &arrived)
+		reply.Payload = r.process.Buffers().Copy(reply.Payload.Bytes())
+		done(reply, nil)
 	})
 }
 
@@ -105,7 +122,7 @@ func (r *rig) answer(h *fakeHolder, req *wire.Request) *wire.Reply {
 			return &wire.Reply{Status: wire.Absent}
 		}
 		first, end := int(req.GetCopy.From/record.BlockSize), record.BlockCount(int(req.GetCopy.To))
-		reply.Sums, reply.Payload = put.PutCopy.Sums[first:end], put.Payload.Slice(first*record.BlockSize, min(end*record.BlockSize, put.Payload.Len())).Share()
+		reply.Sums, reply.Payload = put.PutCopy.Sums[first:end], put.Payload.Slice(first*record.BlockSize, min(end*record.BlockSize, put.Payload.Len()))
 	case req.FetchPiece != nil:
 		reply.Key = &h.copies[req.FetchPiece.Blob].PutCopy.Key
 	case req.PutShard != nil:

@@ -6,6 +6,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // cache holds the blobs that this server's clients read most. A blob never changes, so nothing in it goes stale:
@@ -38,11 +39,33 @@ func placeOf(k record.Key, index int, size int64) Place {
 	return Place{k, index + 1}
 }
 
+// cached is a blob in the cache, which has references of its own to the memory in which the blob arrived.
 type cached struct {
 	place Place
 	id    record.BlobID
-	data  []byte
-	sums  record.Sums // nil unless its writer sent it to this server, as a holder
+	sums  record.Sums // nil unless its writer sent it to this server, as a holder; data is then one Buffer
+	data  buffer.List
+
+	// mu orders a reader that has just found the entry with its eviction.
+	mu      sync.Mutex
+	evicted bool
+}
+
+// share returns a range of the blob, or nil if it has left the cache.
+func (b *cached) share(from, to int64) buffer.List {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.evicted {
+		return nil
+	}
+	return b.data.Share(int(from), int(to))
+}
+
+func (b *cached) weight() (bytes uint32) {
+	for _, part := range b.data {
+		bytes += uint32(part.Footprint())
+	}
+	return bytes
 }
 
 func newCache(bytes uint64) *cache {
@@ -52,14 +75,24 @@ func newCache(bytes uint64) *cache {
 	c := &cache{}
 	c.blobs = otter.Must(&otter.Options[Place, *cached]{
 		MaximumWeight:    bytes,
-		Weigher:          func(_ Place, b *cached) uint32 { return uint32(cap(b.data)) },
-		OnAtomicDeletion: func(e otter.DeletionEvent[Place, *cached]) { c.byID.CompareAndDelete(e.Value.id, e.Value) },
+		Weigher:          func(_ Place, b *cached) uint32 { return b.weight() },
+		OnAtomicDeletion: func(e otter.DeletionEvent[Place, *cached]) { c.forget(e.Value) },
 		Executor:         func(upkeep func()) { upkeep() },
 	})
 	c.ranges = otter.Must(&otter.Options[record.BlobID, int]{MaximumSize: countedRanges, Executor: func(upkeep func()) { upkeep() }})
 	return c
 }
 
+// forget follows each entry's eviction, replacement or removal.
+func (c *cache) forget(b *cached) {
+	c.byID.CompareAndDelete(b.id, b)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.evicted = true
+	b.data.Release()
+}
+
+// keep takes over the entry's data.
 func (c *cache) keep(b *cached) {
 	c.byID.Store(b.id, b) // first, so that its eviction finds it there
 	c.blobs.Set(b.place, b)
@@ -83,20 +116,35 @@ func (c *cache) wantsWhole(e Extent) bool {
 	return earlier == popularAfter
 }
 
-// get returns the whole blob that an extent is part of, or nil.
-func (c *cache) get(e Extent) []byte {
+// get returns the bytes of an extent, or nil.
+func (c *cache) get(e Extent) buffer.List {
 	if c == nil || !e.Cache {
 		return nil
 	}
 	if b, found := c.blobs.GetIfPresent(e.Place); found && b.id == e.Blob.ID {
-		return b.data
+		return b.share(e.From, e.To)
 	}
 	return nil
 }
 
-// put keeps data if it is the whole blob of an extent.
-func (c *cache) put(e Extent, data []byte) {
-	if c != nil && e.Cache && int64(len(data)) == e.Blob.Size {
-		c.keep(&cached{place: e.Place, id: e.Blob.ID, data: data})
+// put borrows data, and keeps it if it is the whole blob of an extent.
+func (c *cache) put(e Extent, data buffer.List) {
+	if c != nil && e.Cache && int64(data.Len()) == e.Blob.Size {
+		c.keep(&cached{place: e.Place, id: e.Blob.ID, data: data.Share(0, data.Len())})
+	}
+}
+
+// CachedBytes returns how much memory the cache of blobs holds.
+func (c *Client) CachedBytes() int64 {
+	if c.cache == nil {
+		return 0
+	}
+	return int64(c.cache.blobs.WeightedSize())
+}
+
+// LimitCache changes the bound of the cache of blobs, if there is one, and evicts what no longer fits.
+func (c *Client) LimitCache(bytes int64) {
+	if c.cache != nil {
+		c.cache.blobs.SetMaximum(uint64(bytes))
 	}
 }

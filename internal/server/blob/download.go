@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -24,8 +25,8 @@ type Download struct {
 
 	// left are the extents that are not yet in hand. The first of them have been asked for.
 	left   []Extent
-	asked  []Pending
-	inHand []byte
+	asked  []arrival
+	inHand buffer.List
 }
 
 // Open returns one or more extents as a stream, with the first of them fetched. With oneBlob, it asks for no others yet.
@@ -33,7 +34,19 @@ type Download struct {
 func (c *Client) Open(extents []Extent, oneBlob bool) (*Download, error) {
 	d := &Download{Client: c, left: extents}
 	d.askAhead(!oneBlob)
-	return d, d.receive()
+	err := d.receive()
+	if err != nil {
+		d.abandon()
+	}
+	return d, err
+}
+
+// abandon gives up the extents that have been asked for.
+func (d *Download) abandon() {
+	for _, a := range d.asked {
+		a.abandon()
+	}
+	d.asked = nil
 }
 
 // askAhead asks for the next extent, and with more for those after it too.
@@ -49,13 +62,13 @@ func (d *Download) askAhead(more bool) {
 
 // receive takes the next extent in hand.
 func (d *Download) receive() (err error) {
-	d.inHand, err = d.asked[0]()
+	d.inHand, err = d.asked[0].wait()
+	d.asked[0] = arrived{}
 	if errors.Is(err, peers.ErrAbsent) {
 		return &AbsentError{d.left[0]}
 	} else if err != nil {
 		return err
 	}
-	d.asked[0] = nil
 	d.asked, d.left = d.asked[1:], d.left[1:]
 	return nil
 }
@@ -80,12 +93,14 @@ func (d *Download) insist() error {
 
 // SendTo follows the blobs from holder to holder.
 func (d *Download) SendTo(client Sink) (written int64, err error) {
+	defer d.abandon()
 	for {
 		if client.KeepingUp() {
 			d.askAhead(true)
 		}
-		n, err := client.Write(d.inHand)
-		written += int64(n)
+		n, err := writeParts(client, d.inHand.Bytes())
+		written += n
+		d.inHand.Release()
 		d.inHand = nil
 		if err != nil || len(d.left) == 0 {
 			return written, err

@@ -6,6 +6,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // Extent is the bytes [From, To) of a blob.
@@ -22,8 +23,30 @@ type Extent struct {
 	Count func(*Census) Count
 }
 
-// Pending waits for bytes that have been asked for.
+// arrival is an extent that has been asked for. Its user calls one of the two methods, once.
+type arrival interface {
+	wait() (buffer.List, error)
+	abandon()
+}
+
+// arrived is an arrival whose outcome is known.
+type arrived struct {
+	data buffer.List
+	err  error
+}
+
+func (a arrived) wait() (buffer.List, error) { return a.data, a.err }
+func (a arrived) abandon()                   { a.data.Release() }
+
+// Pending waits for bytes that have been asked for, and that are in no pool.
 type Pending func() ([]byte, error)
+
+func (p Pending) wait() (buffer.List, error) {
+	data, err := p()
+	return buffer.List{buffer.Of(data)}, err
+}
+
+func (Pending) abandon() {}
 
 // cachedFileBytes is the size of the largest file that is cached. Larger ones are streamed once, as a rule.
 const cachedFileBytes = 4 * record.MaxBlobSize
@@ -44,23 +67,21 @@ func AppendExtents(extents []Extent, k record.Key, r *record.Record, offset, len
 }
 
 // fetch starts to read an extent from the members of its group (rule B3).
-func (c *Client) fetch(e Extent) Pending {
+func (c *Client) fetch(e Extent) arrival {
 	if e.Fetch != nil {
 		return e.Fetch()
 	}
-	if whole := c.cache.get(e); whole != nil {
-		return func() ([]byte, error) { return whole[e.From:e.To], nil }
+	if data := c.cache.get(e); data != nil {
+		return arrived{data: data}
 	}
 	// A blob is made under a config that has its group, and its era is that config's version.
 	cfg, _ := c.Feed.Await(config.Version(e.Blob.ID.Era()), configWait)
 	g := cfg.Group(e.Blob.ID.Group())
 	if cfg.GroupDeleted(e.Blob.ID.Group()) {
-		return func() ([]byte, error) { return nil, peers.ErrAbsent }
+		return arrived{err: peers.ErrAbsent}
 	}
 	if g == nil {
-		return func() ([]byte, error) {
-			return nil, fmt.Errorf("%w: group %d is not known yet", peers.ErrNoHolder, e.Blob.ID.Group())
-		}
+		return arrived{err: fmt.Errorf("%w: group %d is not known yet", peers.ErrNoHolder, e.Blob.ID.Group())}
 	}
-	return c.beginReading(cfg, g, e).wait
+	return c.beginReading(cfg, g, e)
 }

@@ -18,18 +18,23 @@ func (c *Client) Front(m *wire.Mux) {
 
 func (c *cache) getCopy(holder wire.Handler, req *wire.Request) *wire.Reply {
 	get := req.GetCopy
-	if b := c.find(get.Blob); b != nil && b.sums != nil && get.From == 0 && get.To == int64(len(b.data)) {
-		c.blobs.GetIfPresent(b.place) // counts the read
-		return &wire.Reply{Sums: b.sums, Payload: buffer.Of(b.data)}
+	b := c.find(get.Blob)
+	if b == nil || b.sums == nil || get.From != 0 || get.To != int64(b.data.Len()) {
+		return holder(req)
 	}
-	return holder(req)
+	data := b.share(0, get.To)
+	if data == nil {
+		return holder(req)
+	}
+	c.blobs.GetIfPresent(b.place) // counts the read
+	return &wire.Reply{Sums: b.sums, Payload: data[0]}
 }
 
 func (c *cache) putCopy(holder wire.Handler, req *wire.Request) *wire.Reply {
 	put, reply := req.PutCopy, holder(req)
 	// A full blob is left out: it belongs to a large file, as a rule, and its Place is not known here.
 	if reply.Status == wire.OK && req.Payload.Len() < record.MaxBlobSize {
-		c.keep(&cached{place: Place{File: put.Key}, id: put.Blob, data: req.Payload.Share().Bytes(), sums: put.Sums})
+		c.keep(&cached{place: Place{File: put.Key}, id: put.Blob, data: buffer.List{req.Payload.Share()}, sums: put.Sums})
 	}
 	return reply
 }

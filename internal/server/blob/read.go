@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -18,7 +20,7 @@ import (
 //
 //   - a range of one copy;
 //   - ranges of the data shards that the extent lies in, which need no decoding;
-//   - any k whole shards, which are decoded and held against the checksums of the blob's writer.
+//   - any k whole shards, which are held against the checksums of the blob's writer. Only missing data shards are decoded.
 //
 // It begins with one way. A call that fails or is slow is replaced by another, and is still heard if it answers after all.
 type reading struct {
@@ -35,12 +37,13 @@ type reading struct {
 	calls   []*call
 	answers *env.Mailbox[*call]
 
-	// shards has the whole shards by number. enough is how many to get, which is more than k if those do not decode.
-	shards [][]byte
+	// shards has the answers that brought whole shards, by number. enough is how many to get, which is more than k
+	// if those do not decode.
+	shards []*call
 	has    record.PieceKinds
 	enough int
-	// partsLeft is how many ranges of data shards have yet to be copied into joined.
-	joined    []byte
+	// parts has the ranges of data shards in order, and partsLeft is how many of them have yet to come.
+	parts     buffer.List
 	partsLeft int
 
 	// unsure says that some call has ended with neither a piece nor the answer that there is none.
@@ -122,7 +125,7 @@ func (r *reading) askForParts() bool {
 	if last-first+1 == r.codec.K || r.cache.wantsWhole(r.Extent) || slices.ContainsFunc(r.group.Holders[first:last+1], r.isSlow) {
 		return false
 	}
-	r.joined, r.partsLeft = make([]byte, to-from), last-first+1
+	r.parts, r.partsLeft = make(buffer.List, last-first+1), last-first+1
 	for slot := first; slot <= last; slot++ {
 		start := slot * length
 		r.send(place{record.ShardKind(slot), r.group.Holders[slot]}, max(from-start, 0), min(to-start, length))
@@ -145,24 +148,35 @@ func (r *reading) ask() {
 			expected |= c.kind.Set()
 		}
 	}
-	r.unasked = slices.DeleteFunc(r.unasked, func(p place) bool {
+	unasked := r.unasked[:0]
+	for _, p := range r.unasked {
 		switch {
-		case expected.Has(p.kind):
-			return false
-		case p.kind == record.Copy && r.tryCopy:
+		case !r.wants(p.kind, expected):
+			unasked = append(unasked, p)
+			continue
+		case p.kind == record.Copy:
 			r.send(p, int(r.From), int(r.To))
-		case p.kind != record.Copy && r.tryShards && expected.Shards().Count() < r.enough:
-			r.send(p, 0, r.codec.PieceSize(int(r.Blob.Size)))
 		default:
-			return false
+			r.send(p, 0, r.codec.PieceSize(int(r.Blob.Size)))
 		}
 		expected, timely = expected|p.kind.Set(), true
-		return true
-	})
+	}
+	r.unasked = unasked
 	if !timely && (!r.tryCopy || !r.tryShards) {
 		r.tryCopy, r.tryShards = true, true
 		r.ask()
 	}
+}
+
+// wants reports whether to ask for a piece, given those that are in hand or on their way.
+func (r *reading) wants(kind record.PieceKind, expected record.PieceKinds) bool {
+	switch {
+	case expected.Has(kind):
+		return false
+	case kind == record.Copy:
+		return r.tryCopy
+	}
+	return r.tryShards && expected.Shards().Count() < r.enough
 }
 
 func (r *reading) send(p place, from, to int) {
@@ -178,8 +192,18 @@ func (r *reading) send(p place, from, to int) {
 	})
 }
 
+// abandon releases all that has come, and whatever the calls that are still under way bring.
+func (r *reading) abandon() {
+	r.answers.Close((*call).release)
+	r.parts.Release()
+	for _, c := range r.shards {
+		c.release()
+	}
+}
+
 // wait returns the extent's bytes.
-func (r *reading) wait() ([]byte, error) {
+func (r *reading) wait() (buffer.List, error) {
+	defer r.abandon()
 	for len(r.calls) > 0 {
 		// Calls are in the order in which they were sent. One to this server has no timeout of its own.
 		until := r.calls[len(r.calls)-1].sent + peers.FetchTimeout
@@ -214,32 +238,17 @@ func (r *reading) doWithout(member config.ServerID) {
 	r.tryShards = r.tryShards || r.likelyCoded
 }
 
-// take returns the extent's bytes if an answer completes them.
-func (r *reading) take(c *call) []byte {
+// take takes over an answer, and returns the extent's bytes if it completes them.
+func (r *reading) take(c *call) (data buffer.List) {
 	r.calls = slices.DeleteFunc(r.calls, func(other *call) bool { return other == c })
-	data, err := c.checked(r.Blob.ID)
-	if err != nil {
-		absent := c.answer.Err == nil && c.answer.Reply.Status == wire.Absent
-		r.problem, r.unsure = err, r.unsure || !absent
-		if absent {
-			r.tryCopy, r.tryShards = true, true // the guess may be wrong
-		} else {
-			r.doWithout(c.member)
-		}
+	if err := c.answer.Problem(); err != nil {
+		r.reject(c, err)
 		return nil
 	}
-	switch {
-	case c.kind == record.Copy:
-		r.cache.put(r.Extent, data)
-	case c.isPart():
-		copy(r.joined[c.kind.Number()*r.codec.ShardLen(int(r.Blob.Size))+c.from-int(r.From):], data)
-		r.partsLeft--
-		if r.partsLeft > 0 {
-			return nil
-		}
-		data = r.joined
-	default:
-		data = r.takeShard(c.kind, data)
+	if c.kind == record.Copy || c.isPart() {
+		data = r.takeRange(c)
+	} else {
+		data = r.takeShard(c)
 	}
 	if coded := c.kind != record.Copy; data != nil && coded != r.likelyCoded {
 		r.ages.learn(r.group.ID, r.age(r.Extent), coded)
@@ -247,61 +256,158 @@ func (r *reading) take(c *call) []byte {
 	return data
 }
 
-// takeShard returns the extent's bytes once the shards decode to what the blob's writer uploaded.
-func (r *reading) takeShard(kind record.PieceKind, shard []byte) []byte {
-	if r.shards == nil {
-		r.shards = make([][]byte, r.codec.Width())
+// reject ends a call that has brought nothing of use.
+func (r *reading) reject(c *call, problem error) {
+	c.release()
+	absent := c.answer.Err == nil && c.answer.Reply.Status == wire.Absent
+	r.problem, r.unsure = problem, r.unsure || !absent
+	if absent {
+		r.tryCopy, r.tryShards = true, true // the guess may be wrong
+	} else {
+		r.doWithout(c.member)
 	}
-	r.shards[kind.Number()], r.has = shard, r.has|kind.Set()
+}
+
+// takeRange takes a range of a copy, or of a data shard.
+func (r *reading) takeRange(c *call) buffer.List {
+	part, err := c.checked(r.Blob.ID)
+	if err != nil {
+		r.reject(c, err)
+		return nil
+	}
+	if c.kind == record.Copy {
+		data := buffer.List{part}
+		r.cache.put(r.Extent, data)
+		return data
+	}
+	first := int(r.From) / r.codec.ShardLen(int(r.Blob.Size))
+	r.parts[c.kind.Number()-first] = part
+	r.partsLeft--
+	if r.partsLeft > 0 {
+		return nil
+	}
+	data := r.parts
+	r.parts = nil
+	return data
+}
+
+// takeShard returns the extent's bytes once the shards give what the blob's writer uploaded.
+// That check covers every byte, so the shards' own checksums are looked at only if it fails.
+func (r *reading) takeShard(c *call) buffer.List {
+	if r.shards == nil {
+		r.shards = make([]*call, r.codec.Width())
+	}
+	if r.has.Has(c.kind) { // two members have sent this shard, and the first may be damaged
+		r.rejectDamagedShards()
+	}
+	if r.has.Has(c.kind) {
+		c.release()
+		return nil
+	}
+	r.shards[c.kind.Number()], r.has = c, r.has|c.kind.Set()
 	if r.has.Count() < r.enough {
 		return nil
 	}
-	decoded, sums, err := r.codec.Decode(nil, r.Blob.ID, r.shards)
-	whole := decoded.Bytes()
-	if err == nil && int64(len(whole)) != r.Blob.Size {
-		err = errors.New("the shards are those of a blob of another size")
+	whole, sums, err := r.assemble()
+	if err != nil {
+		r.rejectDamagedShards()
+		whole, sums, err = r.assemble()
 	}
 	if err != nil {
-		r.problem, r.unsure, r.enough = err, true, r.has.Count()+1
+		if r.has.Count() >= r.enough {
+			r.problem, r.unsure, r.enough = err, true, r.has.Count()+1
+		}
 		return nil
 	}
 	if r.enough > r.codec.K {
-		r.Runtime.Go(func() { r.replaceWrongShards(sums, whole) })
+		r.replaceWrongShards(sums, whole)
 	}
 	r.cache.put(r.Extent, whole)
-	return whole[r.From:r.To]
+	if r.To-r.From == r.Blob.Size {
+		return whole
+	}
+	defer whole.Release()
+	return whole.Share(int(r.From), int(r.To))
+}
+
+func (r *reading) assemble() (buffer.List, record.Sums, error) {
+	pieces := make([]buffer.Buffer, len(r.shards))
+	for number, c := range r.shards {
+		if c != nil {
+			pieces[number] = c.answer.Reply.Payload
+		}
+	}
+	whole, sums, err := r.codec.Assemble(r.Runtime.Buffers(), r.Blob.ID, pieces)
+	if err == nil && int64(whole.Len()) != r.Blob.Size {
+		whole.Release()
+		return nil, nil, errors.New("the shards are those of a blob of another size")
+	}
+	return whole, sums, err
+}
+
+// rejectDamagedShards gives up the whole shards that fail their own checksums.
+func (r *reading) rejectDamagedShards() {
+	for number, c := range r.shards {
+		if c == nil {
+			continue
+		}
+		if _, err := c.checked(r.Blob.ID); err != nil {
+			r.shards[number], r.has = nil, r.has&^c.kind.Set()
+			r.reject(c, err)
+		}
+	}
 }
 
 // replaceWrongShards is for shards that have sound checksums and do not decode. A holder finds any other damage by itself.
-// If this fails, the next read tries again.
-func (r *reading) replaceWrongShards(sums record.Sums, whole []byte) {
-	right, err := r.codec.Encode(nil, r.Blob.ID, sums, whole)
-	for slot, shard := range r.shards {
-		if err != nil || shard == nil || slices.Equal(shard, right[slot].Data.Bytes()) {
-			continue
+// It does not wait. If it fails, the next read tries again.
+func (r *reading) replaceWrongShards(sums record.Sums, whole buffer.List) {
+	blob := whole.Join(r.Runtime.Buffers())
+	defer blob.Release()
+	right, err := r.codec.Encode(r.Runtime.Buffers(), r.Blob.ID, sums, blob.Bytes())
+	if err != nil {
+		return
+	}
+	defer right.Release()
+	for slot, c := range r.shards {
+		if c != nil && !bytes.Equal(c.answer.Reply.Payload.Bytes(), right[slot].Data.Bytes()) {
+			shard := stripe.Shard{Sums: right[slot].Sums, Data: right[slot].Data.Share()}
+			r.Runtime.Go(func() {
+				r.replaceShard(slot, shard)
+				shard.Data.Release()
+			})
 		}
-		holder, id := r.group.Holders[slot], r.Blob.ID.Shard(slot)
-		wrong, err := r.Peers.Call(holder, wire.Request{FetchPiece: &wire.FetchPiece{Blob: id, Epoch: r.group.Epoch}}, peers.FetchTimeout)
-		if err == nil && wrong.Key != nil {
-			put := &wire.PutShard{Shard: id, Epoch: r.group.Epoch, Key: *wrong.Key, Sums: right[slot].Sums}
-			_, _ = r.Peers.Call(holder, wire.Request{PutShard: put, Payload: right[slot].Data}, peers.FetchTimeout)
-		}
+	}
+}
+
+func (r *reading) replaceShard(slot int, right stripe.Shard) {
+	holder, id := r.group.Holders[slot], r.Blob.ID.Shard(slot)
+	fetch := &wire.FetchPiece{Blob: id, Epoch: r.group.Epoch}
+	wrong, err := r.Peers.Call(holder, wire.Request{FetchPiece: fetch}, peers.FetchTimeout)
+	wrong.Release() // only its key is needed
+	if err == nil && wrong.Key != nil {
+		put := &wire.PutShard{Shard: id, Epoch: r.group.Epoch, Key: *wrong.Key, Sums: right.Sums}
+		_, _ = r.Peers.Call(holder, wire.Request{PutShard: put, Payload: right.Data}, peers.FetchTimeout)
+	}
+}
+
+// release releases what the call has brought. The call may be nil.
+func (c *call) release() {
+	if c != nil {
+		c.answer.Release()
 	}
 }
 
 // checked returns the bytes that were asked for, if they have the checksums that the piece was made with.
-func (c *call) checked(blob record.BlobID) ([]byte, error) {
-	if err := c.answer.Problem(); err != nil {
-		return nil, err
-	}
+// They are under the reference of the reply's Payload.
+func (c *call) checked(blob record.BlobID) (buffer.Buffer, error) {
 	reply := c.answer.Reply
 	blocks := record.Blocks{Size: c.size, First: c.from / record.BlockSize, Sums: reply.Sums, Data: reply.Payload.Bytes()}
 	if err := blocks.Check(blob.Piece(c.kind)); err != nil {
-		return nil, err
+		return buffer.Buffer{}, err
 	}
-	data, ok := blocks.Slice(c.from, c.to-c.from)
-	if !ok {
-		return nil, fmt.Errorf("%d bytes came, which do not reach byte %d", reply.Payload.Len(), c.to)
+	start := blocks.First * record.BlockSize
+	if start+reply.Payload.Len() < c.to {
+		return buffer.Buffer{}, fmt.Errorf("%d bytes came, which do not reach byte %d", reply.Payload.Len(), c.to)
 	}
-	return data, nil
+	return reply.Payload.Slice(c.from-start, c.to-start), nil
 }

@@ -72,13 +72,14 @@ func (r *wideRig) setShard(slot int, data []byte) {
 func (r *wideRig) get(from, to int) (asked []record.PieceKind, took time.Duration, err error) {
 	r.t.Helper()
 	r.asked = nil
-	var got []byte
+	var got buffer.List
 	r.do(func() {
 		began := r.world.Elapsed()
-		got, err = r.fetch(AppendExtents(nil, fileKey(), &r.file, int64(from), int64(to-from))[0])()
+		got, err = r.fetch(AppendExtents(nil, fileKey(), &r.file, int64(from), int64(to-from))[0]).wait()
 		took = r.world.Elapsed() - began
 	})
-	if err == nil && !bytes.Equal(got, r.data[from:to]) {
+	defer got.Release()
+	if err == nil && !bytes.Equal(joined(got), r.data[from:to]) {
 		r.t.Fatalf("bytes %d to %d are wrong", from, to)
 	}
 	return slices.Sorted(slices.Values(r.asked)), took, err

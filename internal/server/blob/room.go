@@ -116,7 +116,7 @@ func (w *roomWatch) patience(since time.Duration) time.Duration {
 func (s *staging) waitForRoom() error {
 	if s.fullSince == 0 {
 		s.fullSince = s.Runtime.Elapsed()
-		s.wait = wire.RoomWait{Since: config.TimeOf(s.Peers.ClusterTime()), Bytes: int64(len(s.data))}
+		s.wait = wire.RoomWait{Since: config.TimeOf(s.Peers.ClusterTime()), Bytes: int64(s.data.Len())}
 		s.hopedAt = s.fullSince
 		if s.room.join(&s.wait) > maxWaitingForRoom {
 			if !s.room.quiet() {

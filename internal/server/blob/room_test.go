@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -34,7 +35,7 @@ func fullRig(t *testing.T, blobs int) *rig {
 // timedStore returns how long a blob took, and how many bodies were sent for it.
 func (r *rig) timedStore() (took time.Duration, bodies int, err error) {
 	r.do(func() {
-		began, s := r.process.Elapsed(), &staging{Client: r.Client, key: record.Key{Bucket: 1, Name: "k"}, data: content(100_000)}
+		began, s := r.process.Elapsed(), &staging{Client: r.Client, key: record.Key{Bucket: 1, Name: "k"}, data: buffer.Of(content(100_000))}
 		err = s.await()
 		took = r.process.Elapsed() - began
 	})
@@ -84,7 +85,7 @@ func TestAWriteWaitsForGarbageThoughTheLastWaitedInVain(t *testing.T) {
 func TestAWriteIsRefusedSoonIfAnotherWaitsForAllTheGarbage(t *testing.T) {
 	r := fullRig(t, 1)
 	r.process.Go(func() {
-		_ = (&staging{Client: r.Client, key: record.Key{Bucket: 1, Name: "first"}, data: content(100_000)}).await()
+		_ = (&staging{Client: r.Client, key: record.Key{Bucket: 1, Name: "first"}, data: buffer.Of(content(100_000))}).await()
 	})
 	r.do(func() { env.Sleep(r.process, time.Second) })
 	if took, _, err := r.timedStore(); !errors.Is(err, ErrFull) || took > 2*time.Second {

@@ -32,11 +32,12 @@ const (
 	dropTimeout = 10 * time.Second
 )
 
-// staging is one blob on its way to a group (rule B1). Its data never changes, and is not reused: calls outlive the upload.
+// staging is one blob on its way to a group (rule B1). It borrows its data.
+// A slow third copy outlives the upload, under the network's own reference.
 type staging struct {
 	*Client
 	key       record.Key
-	data      []byte
+	data      buffer.Buffer
 	preferOwn bool
 
 	// These belong to the attempt under one epoch of one group. group is nil before the first.
@@ -74,7 +75,7 @@ func (s *staging) count(state copyState) (n int) {
 	return n
 }
 
-func (s *staging) blob() record.Blob { return record.Blob{ID: s.id, Size: int64(len(s.data))} }
+func (s *staging) blob() record.Blob { return record.Blob{ID: s.id, Size: int64(s.data.Len())} }
 
 func (s *staging) durable() bool { return s.count(acknowledged) >= config.Quorum }
 
@@ -84,7 +85,7 @@ func (s *staging) send() {
 		return
 	}
 	cfg := s.Feed.Current()
-	if g, _ := s.choose(cfg, s.preferOwn, len(s.data)); g != nil {
+	if g, _ := s.choose(cfg, s.preferOwn, s.data.Len()); g != nil {
 		s.restart(cfg, g)
 	}
 }
@@ -95,7 +96,7 @@ func (s *staging) restart(cfg *config.Config, g *config.Group) {
 		s.release([]record.Blob{s.blob()})
 	}
 	s.id = record.NewBlobID(g.ID, cfg.Era(), s.Runtime.Uint64())
-	s.sums = record.SumBlob(s.id, s.data)
+	s.sums = record.SumBlob(s.id, s.data.Bytes())
 	s.enter(g)
 }
 
@@ -107,7 +108,7 @@ func (s *staging) enter(g *config.Group) {
 
 // sendMissing sends the body only where there may be room, and nowhere unless that is enough to make it durable.
 func (s *staging) sendMissing() {
-	needed := len(s.data) + s.room.promised(s.wait.Since, s.Runtime.Elapsed())
+	needed := s.data.Len() + s.room.promised(s.wait.Since, s.Runtime.Elapsed())
 	for slot, id := range s.group.Holders[:config.Copies] {
 		switch {
 		case s.copies[slot] != unsent && s.copies[slot] != refusedAsFull:
@@ -120,7 +121,7 @@ func (s *staging) sendMissing() {
 	if s.count(refusedAsFull) >= config.Quorum {
 		return
 	}
-	put := wire.Request{PutCopy: &wire.PutCopy{Blob: s.id, Epoch: s.group.Epoch, Key: s.key, Sums: s.sums}, Payload: buffer.Of(s.data)}
+	put := wire.Request{PutCopy: &wire.PutCopy{Blob: s.id, Epoch: s.group.Epoch, Key: s.key, Sums: s.sums}, Payload: s.data}
 	answers, timeout := s.answers, copyTimeout<<min(s.rounds, 3)
 	s.restUntil = s.Runtime.Elapsed() + firstRest<<min(s.rounds, 3)
 	s.rounds++
@@ -195,7 +196,7 @@ func (s *staging) take(a peers.Answer) {
 // and otherwise sends again what is missing. Copies that are merely slow are left alone.
 func (s *staging) reconsider() error {
 	cfg := s.Feed.Current()
-	best, fit := s.choose(cfg, s.preferOwn, len(s.data))
+	best, fit := s.choose(cfg, s.preferOwn, s.data.Len())
 	switch {
 	case best == nil:
 		s.problem = errors.New("the cluster has no group yet")
@@ -211,7 +212,7 @@ func (s *staging) reconsider() error {
 		s.restart(cfg, best)
 	case s.count(underWay)+s.count(acknowledged) == config.Copies:
 	case !rested && s.rounds > hastyMoves && s.fullSince == 0:
-	case fit.unfit < s.judge(present, len(s.data)).unfit:
+	case fit.unfit < s.judge(present, s.data.Len()).unfit:
 		s.restart(cfg, best)
 	case !s.hasHolders(present) && !slices.ContainsFunc(s.currentChoices(cfg).open, s.hasHolders):
 		return fmt.Errorf("%w: too many holders of every group are down", ErrUnavailable)

@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/assert"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -55,6 +56,7 @@ func (u *Upload) read(body Body, size int64) error {
 			return err
 		}
 		if err := u.letGo(u.share() - 1); err != nil {
+			data.Release()
 			return err
 		}
 		u.add(data)
@@ -70,16 +72,16 @@ func (u *Upload) read(body Body, size int64) error {
 }
 
 // next reads on while the held blobs are stored, but lets go of them before it waits for a slow client.
-func (u *Upload) next(body Body, size int64) ([]byte, error) {
+func (u *Upload) next(body Body, size int64) (buffer.Buffer, error) {
 	if len(u.held) > 0 {
-		if data, err := body.TryNext(size); data != nil || err != nil {
+		if data, err := body.TryNext(u.Runtime.Buffers(), size); data.Len() > 0 || err != nil {
 			return data, err
 		}
 		if err := u.letGo(0); err != nil {
-			return nil, err
+			return buffer.Buffer{}, err
 		}
 	}
-	return body.Next(size)
+	return body.Next(u.Runtime.Buffers(), size)
 }
 
 // share returns how many blobs the upload may have on their way at once.
@@ -88,25 +90,27 @@ func (u *Upload) share() int {
 }
 
 // stage leaves a large file's blobs to any group, so that the file spreads over many disks.
-func (u *Upload) stage(data []byte) staging {
+func (u *Upload) stage(data buffer.Buffer) staging {
 	return staging{Client: u.Client, key: u.key, data: data, preferOwn: !u.several}
 }
 
-// add holds the next blob, and has it digested once the one before has been.
-func (u *Upload) add(data []byte) {
+// add takes over the next blob, and has it digested once the one before has been.
+func (u *Upload) add(data buffer.Buffer) {
 	b := &heldBlob{staging: u.stage(data)}
 	var previous *heldBlob
 	if len(u.held) > 0 {
 		previous = u.held[len(u.held)-1]
 	}
 	u.held = append(u.held, b)
+	hashed := data.Share() // an upload that fails does not wait for the digest
 	digest := func() {
 		if previous != nil {
 			previous.digested.Wait(u.Runtime, env.Forever)
 		}
 		if u.digest != nil {
-			u.digest.Write(data)
+			u.digest.Write(hashed.Bytes())
 		}
+		hashed.Release()
 		b.digested.Open()
 	}
 	if !u.several {
@@ -129,6 +133,7 @@ func (u *Upload) letGo(keep int) error {
 		}
 		oldest.digested.Wait(u.Runtime, env.Forever)
 		u.durable = append(u.durable, oldest.blob())
+		oldest.data.Release()
 		u.held = slices.Delete(u.held, 0, 1)
 	}
 	return nil
@@ -171,11 +176,13 @@ func (u *Upload) secure(k record.Key, open record.Era) ([]record.Blob, error) {
 
 func (u *Upload) storeAgain(i int) error {
 	old := u.durable[i]
-	data, err := u.fetch(Extent{Blob: old, To: old.Size})()
+	parts, err := u.fetch(Extent{Blob: old, To: old.Size}).wait()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	again := u.stage(data)
+	again := u.stage(parts.Join(u.Runtime.Buffers()))
+	parts.Release()
+	defer again.data.Release()
 	if err := again.await(); err != nil {
 		if again.group != nil {
 			u.release([]record.Blob{again.blob()})
@@ -192,6 +199,9 @@ func (u *Upload) End(named bool) {
 	assert.True(!u.ended, "an upload ends once")
 	u.ended = true
 	u.closeEra()
+	for _, b := range u.held {
+		b.data.Release()
+	}
 	if named {
 		return
 	}

@@ -26,6 +26,7 @@ type Buffer struct {
 type reference struct {
 	block    *block
 	released atomic.Bool
+	origin   *origin // nil unless the pool is checked
 }
 
 // block is memory from a pool.
@@ -76,10 +77,12 @@ func (b Buffer) Release() {
 	}
 	block := b.ref.block
 	if b.ref.released.Swap(true) {
-		assert.True(block.pool.checker == nil, "a buffer is released once")
+		assert.True(b.ref.origin == nil, "a buffer is released once")
 		return
 	}
-	block.pool.checker.forget(b.ref)
+	if b.ref.origin != nil {
+		block.pool.checker.forget(b.ref)
+	}
 	if block.references.Add(-1) == 0 {
 		block.pool.free(block)
 	}
@@ -91,6 +94,8 @@ func (b Buffer) assertHeld() {
 
 func (b *block) newReference() *reference {
 	ref := &reference{block: b}
-	b.pool.checker.note(ref)
+	if b.pool.checker != nil {
+		b.pool.checker.note(ref)
+	}
 	return ref
 }

@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -18,7 +19,7 @@ func TestBuffersBeginAtAPageAndWasteLittle(t *testing.T) {
 			if data := b.Bytes(); len(data) != n || cap(data) != n || toNextPage(data) != 0 {
 				t.Errorf("asked for %d bytes: got %d of %d, %d before a page", n, len(data), cap(data), toNextPage(data))
 			}
-			if b.Footprint() < n || b.Footprint() > wholePages(n)*9/8 {
+			if b.Footprint() < n || b.Footprint() > wholePages(n)*17/16 {
 				t.Errorf("%d bytes take %d", n, b.Footprint())
 			}
 			b.Release()
@@ -90,6 +91,63 @@ func TestALeakIsTracedToItsOrigin(t *testing.T) {
 		t.Errorf("with one reference held: %v", err)
 	}
 	kept.Release()
+	if err := pool.Leaks(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACheckedPoolFindsASliceThatOutlivesItsBuffer(t *testing.T) {
+	for name, mistake := range map[string]func(*Pool, []byte){
+		"sent to another process": func(_ *Pool, stale []byte) { NewChecked().Copy(stale[3:]).Release() },
+		"written, by the end": func(pool *Pool, stale []byte) {
+			stale[50] = 0
+			_ = pool.Leaks()
+		},
+		"written, as the pool goes on": func(pool *Pool, stale []byte) {
+			stale[50] = 0
+			pool.Get(quarantineBytes).Release()
+			pool.Get(1).Release()
+		},
+	} {
+		pool := NewChecked()
+		b := pool.Get(100)
+		stale := b.Bytes()
+		b.Release()
+		if !panics(func() { mistake(pool, stale) }) {
+			t.Errorf("a stale slice went unseen: %s", name)
+		}
+	}
+}
+
+func TestAWatchedPoolReportsWhatNobodyCanRelease(t *testing.T) {
+	lost := make(chan error, 3)
+	pool := NewWatched(func(err error) { lost <- err })
+	kept := pool.Get(1)
+	pool.Get(1).Release()
+	pool.Copy([]byte("forgotten"))
+	runtime.GC()
+	if err := <-lost; !strings.Contains(err.Error(), "(*Pool).Copy") {
+		t.Error(err)
+	}
+	kept.Release()
+}
+
+func TestAListSharesAnyRange(t *testing.T) {
+	const text = "abcdefg"
+	pool := NewChecked()
+	list := List{pool.Copy([]byte(text[:3])), {}, pool.Copy([]byte(text[3:4])), pool.Copy([]byte(text[4:]))}
+	for from := range len(text) {
+		for to := from; to <= len(text); to++ {
+			part := list.Share(from, to)
+			joined := part.Join(pool)
+			if got := string(joined.Bytes()); got != text[from:to] {
+				t.Errorf("bytes %d to %d are %q", from, to, got)
+			}
+			part.Release()
+			joined.Release()
+		}
+	}
+	list.Release()
 	if err := pool.Leaks(); err != nil {
 		t.Error(err)
 	}

@@ -9,8 +9,8 @@ import (
 const (
 	// PageSize is the alignment of every Buffer that Get returns, which is what direct I/O needs.
 	PageSize = 4096
-	// classBits gives eight sizes of block to each doubling, so that a block wastes at most an eighth.
-	classBits = 3
+	// classBits gives sixteen sizes of block to each doubling, so that a block wastes at most a sixteenth.
+	classBits = 4
 )
 
 // Pool hands out Buffers, and keeps some of the memory that comes back. It is safe for concurrent use.
@@ -134,11 +134,12 @@ func (p *Pool) dropOldest() {
 
 func wholePages(n int) int { return (n + PageSize - 1) &^ (PageSize - 1) }
 
-// blockSize returns the size of the block that holds n bytes.
+// blockSize returns the size of the block that holds n bytes. That is a round number and one page,
+// since files have round sizes, and travel with a header or a seal.
 func blockSize(n int) int {
-	n = wholePages(n)
-	step := 1 << (bits.Len(uint(n)) - 1 - classBits)
-	return (n + step - 1) &^ (step - 1)
+	n = wholePages(n) - PageSize
+	step := 1 << max(bits.Len(uint(n))-1-classBits, 0)
+	return (n+step-1)&^(step-1) + PageSize
 }
 
 // allocate returns whole pages from the heap. Go aligns those by itself as a rule, but does not promise to.

@@ -49,6 +49,8 @@ type Plan struct {
 	PeerCalls  int64 // other servers' requests in progress, with the bytes that they fetch
 	PieceQueue int64 // pieces on their way to all the disks together
 	Repair     int64 // pieces that repair is fetching; the ids of recent drops take a fifth as much again
+	// IdleBuffers is the memory that file bytes have left, and that waits for the next ones.
+	IdleBuffers int64
 	// PieceIndexCache is IndexCache for the piece store's indexes together.
 	PieceIndexCache int64
 	// HeapFloor is an untouched block that counts as live, so that a small heap is not collected many times a second.
@@ -74,6 +76,7 @@ func PlanFor(limit int64) Plan {
 		PieceQueue:      max(limit/64, 8<<20),
 		Repair:          max(limit/128, 4<<20),
 		PieceIndexCache: max(limit/64, 8<<20),
+		IdleBuffers:     max(limit/64, 8<<20),
 		HeapFloor:       limit / 128 * 5,
 		Connections:     min(limit/2/connectionBytes, 16384),
 	}
