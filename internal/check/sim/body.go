@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/history"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -43,17 +45,15 @@ func (b *body) Read(p []byte) (int, error) {
 }
 
 // TryNext makes a coordinator let go of its chunks before half of the stalls. It holds them through the others.
-func (b *body) TryNext(size int64) ([]byte, error) {
+func (b *body) TryNext(pool *buffer.Pool, size int64) (buffer.Buffer, error) {
 	if b.stall > 0 && b.offset+size >= b.stallAt && b.value%2 == 0 {
-		return nil, nil
+		return buffer.Buffer{}, nil
 	}
-	return b.Next(size)
+	return b.Next(pool, size)
 }
 
-func (b *body) Next(size int64) ([]byte, error) {
-	data := make([]byte, size)
-	_, err := io.ReadFull(b, data)
-	return data, err
+func (b *body) Next(pool *buffer.Pool, size int64) (buffer.Buffer, error) {
+	return blob.From(b).Next(pool, size)
 }
 
 // verifier compares a download with what was put.
