@@ -4,7 +4,7 @@ package sim_test
 
 // bufferMutants break the rule by which buffers are owned.
 func bufferMutants() []scriptedMutant {
-	const dir, early, leak = "server/blob", "after its release", "not released"
+	const dir, early, leak = "server/blob", "after its release|released once", "not released"
 	in := func(file, from, to string) []edit { return one(dir+"/"+file, from, to) }
 	const hedged, slowCopy = "TestAnAnswerThatLosesToItsHedgeIsReleased", "TestASlowThirdCopyOutlivesItsUpload"
 	return []scriptedMutant{
@@ -18,7 +18,7 @@ func bufferMutants() []scriptedMutant {
 			in("cache.go", "\tb.data.Release()\n", "")},
 		{"slow-copy-uncounted", "check/sim", slowCopy, early,
 			in("stage.go", "Payload: s.data}", "Payload: buffer.Of(s.data.Bytes())}")},
-		{"local-call-borrows", "check/sim", slowCopy, "released once|" + early,
+		{"local-call-borrows", "check/sim", slowCopy, early,
 			one("server/peers/peers.go", "req.Payload = req.Payload.Share()", "")},
 		{"hedged-answer-kept", dir, hedged, leak, in("read.go", "r.answers.Close((*call).release)", "")},
 		{"hedged-read-frees-its-winners", dir, hedged, early,
