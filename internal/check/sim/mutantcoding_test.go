@@ -57,7 +57,7 @@ func codingMutants() []scriptedMutant {
 		{"shards-not-decoded-back", "proto/stripe", "TestEncodeReturnsNoStripeWithAWrongShard", "shard .*nil",
 			one("proto/stripe/stripe.go", "err := c.prove(pool, id, pieces); err != nil", "err := c.prove(pool, id, pieces); false")},
 		{"decoded-blob-unchecked", dir, "TestARebuildGetsPastAWrongShardAndHasItReplaced", "(whole|stuck): ",
-			one("proto/stripe/stripe.go", "if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {", "if false {")},
+			one("proto/stripe/decode.go", "if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {", "if trailer == nil {")},
 
 		{"batch-counts-for-every-shard", dir, "TestOnlyTheBlobsOfABatchThatEveryHolderHasTakenLoseTheirCopies", whole,
 			in("courier.go", "&wire.Reply{Status: status, ", "&wire.Reply{Status: min(status, wire.OK), ")},
