@@ -69,6 +69,7 @@ func TestAShardThatIsSentAgainWaitsForNoSync(t *testing.T) {
 	b := r.save(1)
 	r.plant(b, 5)
 	r.setSyncTime(slowSync, r.holder(5))
+	r.holder(5).holder.Pieces.QueueValue(1, nil) // so that a sync is under way
 	began := r.Elapsed()
 	r.plant(b, 5)
 	if took := r.Elapsed() - began; took > 10*ms {
