@@ -17,7 +17,6 @@ import (
 // These scripts have the real writer and reader on the other end.
 
 func (r *rig) clientOn(s *server) *client.Client {
-	s.client = true
 	calls := s.holder.Peers
 	return client.NewClient(client.Options{Runtime: s.process, Feed: calls.Feed, Peers: calls})
 }

@@ -79,8 +79,6 @@ type server struct {
 	tips      memtip.Tips
 	// stale keeps new configs from it.
 	stale bool
-	// client says that it has uploaded or downloaded. The tests of that package check those buffers.
-	client bool
 
 	process *world.Process
 	holder  *Holder // nil while it is down
@@ -196,9 +194,7 @@ func seededRig(t *testing.T, seed uint64, tune ...func(*rig)) *rig {
 // checkBuffers ends every script. Work that is still being tried holds buffers only now and then.
 func (r *rig) checkBuffers() {
 	for _, s := range r.servers {
-		released := func() bool {
-			return r.t.Failed() || s.holder == nil || s.client || s.process.Buffers().Leaks() == nil
-		}
+		released := func() bool { return r.t.Failed() || s.holder == nil || s.process.Buffers().Leaks() == nil }
 		if !released() && !r.RunUntil(2*time.Minute, released) {
 			r.t.Errorf("%s: %v", s.name, s.process.Buffers().Leaks())
 		}
