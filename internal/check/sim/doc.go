@@ -57,6 +57,7 @@
 //   - access, usage, quota: Rights and quotas hold.
 //   - verdict: No read, and none of the audits that run during the storm, calls a file lost.
 //   - stuck, untidy: The limits of the phases hold.
+//   - leaked: Every buffer has been released in the end. One that is used after its release causes a panic.
 //
 // The simulator cannot see races between two steps with no blocking call between them. Only scripts salvage a route. Other
 // packages' tests can use its runtime and network, in internal/check/world.

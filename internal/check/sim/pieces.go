@@ -207,6 +207,7 @@ func (s *sim) partsOf(k record.Key, file *record.Record) iter.Seq2[record.Key, *
 // readable reports whether a store gives the right bytes for a blob that starts at an offset in a put's content. It may block.
 func readable(st *pieces.Store, b record.Blob, content history.Value, offset int64) bool {
 	piece, err := st.Get(b.ID)
+	defer piece.Data.Release()
 	got := &verifier{value: content, offset: offset}
 	_, _ = got.Write(piece.Data.Bytes())
 	return err == nil && !got.wrong && got.offset == offset+b.Size

@@ -99,7 +99,7 @@ func run(seed uint64, trace io.Writer, draw func(*world.World) profile, phases f
 	s.Logf("seed %d: %+v", seed, s.profile)
 	s.net.Meddle, s.Stall = s.meddle, s.stall
 
-	for _, phase := range phases(s) {
+	for _, phase := range append(phases(s), s.checkBuffers) {
 		if s.Err() == nil {
 			phase()
 		}
@@ -162,6 +162,7 @@ const (
 	Quota     Check = "quota"     // a calm bucket takes what fits, and passes its quota by no more than the margin
 	Stuck     Check = "stuck"     // the cluster makes progress
 	Untidy    Check = "untidy"    // in the end there are three copies of each file, and nothing else
+	Leaked    Check = "leaked"    // in the end every buffer has been released
 )
 
 func (c Check) Error() string { return string(c) }

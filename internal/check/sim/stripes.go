@@ -51,7 +51,8 @@ func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, o
 		if st := n.pieces; st != nil {
 			n.process.Do(time.Minute, func() {
 				p, _ := st.Get(b.ID.Shard(slot)) // a failure gives no bytes
-				got = p.Data.Bytes()
+				got = bytes.Clone(p.Data.Bytes())
+				p.Data.Release()
 			})
 		}
 		switch {
@@ -67,7 +68,8 @@ func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, o
 // shardsIn returns the shards of a blob that a store can read. It may block.
 func shardsIn(st *pieces.Store, g *config.Group, blob record.BlobID) (shards config.Slots) {
 	for slot := range g.Code.K + g.Code.M {
-		if _, err := st.Get(blob.Shard(slot)); err == nil {
+		if p, err := st.Get(blob.Shard(slot)); err == nil {
+			p.Data.Release()
 			shards |= 1 << slot
 		}
 	}
