@@ -36,6 +36,7 @@ func TestAWriterAddsUpNoAcknowledgementsAcrossEpochs(t *testing.T) {
 		if err == nil {
 			u.Send()
 			stored, err = u.Await(file.Key, 0)
+			u.End(true)
 		}
 		if err != nil {
 			r.Fail(err)
