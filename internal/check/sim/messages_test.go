@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/s3test"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/env"
+)
+
+// usualMessages has the requests that a server sends for a call in a calm cluster, those to itself included.
+// A bar parts one round trip from the next. The server owns no route. Each message here is paid for at every call.
+const usualMessages = `
+PUT of 4 KiB               2 Query | 3 Commit
+GET of 4 KiB               2 Query
+conditional PUT of 4 KiB   2 Query | 2 Query | 2 Query | 3 Commit
+PUT of 300 KB              3 PutCopy, 2 Query | 3 Commit
+GET of 300 KB              2 Query | 1 GetCopy
+conditional PUT of 300 KB  2 Query | 3 PutCopy, 2 Query | 2 Query | 3 Commit
+HEAD                       2 Query
+DELETE                     2 Query | 3 Commit
+`
+
+func TestTheMessagesOfEachCall(t *testing.T) {
+	const small, large = 4 << 10, 300_000
+	s := scripted(t, 6, time.Hour, filesBucket)
+	for _, n := range s.nodes {
+		for _, d := range n.disks() {
+			d.SetSyncTime(0)
+		}
+	}
+	from := s.nonOwners()[0]
+	s.do(t, from, putOf(filesBucket, "other", large))
+	got := "\n"
+	for _, c := range []struct {
+		name string
+		call func(*session) error
+	}{
+		{"PUT of 4 KiB", putOf(filesBucket, "k", small)},
+		{"GET of 4 KiB", downloadK},
+		{"conditional PUT of 4 KiB", swapK(small)},
+		{"PUT of 300 KB", putOf(filesBucket, "k", large)},
+		{"GET of 300 KB", downloadK},
+		{"conditional PUT of 300 KB", swapK(large)},
+		{"HEAD", getOf(filesBucket, "k")},
+		{"DELETE", putOf(filesBucket, "k", -1)},
+	} {
+		s.Run(5 * time.Second)
+		got += fmt.Sprintf("%-26s %s\n", c.name, s.messagesOf(t, from, c.call))
+	}
+	if got != usualMessages {
+		t.Errorf("the messages are now:%s\nThey were:%s", got, usualMessages)
+	}
+}
+
+func downloadK(c *session) error {
+	file, err := s3test.Read(c, filesBucket, "k", s3test.Whole)
+	if err == nil {
+		_, err = file.Body.SendTo(blob.Into(new(bytes.Buffer)))
+	}
+	return err
+}
+
+func swapK(size int) func(*session) error {
+	return func(c *session) error {
+		_, err := c.Write(object.Write{
+			Bucket: filesBucket, Key: "k", Body: blob.From(bytes.NewReader(make([]byte, size))), Size: int64(size),
+			If: func(*record.Record) error { return nil },
+		})
+		return err
+	}
+}
+
+// messagesOf gives every packet the same delay, so that the time of a request tells which round trip it is in.
+func (s *sim) messagesOf(t *testing.T, n *node, call func(*session) error) string {
+	const oneWay = time.Microsecond
+	var trips []map[string]int
+	began := s.Elapsed()
+	note := func(req *wire.Request) {
+		trip := int((s.Elapsed() - began) / (2 * oneWay))
+		for len(trips) <= trip {
+			trips = append(trips, map[string]int{})
+		}
+		trips[trip][req.Kind().String()]++
+	}
+	s.net.Meddle = func(p *world.Packet) {
+		p.Delay = oneWay
+		if p.From == n.name && p.Reply == nil {
+			note(p.Request)
+		}
+	}
+	peers := n.coord.Records.Peers
+	local := peers.Local
+	peers.Local = func(req *wire.Request) *wire.Reply {
+		note(req)
+		env.Sleep(n.process, 2*oneWay)
+		return local(req)
+	}
+	s.do(t, n, call)
+	s.Run(2 * oneWay) // for what the call sends and does not wait for
+	s.net.Meddle, peers.Local = nil, local
+
+	var text []string
+	for _, counts := range trips {
+		var kinds []string
+		for _, kind := range slices.Sorted(maps.Keys(counts)) {
+			kinds = append(kinds, fmt.Sprint(counts[kind], " ", kind))
+		}
+		text = append(text, strings.Join(kinds, ", "))
+	}
+	return strings.Join(text, " | ")
+}
