@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -29,9 +27,6 @@ import (
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/secret"
 )
-
-// Unless GOGC is set, the collector lets garbage grow to gcPercent of the live heap, most of which is caches that cost nothing to mark.
-const gcPercent = 50
 
 type serverFlags struct {
 	daemonFlags
@@ -79,7 +74,8 @@ func serverCommand() *cobra.Command {
 	flags.StringVar(&f.region, "region", "", "the `NAME` of the S3 region, the same on every server; without it a client may name any")
 	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket on every server, besides localhost and the advertised hosts")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
-	flags.Var(&f.cache, "cache", "the most memory for the files that are read most (default: 1/8 of what the process may use, up to 1GiB)")
+	flags.Var(&f.cache, "cache",
+		"the most memory for the files that are read most (default: 1/8 of the process's first 8GiB, and half of the rest)")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	f.register(cmd)
 	f.leave.register(cmd)
@@ -159,7 +155,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	defer watch.Close()
 	if f.cacheGiven {
-		f.plan.ChunkCache = int64(f.cache)
+		f.plan.ChunkCache, f.plan.SpareCache = int64(f.cache), 0
 	}
 	starting := context.AfterFunc(ctx, func() { exitSoon(log) })
 	scheme, err := f.tls.load(ctx, log)
@@ -170,8 +166,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+	if tuneCollector(f.plan, 0) {
 		defer runtime.KeepAlive(make([]byte, f.plan.HeapFloor))
 	}
 
@@ -229,6 +224,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchPeers(func() []monitor.Calls { return callsToPeers(node) })
 	watch.WatchBackground(node.Objects().Records.Peers.Pacer.Waiting)
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
+	go keepResizingCache(ctx, f.plan, node.Objects().Blobs)
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)
 }

@@ -9,6 +9,7 @@ import (
 
 const (
 	// Ample is the limit from which every cache and buffer has its full size. Below it they shrink in proportion.
+	// Above it only the cache of files grows.
 	Ample = 8 << 30
 	// Least is the limit below which nothing shrinks further.
 	Least = 128 << 20
@@ -41,6 +42,7 @@ func lesser(cgroup, machine memlimit.Provider) memlimit.Provider {
 // The other half is for connections, the config, and garbage.
 type Plan struct {
 	ChunkCache int64 // the files that are read most
+	SpareCache int64 // more of those files, while the machine can spare it
 	IndexCache int64 // Pebble's blocks and memtables
 	RowCache   int64 // the rows of recently used keys; the end of the change log takes a quarter as much again
 	LaneQueue  int64 // file bytes on their way to each of the store's logs
@@ -66,9 +68,11 @@ const connectionBytes = 40 << 10
 
 // PlanFor divides a limit. A queue always has room for several chunks.
 func PlanFor(limit int64) Plan {
+	spare := max(limit-Ample, 0)
 	limit = min(max(limit, Least), Ample)
 	return Plan{
 		ChunkCache:      limit / 8,
+		SpareCache:      spare / 2,
 		IndexCache:      max(limit/32, 8<<20),
 		RowCache:        limit / 128,
 		LaneQueue:       max(limit/128, 8<<20),
