@@ -85,7 +85,8 @@ func (c *coding) timeRebuild(ctx context.Context, out io.Writer) (began time.Tim
 	look := func() (bytes float64, servers int) {
 		for i, p := range repairers {
 			now, failure := counter(p.Monitor, repairBytes)
-			if err = errors.Join(err, failure); now > last[i] {
+			err = errors.Join(err, failure)
+			if now > last[i] {
 				bytes, servers, last[i] = bytes+now-last[i], servers+1, now
 			}
 		}

@@ -101,7 +101,8 @@ func (s shown) offers(kind record.PieceKind, self config.ServerID, lead int) (of
 		var others []offer
 		for _, a := range s.by {
 			for k := range (a.kinds & tier).All() {
-				if o := (offer{a.member, s.blob.Piece(k), s.sizeOf(k)}); a.member == self {
+				o := offer{a.member, s.blob.Piece(k), s.sizeOf(k)}
+				if a.member == self {
 					offers = append(offers, o)
 				} else {
 					others = append(others, o)

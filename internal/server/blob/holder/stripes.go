@@ -39,7 +39,8 @@ func (h *Holder) codeAll(c *config.Group, jobs []job) error {
 			return
 		}
 		blobs, err := h.sendStripes(c, all[i])
-		if failures[i] = cmp.Or(err, h.dropCopies(c, blobs)); failures[i] != nil {
+		failures[i] = cmp.Or(err, h.dropCopies(c, blobs))
+		if failures[i] != nil {
 			failed.Store(true)
 		}
 	})
@@ -133,7 +134,8 @@ func (h *Holder) dropCopies(c *config.Group, blobs []record.BlobID) (failure err
 	surplus := wire.Request{Coded: &wire.Coded{Group: c.ID, Epoch: c.Epoch, Blobs: blobs}}
 	holders := holdersOf(c, record.Copy)
 	eachIndex(h.Runtime, len(holders), len(holders), func(i int) {
-		if _, err := h.courier.call(holders[i], surplus, putTimeout); holders[i] == h.Peers.Self {
+		_, err := h.courier.call(holders[i], surplus, putTimeout)
+		if holders[i] == h.Peers.Self {
 			failure = err
 		}
 	})
