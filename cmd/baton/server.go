@@ -6,16 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/proto/config"
@@ -28,12 +25,8 @@ import (
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
-	"baton.example/baton/internal/sys/nonblock"
 	"baton.example/baton/internal/sys/secret"
 )
-
-// Unless GOGC is set, the collector lets garbage grow to gcPercent of the live heap, most of which is caches that cost nothing to mark.
-const gcPercent = 50
 
 type serverFlags struct {
 	daemonFlags
@@ -81,7 +74,8 @@ func serverCommand() *cobra.Command {
 	flags.StringVar(&f.region, "region", "", "the `NAME` of the S3 region, the same on every server; without it a client may name any")
 	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket on every server, besides localhost and the advertised hosts")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
-	flags.Var(&f.cache, "cache", "the most memory for the files that are read most (default: 1/8 of what the process may use, up to 1GiB)")
+	flags.Var(&f.cache, "cache",
+		"the most memory for the files that are read most (default: 1/8 of the process's first 8GiB, and half of the rest)")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	f.register(cmd)
 	f.leave.register(cmd)
@@ -161,7 +155,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	defer watch.Close()
 	if f.cacheGiven {
-		f.plan.ChunkCache = int64(f.cache)
+		f.plan.ChunkCache, f.plan.SpareCache = int64(f.cache), 0
 	}
 	starting := context.AfterFunc(ctx, func() { exitSoon(log) })
 	scheme, err := f.tls.load(ctx, log)
@@ -172,13 +166,12 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+	if tuneCollector(f.plan, 0) {
 		defer runtime.KeepAlive(make([]byte, f.plan.HeapFloor))
 	}
 
-	rt := env.Real(f.clockOffset)
-	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls}
+	rt := env.RealWith(f.clockOffset, newBuffers(f.plan.IdleBuffers))
+	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls, Connections: f.connections.Peers}
 	network := peerLimits.NewClient(key.TLS())
 	defer network.Close()
 	self := identity.Self{Name: f.name, Secret: key.Digest()}
@@ -212,7 +205,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	erasure.Follow(node)
 	watch.RefusesWhile(node.Deposed)
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
-	defer peerLimits.Serve(netutil.LimitListener(nonblock.Listener(peerListener), f.connections.Peers), key.TLS(), node.Handle).Close()
+	defer peerLimits.Serve(peerListener, key.TLS(), node.Handle).Close()
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)
@@ -231,6 +224,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchPeers(func() []monitor.Calls { return callsToPeers(node) })
 	watch.WatchBackground(node.Objects().Records.Peers.Pacer.Waiting)
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
+	go keepResizingCache(ctx, f.plan, node.Objects().Blobs)
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)
 }

@@ -10,7 +10,7 @@ import (
 
 func TestTheGroupThatARedeployWaitsForIsRepairedFirst(t *testing.T) {
 	const count, others = 100, 4
-	r, a, b, c := newRig(t, func(r *rig) { r.memory = 4 * record.MaxBlobSize })
+	r, a, b, c := newRig(t, singly, func(r *rig) { r.memory = 4 * record.MaxBlobSize })
 	d, e := r.servers[3], r.servers[4]
 	groups := []record.GroupID{r.createGroup(a, e, c)}
 	for range others {
@@ -33,7 +33,7 @@ func TestTheGroupThatARedeployWaitsForIsRepairedFirst(t *testing.T) {
 		info, _ := d.holder.Pieces.Group(groups[0])
 		return info.Pieces == count
 	})
-	fetched := d.holder.fetchedPieces.Load()
+	fetched := d.holder.Stats().FetchedPieces
 	t.Logf("%d of %d pieces", fetched, len(groups)*count)
 	if fetched > 2*count {
 		t.Errorf("the batch has waited for %d pieces, and needs %d", fetched, count)

@@ -20,6 +20,11 @@ func kindsFor(c *config.Group, slots config.Slots) (kinds record.PieceKinds) {
 	return kinds
 }
 
+// hasKind reports whether any slot of a group calls for a kind of piece.
+func hasKind(c *config.Group, kind record.PieceKind) bool {
+	return kind == record.Copy || c.IsWide() && kind.Number() < len(c.Holders)
+}
+
 // holdersOf returns the servers whose slots call for a kind of piece.
 func holdersOf(c *config.Group, kind record.PieceKind) []config.ServerID {
 	if kind == record.Copy {
@@ -42,6 +47,8 @@ func (h *Holder) kindsHere(id record.GroupID) record.PieceKinds {
 	}
 	return cmp.Or(kinds, record.Copy.Set())
 }
+
+func isCopy(id record.BlobID) bool { return !id.IsShard() }
 
 // piecesOf appends the ids of some pieces of a blob.
 func piecesOf(ids []record.BlobID, blob record.BlobID, kinds record.PieceKinds) []record.BlobID {
