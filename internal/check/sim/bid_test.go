@@ -17,8 +17,8 @@ import (
 	"baton.example/baton/internal/server/object"
 )
 
-// swapK replaces the file "k" if that has an ETag, and tells the owners to expect one.
-func swapK(from, expected, to string, size int) func(*session) error {
+// bidForK replaces the file "k" if that has an ETag, and tells the owners to expect one.
+func bidForK(from, expected, to string, size int) func(*session) error {
 	return func(c *session) error {
 		w := object.Write{Bucket: "b", Key: "k", Body: blob.From(bytes.NewReader(make([]byte, size))), Size: int64(size)}
 		w.Expects.ETag = expected
@@ -66,12 +66,12 @@ func TestASwapWithNoRivalTakesAsManyTripsAsASave(t *testing.T) {
 		err   error
 	}{
 		"a save":               {saveK("new", nil), 2, nil},
-		"a small swap":         {swapK("old", "old", "new", 1), 2, nil},
-		"a swap with a blob":   {swapK("old", "old", "new", record.InlineLimit+1), 2, nil},
-		"a swap that fails":    {swapK("older", "older", "new", 1), 1, object.ErrPrecondition},
-		"no expectation":       {swapK("old", "", "new", 1), 4, nil},
-		"a wrong expectation":  {swapK("old", "older", "new", 1), 4, nil},
-		"one that is too wide": {swapK("older", "old", "new", 1), 4, object.ErrPrecondition},
+		"a small swap":         {bidForK("old", "old", "new", 1), 2, nil},
+		"a swap with a blob":   {bidForK("old", "old", "new", record.InlineLimit+1), 2, nil},
+		"a swap that fails":    {bidForK("older", "older", "new", 1), 1, object.ErrPrecondition},
+		"no expectation":       {bidForK("old", "", "new", 1), 4, nil},
+		"a wrong expectation":  {bidForK("old", "older", "new", 1), 4, nil},
+		"one that is too wide": {bidForK("older", "old", "new", 1), 4, object.ErrPrecondition},
 	} {
 		s := newSlowWriter(t)
 		s.do(t, s.n, saveK("old", nil))
@@ -97,9 +97,9 @@ func TestALostBidRefusesNoCommitAndLeavesNoPromise(t *testing.T) {
 			}
 		}
 		outcome := errors.New("the swap has not ended")
-		s.on(s.n, func(c *session) { outcome = swapK("old", "old", "first", 1)(c) })
+		s.on(s.n, func(c *session) { outcome = bidForK("old", "old", "first", 1)(c) })
 		s.awaitOrFail(t, "the commit", func() bool { return sent > 0 })
-		if err := s.try(rival, swapK("old", "old", "second", 1)); !errors.Is(err, object.ErrPrecondition) {
+		if err := s.try(rival, bidForK("old", "old", "second", 1)); !errors.Is(err, object.ErrPrecondition) {
 			t.Errorf("the rival ends with %v", err)
 		}
 		s.Run(10 * ms)
@@ -125,7 +125,7 @@ func TestABidNeedsThePromisesOfAQuorum(t *testing.T) {
 			t.Errorf("a commit follows %d promises", promises)
 		}
 	}
-	s.do(t, s.n, swapK("old", "old", "new", 1))
+	s.do(t, s.n, bidForK("old", "old", "new", 1))
 }
 
 // A save is announced from a clock that is ahead, and its commit is held up until a later swap has succeeded.
@@ -142,7 +142,7 @@ func TestABidCountsPastAnEarlierAnnouncement(t *testing.T) {
 	s.on(ahead, func(c *session) { _ = saveK("abandoned", nil)(c) }) // its client has gone
 	s.Run(100 * ms)
 	s.pause(ahead.process)
-	s.do(t, s.n, swapK("old", "old", "new", 1))
+	s.do(t, s.n, bidForK("old", "old", "new", 1))
 	s.Run(2 * coord.Prompt)
 	if got := s.metaOfK().ETag; got != "new" {
 		t.Errorf("a read finds %q", got)
@@ -156,7 +156,7 @@ func TestAKeyWithRivalsTakesNoBidsForAWhile(t *testing.T) {
 	}
 	s.Run(100 * ms)
 	for _, want := range []int{4, 2} {
-		if trips, err := s.trips(swapK("old", "old", "old", 1)); trips != want || err != nil {
+		if trips, err := s.trips(bidForK("old", "old", "old", 1)); trips != want || err != nil {
 			t.Errorf("%d round trips and %v, want %d", trips, err, want)
 		}
 		s.Run(time.Second)
@@ -176,7 +176,7 @@ func TestABidThatOnlyAnOwnerBehindGrantsLeavesNoPromise(t *testing.T) {
 			p.Delay += 2 * ms
 		}
 	}
-	if err := s.try(behind, swapK("older", "older", "new", 1)); !errors.Is(err, object.ErrPrecondition) {
+	if err := s.try(behind, bidForK("older", "older", "new", 1)); !errors.Is(err, object.ErrPrecondition) {
 		t.Errorf("the swap ends with %v", err)
 	}
 	s.Run(100 * ms)

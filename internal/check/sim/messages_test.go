@@ -11,9 +11,9 @@ import (
 
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
@@ -23,10 +23,10 @@ import (
 const usualMessages = `
 PUT of 4 KiB               2 Query | 3 Commit
 GET of 4 KiB               2 Query
-conditional PUT of 4 KiB   2 Query | 2 Query | 2 Query | 3 Commit
+conditional PUT of 4 KiB   2 Query | 3 Commit
 PUT of 300 KB              3 PutCopy, 2 Query | 3 Commit
 GET of 300 KB              2 Query | 1 GetCopy
-conditional PUT of 300 KB  2 Query | 3 PutCopy, 2 Query | 2 Query | 3 Commit
+conditional PUT of 300 KB  3 PutCopy, 2 Query | 3 Commit
 HEAD                       2 Query
 DELETE                     2 Query | 3 Commit
 `
@@ -48,10 +48,10 @@ func TestTheMessagesOfEachCall(t *testing.T) {
 	}{
 		{"PUT of 4 KiB", putOf(filesBucket, "k", small)},
 		{"GET of 4 KiB", downloadK},
-		{"conditional PUT of 4 KiB", swapK(small)},
+		{"conditional PUT of 4 KiB", createFile(small)},
 		{"PUT of 300 KB", putOf(filesBucket, "k", large)},
 		{"GET of 300 KB", downloadK},
-		{"conditional PUT of 300 KB", swapK(large)},
+		{"conditional PUT of 300 KB", createFile(large)},
 		{"HEAD", getOf(filesBucket, "k")},
 		{"DELETE", putOf(filesBucket, "k", -1)},
 	} {
@@ -71,11 +71,11 @@ func downloadK(c *session) error {
 	return err
 }
 
-func swapK(size int) func(*session) error {
+func createFile(size int) func(*session) error {
 	return func(c *session) error {
 		_, err := c.Write(object.Write{
-			Bucket: filesBucket, Key: "k", Body: blob.From(bytes.NewReader(make([]byte, size))), Size: int64(size),
-			If: func(*record.Record) error { return nil },
+			Bucket: filesBucket, Key: fmt.Sprint(size), Body: blob.From(bytes.NewReader(make([]byte, size))),
+			Size: int64(size), If: ifAbsent, Expects: coord.Expectation{Absent: true},
 		})
 		return err
 	}
