@@ -45,6 +45,7 @@ func (s *sim) checkKey(name *key) {
 	whole := s.degraded() == nil && !s.salvaged && s.overdrawn == nil
 	s.checkQuorums(k, r, held, nil, whole)
 	s.checkFloor(k, r, held)
+	s.checkRows(name, k, r)
 	if whole {
 		for _, n := range s.nodes {
 			s.checkQuorums(k, r, held, n, false)
@@ -66,7 +67,7 @@ func (s *sim) holdings(k record.Key, r *config.Route) []holding {
 		if h.leftover(k, r) {
 			h.Record = record.Record{}
 		}
-		if !h.Live && h.Stamp < r.Floor() {
+		if !h.IsKept() && h.Stamp < r.Floor() {
 			f.forgettable = f.forgettable.Max(h.Ballot)
 		}
 	}
@@ -102,7 +103,7 @@ func (s *sim) checkFloor(k record.Key, r *config.Route, held []holding) {
 	floor, forgettable := &r.Windows[0], s.fact(k).forgettable
 	for _, h := range held {
 		problem := ""
-		if h.Live && forgettable.Above(h.Ballot) {
+		if h.IsKept() && forgettable.Above(h.Ballot) {
 			problem = "keeps a file whose tombstone may be forgotten"
 		}
 		for _, owner := range held {

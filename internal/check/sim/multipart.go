@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -186,6 +187,7 @@ func (s *sim) complete(n *node, u *multipart) {
 		}
 		if s.putOf(&file) == c {
 			s.noteFormer(c, n.id, process)
+			s.wroteVersion(c, cmp.Or(file.VersionID(), file.Origin), file.Version())
 			s.checkSynced(c, bucket, file.Origin, began)
 			s.reach(uploadCompleted)
 		} else { // another attempt wrote the file, and this one has only read it

@@ -56,6 +56,7 @@ type sim struct {
 	keys    []*key
 	teams   []*team
 
+	versioning *versioning // nil except in RunVersions
 	quotaWatch *quotaWatch // nil except in RunQuotas
 
 	orders   int // the commands on keys and quotas that have not returned
@@ -104,7 +105,7 @@ func run(seed uint64, trace io.Writer, draw func(*world.World) profile, phases f
 			phase()
 		}
 	}
-	return Result{Err: errors.Join(s.Err(), s.checkUploads(), s.checkHistory()), Reached: s.reached, Steps: s.Steps(), Elapsed: s.Elapsed()}
+	return Result{Err: errors.Join(s.Err(), s.checkUploads(), s.checkVersions(), s.checkHistory()), Reached: s.reached, Steps: s.Steps(), Elapsed: s.Elapsed()}
 }
 
 // begin starts the cluster and creates its buckets, with no faults.
@@ -117,6 +118,7 @@ func (s *sim) begin() {
 	}
 	s.await("creating the buckets", 5*time.Second, func() bool { return int(s.config.LastBucket) == len(s.buckets()) })
 	s.watchInvariants()
+	s.watchVersions()
 	if s.Chance(pLoseReleases) {
 		s.Logf("every release will be lost")
 		s.loseReleases()
@@ -125,6 +127,7 @@ func (s *sim) begin() {
 		p := &prober{sim: s, limit: refusalLimit}
 		p.everyKey(p.put)
 	}
+	s.beginVersioning()
 	if s.pMultipart > 0 && !s.isDrill { // in a storm, few uploads get as far as their last part
 		for range 4 {
 			s.beginUpload(world.Pick(s.World, s.keys...), func(u *multipart) { s.prepared = append(s.prepared, u) })

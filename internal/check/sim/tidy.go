@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -26,6 +27,7 @@ func (s *sim) recover() {
 	})
 	p := &prober{sim: s, limit: refusalLimit}
 	p.everyKey(p.read)
+	p.readEveryVersion()
 	if len(s.uploads) > 0 {
 		p.sweepUploads()
 	}
@@ -39,6 +41,7 @@ func (s *sim) recover() {
 		}
 	}
 	p.everyKey(p.read)
+	p.readEveryVersion()
 	for k, f := range s.facts { // no tombstone is left by now, so these were forgotten
 		forgot := s.Err() == nil && !f.forgettable.IsZero() && !f.acknowledged.Above(f.forgettable) && s.config.RouteOf(k) != nil
 		s.reachIf(forgotTombstone, forgot)
@@ -79,8 +82,12 @@ func (s *sim) onlyFiles(n *node) (extra error) {
 			switch r := s.config.RouteOf(e.Key); {
 			case r == nil || !r.Last().Owners.Has(n.id):
 				extra = fmt.Errorf("%v, which it does not own", e.Key)
-			case !e.Record.Live:
+			case !e.Record.HasVersion(), e.Record.IsUnfinished():
 				extra = fmt.Errorf("%v of %v", recordText{&e.Record}, e.Key)
+			case record.IsRow(e.Key.Name):
+				if !s.isListed(e) {
+					extra = fmt.Errorf("%v of %v, a row of no version", recordText{&e.Record}, e.Key.OfBytes())
+				}
 			case record.Internal(e.Key.Name) && !s.isNamed(n.store, e.Key):
 				extra = fmt.Errorf("%q, an upload or a part that no file names", e.Key.Name)
 			case !e.Promise.IsZero():
@@ -95,7 +102,10 @@ func (s *sim) onlyFiles(n *node) (extra error) {
 func (s *sim) isNamed(st *records.Store, k record.Key) bool {
 	name := record.ParseName(k.Name)
 	u, p := name.Upload, name.Part
-	return s.recordOf(st, record.Key{Bucket: k.Bucket, Name: u.File}).Manifest.Names(u.ID, p)
+	file := record.Key{Bucket: k.Bucket, Name: u.File}
+	rows, _ := st.RowsNaming(file, u.ID) // a store that has failed names nothing
+	names := func(row record.Entry) bool { return row.Record.Manifest.Names(u.ID, p) }
+	return s.recordOf(st, file).Manifest.Names(u.ID, p) || slices.ContainsFunc(rows, names)
 }
 
 func (s *sim) threeCopies(k record.Key) error {

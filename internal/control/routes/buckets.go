@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -33,7 +34,10 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		return &wire.Reply{Status: wire.Absent}
 	}
 	if req.Action == wire.SetCORS {
-		return d.setCORS(b, req.CORS, token, req.Began)
+		return d.setOnce(b, req, d.setCORS)
+	}
+	if req.Action == wire.SetVersioning {
+		return d.setOnce(b, req, d.setVersioning)
 	}
 	if req.Action == wire.EndRestore {
 		d.Delta.ChangeOptions(d.Config, b, config.NotExported, func(o *config.Options) { o.Restoring = false })
@@ -126,28 +130,62 @@ func (d *Draft) markHistory(token config.Token) *wire.Reply {
 	return &wire.Reply{}
 }
 
-// setCORS skips a repeat, which could overwrite newer rules.
-func (d *Draft) setCORS(b *config.Bucket, rules []config.CORSRule, token config.Token, began config.Time) *wire.Reply {
+// setting changes one of a bucket's options, or refuses to. It returns nil if that must wait for a later draft.
+type setting func(*config.Bucket, *wire.BucketChange) *wire.Reply
+
+// setOnce skips a repeat, which could overwrite a newer setting.
+func (d *Draft) setOnce(b *config.Bucket, req *wire.BucketChange, set setting) *wire.Reply {
+	token := req.Token
 	if d.Config.Spent(token) || slices.Contains(d.Delta.Spend, token) {
 		return &wire.Reply{}
 	}
-	if refusal := d.refusePassed(b.Name, began); refusal != nil {
+	if refusal := d.refusePassed(b.Name, req.Began); refusal != nil {
 		return refusal
 	}
-	// A deletion is dated only as it closes the bucket, so it would undo rules that came after that.
+	// A deletion is dated only as it closes the bucket, so it would undo a setting that came after that.
 	if d.Config.ClosedAt(b) != 0 {
 		return core.NotReady("the bucket is being deleted")
 	}
 	if d.claimsAny(OfBucket(d.Config, b)) {
 		return nil // this very draft may close it
 	}
-	if d.Config.CheckBulk(&d.Delta, config.BulkOf(rules)-config.BulkOf(b.CORS)) != nil {
-		return &wire.Reply{Status: wire.Full}
+	reply := set(b, req)
+	if reply == nil || reply.Status != wire.OK {
+		return reply
 	}
-	d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = rules })
-	d.noteCall(b.Name, cmp.Or(began, d.Now))
+	d.noteCall(b.Name, cmp.Or(req.Began, d.Now))
 	if token != 0 {
 		d.Delta.Spend = append(d.Delta.Spend, token)
+	}
+	return reply
+}
+
+func (d *Draft) setCORS(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
+	if d.Config.CheckBulk(&d.Delta, config.BulkOf(req.CORS)-config.BulkOf(b.CORS)) != nil {
+		return &wire.Reply{Status: wire.Full}
+	}
+	d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = req.CORS })
+	return &wire.Reply{}
+}
+
+// setVersioning is rule V1. It renews the routes even in the mode that they have: the caller waits for just that.
+func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
+	routes := OfBucket(d.Config, b)
+	migrating := slices.ContainsFunc(routes, func(r *config.Route) bool { return len(d.Config.OldHolders(r)) > 0 })
+	switch {
+	case req.Versioning != record.Enabled && req.Versioning != record.Suspended:
+		return wire.Fail(fmt.Errorf("unknown mode of versioning %d", req.Versioning))
+	case d.Config.Format < format.Five, migrating:
+		return &wire.Reply{Status: wire.Conflict}
+	case !d.Timed:
+		return nil
+	case slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }):
+		return core.NotReady("the bucket's versioning cannot be changed until its handovers complete")
+	}
+	d.Delta.ChangeOptions(d.Config, b, config.NotExported, func(o *config.Options) { o.Versioning = req.Versioning })
+	for _, r := range routes {
+		d.Claimed[r.ID] = struct{}{}
+		d.renewNow(r, false)
 	}
 	return &wire.Reply{}
 }

@@ -10,8 +10,8 @@ import (
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -94,6 +94,13 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.Snapshot)
+		}
+		// string "Versioning"
+		o = append(o, 0xaa, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67)
+		o, err = z.Versioning.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versioning")
+			return
 		}
 	}
 	return
@@ -273,6 +280,12 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "Versioning":
+			bts, err = z.Versioning.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versioning")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -291,7 +304,7 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0002 := range z.CORS {
 		s += z.CORS[za0002].Msgsize()
 	}
-	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot)
+	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize()
 	return
 }
 

@@ -19,6 +19,8 @@ type Options struct {
 	Restoring bool `msg:",omitempty"`
 	// Snapshot names the one whose restore has created the bucket.
 	Snapshot string `msg:",omitempty"`
+	// Versioning is the mode of the windows that are fixed from now on.
+	Versioning record.Versioning `msg:",omitempty"`
 }
 
 // Quota limits what a bucket holds. Zero is no limit.
@@ -85,6 +87,9 @@ func (e *editor) editOptions(id record.BucketID, of Removable, set func(*Options
 	}
 	b := *old
 	set(&b.Options)
+	if b.Versioning > record.Suspended || b.Versioning == record.Unversioned && old.Versioning != b.Versioning {
+		return errors.New("versioning can only be enabled or suspended")
+	}
 	e.addBucket(&b)
 	if b.lacks(of) {
 		e.rememberRemoved(of, b.Name)

@@ -214,8 +214,8 @@ func (z *CORSRule) Msgsize() (s int) {
 func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Quota == (Quota{}) {
 		zb0001Len--
@@ -267,6 +267,13 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.Snapshot)
+		}
+		// string "Versioning"
+		o = append(o, 0xaa, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67)
+		o, err = z.Versioning.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versioning")
+			return
 		}
 	}
 	return
@@ -361,6 +368,12 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "Versioning":
+			bts, err = z.Versioning.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versioning")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -379,7 +392,7 @@ func (z *Options) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
-	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot)
+	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize()
 	return
 }
 

@@ -39,6 +39,8 @@ type Window struct {
 	Plan PlanID
 	// OpenEra is the first era that was not closed when it was fixed. No record is first sent under it with an older blob (rule B2).
 	OpenEra record.Era
+	// Versioning is its bucket's as it was fixed. A write takes the mode of its window (rule V1).
+	Versioning record.Versioning
 }
 
 // Quorum returns how many of the window's owners a query or pull must hear from.
@@ -101,6 +103,8 @@ type Route struct {
 	SettledAt   Time `msg:",omitempty"`
 	FloorSince  Time `msg:",omitempty"`
 	FormerFloor Time `msg:",omitempty"`
+	// VersionedFrom is the first versioned window, or zero.
+	VersionedFrom record.WindowNum `msg:",omitempty"`
 }
 
 // Floor returns the last window that completed.

@@ -160,8 +160,8 @@ func (z *Planned) Msgsize() (s int) {
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Upgrade == nil {
 		zb0001Len--
@@ -275,6 +275,13 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "FormerFloor"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
 			o = msgp.AppendInt64(o, int64(z.FormerFloor))
+		}
+		// string "VersionedFrom"
+		o = append(o, 0xad, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x65, 0x64, 0x46, 0x72, 0x6f, 0x6d)
+		o, err = z.VersionedFrom.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "VersionedFrom")
+			return
 		}
 	}
 	return
@@ -462,6 +469,12 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.FormerFloor = Time(zb0009)
 			}
+		case "VersionedFrom":
+			bts, err = z.VersionedFrom.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VersionedFrom")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -494,7 +507,7 @@ func (z *Route) Msgsize() (s int) {
 	} else {
 		s += z.Upgrade.Msgsize()
 	}
-	s += 10 + msgp.Int64Size + 11 + msgp.Int64Size + 12 + msgp.Int64Size
+	s += 10 + msgp.Int64Size + 11 + msgp.Int64Size + 12 + msgp.Int64Size + 14 + z.VersionedFrom.Msgsize()
 	return
 }
 
@@ -672,8 +685,8 @@ func (z Vouch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Num.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Num")
@@ -697,6 +710,11 @@ func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.OpenEra.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "OpenEra")
+		return
+	}
+	o, err = z.Versioning.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Versioning")
 		return
 	}
 	return
@@ -839,6 +857,14 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Versioning.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versioning")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -853,6 +879,6 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Window) Msgsize() (s int) {
-	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize)) + msgp.BoolSize + msgp.Uint64Size + z.OpenEra.Msgsize()
+	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize)) + msgp.BoolSize + msgp.Uint64Size + z.OpenEra.Msgsize() + z.Versioning.Msgsize()
 	return
 }

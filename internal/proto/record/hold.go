@@ -12,7 +12,7 @@ type Weight struct{ Files, Bytes, Records int64 }
 // WeightOf counts a multipart file's bytes with its parts, so that they count from their upload on, and only once.
 func WeightOf(name string, r *Record) Weight {
 	switch {
-	case !r.Live:
+	case !r.Live, r.History != nil && r.History.Restored: // its row counts
 		return Weight{}
 	case IsPart(name):
 		return Weight{Bytes: r.Size, Records: 1}
@@ -54,6 +54,8 @@ type Hold struct {
 	Adds Weight
 	// Since is when the write first asked for room, in Unix nanoseconds. It only decides which rival goes first.
 	Since int64
+	// Keeps says that the bucket has versions, so that the write frees nothing of the value that it replaces.
+	Keeps bool
 }
 
 // Holds is the room that one server holds in one bucket. It is stored in a tombstone, which counts for no quota and

@@ -12,6 +12,7 @@ import (
 //
 //	upload:   0xFF 'u'  FILE  0x00 0x01  id
 //	part:     0xFF 'p'  FILE  0x00 0x01  id  number  attempt
+//	row:      0xFF 'r'  FILE  0x00 0x01  the id of a version
 //	verdict:  0xFF 'v'  the version of the config that closed the bucket, in decimal
 //	holds:    0xFF 'h'  0x00 0x01  writer
 //
@@ -22,6 +23,7 @@ const (
 
 	uploadMark  = FirstInternal + "u"
 	partMark    = FirstInternal + "p"
+	rowMark     = FirstInternal + "r"
 	verdictMark = FirstInternal + "v"
 	holdsMark   = FirstInternal + "h"
 	markBytes   = len(uploadMark)
@@ -44,6 +46,7 @@ const (
 	PartName
 	VerdictName
 	HoldsName
+	RowName
 	UnknownName // internal, and of no kind that this program writes
 )
 
@@ -61,6 +64,8 @@ func KindOf(name string) NameKind {
 		return VerdictName
 	case holdsMark:
 		return HoldsName
+	case rowMark:
+		return RowName
 	}
 	return UnknownName
 }
@@ -74,7 +79,7 @@ func IsPart(name string) bool { return KindOf(name) == PartName }
 // Name is a record's name, taken apart.
 type Name struct {
 	Kind NameKind
-	// File is the file that the record is, or is on its way to become. It is empty for any other kind.
+	// File is the file that the record is, was, or is on its way to become. It is empty for any other kind.
 	File string
 	// Upload is set for an upload and for a part, and Part for a part.
 	Upload Upload
@@ -94,6 +99,9 @@ func ParseName(name string) Name {
 		if part := []byte(rest[copy(n.Upload.ID[:], rest):]); len(part) == 2+8 {
 			n.Part = Part{Number: binary.BigEndian.Uint16(part), Attempt: binary.BigEndian.Uint64(part[2:])}
 		}
+	case RowName:
+		file, _, _ := strings.Cut(name[markBytes:], endOfFile)
+		n.File = strings.ReplaceAll(file, escapedZero, "\x00")
 	case VerdictName, HoldsName, UnknownName:
 	}
 	return n
@@ -104,7 +112,7 @@ func hashedAs(name string) string {
 	switch KindOf(name) {
 	case FileName:
 		return name
-	case UploadName, PartName, HoldsName:
+	case UploadName, PartName, HoldsName, RowName:
 		return ParseName(name).File
 	default:
 		return name[min(markBytes, len(name)):]

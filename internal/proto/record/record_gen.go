@@ -676,8 +676,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -743,6 +743,15 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendBool(o, z.Claim.Fenced)
+	}
+	if z.History == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.History.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "History")
+			return
+		}
 	}
 	return
 }
@@ -1055,6 +1064,25 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.History = nil
+		} else {
+			if z.History == nil {
+				z.History = new(History)
+			}
+			bts, err = z.History.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "History")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1069,7 +1097,7 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
-	s = 1 + z.Ballot.Msgsize() + z.Origin.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.Ballot.Msgsize() + z.Origin.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
@@ -1084,6 +1112,11 @@ func (z *Record) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Claim.ETag) + z.Claim.First.Msgsize() + msgp.BoolSize
+	}
+	if z.History == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.History.Msgsize()
 	}
 	return
 }

@@ -170,7 +170,14 @@ const (
 	EndRestore
 	// MarkHistory names no bucket, and only spends its token. A controller that does not know it answers Absent.
 	MarkHistory
+	// SetVersioning renews each of the bucket's routes in a mode. It answers Conflict if the cluster cannot yet.
+	SetVersioning
 )
+
+// HasToken reports whether an action needs a Token to take effect only once.
+func (a BucketAction) HasToken() bool {
+	return a != CloseBucket && a != ReopenBucket && a != DeleteBucket && a != EndRestore
+}
 
 // BucketChange asks the controller to act on a bucket. The reply's Version is a config that shows the outcome.
 // All but CreateBucket name the bucket by ID, and answer Absent if it is gone.
@@ -186,6 +193,8 @@ type BucketChange struct {
 	Began config.Time `msg:",omitempty"`
 	// Snapshot comes with BeginRestore, and is as in config.Options.
 	Snapshot string `msg:",omitempty"`
+	// Versioning comes with SetVersioning.
+	Versioning record.Versioning
 }
 
 // The Problems that a sender acts on.

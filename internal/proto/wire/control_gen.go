@@ -174,8 +174,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -240,6 +240,13 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.Snapshot)
+		}
+		// string "Versioning"
+		o = append(o, 0xaa, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67)
+		o, err = z.Versioning.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versioning")
+			return
 		}
 	}
 	return
@@ -336,6 +343,12 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "Versioning":
+			bts, err = z.Versioning.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versioning")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -354,7 +367,7 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot)
+	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize()
 	return
 }
 

@@ -36,6 +36,10 @@ type Query struct {
 	KnowsEarlier bool
 	// Bid may come with Turn. A program of format 4 ignores it.
 	Bid *Bid
+	// Carry includes the rows that a head carries.
+	Carry bool
+	// Upload, when set, asks for the key's rows that name it. They follow the key's entry.
+	Upload *record.UploadID
 }
 
 // Bid asks an owner to promise a query's ballot as soon as its turn has come, if the round is then likely to commit.
@@ -46,6 +50,10 @@ type Bid struct {
 	ETag   string
 	// NeedsRoom expects a disk that takes new files.
 	NeedsRoom bool
+	// Insists says that the write has no other way, so that even a key with rivals takes the bid.
+	Insists bool
+	// Announced says that the ballot is a reservation's, which has counted past the earlier announcements.
+	Announced bool
 }
 
 // Expects reports whether the write would replace a record.

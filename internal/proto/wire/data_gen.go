@@ -8,13 +8,15 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Bid) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Bid) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Absent)
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendBool(o, z.NeedsRoom)
+	o = msgp.AppendBool(o, z.Insists)
+	o = msgp.AppendBool(o, z.Announced)
 	return
 }
 
@@ -51,6 +53,22 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Insists, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Insists")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Announced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Announced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -64,8 +82,8 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Bid) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize
+func (z *Bid) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -686,8 +704,8 @@ func (z Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Under.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Under")
@@ -714,11 +732,21 @@ func (z *Query) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Bid == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBool(o, z.Bid.Absent)
-		o = msgp.AppendString(o, z.Bid.ETag)
-		o = msgp.AppendBool(o, z.Bid.NeedsRoom)
+		o, err = z.Bid.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bid")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Carry)
+	if z.Upload == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Upload.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
 	}
 	return
 }
@@ -802,44 +830,37 @@ func (z *Query) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Bid == nil {
 				z.Bid = new(Bid)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Bid.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bid")
 				return
 			}
-			for zb0003 > 0 {
-				z.Bid.Absent, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Bid", "Absent")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Bid.ETag, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Bid", "ETag")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Bid.NeedsRoom, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Bid", "NeedsRoom")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Carry, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Carry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Upload = nil
+		} else {
+			if z.Upload == nil {
+				z.Upload = new(record.UploadID)
+			}
+			bts, err = z.Upload.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Upload")
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -863,7 +884,13 @@ func (z *Query) Msgsize() (s int) {
 	if z.Bid == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Bid.ETag) + msgp.BoolSize
+		s += z.Bid.Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.Upload == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Upload.Msgsize()
 	}
 	return
 }

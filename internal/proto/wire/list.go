@@ -15,11 +15,18 @@ type List struct {
 	Tombstones bool `msg:",omitempty"`
 	// Blobs asks for each file's, which are otherwise left out too.
 	Blobs bool `msg:",omitempty"`
+	// Markers has a key whose current version is a delete marker count as a live entry. A row that holds one always does.
+	Markers bool `msg:",omitempty"`
+}
+
+// Shows reports whether a record is a live entry of the listing.
+func (l *List) Shows(name string, r *record.Record) bool {
+	return r.Live || r.IsMarker() && (l.Markers || record.Internal(name))
 }
 
 // Passes returns the folder whose further entries an answer leaves out after this one, or "". One live file shows a folder.
 func (l *List) Passes(e *record.Entry) string {
-	if !e.Record.Live {
+	if !l.Shows(e.Key.Name, &e.Record) {
 		return ""
 	}
 	return record.Folder(e.Key.Name, l.Prefix, l.Delimiter)

@@ -10,8 +10,8 @@ import (
 func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Delimiter == "" {
 		zb0001Len--
@@ -24,6 +24,10 @@ func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Blobs == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Markers == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -66,6 +70,11 @@ func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Blobs"
 			o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 			o = msgp.AppendBool(o, z.Blobs)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Markers"
+			o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x73)
+			o = msgp.AppendBool(o, z.Markers)
 		}
 	}
 	return
@@ -158,6 +167,12 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Blobs")
 				return
 			}
+		case "Markers":
+			z.Markers, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Markers")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -176,7 +191,7 @@ func (z *List) Msgsize() (s int) {
 	for za0001 := range z.Routes {
 		s += z.Routes[za0001].Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Prefix) + 5 + msgp.StringPrefixSize + len(z.From) + 10 + msgp.StringPrefixSize + len(z.Delimiter) + 6 + msgp.IntSize + 6 + msgp.IntSize + 11 + msgp.BoolSize + 6 + msgp.BoolSize
+	s += 7 + msgp.StringPrefixSize + len(z.Prefix) + 5 + msgp.StringPrefixSize + len(z.From) + 10 + msgp.StringPrefixSize + len(z.Delimiter) + 6 + msgp.IntSize + 6 + msgp.IntSize + 11 + msgp.BoolSize + 6 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 

@@ -45,6 +45,8 @@ type Finding struct {
 	Ballot, Origin, Promise record.Ballot
 	Names                   bool // the record names at least one of the blobs
 	Held                    bool
+	// Versioned says that the window or the record is, and RowNames that one of the key's rows names one of the blobs.
+	Versioned, RowNames bool
 }
 
 const (

@@ -239,8 +239,8 @@ func (z *FileHold) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -258,6 +258,8 @@ func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Names)
 	o = msgp.AppendBool(o, z.Held)
+	o = msgp.AppendBool(o, z.Versioned)
+	o = msgp.AppendBool(o, z.RowNames)
 	return
 }
 
@@ -310,6 +312,22 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Versioned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versioned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RowNames, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowNames")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,7 +342,7 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Finding) Msgsize() (s int) {
-	s = 1 + z.Ballot.Msgsize() + z.Origin.Msgsize() + z.Promise.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Ballot.Msgsize() + z.Origin.Msgsize() + z.Promise.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -55,7 +55,7 @@ func (s *survey) weigh(entries []shown, t *findings) (c candidate) {
 	c.Name = entries[0].Key.Name
 	r, anyLive := s.routeOf(c.Name), false
 	for _, e := range entries {
-		anyLive = anyLive || e.Record.Live
+		anyLive = anyLive || e.Record.IsKept()
 		c.lastHeard = c.lastHeard || s.list.Passes(e.Entry) != ""
 		if i := slices.IndexFunc(r.voters, func(v config.Voter) bool { return v.Server == e.server }); i >= 0 {
 			t.add(r.voters[i], e.Entry)

@@ -16,6 +16,7 @@ const keptLineage = 16
 var (
 	// errOvertaken means that a later value has won, and does not say whether ours came before it.
 	errOvertaken = errors.New("a later write hides the outcome")
+	errStraddled = fmt.Errorf("%w: versioning was enabled meanwhile: %w", ErrIndeterminate, errOvertaken)
 	// errReplaced means that a concurrent write with no condition has won. A write with no condition has then
 	// succeeded: if it did not take effect earlier, it did so just before the winner, where nobody could see it.
 	errReplaced = errors.New("a concurrent write has replaced this one")
@@ -86,6 +87,11 @@ type situation struct {
 	steady bool
 	trail  trail
 
+	// versionedFrom is the route's first versioned window, or zero unless the write is under such a one.
+	versionedFrom record.WindowNum
+	// decided says that the winner is the key's value, or has been (rule V4).
+	decided bool
+
 	step    step
 	winner  *record.Record
 	promise record.Ballot
@@ -103,9 +109,10 @@ const (
 	propose                 // the value, under the round's ballot
 	chooseAgain             // a higher ballot
 	startRound
-	giveWay  // to a rival's round, unless that has stood for too long
-	backOff  // and try another round
-	lookBack // by a read, for a plain write that has replaced the value. Back off if there is none.
+	decideWinner // by committing it again, and then start another round
+	giveWay      // to a rival's round, unless that has stood for too long
+	backOff      // and try another round
+	lookBack     // by a read, for a plain write that has replaced the value. Back off if there is none.
 )
 
 // basis is what must become of the winner before the write may end on the strength of it.
@@ -115,6 +122,7 @@ const (
 	nothing         basis = iota
 	confirmedWinner       // it settles whatever the write has sent
 	promisedWinner        // it does so once the round has committed it again
+	decidedLineage        // the winner itself does not matter
 )
 
 // decision is what a write does about a query's answer. Two checks may come first, in this order. A refusal by either
@@ -132,10 +140,15 @@ type decision struct {
 	basis  basis
 	// noAttempt says that a refusal holds for every attempt at the call.
 	noAttempt bool
+	// lost says that nothing which the attempt has sent has taken effect, or can.
+	lost bool
 }
 
 // decide is rule 3, with the rules of conditional, reserved and late writes.
 func decide(s *situation) decision {
+	if d, known := s.byDecidedLineage(); known {
+		return d
+	}
 	switch {
 	case s.step == looking:
 		return s.afterLook()
@@ -144,7 +157,36 @@ func decide(s *situation) decision {
 	case s.outbid:
 		return s.afterLostRound()
 	}
-	return s.judge().restingOn(promisedWinner)
+	d := s.judge().restingOn(promisedWinner)
+	if s.versioned() && !s.decided {
+		return d.or(decideWinner)
+	}
+	return d
+}
+
+func (s *situation) versioned() bool { return s.versionedFrom != 0 }
+
+// straddles reports whether a ballot is from before versioning, though the write is not (rule V2).
+func (s *situation) straddles(b record.Ballot) bool { return b.Window < s.versionedFrom }
+
+// byDecidedLineage is for a write in doubt on a busy key, where it may never see a confirmed winner.
+// A versioned head replaces only a decided one (rule V4), so any such head's lineage is proof.
+func (s *situation) byDecidedLineage() (_ decision, known bool) {
+	if !s.versioned() || s.exposure != inDoubt || s.winner.History == nil || s.isOurs(s.winner.Origin) {
+		return decision{}, false
+	}
+	line := s.winner.Lineage
+	if ours := slices.IndexFunc(line, s.isOurs); ours >= 0 {
+		return decision{origin: line[ours], basis: decidedLineage}, !s.straddles(line[ours])
+	}
+	if s.shared != nil || s.straddles(s.first) || !line[0].Above(s.ballot) || line[len(line)-1].Above(s.first) {
+		return decision{}, false
+	}
+	after := *s
+	after.exposure = settled
+	d := decide(&after)
+	d.lost = true
+	return d, true
 }
 
 func (d decision) restingOn(b basis) decision {
@@ -182,6 +224,7 @@ func (s *situation) afterAnnouncement() decision {
 func (s *situation) afterLook() decision {
 	rivalsRound := !s.promise.IsZero() && !s.winner.Ballot.Above(s.promise) && !s.chose(s.promise)
 	switch {
+	case s.versioned() && !s.conditional && s.exposure != inDoubt && !s.confirmed: // it waits at the owners instead
 	case !s.confirmed && rivalsRound:
 		return decision{move: giveWay}
 	case s.stray.Above(s.winner.Ballot): // readers would wait for that round
@@ -220,14 +263,19 @@ func (s *situation) judge() decision {
 	succession := successionOf(s.winner)
 	ours := slices.IndexFunc(succession, s.isOurs)
 	switch {
+	case ours >= 0 && s.straddles(succession[ours]):
+		// It may have destroyed the value before it after versioning was enabled (rule V2).
+		return decision{outcome: errStraddled}
 	case ours >= 0:
 		return decision{origin: succession[ours]}
 	case s.exposure == unsent || !s.winner.Origin.Above(s.first):
 		return s.replace()
+	case s.versioned() && s.exposure == settled && s.shared == nil:
+		return s.replace()
 	case !succession[len(succession)-1].Above(s.first):
 		// Every value since ours was chosen is known, and ours is not among them.
 		return s.afterLosing()
-	case !s.conditional && len(s.winner.Lineage) < keptLineage:
+	case !s.conditional && !s.versioned() && len(s.winner.Lineage) < keptLineage:
 		// The lineage is whole, so its oldest value had no condition.
 		return decision{outcome: errReplaced}
 	case s.exposure != inDoubt && s.shared != nil:
@@ -264,6 +312,7 @@ func (s *situation) afterLosing() decision {
 	d := s.replace()
 	switch {
 	case d.move == end, !s.hasBlobs:
+	case s.versioned() && !s.straddles(s.first): // no later head frees those (rules V3 and V10)
 	case s.conditional:
 		d.move, d.outcome = end, ErrConflict
 	default:

@@ -15,6 +15,8 @@ type Selection struct {
 	Spans []record.Span
 	// Abandoned, when set, reports whether the client has stopped waiting.
 	Abandoned func() bool
+	// Markers also selects the keys whose current version is a delete marker.
+	Markers bool
 
 	blobs bool
 }
@@ -24,10 +26,15 @@ func (c *Coordinator) List(bucket string, s Selection) (Page, error) {
 	return c.newOp(Named(bucket, "")).list(s)
 }
 
+// ListByID is List in one bucket, and never in a later one of the same name.
+func (c *Coordinator) ListByID(bucket record.BucketID, s Selection) (Page, error) {
+	return c.newOp(ByID(record.Key{Bucket: bucket})).list(s)
+}
+
 // ListBlobs is List for an audit. The records have their blobs, though not the parts of their manifests.
 func (c *Coordinator) ListBlobs(bucket record.BucketID, s Selection) (Page, error) {
 	s.blobs = true
-	return c.newOp(ByID(record.Key{Bucket: bucket})).list(s)
+	return c.ListByID(bucket, s)
 }
 
 func (s *Selection) leavesOut(r config.RouteRef) bool {
@@ -72,7 +79,7 @@ func (o *op) fillPage(s Selection) (Page, error) {
 		}
 		o.progressed()
 	}
-	l.page.Next = l.From
+	l.page.Next, l.page.Bucket = l.From, o.key.Bucket
 	return l.page, nil
 }
 
@@ -111,7 +118,7 @@ func (l *lister) collect(s *survey) error {
 		if err := l.confirm(&c); err != nil {
 			return err
 		}
-		if c.Record.Live {
+		if s.list.Shows(c.Name, &c.Record) {
 			l.page.Files = append(l.page.Files, c.Listed)
 			if folder := record.Folder(c.Name, l.Prefix, l.Delimiter); folder != "" {
 				l.From = record.PastFolder(folder)

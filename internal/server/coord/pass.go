@@ -24,7 +24,8 @@ func (w *writer) pass() error {
 		return err
 	}
 	waited := w.waited()
-	w.Sight.note(w.op, t, waited, w.If != nil)
+	w.Sight.note(w.op, t, waited, w.If != nil || w.versioned())
+	w.noteDecided(t)
 	if asked != promising { // a round may find the write's own value
 		w.replaced = t.winner.Manifest
 	}
@@ -34,6 +35,9 @@ func (w *writer) pass() error {
 	d := decide(&s)
 	if refusal := w.check(d, &t.winner); refusal != nil {
 		d.move, d.outcome = end, refusal
+	}
+	if d.lost || w.versioned() && d.basis == confirmedWinner {
+		w.settle()
 	}
 	if d.move != commitValue {
 		w.placedIn = 0
@@ -45,6 +49,8 @@ func (w *writer) pass() error {
 		return w.commitPlain()
 	case propose:
 		return w.propose(ballot, &t.winner, s.late)
+	case decideWinner:
+		return w.decideWinner(ballot, t.winner)
 	case backOff:
 		return errBelowPromise
 	case lookBack:
@@ -57,11 +63,17 @@ func (w *writer) pass() error {
 		w.startRound(asked, t)
 	case chooseAgain:
 	}
+	if w.lostBids > promptBids && w.next == promising {
+		return errBelowPromise
+	}
 	return errAgain
 }
 
 // nextStep keeps a ballot that may have been sent, or that has been announced and is not below the floor.
 func (w *writer) nextStep() step {
+	if w.versioned() {
+		return w.nextVersionedStep()
+	}
 	placed := w.placedIn == w.key.Bucket && w.floor <= w.Value.Ballot.Window
 	if w.next == announcing && (w.exposure != unsent || placed) {
 		return keeping
@@ -93,19 +105,33 @@ func (w *writer) ask(s step) (_ step, ballot record.Ballot, t *findings, err err
 		ballot = w.choose(w.id, w.attempt)
 		t, err = w.prepare(ballot, w.seen, fromAll)
 	case bidding:
-		w.needRound()
-		ballot = w.choose(w.id, w.attempt)
-		q.ballot, q.bid = ballot, &wire.Bid{Absent: w.Expects.Absent, ETag: w.Expects.ETag, NeedsRoom: q.room}
-		var won bool
-		if t, won, err = w.bid(q); won {
-			return promising, ballot, t, nil
-		}
-		if len(t.promisers) > 0 {
-			w.stray = ballot
-		}
-		s = looking
+		return w.askBid(q)
 	}
 	return s, ballot, t, err
+}
+
+// promptBids is how many bids in a row a write may lose before it backs off.
+const promptBids = 4
+
+func (w *writer) askBid(q question) (step, record.Ballot, *findings, error) {
+	q.bid = &wire.Bid{Absent: w.Expects.Absent, ETag: w.Expects.ETag, NeedsRoom: q.room}
+	if w.versioned() {
+		w.versionBid(&q)
+	}
+	if q.ballot.IsZero() {
+		q.ballot = w.choose(w.id, w.attempt)
+	}
+	w.needRound()
+	t, won, err := w.bid(q)
+	if won {
+		w.lostBids = 0
+		return promising, q.ballot, t, nil
+	}
+	if len(t.promisers) > 0 {
+		w.stray = q.ballot
+	}
+	w.lostBids++
+	return looking, q.ballot, t, err
 }
 
 // situation leaves out what only a query's findings say.
@@ -117,6 +143,7 @@ func (w *writer) situation(winner *record.Record, waited time.Duration) situatio
 		late: Late(waited), place: w.place(), sight: *w.Sight,
 		steady: w.Pulse.steadyFor(waited) && !w.Pulse.sawHidden(), trail: w.Pulse.trailOf(w.key),
 		winner: winner, floor: w.floor,
+		versionedFrom: w.versionedFrom(), decided: w.decided != nil && *w.decided == winner.Origin,
 	}
 }
 
@@ -135,7 +162,7 @@ func (w *writer) check(d decision, winner *record.Record) error {
 
 // end returns a decision's outcome, once the winner on which that rests is the key's value.
 func (w *writer) end(d decision, asked step, ballot record.Ballot, winner record.Record) error {
-	if d.basis == promisedWinner && winner.LacksInline() { // a bid asks for no body
+	if d.basis == promisedWinner && winner.IsPartial() { // a bid asks for no body
 		w.withdraw(ballot)
 		w.next, w.seen = promising, nil
 		return errAgain
@@ -145,6 +172,8 @@ func (w *writer) end(d decision, asked step, ballot record.Ballot, winner record
 		if err := w.recommit(winner); err != nil {
 			return err
 		}
+	} else if asked == promising && d.basis == decidedLineage {
+		_ = w.decideWinner(ballot, winner) // this only spares readers a wait for the round
 	} else if asked == promising {
 		w.withdraw(ballot)
 	}
@@ -152,7 +181,7 @@ func (w *writer) end(d decision, asked step, ballot record.Ballot, winner record
 		w.settle()
 	}
 	if d.outcome == nil {
-		w.Value.Origin = d.origin
+		w.adoptOrigin(d.origin, &winner)
 	}
 	if d.noAttempt {
 		return fmt.Errorf("%w: %w", ErrNoAttempt, d.outcome)
@@ -163,7 +192,7 @@ func (w *writer) end(d decision, asked step, ballot record.Ballot, winner record
 // needRound has a round follow. A conditional write looks first, since a rival's value usually ends it.
 func (w *writer) needRound() {
 	w.next = promising
-	if w.If != nil {
+	if w.If != nil || w.versioned() && w.exposure == inDoubt {
 		w.next = looking
 	}
 }
@@ -193,11 +222,18 @@ func (w *writer) commitPlain() error {
 // propose is the second half of a round: it commits the write's own value in place of the winner. A value with no
 // lineage tells the writes that it has passed that they were replaced. One with a lineage sends them on top of it.
 func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool) error {
+	if w.versioned() && winner.IsPartial() {
+		w.withdraw(ballot)
+		return errBelowPromise // an owner has left the body out because another has a higher record
+	}
 	w.originate(ballot)
-	if w.If != nil || late {
+	if w.versioned() {
+		w.succeed(winner)
+	}
+	if w.If != nil || late || w.versioned() {
 		succession := successionOf(winner)
 		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
-		w.Value.Blind = w.Blind && !late
+		w.Value.Blind = w.Blind && !late || w.If == nil && w.versioned()
 	}
 	err := w.commit()
 	if errors.Is(err, errAgain) && w.exposure == inDoubt {
@@ -205,6 +241,7 @@ func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool)
 		w.next = keeping
 	} else if err != nil {
 		w.withdraw(ballot)
+		w.needRound()
 	}
 	return err
 }

@@ -32,13 +32,13 @@ func (t *findings) counter() uint64 {
 }
 
 func (t *findings) add(voter config.Voter, e *record.Entry) {
-	t.promise, t.sawFile = t.promise.Max(e.Promise), t.sawFile || e.Record.Live
+	t.promise, t.sawFile = t.promise.Max(e.Promise), t.sawFile || e.Record.IsKept()
 	switch order := e.Record.Ballot.Compare(t.winner.Ballot); {
 	case order > 0:
 		t.winner, t.holders = e.Record, append(t.holders[:0], voter)
 	case order == 0:
 		t.holders = append(t.holders, voter)
-		if t.winner.LacksInline() {
+		if t.winner.LacksInline() || !e.Record.LacksInline() && len(e.Record.CarriedBody()) > 0 {
 			t.winner = e.Record
 		}
 	}
@@ -163,6 +163,7 @@ func (o *op) query(q question) (*findings, error) {
 		return wire.Request{Query: &wire.Query{
 			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
 			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten, Bid: q.bid,
+			Carry: q.inline == fromAll || q.intent == wire.Promise,
 		}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		same := func(v config.Voter) bool { return v.Server == voter.Server }

@@ -26,7 +26,7 @@ func (r *reader) pass() (record.Record, error) {
 		return r.rewrite(t, fromAll, unchanged)
 	}
 	winner, confirmed := t.winner, t.confirmed(r.window)
-	if winner.LacksInline() && (r.inline != fromNobody || !confirmed) {
+	if winner.LacksInline() && r.inline != fromNobody || winner.IsPartial() && !confirmed {
 		r.inline = fromAll
 		return winner, errAgain
 	}
@@ -53,7 +53,7 @@ func (c *Coordinator) Get(ref Ref, withBody bool) (record.Entry, error) {
 	var winner record.Record
 	err := r.peeking(func() (_ bool, err error) {
 		winner, err = r.resolve()
-		return winner.Live, err
+		return winner.HasVersion(), err
 	})
 	return record.Entry{Key: r.key, Record: winner}, err
 }

@@ -96,7 +96,7 @@ func (l *lister) plan() (s *survey, servers []config.ServerID, err error) {
 	}
 	s = &survey{servers: map[config.ServerID]*surveyedServer{}}
 	s.list = wire.List{Prefix: l.Prefix, From: l.From, Delimiter: l.Delimiter, Limit: l.Limit - len(l.page.Files), Tombstones: l.plainLeft > 0}
-	s.list.Blobs = l.blobs
+	s.list.Blobs, s.list.Markers = l.blobs, l.Markers
 	for _, ref := range refs {
 		if l.leavesOut(ref) {
 			continue

@@ -65,12 +65,14 @@ func (h *Handover) dropSharedBodies(r *config.Route, source config.ServerID, ent
 	}
 	seen, left := make([]int, len(keys)), len(keys)
 	h.askForEntries(holders, keys, func(_ config.ServerID, i int, theirs *record.Record) bool {
-		if theirs.Ballot != records[i].Ballot || theirs.LacksInline() {
+		if theirs.Ballot != records[i].Ballot || theirs.LacksInline() ||
+			len(theirs.CarriedBody()) < len(records[i].CarriedBody()) {
 			return false
 		}
 		seen[i]++
 		if seen[i] == needed {
 			records[i].Inline = nil
+			records[i].SetCarriedBody(nil)
 			left--
 		}
 		return left == 0

@@ -244,7 +244,7 @@ func (h *Handover) mergeWhenFull(p *page, i int, entries []record.Entry) error {
 	return merge(slices.DeleteFunc(entries, hasBody), false)
 }
 
-func hasBody(e record.Entry) bool { return len(e.Record.Inline) > 0 }
+func hasBody(e record.Entry) bool { return len(e.Record.Inline)+len(e.Record.CarriedBody()) > 0 }
 
 // merge queues entries unless their assignment has ended. The lock keeps a pull from ending in between.
 func (h *Handover) merge(a *assignment, entries []record.Entry, essential bool) *owner.Ticket {

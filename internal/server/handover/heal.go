@@ -110,13 +110,16 @@ func (h *Handover) healKey(k record.Key) error {
 
 // heal replaces a rotten inline body by another server's copy of the same value, under whichever ballot that has it.
 func (h *Handover) heal(r *config.Route, e *record.Entry, holders []config.ServerID) error {
-	req := &wire.Collect{Routes: []wire.Under{wire.NewUnder(r, h.openWindow(r))}, Keys: []record.Key{e.Key}}
 	h.Peers.Rank(holders)
-	for _, id := range holders {
-		reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)
-		if err == nil && len(reply.Entries) == 1 && hasBodyOf(&reply.Entries[0].Record, &e.Record) {
-			e.Record.Inline = reply.Entries[0].Record.Inline
-			return h.Owner.Heal(*e)
+	// A row may have come with a write that lost, and its version is then still in the others' heads.
+	for _, k := range slices.Compact([]record.Key{e.Key, e.Key.OfBytes()}) {
+		req := &wire.Collect{Routes: []wire.Under{wire.NewUnder(r, h.openWindow(r))}, Keys: []record.Key{k}}
+		for _, id := range holders {
+			reply, err := h.Peers.Call(id, wire.Request{Collect: req}, scanTimeout)
+			if err == nil && len(reply.Entries) == 1 && hasBodyOf(&reply.Entries[0].Record, &e.Record) {
+				e.Record.Inline = reply.Entries[0].Record.Inline
+				return h.Owner.Heal(*e)
+			}
 		}
 	}
 	if lost, err := h.concludeLost(e); lost {

@@ -67,5 +67,5 @@ func (h *Handover) isNowhere(cfg *config.Config, e *record.Entry) bool {
 }
 
 func hasBodyOf(theirs, wanted *record.Record) bool {
-	return theirs.Origin == wanted.Origin && theirs.Meta.ETag == wanted.Meta.ETag && int64(len(theirs.Inline)) == wanted.Size
+	return theirs.VersionID() == wanted.VersionID() && theirs.Meta.ETag == wanted.Meta.ETag && int64(len(theirs.Inline)) == wanted.Size
 }

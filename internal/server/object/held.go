@@ -9,7 +9,7 @@ import (
 // openHeld is open for a download, which cannot turn to a newer file once it has begun. So it holds the file's blobs
 // against being released. A file of one blob needs no hold: all of it is in hand before anything is sent.
 func (l Locator) openHeld(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
-	k, r := file.Key, &file.Record
+	k, r := file.Key.OfBytes(), &file.Record
 	held := heldBody{holds: l.files.holds}
 	switch {
 	case r.Manifest != nil:

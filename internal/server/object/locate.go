@@ -25,7 +25,7 @@ func (s *Service) Locator(records *coord.Coordinator) Locator { return Locator{r
 
 // Extents returns a range of a file that is not inline.
 func (l Locator) Extents(file *record.Entry, offset, length int64) ([]blob.Extent, error) {
-	k, r := file.Key, &file.Record
+	k, r := file.Key.OfBytes(), &file.Record
 	if r.Manifest == nil {
 		return l.files.Layout(nil, k, r, offset, length), nil
 	}

@@ -45,6 +45,15 @@ func (l Locator) ConcludeLost(file *record.Entry) (lost bool, err error) {
 
 // Unchanged reads a file's record again, and reports whether it still names the same bytes.
 func (l Locator) Unchanged(file *record.Entry) (bool, error) {
+	if record.IsRow(file.Key.Name) { // its version may be removed, and its tombstone on one owner only
+		head, err := l.records.Confirmed(file.Key.OfBytes(), RecordTimeout)
+		if errors.Is(err, coord.ErrNoSuchBucket) {
+			return false, nil
+		}
+		if err != nil || !head.Head().Covers(file.Record.Origin) {
+			return false, err
+		}
+	}
 	now, err := l.records.Confirmed(file.Key, RecordTimeout)
 	if errors.Is(err, coord.ErrNoSuchBucket) {
 		return false, nil

@@ -38,12 +38,20 @@ func (s *Service) Read(c access.Caller, req Read) (*File, error) {
 
 func (r *opener) readRecord() error {
 	r.began = r.rt.Elapsed()
-	found, err := r.records.Get(coord.Named(r.req.Bucket, r.req.Key), r.req.ToOpen)
-	if err == nil && !found.Record.Live {
+	found, err := findVersion(r.records, coord.Named(r.req.Bucket, r.req.Key), r.req.Version, r.req.ToOpen)
+	switch {
+	case err != nil:
+		return err
+	case found.Record.IsMarker():
+		return &MarkerError{found.ref(), found.Record.Meta.Modified}
+	case !found.Record.Live:
 		return ErrNoSuchKey
 	}
-	r.key, r.file.Record = found.Key, found.Record
-	return err
+	r.key, r.file.Record, r.file.Version = found.Key, found.Record, r.req.Version
+	if found.head.Record.History != nil {
+		r.file.Version = found.ref()
+	}
+	return nil
 }
 
 // Open implements Opener. Bytes that cannot be had prove nothing (rule B3), so it then reads the record again,

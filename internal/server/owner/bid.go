@@ -38,7 +38,9 @@ func grants(q *wire.Query, look *wire.Reply) bool {
 }
 
 // outbid reports whether a query is a bid that has failed to count past an earlier announcement.
-func outbid(q *wire.Query, proposed uint64) bool { return q.Bid != nil && proposed >= q.Ballot.Counter }
+func outbid(q *wire.Query, proposed uint64) bool {
+	return q.Bid != nil && !q.Bid.Announced && proposed >= q.Ballot.Counter
+}
 
 // hasEnded reports whether the commit or the withdrawal of a query's ballot has overtaken it.
 func (o *Owner) hasEnded(q *wire.Query) (ended bool) {
@@ -64,5 +66,5 @@ func (o *Owner) noteRivals(p *proposals, subject uint64, write record.WriteID) {
 }
 
 func (o *Owner) shuns(q *wire.Query) bool {
-	return q.Bid != nil && int64(o.Runtime.Elapsed()) < o.rivalries.of(subjectOf(q.Key)).Load()
+	return q.Bid != nil && !q.Bid.Insists && int64(o.Runtime.Elapsed()) < o.rivalries.of(subjectOf(q.Key)).Load()
 }

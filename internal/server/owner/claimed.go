@@ -26,7 +26,7 @@ func (o *Owner) hasClaim(k record.Key) (found bool) {
 
 // passOnIfClaimed stamps such a tombstone with its reader's floor, or the reader would leave it out.
 func (s *scan) passOnIfClaimed(e *record.Entry) {
-	if e.Record.Live || e.Record.Ballot.IsZero() {
+	if e.Record.IsKept() || e.Record.Ballot.IsZero() {
 		return
 	}
 	i := slices.IndexFunc(s.spans, func(span record.Span) bool { return span.Has(e.Key) })

@@ -124,6 +124,7 @@ func (l *listing) take(e *record.Entry) bool {
 	case l.live >= max(l.Limit, 1), l.files >= max(l.Files, 1), len(l.reply.Entries) == maxListed, l.blobs >= maxListedBlobs:
 		return false
 	}
+	e.Record.Abridge()
 	if m := e.Record.Manifest; m != nil {
 		e.Record.Manifest = &record.Manifest{Upload: m.Upload}
 	}
@@ -138,7 +139,7 @@ func (l *listing) take(e *record.Entry) bool {
 	if folder := l.Passes(e); folder != "" {
 		l.from, l.steps = record.PastFolder(folder), 0
 		l.live++
-	} else if e.Record.Live {
+	} else if l.Shows(e.Key.Name, &e.Record) {
 		l.files++
 		l.live++
 	}

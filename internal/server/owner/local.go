@@ -62,3 +62,13 @@ func (o *Owner) LastChange() record.Seq { return o.Store.Changed() }
 
 // Full reports whether the disk has reached its reserve.
 func (o *Owner) Full() bool { return o.Store.Full() }
+
+// LocalRowsNaming returns a file's rows that name an upload.
+func (o *Owner) LocalRowsNaming(k record.Key, id record.UploadID) ([]record.Entry, error) {
+	return o.Store.RowsNaming(k, id)
+}
+
+// Unfinished yields the keys whose heads are unfinished, from a key on and across buckets.
+func (o *Owner) Unfinished(from record.Key, yield func(record.Key) bool) error {
+	return o.Store.Unfinished(from, yield)
+}

@@ -81,7 +81,7 @@ func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *Tic
 	kept := make([]record.Entry, 0, len(entries))
 	restoring := o.keepsTombstones(o.applyConfig(u.Route))
 	for _, e := range entries {
-		if !e.Record.Live && e.Record.Stamp < h.Mark && !restoring {
+		if !e.Record.IsKept() && e.Record.Stamp < h.Mark && !restoring {
 			e.Record = record.Record{}
 		}
 		if e.Promise.Window < h.Mark {

@@ -219,6 +219,9 @@ func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 		if inDoubt || err != nil && !LacksOnlyBody(&e, err) {
 			return Failure(err)
 		}
+		if err := o.fillCarry(&e, len(req.Routes) > 0); err != nil {
+			return Failure(err)
+		}
 		s.passOnIfClaimed(&e)
 		entries, size = append(entries, e), size+e.Msgsize()
 		if e.Record.LacksInline() {

@@ -39,9 +39,12 @@ func (o *Owner) query(q *wire.Query) *wire.Reply {
 		}
 		// An overwritten record may go without its body, since the fellow owner's will win.
 		if LacksOnlyBody(&e, err) && o.BorrowBodies(reply.Entries) {
-			return nil
+			err = nil
 		}
-		return err
+		if err != nil || e.Record.History == nil && q.Upload == nil {
+			return err
+		}
+		return o.showVersions(q, reply)
 	})
 }
 
@@ -68,7 +71,7 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
 		o.noteChange(c.Key)
-		return &records.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}, Essential: c.WriteBack}
+		return &records.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}, Essential: isEssential(c)}
 	})
 	if err != nil {
 		return Failure(err)

@@ -162,6 +162,9 @@ func (c *Charge) spend() bool {
 // try stores the write's hold if that is the step, then reads the holds, and counts last.
 func (c *Charge) try(step verdict) (verdict, error) {
 	m := c.meter
+	if b := m.records.Config().Bucket(c.bucket); b != nil {
+		c.hold.Keeps = b.Versioning != record.Unversioned
+	}
 	var own stored
 	var old oldHolds
 	if step == hold && m.set(entry{c.hold, holding}) {

@@ -65,11 +65,15 @@ func (r *reading) hasRoom(own record.Hold, among func(record.Hold) bool, grows w
 }
 
 // taken returns the most that the bucket can weigh once a write and some of the holds have landed.
-// Only one write to a key can win, so each key counts once.
+// Only one write to a key can win, so each key counts once, unless it keeps versions.
 func (r *reading) taken(own record.Hold, among func(record.Hold) bool) weight {
 	rises := map[string]weight{own.Name: r.keys[own.Name].rise(own)}
 	for _, h := range r.holds {
-		if among(h) {
+		switch {
+		case !among(h):
+		case h.Keeps && h.ID != own.ID:
+			rises[h.Name] = rises[h.Name].Plus(whole(h.Name, h.Size))
+		default:
 			rises[h.Name] = rises[h.Name].Max(r.keys[h.Name].rise(h))
 		}
 	}
@@ -101,7 +105,7 @@ func (r *reading) refusal(adds weight) error {
 
 // beyond returns what a write adds if it replaces a value.
 func beyond(v wire.Weighed, h record.Hold) weight {
-	if v.Weight.Records == 0 {
+	if v.Weight.Records == 0 || h.Keeps {
 		return whole(h.Name, h.Size)
 	}
 	return weight{Bytes: max(h.Size-v.Size, 0)}

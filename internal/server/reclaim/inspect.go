@@ -105,6 +105,7 @@ func (r *Reclaimer) confirm(inquiries []*inquiry) {
 		if w, err := r.Confirmed(k, confirmTimeout); err == nil {
 			for _, q := range disputed[k] {
 				q.confirmed = &wire.Finding{Ballot: w.Ballot, Origin: w.Origin, Names: owner.NamesAny(&w, q.Blobs)}
+				q.confirmed.Versioned = w.History != nil
 			}
 		}
 	})

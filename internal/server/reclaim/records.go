@@ -85,9 +85,10 @@ type uploadWalk struct {
 	reading time.Duration
 
 	// The upload last looked at, and what this server has of it.
-	upload      record.Upload
-	state, file record.Entry
-	done        bool
+	upload record.Upload
+	state  record.Entry
+	files  []record.Entry // the key's head, and its rows that name the upload
+	done   bool
 }
 
 func (w *uploadWalk) walk(bucket record.BucketID) (err error) {
@@ -96,6 +97,10 @@ func (w *uploadWalk) walk(bucket record.BucketID) (err error) {
 		began, cfg := w.Runtime.Elapsed(), w.Feed.Current()
 		seen = 0
 		err = w.Owner.LocalEntries(from, func(e *record.Entry) bool {
+			if record.IsRow(e.Key.Name) {
+				from.Name, seen = record.PastFolder(record.RowsPrefix("")), pageKeys
+				return false
+			}
 			if e.Record.Live && inCharge(cfg, e.Key) == w.Self {
 				keys = append(keys, e.Key)
 			}
@@ -127,12 +132,12 @@ func (w *uploadWalk) visit(k record.Key) (err error) {
 		if w.state, err = w.Owner.LocalEntry(record.Key{Bucket: k.Bucket, Name: u.Name()}, false); err != nil {
 			return err
 		}
-		if w.file, err = w.Owner.LocalEntry(record.Key{Bucket: k.Bucket, Name: u.File}, false); err != nil {
+		if w.files, err = w.filesOf(record.Key{Bucket: k.Bucket, Name: u.File}, u.ID); err != nil {
 			return err
 		}
 		w.upload, w.done = u, false
 	}
-	needed := w.file.Record.Manifest.Names(u.ID, part)
+	needed := slices.ContainsFunc(w.files, func(f record.Entry) bool { return f.Record.Manifest.Names(u.ID, part) })
 	if w.state.Record.Live {
 		needed = !w.Expired(u.ID, &w.state.Record)
 	}
@@ -148,4 +153,13 @@ func (w *uploadWalk) visit(k record.Key) (err error) {
 			return err
 		}
 	}
+}
+
+func (w *uploadWalk) filesOf(k record.Key, id record.UploadID) ([]record.Entry, error) {
+	head, err := w.Owner.LocalEntry(k, false)
+	if err != nil || head.Record.History == nil {
+		return []record.Entry{head}, err
+	}
+	rows, err := w.Owner.LocalRowsNaming(k, id)
+	return append(rows, head), err
 }

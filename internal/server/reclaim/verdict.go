@@ -47,9 +47,9 @@ func (q *inquiry) judge(cfg *config.Config, unreadInDeletedBucket func(record.Ke
 		q.verdict, q.unread = dead, unreadInDeletedBucket(q.Key)
 	case q.State == record.Swept:
 		q.verdict = dead
-	case q.confirmed != nil && q.confirmed.Names:
+	case q.confirmed != nil && q.confirmed.Names, rowNames(q.answers):
 		q.verdict = live
-	case q.State == record.Untested:
+	case q.State == record.Untested, q.confirmed != nil && q.confirmed.Versioned: // a later head proves nothing (rule V10)
 		q.verdict = forTheSweep
 	case q.confirmed != nil:
 		// If this cannot decide, the record lost to an older value, or the tombstone above it has been forgotten.
@@ -165,10 +165,15 @@ func sweepVerdict(floor *config.Window, answers []answer) verdict {
 	switch {
 	case differs, promisedAbove(shown.Ballot, answers):
 		return undecided
-	case shown.Names:
+	case shown.Names, rowNames(answers):
 		return live
 	}
 	return dead
+}
+
+// rowNames reports whether a row on any owner names the blobs (rule V10). The others may have yet to get that row.
+func rowNames(answers []answer) bool {
+	return slices.ContainsFunc(answers, func(a answer) bool { return a.RowNames })
 }
 
 // unread reports whether no download is reading the blobs: no owner has a hold on them, and one would have heard of it.

@@ -78,9 +78,25 @@ func (s *Service) Complete(c access.Caller, req Completion) (file record.Record,
 	case origin.IsZero():
 		return record.Record{}, ErrNoSuchUpload
 	case origin != present.Origin:
-		return record.Record{Origin: origin, Meta: record.Meta{ETag: req.ETag}}, nil
+		file = record.Record{Origin: origin, Meta: record.Meta{ETag: req.ETag}}
+		if present.History != nil {
+			file.History = &record.History{ID: origin, Null: present.History.Null}
+		}
+		return file, nil
 	}
 	return present, nil
+}
+
+// historyOf returns as much of a History as tells which version a write has made.
+func historyOf(w coord.Written) *record.History {
+	if w.Version.IsZero() {
+		return nil
+	}
+	h := &record.History{ID: w.Record.Origin}
+	if w.Version.Null {
+		h.Null = h.ID
+	}
+	return h
 }
 
 // wasReplaced reports whether an upload that has ended during a call was spent on the call's file, and a concurrent write has
@@ -128,7 +144,8 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 				return err
 			}
 		}
-		if present.Origin.Above(held.First) {
+		// Where every write keeps a lineage, that can show that none of those since the claim has made the file.
+		if present.Origin.Above(held.First) && (present.History == nil || m.mayBeMade(present, &held)) {
 			return errPassed
 		}
 		// Tidy must not delete a part that a late Complete then names. This check runs after the round has left its promise.
@@ -138,6 +155,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 	written, err := m.files.Put(m.Pass, m.ref(m.File), m.Gated(w))
 	if err == nil || errors.Is(err, errCompleted) && !errors.Is(err, coord.ErrIndeterminate) {
 		m.end()
+		written.Record.History = historyOf(written)
 		return written.Record, err
 	}
 	if errors.Is(err, ErrNoSuchUpload) {

@@ -3,6 +3,7 @@ package upload
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -61,9 +62,17 @@ func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
 	if err != nil {
 		return err
 	}
+	files := []*record.Manifest{file.Manifest}
+	if file.History != nil { // the rows come after the head (rule V11)
+		older, err := m.Records.ManifestsOf(m.key(m.File), u.ID)
+		if err != nil {
+			return err
+		}
+		files = append(files, older...)
+	}
 	var unnamed []string
 	if err := m.eachPart(m.PartsPrefix(), "", func(p Part) bool {
-		if !file.Manifest.Names(u.ID, p.Part) {
+		if !slices.ContainsFunc(files, func(f *record.Manifest) bool { return f.Names(u.ID, p.Part) }) {
 			unnamed = append(unnamed, u.PartName(p.Part))
 		}
 		return true

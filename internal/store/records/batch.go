@@ -69,7 +69,7 @@ func (s *Store) Submit(b Batch) *Ticket {
 }
 
 func (w *write) addEntry(e record.Entry) error {
-	r, body := &e.Record, place{}
+	r := &e.Record
 	longest := max(len(r.Blobs), len(r.OldBlobs), len(r.Meta.Headers), len(r.Lineage))
 	if r.Manifest != nil {
 		longest = max(longest, len(r.Manifest.Parts))
@@ -79,19 +79,33 @@ func (w *write) addEntry(e record.Entry) error {
 		return fmt.Errorf("the record of %q is malformed: size %d, %d inline bytes, %d blobs, and a longest list of %d",
 			e.Key.Name, r.Size, len(r.Inline), len(r.Blobs), longest)
 	}
-	f := &w.frame
-	if len(r.Inline) > 0 {
-		body = place{journalLane, seglog.Pos(f.DataLen), uint32(len(r.Inline)), seglog.Sum(0, r.Inline)}
-		if f.DataLen == 0 {
-			f.DataSum = body.Sum
-		} else {
-			f.DataSum = seglog.Sum(f.DataSum, r.Inline)
-		}
-		f.Data, f.DataLen = append(f.Data, r.Inline), f.DataLen+len(r.Inline)
+	if r.IsAbridged() {
+		return fmt.Errorf("the record of %q lacks the rows that it carries", e.Key.Name)
+	}
+	body := w.addBody(r.Inline)
+	if r.Carried() != nil {
+		w.batch.CarriedBodies = append(w.batch.CarriedBodies, w.addBody(r.CarriedBody()))
+		r.SetCarriedBody(nil)
 	}
 	r.Inline = nil
 	w.batch.Entries, w.batch.Bodies = append(w.batch.Entries, e), append(w.batch.Bodies, body)
 	return nil
+}
+
+// addBody returns a place whose Pos counts from the start of the frame's data.
+func (w *write) addBody(data []byte) place {
+	if len(data) == 0 {
+		return place{}
+	}
+	f := &w.frame
+	body := place{journalLane, seglog.Pos(f.DataLen), uint32(len(data)), seglog.Sum(0, data)}
+	if f.DataLen == 0 {
+		f.DataSum = body.Sum
+	} else {
+		f.DataSum = seglog.Sum(f.DataSum, data)
+	}
+	f.Data, f.DataLen = append(f.Data, data), f.DataLen+len(data)
+	return body
 }
 
 func (s *Store) journal(w *write) *Ticket {
@@ -107,12 +121,14 @@ func (s *Store) journal(w *write) *Ticket {
 }
 
 // body returns the place of the inline body of an entry in the frame f.
-func (op *journalOp) body(entry int, f *seglog.Frame) place {
-	body := op.Bodies[entry]
-	if body.Len > 0 {
-		body.Pos += f.DataPos()
+func (op *journalOp) body(entry int, f *seglog.Frame) place { return op.Bodies[entry].in(f) }
+
+// in undoes addBody's counting.
+func (p place) in(f *seglog.Frame) place {
+	if p.Len > 0 {
+		p.Pos += f.DataPos()
 	}
-	return body
+	return p
 }
 
 // applyBatch reports whether the batch's commit was refused. Every seq comes from the frame's place in the journal,
@@ -137,13 +153,22 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 			t.set(valueKey(v.Name), v.Data)
 		}
 	}
+	carried := op.CarriedBodies
 	for i := range op.Entries {
-		e := &op.Entries[i]
+		e, rowBody := &op.Entries[i], place{}
+		if e.Record.Carried() != nil {
+			rowBody, carried = carried[0].in(f), carried[1:]
+		}
+		seq++
 		old := t.entry(e.Key)
 		refused = op.Commit && i == len(op.Entries)-1 && old.Promise.Above(e.Record.Ballot)
-		if !refused {
-			t.merge(old, e, op.body(i, f), seq+1+record.Seq(i))
+		if refused {
+			continue
 		}
+		if e.Record.History != nil && e.Record.Ballot.Above(old.Record.Ballot) {
+			seq = t.mergeCarry(e, rowBody, seq)
+		}
+		t.merge(old, e, op.body(i, f), seq)
 	}
 	if op.Forget != nil {
 		t.forget(op.Forget.Key, op.Forget.Floor)

@@ -176,8 +176,13 @@ func (w *write) bodies(lane laneID) (all []body) {
 	if op := w.move; op != nil {
 		return []body{{op.Key, op.place(lane, &w.frame), op.row()}}
 	}
-	for i := 0; w.batch != nil && i < len(w.batch.Entries); i++ {
-		all = append(all, body{w.batch.Entries[i].Key, w.batch.body(i, &w.frame), inline{}})
+	for i, carried := 0, 0; w.batch != nil && i < len(w.batch.Entries); i++ {
+		e := &w.batch.Entries[i]
+		all = append(all, body{e.Key, w.batch.body(i, &w.frame), inline{}})
+		if row := e.Record.Carried(); row != nil {
+			all = append(all, body{e.Key.Row(row.Origin), w.batch.CarriedBodies[carried].in(&w.frame), inline{}})
+			carried++
+		}
 	}
 	return all
 }

@@ -13,6 +13,8 @@ import (
 type table byte
 
 const (
+	namedByRows  table = 'a' // file key, the id of a blob or an upload, the end of the row's name: nothing
+	unfinished   table = 'j' // file key: missingRow
 	oldBlobs     table = 'b' // format 1's, and emptied at the upgrade
 	changes      table = 'c' // seq: changeRow
 	deadBodies   table = 'd' // lane, position: place

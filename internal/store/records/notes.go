@@ -57,12 +57,18 @@ func (t *txn) addNote(n *record.Note) {
 
 // noteDisplaced notes the blobs of a record that has lost, unless they are the winner's too.
 func (t *txn) noteDisplaced(k record.Key, loser, winner *record.Record) {
-	if len(loser.Blobs) == 0 || slices.Equal(loser.Blobs, winner.Blobs) {
+	if len(loser.Blobs) == 0 || slices.Equal(loser.Blobs, winner.Blobs) || winner.Live && record.IsRow(k.Name) {
+		return
+	}
+	if row := winner.Carried(); row != nil && slices.Equal(loser.Blobs, row.Blobs) {
 		return
 	}
 	n := record.Note{State: record.Displaced, Key: k, Origin: loser.Origin, Bytes: loser.Size, Blobs: make([]record.BlobID, len(loser.Blobs))}
 	for i, b := range loser.Blobs {
 		n.Blobs[i] = b.ID
+	}
+	if record.IsRow(k.Name) { // only a removal that is decided takes a row's place (rule V10)
+		n.State, n.Key = record.Swept, k.OfBytes()
 	}
 	t.addNote(&n)
 }

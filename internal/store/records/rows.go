@@ -41,6 +41,8 @@ type journalOp struct {
 	Notes  []record.Note
 	// BucketDeleted is that of the Batch.
 	BucketDeleted bool
+	// CarriedBodies is as Bodies, with an element for each entry that carries a row.
+	CarriedBodies []place
 }
 
 type valueOp struct {

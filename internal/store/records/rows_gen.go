@@ -207,8 +207,8 @@ func (z *forgetOp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *journalOp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendDuration(o, z.Clock)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
@@ -273,6 +273,14 @@ func (z *journalOp) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.BucketDeleted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CarriedBodies)))
+	for za0006 := range z.CarriedBodies {
+		o, err = z.CarriedBodies[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CarriedBodies", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -501,6 +509,27 @@ func (z *journalOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CarriedBodies")
+			return
+		}
+		if cap(z.CarriedBodies) >= int(zb0009) {
+			z.CarriedBodies = (z.CarriedBodies)[:zb0009]
+		} else {
+			z.CarriedBodies = make([]place, zb0009)
+		}
+		for za0006 := range z.CarriedBodies {
+			bts, err = z.CarriedBodies[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CarriedBodies", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -540,7 +569,10 @@ func (z *journalOp) Msgsize() (s int) {
 	for za0005 := range z.Notes {
 		s += z.Notes[za0005].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0006 := range z.CarriedBodies {
+		s += z.CarriedBodies[za0006].Msgsize()
+	}
 	return
 }
 

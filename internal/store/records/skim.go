@@ -21,8 +21,8 @@ type Skim struct {
 	Hid bool
 }
 
-// dead reports whether the row has no file, and no round may be about to give it one.
-func (r *entryRow) dead() bool { return !r.Record.Live && !r.Promise.Above(r.Record.Ballot) }
+// dead reports whether the row has no version, and no round may be about to give it one.
+func (r *entryRow) dead() bool { return !r.Record.IsKept() && !r.Promise.Above(r.Record.Ballot) }
 
 // Skim yields entries from a name on. It returns the first name that it has not covered: that of the entry
 // at which yield returned false or k.Rows ran out, or else k.End.

@@ -2,7 +2,7 @@ package records
 
 import "baton.example/baton/internal/proto/record"
 
-func (r *entryRow) isTombstone() bool { return !r.Record.Live && !r.Record.Ballot.IsZero() }
+func (r *entryRow) isTombstone() bool { return !r.Record.IsKept() && !r.Record.Ballot.IsZero() }
 
 // forgettableFrom returns the lowest floor at which forget would drop something, or zero if there is none.
 func (r *entryRow) forgettableFrom() record.WindowNum {

@@ -1,0 +1,184 @@
+package record
+
+import (
+	"iter"
+	"math"
+	"slices"
+)
+
+//msgp:vartuple History
+
+// This file says what a key's head and rows hold, and which head follows which (rules V5 to V8).
+
+// Versioning is a bucket's mode, or a window's. It never returns to Unversioned.
+type Versioning uint8
+
+// The modes.
+const (
+	Unversioned Versioning = iota
+	Enabled
+	Suspended
+)
+
+// History is the part of a record that a versioned window has written. A row has only the ID.
+// It never changes once it is made, since copies of a record share it.
+type History struct {
+	// ID is that of the version that the record holds, or zero. A version that is not Live is a delete marker.
+	ID Ballot
+	// Null is the id of the version that S3 calls null.
+	Null Ballot
+	// Cut is the origin of the last head that removed a version, or followed one with none.
+	Cut Ballot
+	// Gone has the ids that this head has removed. Their rows stay until the next head buries them.
+	Gone []Ballot
+	// Restored says that the version has been noncurrent, so that it has a row too.
+	Restored bool
+
+	// Carried is the row of the version that this head has made noncurrent, and Buried is the last head's Gone.
+	// An owner stores both in one step with the head.
+	Carried *Record
+	Buried  []Ballot
+	// Abridged marks a copy that was read without those two. It must not be stored.
+	Abridged bool
+}
+
+// VersionID returns the id of the version that the record holds, or zero.
+func (r *Record) VersionID() (none Ballot) {
+	switch {
+	case r.History != nil:
+		return r.History.ID
+	case r.Live:
+		return r.Origin
+	}
+	return none
+}
+
+// HasVersion reports whether the record holds a file or a delete marker.
+func (r *Record) HasVersion() bool { return r.Live || r.IsMarker() }
+
+// IsMarker reports whether the record holds a delete marker.
+func (r *Record) IsMarker() bool { return !r.Live && r.History != nil && !r.History.ID.IsZero() }
+
+// IsUnfinished reports whether a head has removed versions whose rows have yet to be buried (rule V7).
+func (r *Record) IsUnfinished() bool { return r.History != nil && len(r.History.Gone) > 0 }
+
+// IsKept reports whether the record must never be forgotten. Any other is a tombstone, or absent.
+func (r *Record) IsKept() bool { return r.HasVersion() || r.IsUnfinished() }
+
+// Head returns a head's History. A record from before versioning has the one that it stands for.
+func (r *Record) Head() History {
+	if r.History != nil {
+		return *r.History
+	}
+	return History{ID: r.VersionID(), Null: r.VersionID(), Cut: r.Origin}
+}
+
+// Covers reports whether a row that holds a version is part of this head's history (rule V9).
+func (h History) Covers(id Ballot) bool { return h.ID.Above(id) && !slices.Contains(h.Gone, id) }
+
+// Adding returns the History of a new version that follows this head.
+func (r *Record) Adding(id Ballot, mode Versioning) *History {
+	next := &History{ID: id, Null: r.Head().Null}
+	if mode == Suspended {
+		if !next.Null.IsZero() {
+			next.Gone = []Ballot{next.Null}
+		}
+		next.Null = id
+	}
+	return r.handOver(next, id)
+}
+
+// Removing returns the head that follows this one under an origin, and lacks some versions. If the current one is
+// among them, the heir's takes its place. The heir is the newest row that is left, or nil.
+func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
+	old, value := r.Head(), *r
+	next := &History{ID: old.ID, Null: old.Null, Gone: ids, Restored: old.Restored}
+	if slices.Contains(ids, old.Null) {
+		next.Null = Ballot{}
+	}
+	if slices.Contains(ids, old.ID) {
+		value = Record{}
+		if heir != nil {
+			value = *heir
+		}
+		next.ID, next.Restored = value.VersionID(), heir != nil
+	}
+	value.Ballot, value.Origin, value.History = origin, origin, r.handOver(next, origin)
+	return value
+}
+
+// handOver gives the next head its cut and its carry.
+func (r *Record) handOver(next *History, origin Ballot) *History {
+	old := r.Head()
+	next.Cut, next.Buried = old.Cut, old.Gone
+	if len(next.Gone) > 0 || !r.HasVersion() {
+		next.Cut = origin
+	}
+	if r.HasVersion() && old.ID != next.ID && !slices.Contains(next.Gone, old.ID) {
+		// The row keeps the head's ballot, so that it has any mark that a round has given the file since it was written.
+		row := *r
+		row.Origin, row.Lineage, row.Blind, row.History = old.ID, nil, false, &History{ID: old.ID}
+		next.Carried = &row
+	}
+	return next
+}
+
+// burial is the ballot of a row's tombstone. No id is used twice, so nothing ever needs to pass it.
+func burial() Ballot { return Ballot{Window: math.MaxUint32} }
+
+// Carry yields the rows that must be stored with a key's head. They take its stamp.
+func (r *Record) Carry(k Key) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		give := func(id Ballot, row Record) bool {
+			row.Stamp = r.Stamp
+			return yield(Entry{Key: k.Row(id), Record: row})
+		}
+		if row := r.Carried(); r.History == nil || row != nil && !give(row.Origin, *row) {
+			return
+		}
+		for _, id := range r.History.Buried {
+			if !give(id, Record{Ballot: burial(), Origin: burial()}) {
+				return
+			}
+		}
+	}
+}
+
+// Carried returns the row that a head carries, or nil.
+func (r *Record) Carried() *Record {
+	if r.History == nil {
+		return nil
+	}
+	return r.History.Carried
+}
+
+// CarriedBody returns the inline body of that row, if this copy has it.
+func (r *Record) CarriedBody() []byte {
+	if row := r.Carried(); row != nil {
+		return row.Inline
+	}
+	return nil
+}
+
+// SetCarriedBody changes only this copy of a head.
+func (r *Record) SetCarriedBody(body []byte) {
+	if r.Carried() != nil {
+		r.History = new(*r.History)
+		r.History.Carried = new(*r.History.Carried)
+		r.History.Carried.Inline = body
+	}
+}
+
+// Abridge leaves out of this copy of a head what only a write needs.
+func (r *Record) Abridge() {
+	if h := r.History; h != nil && (h.Carried != nil || len(h.Buried) > 0) {
+		r.History = new(*h)
+		r.History.Carried, r.History.Buried, r.History.Abridged = nil, nil, true
+	}
+}
+
+// IsAbridged reports whether Abridge has left anything out.
+func (r *Record) IsAbridged() bool { return r.History != nil && r.History.Abridged }
+
+// IsPartial reports whether this copy lacks something without which it cannot be committed.
+func (r *Record) IsPartial() bool { return r.LacksInline() || r.IsAbridged() }

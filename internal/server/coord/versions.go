@@ -1,0 +1,116 @@
+package coord
+
+import (
+	"cmp"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// This file has what a write does under a versioned window. Its decisions are in decide.go.
+
+// Removal takes versions out of a key's history (rule V6). One of none finishes the head (rule V7).
+type Removal struct {
+	IDs []record.Ballot
+	// Heir is as in record.Record.Removing. The write's condition must make sure that it is still the one.
+	Heir *record.Record
+}
+
+func (o *op) versioned() bool {
+	return o.window.Versioning != record.Unversioned && !record.Internal(o.key.Name)
+}
+
+func (o *op) versionedFrom() record.WindowNum {
+	if !o.versioned() {
+		return 0
+	}
+	return o.chain.VersionedFrom
+}
+
+// nextVersionedStep makes every change a round (rule V3), and sends no value from before versioning again (rule V2).
+func (w *writer) nextVersionedStep() step {
+	if w.next == looking || w.next == keeping && w.Value.History != nil {
+		return w.next
+	}
+	return bidding
+}
+
+// versionBid fills in a bid under a versioned window.
+func (w *writer) versionBid(q *question) {
+	q.inline = fromAll
+	if w.next != bidding {
+		q.bid = &wire.Bid{NeedsRoom: q.room, Insists: true}
+	}
+	if w.If == nil {
+		w.attempt |= blindMark
+	}
+	// Reserved writes take their turns in the order of their reservations. Under a new ballot, one would expire the rest.
+	if r := cmp.Or(w.Reserved, w.Since); r != nil && w.If == nil && r.Ballot.Window == w.window.Num && !w.bidReserved {
+		q.ballot, q.bid.Announced = r.Ballot, true
+		q.ballot.Attempt = w.attempt
+	}
+	w.bidReserved = true
+}
+
+// noteDecided is rule V4. A plain write from before versioning may yet replace a file that is merely confirmed.
+func (w *writer) noteDecided(t *findings) {
+	if !w.versioned() || !t.confirmed(w.window) {
+		return
+	}
+	if !t.winner.HasVersion() || t.winner.Ballot.Window >= w.chain.VersionedFrom {
+		w.decided = new(t.winner.Origin)
+	}
+}
+
+// decideWinner spends a round on its winner. The next needs a promise of its own, or Tidy could read the key
+// in between, meet no round, and delete the parts of a Complete that then succeeds.
+func (w *writer) decideWinner(ballot record.Ballot, winner record.Record) error {
+	err := errBelowPromise
+	if !winner.IsPartial() {
+		winner.Ballot = ballot
+		err = w.recommit(winner)
+	}
+	if err != nil {
+		w.withdraw(ballot)
+		return err
+	}
+	w.settle()
+	w.decided, w.next = &winner.Origin, promising
+	return errAgain
+}
+
+// succeed makes the value, which has its ballot, the head that follows the winner.
+func (w *writer) succeed(winner *record.Record) {
+	origin := w.Value.Origin
+	w.replaced = nil
+	if r := w.Removal; r != nil {
+		w.Value = winner.Removing(r.IDs, r.Heir, origin)
+		return
+	}
+	w.Value.History, w.Value.Meta.Modified = winner.Adding(origin, w.window.Versioning), origin.Date()
+	w.version = w.Value.History.Ref(origin)
+}
+
+// adoptOrigin notes under which origin a write has taken effect, as a later winner shows.
+func (w *writer) adoptOrigin(origin record.Ballot, winner *record.Record) {
+	if known := origin == w.Value.Origin && w.Value.History != nil; !known && winner.History != nil {
+		w.version = winner.History.Ref(origin)
+	}
+	w.Value.Origin = origin
+}
+
+// ManifestsOf returns those of a key's rows that name an upload, on any owner that a query hears (rule V11).
+func (c *Coordinator) ManifestsOf(k record.Key, id record.UploadID) (found []*record.Manifest, _ error) {
+	o := c.newOp(ByID(k))
+	take := func(_ config.Voter, r *wire.Reply) {
+		for i := range r.Entries[1:] {
+			found = append(found, r.Entries[1+i].Record.Manifest)
+		}
+	}
+	err := o.run(func() error {
+		req := wire.Request{Query: &wire.Query{Under: o.under(), Key: k, Upload: &id}}
+		return o.consult(func(bool, bool) wire.Request { return req }, take, func() verdict { return enough })
+	})
+	return found, err
+}

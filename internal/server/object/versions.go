@@ -1,0 +1,205 @@
+package object
+
+import (
+	"errors"
+	"fmt"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/coord"
+)
+
+// MarkerError is the ErrNoSuchKey of a read that has found a delete marker.
+type MarkerError struct {
+	Version  record.VersionRef
+	Modified int64
+}
+
+func (*MarkerError) Error() string { return "the version is a delete marker" }
+func (*MarkerError) Unwrap() error { return ErrNoSuchKey }
+
+var (
+	errHistoryChanged = fmt.Errorf("%w: the key's versions keep changing", coord.ErrUnavailable)
+	errFinished       = errors.New("the head is finished")
+)
+
+func refuseVersions(mode record.Versioning) error {
+	if mode != record.Unversioned {
+		return fmt.Errorf("%w: the bucket's versioning has just been enabled", coord.ErrUnavailable)
+	}
+	return nil
+}
+
+// untilSteady repeats a step for as long as it fails with errHistoryChanged.
+func untilSteady(records *coord.Coordinator, step func() error) error {
+	rt := records.Runtime
+	for giveUp := rt.Elapsed() + coord.Patience; ; {
+		if err := step(); !errors.Is(err, errHistoryChanged) || rt.Elapsed() >= giveUp {
+			return err
+		}
+	}
+}
+
+// version is a head or a row, and the confirmed head under which it was read.
+type version struct {
+	record.Entry
+	head record.Entry
+}
+
+func (v *version) ref() record.VersionRef { return v.head.Record.Head().Ref(v.Record.VersionID()) }
+
+// findVersion is rule V9 for one version. For the zero VersionRef it returns the head, whatever that holds.
+func findVersion(records *coord.Coordinator, key coord.Ref, ref record.VersionRef, body bool) (v version, err error) {
+	if ref.IsZero() {
+		v.head, err = records.Get(key, body)
+		v.Entry = v.head
+		return v, err
+	}
+	var missedUnder *record.History
+	err = untilSteady(records, func() (err error) {
+		if v.head, err = records.Get(key, body); err != nil {
+			return err
+		}
+		head := v.head.Record.Head()
+		id := head.Resolve(ref)
+		switch {
+		case id.IsZero(), id != head.ID && !head.Covers(id), missedUnder != nil && missedUnder.Cut == head.Cut:
+			return ErrNoSuchVersion
+		case id == head.ID:
+			v.Entry = v.head
+			return nil
+		}
+		if v.Entry, err = records.Get(coord.ByID(v.head.Key.Row(id)), body); err != nil || v.Record.HasVersion() {
+			return err
+		}
+		missedUnder = &head
+		return errHistoryChanged
+	})
+	return v, err
+}
+
+// Removal is a request to take one version out of a key's history.
+type Removal struct {
+	Bucket, Key string
+	Version     record.VersionRef
+	// If, when set, must accept that version's record.
+	If func(*record.Record) error
+	// Reserved, when set, is that of the call's attempts. None of them removes a null version from after it.
+	Reserved *coord.Reservation
+}
+
+// RemoveVersion succeeds also if there is no such version. It reports whether it has removed a delete marker.
+func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ error) {
+	p := s.Gate.Pass(c)
+	waited := p.Waited()
+	var doubt error
+	err := untilSteady(p.Records, func() error {
+		v, err := findVersion(p.Records, coord.Named(req.Bucket, req.Key), req.Version, false)
+		id := v.Record.VersionID()
+		switch {
+		case errors.Is(err, ErrNoSuchVersion), err == nil && req.Reserved != nil && id.Above(req.Reserved.Ballot):
+			return nil
+		case err != nil:
+			return err
+		case req.Version.Null && req.Reserved == nil && coord.Late(waited()):
+			return coord.ErrLate // its client may have left, and written this null version
+		case req.If != nil:
+			if err := req.If(&v.Record); err != nil {
+				return err
+			}
+		}
+		// From here on it is about one id, so that it can be repeated.
+		req.Version, marker = record.VersionRef{ID: id}, v.Record.IsMarker()
+		w := p.Gated(coord.Write{Call: coord.Call{First: true}})
+		if req.Reserved != nil {
+			w.ID = req.Reserved.Ballot.Write // or its round would wait for its own reservation
+		}
+		if err = s.remove(p.Records, &v, w); errors.Is(err, coord.ErrIndeterminate) {
+			doubt, err = err, errHistoryChanged
+		}
+		return err
+	})
+	if err != nil && doubt != nil {
+		err = doubt
+	}
+	return marker, err
+}
+
+// remove is rule V6.
+func (s *Service) remove(records *coord.Coordinator, v *version, w coord.Write) (err error) {
+	id, head := v.Record.VersionID(), &v.head.Record
+	w.Removal = &coord.Removal{IDs: []record.Ballot{id}}
+	if id == head.VersionID() {
+		if w.Removal.Heir, err = heirOf(records, &v.head); err != nil {
+			return err
+		}
+	}
+	w.If = func(present *record.Record) error {
+		if present.Origin != head.Origin && !present.Head().Covers(id) || present.History == nil && present.Origin != id {
+			return errHistoryChanged
+		}
+		return nil
+	}
+	return s.commitRemoval(records, v.head.Key, w, v.Record.Manifest)
+}
+
+// commitRemoval writes a removal, finishes its head, and frees the parts of any manifests.
+func (s *Service) commitRemoval(records *coord.Coordinator, k record.Key, w coord.Write, of ...*record.Manifest) error {
+	written, err := records.Put(coord.ByID(k), w)
+	if err != nil {
+		return err
+	}
+	if written.Record.History != nil {
+		_ = s.Finish(k) // an owner does it otherwise
+	}
+	for _, m := range of {
+		if m != nil {
+			s.FreeParts(k.Bucket, record.Upload{File: k.Name, ID: m.Upload})
+		}
+	}
+	return nil
+}
+
+// heirOf returns the newest row of a head's history, whole, or nil.
+func heirOf(records *coord.Coordinator, head *record.Entry) (*record.Record, error) {
+	var newest record.Ballot
+	err := eachRow(records, head, 2, func(row *record.Record) bool {
+		newest = row.Origin
+		return false
+	})
+	if err != nil || newest.IsZero() {
+		return nil, err
+	}
+	heir, err := records.Get(coord.ByID(head.Key.Row(newest)), true)
+	if err == nil && !heir.Record.HasVersion() {
+		err = errHistoryChanged
+	}
+	return &heir.Record, err
+}
+
+// eachRow yields the noncurrent versions of a confirmed head, newest first, as a listing shows them (rule V9).
+func eachRow(records *coord.Coordinator, head *record.Entry, pageSize int, yield func(*record.Record) bool) error {
+	history := head.Record.History
+	if history == nil || history.ID.IsZero() {
+		return nil
+	}
+	k := head.Key
+	from := k.Row(history.ID).Next().Name
+	return records.Each(coord.ByID(k), record.RowsOf(k.Name), from, pageSize, func(row coord.Listed) bool {
+		return !history.Covers(row.Record.Origin) || yield(&row.Record)
+	})
+}
+
+// Finish buries the rows of the versions that a key's head has removed (rule V7). It is safe at any time.
+func (s *Service) Finish(k record.Key) error {
+	_, err := s.Records.Put(coord.ByID(k), coord.Write{Removal: new(coord.Removal), If: func(head *record.Record) error {
+		if !head.IsUnfinished() {
+			return errFinished
+		}
+		return nil
+	}})
+	if errors.Is(err, errFinished) {
+		return nil
+	}
+	return err
+}
