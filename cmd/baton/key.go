@@ -29,6 +29,8 @@ func createKeyCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&order.Write, "write", nil, "`buckets` whose files it may also write and delete")
 	cmd.Flags().BoolVar(&order.Admin, "admin", false, "it may do all that S3 offers, with every bucket")
 	cmd.Flags().BoolVar(&order.ReadAll, "read-all", false, "it may read and list every bucket, present or future, as a backup does")
+	cmd.Flags().BoolVar(&order.NoDestroy, "no-destroy", false,
+		"it may write only where versioning is enabled, and may remove no version")
 	cmd.Flags().BoolVar(&order.Gateway, "gateway", false, "it may fetch every bucket's routes, and no file")
 	return operateOn(cmd, func(c *connection, args []string) (*admin.NewKey, error) {
 		order.Name = args[0]
@@ -64,6 +66,9 @@ func rightsText(k api.Key) string {
 	}
 	if k.ReadAll {
 		rights = append(rights, "read all")
+	}
+	if k.NoDestroy {
+		rights = append(rights, "no-destroy")
 	}
 	if k.Gateway {
 		rights = append(rights, "gateway")

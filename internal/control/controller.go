@@ -31,6 +31,8 @@ type controller struct {
 
 	formatHeld time.Duration // when something last kept the format from rising
 	mustProbe  bool          // a server has gone down since the config was last known to be able to change
+	// stepped is when it last stepped the calendar on.
+	stepped time.Duration
 }
 
 func newController(m *Member) *controller {
@@ -103,6 +105,7 @@ func (t *controller) round() {
 	reviewed := d.Routes.Review()
 	d.Groups.CloseEras()
 	t.noteReaches(d.Draft)
+	t.stepCalendar(d.Draft)
 	d.NoteStrays()
 
 	err := m.commit(d.Draft, len(decided) > 0)

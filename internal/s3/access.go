@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -31,7 +32,10 @@ const (
 const copySourceHeader = "X-Amz-Copy-Source"
 
 // source is the file that a copy reads.
-type source struct{ bucket, key string }
+type source struct {
+	bucket, key string
+	version     record.VersionRef
+}
 
 // authorize is the gate between a request and its operation. It is also the only place that reads a copy's source,
 // so an operation can name no bucket but those that have passed here.
@@ -95,13 +99,14 @@ func (q *request) visibleBuckets(cfg *config.Config, from string) iter.Seq[*conf
 
 func parseSource(header string) (*source, error) {
 	escaped, query, _ := strings.Cut(header, "?")
-	if query != "" && query != "versionId=null" {
-		return nil, invalidArgument("A copy's source may be followed only by ?versionId=null: buckets keep one version of each file.")
+	version, ok := record.ParseVersionRef(strings.TrimPrefix(query, versionParam+"="))
+	if query != "" && (!ok || !strings.HasPrefix(query, versionParam)) {
+		return nil, invalidArgument("A copy's source may be followed only by ?versionId= and an id that Baton gave out.")
 	}
 	path, err := url.QueryUnescape(escaped) // as in S3, + is a space
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" {
 		return nil, invalidArgument("A copy's source must be BUCKET/KEY, percent-encoded.")
 	}
-	return &source{bucket, key}, checkKey(key)
+	return &source{bucket, key, version}, checkKey(key)
 }

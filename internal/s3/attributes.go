@@ -29,7 +29,7 @@ func (q *request) getAttributes() error {
 	if err != nil {
 		return err
 	}
-	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key})
+	file, err := q.readFile(false)
 	switch {
 	case err != nil:
 		return err
@@ -65,6 +65,7 @@ func (q *request) getAttributes() error {
 		}
 	}
 	q.setLastModified(&file.Record)
+	q.setVersion(versionHeader, q.found, file.Version)
 	return q.respondXML(http.StatusOK, result)
 }
 

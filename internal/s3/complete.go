@@ -217,6 +217,7 @@ func (q *request) completeUpload() error {
 	} else if err != nil {
 		return err
 	}
+	q.made = file.Version()
 	q.setBallot(file.Origin)
 	return q.respondXML(http.StatusOK, struct {
 		XMLName          xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`

@@ -36,13 +36,8 @@ type corsRule struct {
 }
 
 func (q *request) putBucketCORS() error {
-	b, err := q.openBody(maxCORSBytes)
-	if err != nil {
-		return err
-	}
-	defer b.close()
 	var document corsDocument
-	if err := decodeXML(b, maxXMLTags, &document); err != nil {
+	if err := q.readDocument(maxCORSBytes, &document); err != nil {
 		return err
 	}
 	if document.Unknown != nil || len(document.Rules) == 0 || len(document.Rules) > maxCORSRules {
@@ -126,11 +121,7 @@ func (r *corsRule) normalize() (problem string) {
 }
 
 func (q *request) getBucketCORS() error {
-	cfg, err := q.Backend.Latest()
-	if err != nil {
-		return err
-	}
-	b, err := q.bucketIn(cfg, needsRead)
+	b, err := q.latestBucket()
 	if err != nil {
 		return err
 	}

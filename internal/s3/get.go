@@ -45,7 +45,7 @@ func (q *request) getObject() error {
 			return err
 		}
 	}
-	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key, ToOpen: q.r.Method == http.MethodGet})
+	file, err := q.readFile(q.r.Method == http.MethodGet)
 	if err != nil {
 		return err
 	}
@@ -127,6 +127,10 @@ func (d *download) open(file *object.File) (_ blob.Stream, err error) {
 func (d *download) send(file *object.File, body blob.Stream, overrides []record.Header) error {
 	status, offset, length := d.plan(&file.Record)
 	d.set(extension.VersionHeader, file.Origin.String())
+	d.setVersion(versionHeader, d.found, file.Version)
+	if !d.query.Has(versionParam) {
+		d.setExpiration(file.Meta.Modified)
+	}
 	switch status {
 	case http.StatusPreconditionFailed:
 		return object.ErrPrecondition

@@ -57,9 +57,12 @@ type fileForm struct {
 func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
 	b = key.appendTo(concat.Append(b, "<", f.element, "><Key>"))
 	b = appendXMLTime(concat.Append(b, "</Key><LastModified>"), modified(r))
-	b = exactText(r.Meta.ETag).appendTo(concat.Append(b, "</LastModified><ETag>&#34;"))
-	b = strconv.AppendInt(concat.Append(b, "&#34;</ETag><Size>"), r.Size, 10)
-	b = concat.Append(b, "</Size><StorageClass>", storageClass, "</StorageClass>")
+	b = append(b, "</LastModified>"...)
+	if r.Live {
+		b = exactText(r.Meta.ETag).appendTo(append(b, "<ETag>&#34;"...))
+		b = strconv.AppendInt(concat.Append(b, "&#34;</ETag><Size>"), r.Size, 10)
+		b = concat.Append(b, "</Size><StorageClass>", storageClass, "</StorageClass>")
+	}
 	if f.owner != nil {
 		b = concat.Append(b, "<Owner><ID>", f.owner.ID, "</ID><DisplayName>", f.owner.DisplayName, "</DisplayName></Owner>")
 	}

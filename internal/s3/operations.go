@@ -44,18 +44,19 @@ func operations() []operation {
 	copyHeaders := slices.Concat(sourceHeaders, writeConditions, []string{directiveHeader, algorithmHeader})
 	completeHeaders := slices.Concat(digests, writeConditions, []string{checksumTypeHeader, objectSizeHeader})
 	partNumber := []string{partNumberParam}
-	readParams := []string{partNumberParam}
+	version := []string{versionParam}
+	readParams := []string{partNumberParam, versionParam}
 	for _, name := range contentHeaders() {
 		readParams = append(readParams, overridePrefix+strings.ToLower(name))
 	}
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
 	return append(absentSettings(), []operation{
 		{onKey, http.MethodGet, uploadIDParam, needsWrite, (*request).listParts, []string{"max-parts", "part-number-marker"}, nil},
-		{onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes, nil, append(ownConditions().all(), attributesHeader, maxPartsHeader, partMarkerHeader)},
-		{onKey, http.MethodPut, "acl", needsWrite, (*request).putACL, nil, digests},
+		{onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes, version, append(ownConditions().all(), attributesHeader, maxPartsHeader, partMarkerHeader)},
+		{onKey, http.MethodPut, "acl", needsWrite, (*request).putACL, version, digests},
 		{onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart, partNumber, slices.Concat(digests, reservation)},
 		{onKey, http.MethodDelete, uploadIDParam, needsWrite, (*request).abortUpload, nil, nil},
-		{onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadsParam, uploadIDParam, partNumberParam}, conditions},
+		{onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadsParam, uploadIDParam, partNumberParam, versionParam}, conditions},
 		{onCopy, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadIDParam, partNumberParam}, slices.Concat(conditions, sourceHeaders, []string{copyRangeHeader})},
 		{onKey, http.MethodPost, uploadIDParam, needsWrite, (*request).completeUpload, nil, completeHeaders},
 		{onKey, http.MethodPost, uploadsParam, needsWrite, (*request).createUpload, nil, []string{algorithmHeader, checksumTypeHeader, extension.ReservationHeader}},
@@ -64,12 +65,17 @@ func operations() []operation {
 		{onKey, http.MethodGet, "", needsRead, (*request).getObject, readParams, readHeaders},
 		{onKey, http.MethodHead, "", needsRead, (*request).getObject, readParams, readHeaders},
 		{onKey, http.MethodPut, "", needsWrite, (*request).putObject, nil, putHeaders},
-		{onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, nil, writeConditions},
+		{onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, version, writeConditions},
 		{onBucket, http.MethodGet, extension.RoutesParam, needsRoutes, (*request).getRoutes, nil, nil},
 		{onBucket, http.MethodGet, extension.UsageParam, needsRead, (*request).getUsage, nil, nil},
 		{onBucket, http.MethodGet, "cors", needsRead, (*request).getBucketCORS, nil, nil},
 		{onBucket, http.MethodPut, "cors", needsAdmin, (*request).putBucketCORS, nil, digests},
 		{onBucket, http.MethodDelete, "cors", needsAdmin, (*request).deleteBucketCORS, nil, nil},
+		{onBucket, http.MethodGet, "versioning", needsRead, (*request).getBucketVersioning, nil, nil},
+		{onBucket, http.MethodPut, "versioning", needsAdmin, (*request).putBucketVersioning, nil, digests},
+		{onBucket, http.MethodGet, "lifecycle", needsRead, (*request).getBucketLifecycle, nil, nil},
+		{onBucket, http.MethodPut, "lifecycle", needsAdmin, (*request).putBucketLifecycle, nil, digests},
+		{onBucket, http.MethodDelete, "lifecycle", needsAdmin, (*request).deleteBucketLifecycle, nil, nil},
 		{onBucket, http.MethodGet, "location", needsRead, (*request).getBucketLocation, nil, nil},
 		{onBucket, http.MethodGet, "uploads", needsRead, (*request).listUploads, []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil},
 		{onBucket, http.MethodPut, "acl", needsAdmin, (*request).putACL, nil, digests},

@@ -13,6 +13,7 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/sys/arrival"
@@ -60,6 +61,8 @@ type request struct {
 	// values backs the response's header values, which would otherwise cost an allocation each.
 	values [11]string
 	used   int
+	// made is the version that the request has written, and copied the one that it has copied.
+	made, copied record.VersionRef
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {

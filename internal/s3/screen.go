@@ -19,7 +19,7 @@ func (q *request) screenParams(op *operation) error {
 	for _, p := range q.query {
 		switch lower := strings.ToLower(p.Name); {
 		case p.Name == op.selector, slices.Contains(op.params, p.Name), sigv4.IsAuthParam(p.Name):
-		case p.Name == "versionId" && p.Value == nullVersion && q.key != "": // an unversioned file's only version
+		case p.Name == versionParam && p.Value == nullVersion && q.key != "": // an unversioned file's only version
 		case strings.HasPrefix(lower, "x-amz-"), lower == "content-md5":
 			if !httpguts.ValidHeaderFieldName(p.Name) || !httpguts.ValidHeaderFieldValue(p.Value) {
 				return invalidArgument("The parameter " + p.Name + " is not valid as a header.")

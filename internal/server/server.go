@@ -18,6 +18,7 @@ import (
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/format1"
 	"baton.example/baton/internal/server/handover"
+	"baton.example/baton/internal/server/lifecycle"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
@@ -194,6 +195,9 @@ func (s *Server) Boot() error {
 	r.holder.Start()
 	r.old.Start()
 	r.reclaim.Start()
+	lifecycle.Start(lifecycle.Options{
+		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Files: r.objects, Abort: r.uploads.Abort, Log: s.Log,
+	})
 	r.audit.Start()
 	s.tasks.Go(s.keepLabelled)
 	s.tasks.Go(func() { s.report(r, reporter) })

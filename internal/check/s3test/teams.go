@@ -19,9 +19,18 @@ func (b *Backend) Recent() (*config.Config, error) { return b.Config(), nil }
 
 // SetCORS replaces a bucket's rules.
 func (b *Backend) SetCORS(_ access.Caller, bucket string, rules []config.CORSRule) error {
+	return b.set(bucket, config.ItsCORS, func(o *config.Options) { o.CORS = rules })
+}
+
+// SetLifecycle replaces a bucket's rules. Nothing applies them.
+func (b *Backend) SetLifecycle(_ access.Caller, bucket string, rules []config.LifecycleRule) error {
+	return b.set(bucket, config.NotExported, func(o *config.Options) { o.Lifecycle = rules })
+}
+
+func (b *Backend) set(bucket string, of config.Removable, set func(*config.Options)) error {
 	return b.in(bucket, func(id record.BucketID, _ map[string]record.Record) error {
 		var d config.Delta
-		d.ChangeOptions(b.config, b.config.Bucket(id), config.ItsCORS, func(o *config.Options) { o.CORS = rules })
+		d.ChangeOptions(b.config, b.config.Bucket(id), of, set)
 		b.apply(d)
 		return nil
 	})

@@ -87,6 +87,9 @@ func (p profile) varied(w *world.World) profile {
 		}
 	}
 	p.settings.StandInAfter = world.Pick(apart, 0, 100*ms)
+	if w.Seed >= versionedSeeds {
+		p.settings.LifecycleDay = world.Pick(apart, 0, 0, 2*time.Minute)
+	}
 	return p
 }
 

@@ -37,6 +37,12 @@ func (r recordText) String() string {
 	if r.Origin != r.Ballot {
 		text += fmt.Sprint(" origin ", ballotText(r.Origin))
 	}
+	if h := r.History; h != nil {
+		text += fmt.Sprint(" version ", ballotText(h.ID))
+		for _, id := range h.Gone {
+			text += fmt.Sprint(" without ", ballotText(id))
+		}
+	}
 	for _, b := range r.Blobs {
 		text += " blob " + blobText(b.ID)
 	}

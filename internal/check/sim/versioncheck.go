@@ -175,7 +175,9 @@ func (s *sim) apply(k *versionedKey, st *keyState, h *sentHead) error {
 	for _, id := range h.History.Gone {
 		i := slices.Index(st.ids, id)
 		asked := func(ref record.VersionRef) bool { return st.find(ref) == i }
-		if i >= 0 && !slices.ContainsFunc(k.removals, asked) {
+		expired := s.versioning.keep > 0 && (i > s.versioning.keep || len(st.ids) == 1 && value == history.Absent)
+		s.reachIf(versionExpired, expired)
+		if i >= 0 && !expired && !slices.ContainsFunc(k.removals, asked) {
 			return fmt.Errorf("removes %v, which nobody has asked for", ballotText(id))
 		}
 		st.remove(i)

@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -34,7 +35,8 @@ const (
 
 // ExpectedOfVersions returns the marks that a batch of RunVersions must reach.
 func ExpectedOfVersions() []Mark {
-	return []Mark{oldVersionRead, oldPartsRead, versionRestored, lastRemoved, nullReplaced, oldFileVersioned, headLost}
+	return []Mark{oldVersionRead, oldPartsRead, versionRestored, lastRemoved, nullReplaced, oldFileVersioned, headLost,
+		versionExpired}
 }
 
 // RunVersions is one of the other simulations, with a bucket whose versioning is turned on before the storm or in it.
@@ -47,6 +49,8 @@ func RunVersions(seed uint64, trace io.Writer) Result {
 type versioning struct {
 	pRequest, pRemove, pCurrent, pSuspend float64
 
+	// keep, unless it is zero, is how many noncurrent versions a lifecycle rule keeps. It also removes lone markers.
+	keep     int
 	switches []*modeSwitch
 	keys     map[string]*versionedKey
 }
@@ -72,6 +76,13 @@ func (s *sim) watchVersions() {
 }
 
 func (s *sim) beginVersioning() {
+	if v := s.versioning; v != nil && s.settings.LifecycleDay != 0 {
+		v.keep = 1 + s.IntN(3)
+		rules := []config.LifecycleRule{{KeepNewer: int32(v.keep), LoneMarkers: true}}
+		s.on(s.coordinator(nil), func(co *session) {
+			s.Logf("set lifecycle rules: %v", co.SetLifecycle(access.Caller{}, filesBucket, rules))
+		})
+	}
 	if v := s.versioning; v != nil && (s.isDrill || s.Chance(0.5)) {
 		s.switchMode(s.coordinator(nil))
 		s.await("enabling versioning", refusalLimit, func() bool { return v.switches[0].end != 0 })
@@ -271,10 +282,10 @@ func (p *prober) readEveryVersion() {
 	}
 }
 
-// isListed reports whether a row is that of a version which its key's last listing has shown.
-func (s *sim) isListed(row *record.Entry) bool {
-	k := s.versioning.keys[row.Key.OfBytes().Name]
-	return slices.ContainsFunc(k.listed, func(v object.Version) bool { return v.Record.VersionID() == row.Record.Origin })
+// isOfAVersion reports whether a row's version is one that its key has now.
+func (s *sim) isOfAVersion(row *record.Entry) bool {
+	states, _ := s.statesOf(s.versioning.keys[row.Key.OfBytes().Name]) // checkVersions reports the error
+	return len(states) > 0 && slices.Contains(states[len(states)-1].ids, row.Record.Origin)
 }
 
 func refText(ref record.VersionRef) string {

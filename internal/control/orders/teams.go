@@ -42,13 +42,16 @@ func (d *Draft) draftKey(order *api.CreateKey) (config.Key, error) {
 	k := config.Key{
 		ID:   config.KeyID{Born: d.Config.Version + 1, Token: order.Token},
 		Name: order.Name, Created: d.Now, Admin: order.Admin, ReadsAll: order.ReadAll, Secret: order.Secret,
-		ReadsRoutes: order.Gateway,
+		ReadsRoutes: order.Gateway, NoDestroy: order.NoDestroy,
 	}
 	if err := order.Check(); err != nil {
 		return k, err
 	}
 	if order.Gateway && d.Config.Format < format.Five {
 		return k, errors.New("a gateway's key needs format 5: finish the upgrade first")
+	}
+	if order.NoDestroy && d.Config.Format < format.Five {
+		return k, errors.New("--no-destroy needs format 5: finish the upgrade first")
 	}
 	rights := map[record.BucketID]config.Right{}
 	for right, names := range [][]string{config.Read: order.Read, config.Write: order.Write} {

@@ -36,6 +36,9 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	if req.Action == wire.SetCORS {
 		return d.setOnce(b, req, d.setCORS)
 	}
+	if req.Action == wire.SetLifecycle {
+		return d.setOnce(b, req, d.setLifecycle)
+	}
 	if req.Action == wire.SetVersioning {
 		return d.setOnce(b, req, d.setVersioning)
 	}
@@ -165,6 +168,17 @@ func (d *Draft) setCORS(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
 		return &wire.Reply{Status: wire.Full}
 	}
 	d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = req.CORS })
+	return &wire.Reply{}
+}
+
+func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
+	if d.Config.Format < format.Five {
+		return &wire.Reply{Status: wire.Conflict}
+	}
+	if d.Config.CheckBulk(&d.Delta, config.BulkOfLifecycle(req.Lifecycle)-config.BulkOfLifecycle(b.Lifecycle)) != nil {
+		return &wire.Reply{Status: wire.Full}
+	}
+	d.Delta.ChangeOptions(d.Config, b, config.NotExported, func(o *config.Options) { o.Lifecycle = req.Lifecycle })
 	return &wire.Reply{}
 }
 

@@ -155,7 +155,7 @@ type ImportKey Key
 // Order returns the order that would create a key with the same rights.
 func (k *ImportKey) Order() *CreateKey {
 	return &CreateKey{
-		Name: k.Name, Secret: k.Secret,
+		Name: k.Name, Secret: k.Secret, NoDestroy: k.NoDestroy,
 		Admin: k.Admin, ReadAll: k.ReadAll, Gateway: k.Gateway, Read: k.Read, Write: k.Write,
 	}
 }

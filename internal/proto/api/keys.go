@@ -31,6 +31,8 @@ type CreateKey struct {
 	ReadAll bool `json:"read_all,omitempty"`
 	// Gateway lets it fetch the routes of every bucket.
 	Gateway bool `json:"gateway,omitempty"`
+	// NoDestroy lets it write only where versioning is enabled, and remove no version.
+	NoDestroy bool `json:"no_destroy,omitempty"`
 	// Secret is the digest of the cluster's secret from which the key's is to derive.
 	Secret uint64 `json:"secret_digest,string,omitempty"`
 }
@@ -47,6 +49,8 @@ func (k *CreateKey) Check() error {
 		return errors.New("--gateway makes a key with no right to any file, and cannot be combined with another right")
 	case !k.Admin && !k.ReadAll && !k.Gateway && grants == 0:
 		return errors.New("say what the key may do, with --read BUCKET, --write BUCKET, --read-all or --admin")
+	case k.NoDestroy && (k.Admin || k.Gateway):
+		return errors.New("--no-destroy limits what --write allows, and cannot be combined with --admin or --gateway")
 	case grants > config.MaxGrants:
 		return fmt.Errorf("a key can name at most %d buckets", config.MaxGrants)
 	}
@@ -56,7 +60,8 @@ func (k *CreateKey) Check() error {
 // Arguments implements Logged.
 func (k *CreateKey) Arguments() (string, bool) {
 	return k.Name + flagText("admin", k.Admin) + flagText("read-all", k.ReadAll) + flagText("gateway", k.Gateway) +
-		flagText("read", strings.Join(k.Read, ",")) + flagText("write", strings.Join(k.Write, ",")), true
+		flagText("read", strings.Join(k.Read, ",")) + flagText("write", strings.Join(k.Write, ",")) +
+		flagText("no-destroy", k.NoDestroy), true
 }
 
 // Key describes an access key. It holds no secret. Buckets that have been deleted are left out.
@@ -69,6 +74,7 @@ type Key struct {
 	Write     []string  `json:"write"`
 	ReadAll   bool      `json:"read_all"`
 	Gateway   bool      `json:"gateway,omitempty"`
+	NoDestroy bool      `json:"no_destroy,omitempty"`
 	Secret    uint64    `json:"secret_digest,string,omitempty"` // as in a config.Key
 }
 
@@ -77,6 +83,7 @@ func KeyOf(c *config.Config, k *config.Key) Key {
 	key := Key{
 		AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Secret: k.Secret,
 		Admin: k.Admin, ReadAll: k.ReadsAll, Gateway: k.ReadsRoutes, Read: []string{}, Write: []string{},
+		NoDestroy: k.NoDestroy,
 	}
 	for _, g := range k.Grants {
 		if b := c.Bucket(g.Bucket); b != nil && g.Right == config.Write {

@@ -29,7 +29,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
 		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey),
 		each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS), each(d.EndRestores, e.endRestore),
-		each(d.Options, e.setOptions), each(d.Spend, e.spend), e.noteCalls(d.Calls),
+		each(d.Options, e.setOptions), each(d.Spend, e.spend), e.noteCalls(d.Calls), e.stepCalendar(d.Calendar),
 		each(d.Settle, func(p Progress) error { return e.settle(p, d.SettledAt) }), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan), each(d.SealGroups, e.sealGroup), e.deleteGroups(d.DeleteGroups),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),

@@ -10,8 +10,8 @@ import (
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -32,6 +32,10 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Snapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Lifecycle == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -101,6 +105,18 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Versioning")
 			return
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Lifecycle"
+			o = append(o, 0xa9, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lifecycle)))
+			for za0003 := range z.Lifecycle {
+				o, err = z.Lifecycle[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifecycle", za0003)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -286,6 +302,29 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Versioning")
 				return
 			}
+		case "Lifecycle":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifecycle")
+				return
+			}
+			if zb0009 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lifecycle) >= int(zb0009) {
+				z.Lifecycle = (z.Lifecycle)[:zb0009]
+			} else {
+				z.Lifecycle = make([]LifecycleRule, zb0009)
+			}
+			for za0003 := range z.Lifecycle {
+				bts, err = z.Lifecycle[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifecycle", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -304,7 +343,10 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0002 := range z.CORS {
 		s += z.CORS[za0002].Msgsize()
 	}
-	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize()
+	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.Lifecycle {
+		s += z.Lifecycle[za0003].Msgsize()
+	}
 	return
 }
 

@@ -36,7 +36,7 @@ func (c *Config) CheckBulk(d *Delta, more int) error {
 		more += BulkOf(change.Rules)
 	}
 	for i := range d.Options {
-		if change := &d.Options[i]; change.Of == ItsCORS {
+		if change := &d.Options[i]; change.Of == ItsCORS || len(change.Options.Lifecycle) > 0 {
 			more += change.Options.Bulk()
 		}
 	}

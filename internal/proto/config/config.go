@@ -44,6 +44,7 @@ type Config struct {
 	Redeploy *Redeploy    // nil before the first
 	Changes  []Change     `msg:"Audits"` // oldest first
 	Controls Controls
+	Calendar *Calendar `msg:",omitempty"` // nil before its first step
 
 	earlier hashList `msg:"Earlier"`
 	bulk    int      `msg:"-"` // see maxBulk

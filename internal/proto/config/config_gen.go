@@ -16,24 +16,28 @@ const (
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.spent == nil {
+	if z.Calendar == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x200
 	}
-	if z.calls == nil {
+	if z.spent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.calls == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	if z.forgotRevoked == false {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -103,6 +107,24 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Controls")
 			return
 		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Calendar"
+			o = append(o, 0xa8, 0x43, 0x61, 0x6c, 0x65, 0x6e, 0x64, 0x61, 0x72)
+			if z.Calendar == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendDuration(o, z.Calendar.Counted)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Calendar.Stretches)))
+				for za0003 := range z.Calendar.Stretches {
+					// array header, size 2
+					o = append(o, 0x92)
+					o = msgp.AppendDuration(o, z.Calendar.Stretches[za0003].From)
+					o = msgp.AppendInt64(o, int64(z.Calendar.Stretches[za0003].Offset))
+				}
+			}
+		}
 		// string "Earlier"
 		o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
 		o, err = z.earlier.MarshalMsg(o)
@@ -113,13 +135,13 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Servers"
 		o = append(o, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.servers)))
-		for za0003 := range z.servers {
-			if z.servers[za0003] == nil {
+		for za0004 := range z.servers {
+			if z.servers[za0004] == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.servers[za0003].MarshalMsg(o)
+				o, err = z.servers[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "servers", za0003)
+					err = msgp.WrapError(err, "servers", za0004)
 					return
 				}
 			}
@@ -138,23 +160,23 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "buckets")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Spent"
 			o = append(o, 0xa5, 0x53, 0x70, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.spent)))
-			for za0004 := range z.spent {
-				o = msgp.AppendUint64(o, uint64(z.spent[za0004]))
+			for za0005 := range z.spent {
+				o = msgp.AppendUint64(o, uint64(z.spent[za0005]))
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Calls"
 			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.calls)))
-			for za0005 := range z.calls {
+			for za0006 := range z.calls {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.calls[za0005].Name)
-				o = msgp.AppendInt64(o, int64(z.calls[za0005].Began))
+				o = msgp.AppendUint64(o, z.calls[za0006].Name)
+				o = msgp.AppendInt64(o, int64(z.calls[za0006].Began))
 			}
 		}
 		// string "Removed"
@@ -219,7 +241,7 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "revoked")
 			return
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "ForgotRevoked"
 			o = append(o, 0xad, 0x46, 0x6f, 0x72, 0x67, 0x6f, 0x74, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.forgotRevoked)
@@ -362,6 +384,96 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Controls")
 				return
 			}
+		case "Calendar":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Calendar = nil
+			} else {
+				if z.Calendar == nil {
+					z.Calendar = new(Calendar)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Calendar")
+					return
+				}
+				for zb0005 > 0 {
+					z.Calendar.Counted, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Calendar", "Counted")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Calendar", "Stretches")
+						return
+					}
+					if zb0006 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.Calendar.Stretches) >= int(zb0006) {
+						z.Calendar.Stretches = (z.Calendar.Stretches)[:zb0006]
+					} else {
+						z.Calendar.Stretches = make([]Stretch, zb0006)
+					}
+					for za0003 := range z.Calendar.Stretches {
+						var zb0007 uint32
+						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Calendar", "Stretches", za0003)
+							return
+						}
+						for zb0007 > 0 {
+							z.Calendar.Stretches[za0003].From, bts, err = msgp.ReadDurationBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Calendar", "Stretches", za0003, "From")
+								return
+							}
+							if zb0007--; zb0007 == 0 {
+								break
+							}
+							{
+								var zb0008 int64
+								zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Calendar", "Stretches", za0003, "Offset")
+									return
+								}
+								z.Calendar.Stretches[za0003].Offset = Time(zb0008)
+							}
+							if zb0007--; zb0007 == 0 {
+								break
+							}
+							for ; zb0007 > 0; zb0007-- {
+								bts, err = msgp.Skip(bts)
+								if err != nil {
+									err = msgp.WrapError(err)
+									return
+								}
+							}
+						}
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		case "Earlier":
 			bts, err = z.earlier.UnmarshalMsg(bts)
 			if err != nil {
@@ -369,35 +481,35 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Servers":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "servers")
 				return
 			}
-			if zb0005 > zf88ce922limitArrays {
+			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.servers) >= int(zb0005) {
-				z.servers = (z.servers)[:zb0005]
+			if cap(z.servers) >= int(zb0009) {
+				z.servers = (z.servers)[:zb0009]
 			} else {
-				z.servers = make([]*Server, zb0005)
+				z.servers = make([]*Server, zb0009)
 			}
-			for za0003 := range z.servers {
+			for za0004 := range z.servers {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.servers[za0003] = nil
+					z.servers[za0004] = nil
 				} else {
-					if z.servers[za0003] == nil {
-						z.servers[za0003] = new(Server)
+					if z.servers[za0004] == nil {
+						z.servers[za0004] = new(Server)
 					}
-					bts, err = z.servers[za0003].UnmarshalMsg(bts)
+					bts, err = z.servers[za0004].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "servers", za0003)
+						err = msgp.WrapError(err, "servers", za0004)
 						return
 					}
 				}
@@ -415,77 +527,77 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Spent":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "spent")
 				return
 			}
-			if zb0006 > zf88ce922limitArrays {
+			if zb0010 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.spent) >= int(zb0006) {
-				z.spent = (z.spent)[:zb0006]
+			if cap(z.spent) >= int(zb0010) {
+				z.spent = (z.spent)[:zb0010]
 			} else {
-				z.spent = make([]Token, zb0006)
+				z.spent = make([]Token, zb0010)
 			}
-			for za0004 := range z.spent {
+			for za0005 := range z.spent {
 				{
-					var zb0007 uint64
-					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0011 uint64
+					zb0011, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "spent", za0004)
+						err = msgp.WrapError(err, "spent", za0005)
 						return
 					}
-					z.spent[za0004] = Token(zb0007)
+					z.spent[za0005] = Token(zb0011)
 				}
 			}
 		case "Calls":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "calls")
 				return
 			}
-			if zb0008 > zf88ce922limitArrays {
+			if zb0012 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.calls) >= int(zb0008) {
-				z.calls = (z.calls)[:zb0008]
+			if cap(z.calls) >= int(zb0012) {
+				z.calls = (z.calls)[:zb0012]
 			} else {
-				z.calls = make([]BucketCall, zb0008)
+				z.calls = make([]BucketCall, zb0012)
 			}
-			for za0005 := range z.calls {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0006 := range z.calls {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "calls", za0005)
+					err = msgp.WrapError(err, "calls", za0006)
 					return
 				}
-				for zb0009 > 0 {
-					z.calls[za0005].Name, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0013 > 0 {
+					z.calls[za0006].Name, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "calls", za0005, "Name")
+						err = msgp.WrapError(err, "calls", za0006, "Name")
 						return
 					}
-					if zb0009--; zb0009 == 0 {
+					if zb0013--; zb0013 == 0 {
 						break
 					}
 					{
-						var zb0010 int64
-						zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+						var zb0014 int64
+						zb0014, bts, err = msgp.ReadInt64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "calls", za0005, "Began")
+							err = msgp.WrapError(err, "calls", za0006, "Began")
 							return
 						}
-						z.calls[za0005].Began = Time(zb0010)
+						z.calls[za0006].Began = Time(zb0014)
 					}
-					if zb0009--; zb0009 == 0 {
+					if zb0013--; zb0013 == 0 {
 						break
 					}
-					for ; zb0009 > 0; zb0009-- {
+					for ; zb0013 > 0; zb0013-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -502,13 +614,13 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "LastRoute":
 			{
-				var zb0011 uint64
-				zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0015 uint64
+				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LastRoute")
 					return
 				}
-				z.LastRoute = RouteID(zb0011)
+				z.LastRoute = RouteID(zb0015)
 			}
 		case "Routes":
 			bts, err = z.routes.UnmarshalMsg(bts)
@@ -536,13 +648,13 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "LastPlan":
 			{
-				var zb0012 uint64
-				zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+				var zb0016 uint64
+				zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LastPlan")
 					return
 				}
-				z.LastPlan = PlanID(zb0012)
+				z.LastPlan = PlanID(zb0016)
 			}
 		case "Plans":
 			bts, err = z.plans.UnmarshalMsg(bts)
@@ -592,12 +704,18 @@ func (z *Config) Msgsize() (s int) {
 	for za0002 := range z.Changes {
 		s += z.Changes[za0002].Msgsize()
 	}
-	s += 9 + z.Controls.Msgsize() + 8 + z.earlier.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0003 := range z.servers {
-		if z.servers[za0003] == nil {
+	s += 9 + z.Controls.Msgsize() + 9
+	if z.Calendar == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Calendar.Stretches) * (13 + msgp.DurationSize + msgp.Int64Size))
+	}
+	s += 8 + z.earlier.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0004 := range z.servers {
+		if z.servers[za0004] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.servers[za0003].Msgsize()
+			s += z.servers[za0004].Msgsize()
 		}
 	}
 	s += 11 + z.LastBucket.Msgsize() + 8 + z.buckets.Msgsize() + 6 + msgp.ArrayHeaderSize + (len(z.spent) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize + (len(z.calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 8 + z.removed.Msgsize() + 10 + msgp.Uint64Size + 7 + z.routes.Msgsize() + 10 + z.LastGroup.Msgsize() + 8 + z.OpenEra.Msgsize() + 7 + z.groups.Msgsize() + 9 + msgp.Uint64Size + 6 + z.plans.Msgsize() + 5 + z.keys.Msgsize() + 8 + z.revoked.Msgsize() + 14 + msgp.BoolSize

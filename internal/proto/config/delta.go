@@ -33,6 +33,7 @@ type Delta struct {
 	CreateKeys     []Key             `msg:",omitempty"`
 	RevokeKeys     []KeyID           `msg:",omitempty"`
 	Options        []OptionsChange   `msg:",omitempty"` // see ChangeOptions
+	Calendar       *CalendarStep     `msg:",omitempty"`
 	Spend          []Token           `msg:",omitempty"`
 	Settle         []Progress        `msg:",omitempty"`
 	SettledAt      Time              `msg:",omitempty"` // a time by which all of those had settled

@@ -210,8 +210,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(48)
-	var zb0001Mask uint64 /* 48 bits */
+	zb0001Len := uint32(49)
+	var zb0001Mask uint64 /* 49 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -301,101 +301,105 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Spend == nil {
+	if z.Calendar == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Settle == nil {
+	if z.Spend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.SettledAt == 0 {
+	if z.Settle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.AllPulled == nil {
+	if z.SettledAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Complete == nil {
+	if z.AllPulled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.ForgetPlans == nil {
+	if z.Complete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.PutPlans == nil {
+	if z.ForgetPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.SealGroups == nil {
+	if z.PutPlans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.DeleteGroups == nil {
+	if z.SealGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Unplan == nil {
+	if z.DeleteGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Plan == nil {
+	if z.Unplan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Fix == nil {
+	if z.Plan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Open == nil {
+	if z.Fix == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Vouch == nil {
+	if z.Open == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.DeleteBuckets == nil {
+	if z.Vouch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Redeploy == nil {
+	if z.DeleteBuckets == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Changes == nil {
+	if z.Redeploy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Reached == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Controls == nil {
+	if z.Reached == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Strays == nil {
+	if z.Controls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Calls == nil {
+	if z.Strays == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Quotas == nil {
+	if z.Calls == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.CORS == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.EndRestores == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
+	}
+	if z.EndRestores == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -707,6 +711,18 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "Calendar"
+			o = append(o, 0xa8, 0x43, 0x61, 0x6c, 0x65, 0x6e, 0x64, 0x61, 0x72)
+			if z.Calendar == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendDuration(o, z.Calendar.Passed)
+				o = msgp.AppendInt64(o, int64(z.Calendar.Now))
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Spend"
 			o = append(o, 0xa5, 0x53, 0x70, 0x65, 0x6e, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spend)))
@@ -714,7 +730,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.Spend[za0021]))
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Settle"
 			o = append(o, 0xa6, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Settle)))
@@ -729,12 +745,12 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "SettledAt"
 			o = append(o, 0xa9, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendInt64(o, int64(z.SettledAt))
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "AllPulled"
 			o = append(o, 0xa9, 0x41, 0x6c, 0x6c, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AllPulled)))
@@ -749,7 +765,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Complete"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Complete)))
@@ -764,7 +780,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "ForgetPlans"
 			o = append(o, 0xab, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetPlans)))
@@ -772,7 +788,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.ForgetPlans[za0025]))
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "PutPlans"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x50, 0x6c, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.PutPlans)))
@@ -784,7 +800,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "SealGroups"
 			o = append(o, 0xaa, 0x53, 0x65, 0x61, 0x6c, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SealGroups)))
@@ -796,7 +812,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "DeleteGroups"
 			o = append(o, 0xac, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteGroups)))
@@ -808,7 +824,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Unplan"
 			o = append(o, 0xa6, 0x55, 0x6e, 0x70, 0x6c, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unplan)))
@@ -820,7 +836,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Plan"
 			o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Plan)))
@@ -835,7 +851,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Fix"
 			o = append(o, 0xa3, 0x46, 0x69, 0x78)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Fix)))
@@ -847,7 +863,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Open"
 			o = append(o, 0xa4, 0x4f, 0x70, 0x65, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
@@ -862,7 +878,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Vouch"
 			o = append(o, 0xa5, 0x56, 0x6f, 0x75, 0x63, 0x68)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Vouch)))
@@ -874,7 +890,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "DeleteBuckets"
 			o = append(o, 0xad, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteBuckets)))
@@ -886,7 +902,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Redeploy"
 			o = append(o, 0xa8, 0x52, 0x65, 0x64, 0x65, 0x70, 0x6c, 0x6f, 0x79)
 			if z.Redeploy == nil {
@@ -899,7 +915,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Audits"
 			o = append(o, 0xa6, 0x41, 0x75, 0x64, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
@@ -911,7 +927,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Reached"
 			o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reached)))
@@ -926,7 +942,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Controls"
 			o = append(o, 0xa8, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Controls)))
@@ -934,7 +950,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Controls[za0037])
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Strays"
 			o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Strays)))
@@ -945,7 +961,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Strays[za0038].Has)
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Calls"
 			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
@@ -956,7 +972,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, int64(z.Calls[za0039].Began))
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Quotas"
 			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
@@ -968,7 +984,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
@@ -990,7 +1006,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "EndRestores"
 			o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.EndRestores)))
@@ -1846,67 +1862,114 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Spend":
-			var zb0041 uint32
-			zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Spend")
-				return
-			}
-			if zb0041 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Spend) >= int(zb0041) {
-				z.Spend = (z.Spend)[:zb0041]
+		case "Calendar":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Calendar = nil
 			} else {
-				z.Spend = make([]Token, zb0041)
-			}
-			for za0021 := range z.Spend {
-				{
-					var zb0042 uint64
-					zb0042, bts, err = msgp.ReadUint64Bytes(bts)
+				if z.Calendar == nil {
+					z.Calendar = new(CalendarStep)
+				}
+				var zb0041 uint32
+				zb0041, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Calendar")
+					return
+				}
+				for zb0041 > 0 {
+					z.Calendar.Passed, bts, err = msgp.ReadDurationBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spend", za0021)
+						err = msgp.WrapError(err, "Calendar", "Passed")
 						return
 					}
-					z.Spend[za0021] = Token(zb0042)
+					if zb0041--; zb0041 == 0 {
+						break
+					}
+					{
+						var zb0042 int64
+						zb0042, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Calendar", "Now")
+							return
+						}
+						z.Calendar.Now = Time(zb0042)
+					}
+					if zb0041--; zb0041 == 0 {
+						break
+					}
+					for ; zb0041 > 0; zb0041-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
-		case "Settle":
+		case "Spend":
 			var zb0043 uint32
 			zb0043, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settle")
+				err = msgp.WrapError(err, "Spend")
 				return
 			}
 			if zb0043 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Settle) >= int(zb0043) {
-				z.Settle = (z.Settle)[:zb0043]
+			if cap(z.Spend) >= int(zb0043) {
+				z.Spend = (z.Spend)[:zb0043]
 			} else {
-				z.Settle = make([]Progress, zb0043)
+				z.Spend = make([]Token, zb0043)
+			}
+			for za0021 := range z.Spend {
+				{
+					var zb0044 uint64
+					zb0044, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Spend", za0021)
+						return
+					}
+					z.Spend[za0021] = Token(zb0044)
+				}
+			}
+		case "Settle":
+			var zb0045 uint32
+			zb0045, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settle")
+				return
+			}
+			if zb0045 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Settle) >= int(zb0045) {
+				z.Settle = (z.Settle)[:zb0045]
+			} else {
+				z.Settle = make([]Progress, zb0045)
 			}
 			for za0022 := range z.Settle {
-				var zb0044 uint32
-				zb0044, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0046 uint32
+				zb0046, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Settle", za0022)
 					return
 				}
-				for zb0044 > 0 {
+				for zb0046 > 0 {
 					{
-						var zb0045 uint64
-						zb0045, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0047 uint64
+						zb0047, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Settle", za0022, "Route")
 							return
 						}
-						z.Settle[za0022].Route = RouteID(zb0045)
+						z.Settle[za0022].Route = RouteID(zb0047)
 					}
-					if zb0044--; zb0044 == 0 {
+					if zb0046--; zb0046 == 0 {
 						break
 					}
 					bts, err = z.Settle[za0022].Window.UnmarshalMsg(bts)
@@ -1914,10 +1977,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Settle", za0022, "Window")
 						return
 					}
-					if zb0044--; zb0044 == 0 {
+					if zb0046--; zb0046 == 0 {
 						break
 					}
-					for ; zb0044 > 0; zb0044-- {
+					for ; zb0046 > 0; zb0046-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1928,48 +1991,48 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "SettledAt":
 			{
-				var zb0046 int64
-				zb0046, bts, err = msgp.ReadInt64Bytes(bts)
+				var zb0048 int64
+				zb0048, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "SettledAt")
 					return
 				}
-				z.SettledAt = Time(zb0046)
+				z.SettledAt = Time(zb0048)
 			}
 		case "AllPulled":
-			var zb0047 uint32
-			zb0047, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0049 uint32
+			zb0049, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AllPulled")
 				return
 			}
-			if zb0047 > zf88ce922limitArrays {
+			if zb0049 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.AllPulled) >= int(zb0047) {
-				z.AllPulled = (z.AllPulled)[:zb0047]
+			if cap(z.AllPulled) >= int(zb0049) {
+				z.AllPulled = (z.AllPulled)[:zb0049]
 			} else {
-				z.AllPulled = make([]Progress, zb0047)
+				z.AllPulled = make([]Progress, zb0049)
 			}
 			for za0023 := range z.AllPulled {
-				var zb0048 uint32
-				zb0048, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0050 uint32
+				zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AllPulled", za0023)
 					return
 				}
-				for zb0048 > 0 {
+				for zb0050 > 0 {
 					{
-						var zb0049 uint64
-						zb0049, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0051 uint64
+						zb0051, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "AllPulled", za0023, "Route")
 							return
 						}
-						z.AllPulled[za0023].Route = RouteID(zb0049)
+						z.AllPulled[za0023].Route = RouteID(zb0051)
 					}
-					if zb0048--; zb0048 == 0 {
+					if zb0050--; zb0050 == 0 {
 						break
 					}
 					bts, err = z.AllPulled[za0023].Window.UnmarshalMsg(bts)
@@ -1977,10 +2040,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "AllPulled", za0023, "Window")
 						return
 					}
-					if zb0048--; zb0048 == 0 {
+					if zb0050--; zb0050 == 0 {
 						break
 					}
-					for ; zb0048 > 0; zb0048-- {
+					for ; zb0050 > 0; zb0050-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1990,39 +2053,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Complete":
-			var zb0050 uint32
-			zb0050, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0052 uint32
+			zb0052, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
-			if zb0050 > zf88ce922limitArrays {
+			if zb0052 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Complete) >= int(zb0050) {
-				z.Complete = (z.Complete)[:zb0050]
+			if cap(z.Complete) >= int(zb0052) {
+				z.Complete = (z.Complete)[:zb0052]
 			} else {
-				z.Complete = make([]Progress, zb0050)
+				z.Complete = make([]Progress, zb0052)
 			}
 			for za0024 := range z.Complete {
-				var zb0051 uint32
-				zb0051, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0053 uint32
+				zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Complete", za0024)
 					return
 				}
-				for zb0051 > 0 {
+				for zb0053 > 0 {
 					{
-						var zb0052 uint64
-						zb0052, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0054 uint64
+						zb0054, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Complete", za0024, "Route")
 							return
 						}
-						z.Complete[za0024].Route = RouteID(zb0052)
+						z.Complete[za0024].Route = RouteID(zb0054)
 					}
-					if zb0051--; zb0051 == 0 {
+					if zb0053--; zb0053 == 0 {
 						break
 					}
 					bts, err = z.Complete[za0024].Window.UnmarshalMsg(bts)
@@ -2030,10 +2093,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Complete", za0024, "Window")
 						return
 					}
-					if zb0051--; zb0051 == 0 {
+					if zb0053--; zb0053 == 0 {
 						break
 					}
-					for ; zb0051 > 0; zb0051-- {
+					for ; zb0053 > 0; zb0053-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2043,47 +2106,47 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ForgetPlans":
-			var zb0053 uint32
-			zb0053, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ForgetPlans")
-				return
-			}
-			if zb0053 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.ForgetPlans) >= int(zb0053) {
-				z.ForgetPlans = (z.ForgetPlans)[:zb0053]
-			} else {
-				z.ForgetPlans = make([]PlanID, zb0053)
-			}
-			for za0025 := range z.ForgetPlans {
-				{
-					var zb0054 uint64
-					zb0054, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "ForgetPlans", za0025)
-						return
-					}
-					z.ForgetPlans[za0025] = PlanID(zb0054)
-				}
-			}
-		case "PutPlans":
 			var zb0055 uint32
 			zb0055, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PutPlans")
+				err = msgp.WrapError(err, "ForgetPlans")
 				return
 			}
 			if zb0055 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.PutPlans) >= int(zb0055) {
-				z.PutPlans = (z.PutPlans)[:zb0055]
+			if cap(z.ForgetPlans) >= int(zb0055) {
+				z.ForgetPlans = (z.ForgetPlans)[:zb0055]
 			} else {
-				z.PutPlans = make([]Plan, zb0055)
+				z.ForgetPlans = make([]PlanID, zb0055)
+			}
+			for za0025 := range z.ForgetPlans {
+				{
+					var zb0056 uint64
+					zb0056, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetPlans", za0025)
+						return
+					}
+					z.ForgetPlans[za0025] = PlanID(zb0056)
+				}
+			}
+		case "PutPlans":
+			var zb0057 uint32
+			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PutPlans")
+				return
+			}
+			if zb0057 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.PutPlans) >= int(zb0057) {
+				z.PutPlans = (z.PutPlans)[:zb0057]
+			} else {
+				z.PutPlans = make([]Plan, zb0057)
 			}
 			for za0026 := range z.PutPlans {
 				bts, err = z.PutPlans[za0026].UnmarshalMsg(bts)
@@ -2093,20 +2156,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SealGroups":
-			var zb0056 uint32
-			zb0056, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0058 uint32
+			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SealGroups")
 				return
 			}
-			if zb0056 > zf88ce922limitArrays {
+			if zb0058 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.SealGroups) >= int(zb0056) {
-				z.SealGroups = (z.SealGroups)[:zb0056]
+			if cap(z.SealGroups) >= int(zb0058) {
+				z.SealGroups = (z.SealGroups)[:zb0058]
 			} else {
-				z.SealGroups = make([]record.GroupID, zb0056)
+				z.SealGroups = make([]record.GroupID, zb0058)
 			}
 			for za0027 := range z.SealGroups {
 				bts, err = z.SealGroups[za0027].UnmarshalMsg(bts)
@@ -2116,20 +2179,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "DeleteGroups":
-			var zb0057 uint32
-			zb0057, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0059 uint32
+			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteGroups")
 				return
 			}
-			if zb0057 > zf88ce922limitArrays {
+			if zb0059 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteGroups) >= int(zb0057) {
-				z.DeleteGroups = (z.DeleteGroups)[:zb0057]
+			if cap(z.DeleteGroups) >= int(zb0059) {
+				z.DeleteGroups = (z.DeleteGroups)[:zb0059]
 			} else {
-				z.DeleteGroups = make([]record.GroupID, zb0057)
+				z.DeleteGroups = make([]record.GroupID, zb0059)
 			}
 			for za0028 := range z.DeleteGroups {
 				bts, err = z.DeleteGroups[za0028].UnmarshalMsg(bts)
@@ -2139,20 +2202,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Unplan":
-			var zb0058 uint32
-			zb0058, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0060 uint32
+			zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unplan")
 				return
 			}
-			if zb0058 > zf88ce922limitArrays {
+			if zb0060 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unplan) >= int(zb0058) {
-				z.Unplan = (z.Unplan)[:zb0058]
+			if cap(z.Unplan) >= int(zb0060) {
+				z.Unplan = (z.Unplan)[:zb0060]
 			} else {
-				z.Unplan = make([]Unplanning, zb0058)
+				z.Unplan = make([]Unplanning, zb0060)
 			}
 			for za0029 := range z.Unplan {
 				bts, err = z.Unplan[za0029].UnmarshalMsg(bts)
@@ -2162,39 +2225,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Plan":
-			var zb0059 uint32
-			zb0059, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0061 uint32
+			zb0061, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Plan")
 				return
 			}
-			if zb0059 > zf88ce922limitArrays {
+			if zb0061 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Plan) >= int(zb0059) {
-				z.Plan = (z.Plan)[:zb0059]
+			if cap(z.Plan) >= int(zb0061) {
+				z.Plan = (z.Plan)[:zb0061]
 			} else {
-				z.Plan = make([]Planning, zb0059)
+				z.Plan = make([]Planning, zb0061)
 			}
 			for za0030 := range z.Plan {
-				var zb0060 uint32
-				zb0060, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0062 uint32
+				zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Plan", za0030)
 					return
 				}
-				for zb0060 > 0 {
+				for zb0062 > 0 {
 					{
-						var zb0061 uint64
-						zb0061, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0063 uint64
+						zb0063, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Plan", za0030, "Route")
 							return
 						}
-						z.Plan[za0030].Route = RouteID(zb0061)
+						z.Plan[za0030].Route = RouteID(zb0063)
 					}
-					if zb0060--; zb0060 == 0 {
+					if zb0062--; zb0062 == 0 {
 						break
 					}
 					bts, err = z.Plan[za0030].Planned.UnmarshalMsg(bts)
@@ -2202,10 +2265,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Plan", za0030, "Planned")
 						return
 					}
-					if zb0060--; zb0060 == 0 {
+					if zb0062--; zb0062 == 0 {
 						break
 					}
-					for ; zb0060 > 0; zb0060-- {
+					for ; zb0062 > 0; zb0062-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2215,20 +2278,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Fix":
-			var zb0062 uint32
-			zb0062, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0064 uint32
+			zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fix")
 				return
 			}
-			if zb0062 > zf88ce922limitArrays {
+			if zb0064 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Fix) >= int(zb0062) {
-				z.Fix = (z.Fix)[:zb0062]
+			if cap(z.Fix) >= int(zb0064) {
+				z.Fix = (z.Fix)[:zb0064]
 			} else {
-				z.Fix = make([]Fix, zb0062)
+				z.Fix = make([]Fix, zb0064)
 			}
 			for za0031 := range z.Fix {
 				bts, err = z.Fix[za0031].UnmarshalMsg(bts)
@@ -2238,39 +2301,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Open":
-			var zb0063 uint32
-			zb0063, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0065 uint32
+			zb0065, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Open")
 				return
 			}
-			if zb0063 > zf88ce922limitArrays {
+			if zb0065 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Open) >= int(zb0063) {
-				z.Open = (z.Open)[:zb0063]
+			if cap(z.Open) >= int(zb0065) {
+				z.Open = (z.Open)[:zb0065]
 			} else {
-				z.Open = make([]Progress, zb0063)
+				z.Open = make([]Progress, zb0065)
 			}
 			for za0032 := range z.Open {
-				var zb0064 uint32
-				zb0064, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0066 uint32
+				zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Open", za0032)
 					return
 				}
-				for zb0064 > 0 {
+				for zb0066 > 0 {
 					{
-						var zb0065 uint64
-						zb0065, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0067 uint64
+						zb0067, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Open", za0032, "Route")
 							return
 						}
-						z.Open[za0032].Route = RouteID(zb0065)
+						z.Open[za0032].Route = RouteID(zb0067)
 					}
-					if zb0064--; zb0064 == 0 {
+					if zb0066--; zb0066 == 0 {
 						break
 					}
 					bts, err = z.Open[za0032].Window.UnmarshalMsg(bts)
@@ -2278,10 +2341,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Open", za0032, "Window")
 						return
 					}
-					if zb0064--; zb0064 == 0 {
+					if zb0066--; zb0066 == 0 {
 						break
 					}
-					for ; zb0064 > 0; zb0064-- {
+					for ; zb0066 > 0; zb0066-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2291,20 +2354,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Vouch":
-			var zb0066 uint32
-			zb0066, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0068 uint32
+			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			if zb0066 > zf88ce922limitArrays {
+			if zb0068 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Vouch) >= int(zb0066) {
-				z.Vouch = (z.Vouch)[:zb0066]
+			if cap(z.Vouch) >= int(zb0068) {
+				z.Vouch = (z.Vouch)[:zb0068]
 			} else {
-				z.Vouch = make([]Vouching, zb0066)
+				z.Vouch = make([]Vouching, zb0068)
 			}
 			for za0033 := range z.Vouch {
 				bts, err = z.Vouch[za0033].UnmarshalMsg(bts)
@@ -2314,20 +2377,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "DeleteBuckets":
-			var zb0067 uint32
-			zb0067, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0069 uint32
+			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeleteBuckets")
 				return
 			}
-			if zb0067 > zf88ce922limitArrays {
+			if zb0069 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DeleteBuckets) >= int(zb0067) {
-				z.DeleteBuckets = (z.DeleteBuckets)[:zb0067]
+			if cap(z.DeleteBuckets) >= int(zb0069) {
+				z.DeleteBuckets = (z.DeleteBuckets)[:zb0069]
 			} else {
-				z.DeleteBuckets = make([]record.BucketID, zb0067)
+				z.DeleteBuckets = make([]record.BucketID, zb0069)
 			}
 			for za0034 := range z.DeleteBuckets {
 				bts, err = z.DeleteBuckets[za0034].UnmarshalMsg(bts)
@@ -2354,20 +2417,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Audits":
-			var zb0068 uint32
-			zb0068, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0070 uint32
+			zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes")
 				return
 			}
-			if zb0068 > zf88ce922limitArrays {
+			if zb0070 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Changes) >= int(zb0068) {
-				z.Changes = (z.Changes)[:zb0068]
+			if cap(z.Changes) >= int(zb0070) {
+				z.Changes = (z.Changes)[:zb0070]
 			} else {
-				z.Changes = make([]Change, zb0068)
+				z.Changes = make([]Change, zb0070)
 			}
 			for za0035 := range z.Changes {
 				bts, err = z.Changes[za0035].UnmarshalMsg(bts)
@@ -2377,39 +2440,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Reached":
-			var zb0069 uint32
-			zb0069, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0071 uint32
+			zb0071, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reached")
 				return
 			}
-			if zb0069 > zf88ce922limitArrays {
+			if zb0071 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Reached) >= int(zb0069) {
-				z.Reached = (z.Reached)[:zb0069]
+			if cap(z.Reached) >= int(zb0071) {
+				z.Reached = (z.Reached)[:zb0071]
 			} else {
-				z.Reached = make([]Reach, zb0069)
+				z.Reached = make([]Reach, zb0071)
 			}
 			for za0036 := range z.Reached {
-				var zb0070 uint32
-				zb0070, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0072 uint32
+				zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reached", za0036)
 					return
 				}
-				for zb0070 > 0 {
+				for zb0072 > 0 {
 					{
-						var zb0071 uint32
-						zb0071, bts, err = msgp.ReadUint32Bytes(bts)
+						var zb0073 uint32
+						zb0073, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Reached", za0036, "Server")
 							return
 						}
-						z.Reached[za0036].Server = ServerID(zb0071)
+						z.Reached[za0036].Server = ServerID(zb0073)
 					}
-					if zb0070--; zb0070 == 0 {
+					if zb0072--; zb0072 == 0 {
 						break
 					}
 					bts, err = z.Reached[za0036].Log.UnmarshalMsg(bts)
@@ -2417,10 +2480,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Reached", za0036, "Log")
 						return
 					}
-					if zb0070--; zb0070 == 0 {
+					if zb0072--; zb0072 == 0 {
 						break
 					}
-					for ; zb0070 > 0; zb0070-- {
+					for ; zb0072 > 0; zb0072-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2430,20 +2493,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Controls":
-			var zb0072 uint32
-			zb0072, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0074 uint32
+			zb0074, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Controls")
 				return
 			}
-			if zb0072 > zf88ce922limitArrays {
+			if zb0074 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Controls) >= int(zb0072) {
-				z.Controls = (z.Controls)[:zb0072]
+			if cap(z.Controls) >= int(zb0074) {
+				z.Controls = (z.Controls)[:zb0074]
 			} else {
-				z.Controls = make([]string, zb0072)
+				z.Controls = make([]string, zb0074)
 			}
 			for za0037 := range z.Controls {
 				z.Controls[za0037], bts, err = msgp.ReadStringBytes(bts)
@@ -2453,39 +2516,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Strays":
-			var zb0073 uint32
-			zb0073, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0075 uint32
+			zb0075, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Strays")
 				return
 			}
-			if zb0073 > zf88ce922limitArrays {
+			if zb0075 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Strays) >= int(zb0073) {
-				z.Strays = (z.Strays)[:zb0073]
+			if cap(z.Strays) >= int(zb0075) {
+				z.Strays = (z.Strays)[:zb0075]
 			} else {
-				z.Strays = make([]Strays, zb0073)
+				z.Strays = make([]Strays, zb0075)
 			}
 			for za0038 := range z.Strays {
-				var zb0074 uint32
-				zb0074, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0076 uint32
+				zb0076, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Strays", za0038)
 					return
 				}
-				for zb0074 > 0 {
+				for zb0076 > 0 {
 					{
-						var zb0075 uint32
-						zb0075, bts, err = msgp.ReadUint32Bytes(bts)
+						var zb0077 uint32
+						zb0077, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Strays", za0038, "Server")
 							return
 						}
-						z.Strays[za0038].Server = ServerID(zb0075)
+						z.Strays[za0038].Server = ServerID(zb0077)
 					}
-					if zb0074--; zb0074 == 0 {
+					if zb0076--; zb0076 == 0 {
 						break
 					}
 					z.Strays[za0038].Has, bts, err = msgp.ReadBoolBytes(bts)
@@ -2493,10 +2556,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Strays", za0038, "Has")
 						return
 					}
-					if zb0074--; zb0074 == 0 {
+					if zb0076--; zb0076 == 0 {
 						break
 					}
-					for ; zb0074 > 0; zb0074-- {
+					for ; zb0076 > 0; zb0076-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2506,50 +2569,50 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Calls":
-			var zb0076 uint32
-			zb0076, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0078 uint32
+			zb0078, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Calls")
 				return
 			}
-			if zb0076 > zf88ce922limitArrays {
+			if zb0078 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Calls) >= int(zb0076) {
-				z.Calls = (z.Calls)[:zb0076]
+			if cap(z.Calls) >= int(zb0078) {
+				z.Calls = (z.Calls)[:zb0078]
 			} else {
-				z.Calls = make([]BucketCall, zb0076)
+				z.Calls = make([]BucketCall, zb0078)
 			}
 			for za0039 := range z.Calls {
-				var zb0077 uint32
-				zb0077, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0079 uint32
+				zb0079, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Calls", za0039)
 					return
 				}
-				for zb0077 > 0 {
+				for zb0079 > 0 {
 					z.Calls[za0039].Name, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Calls", za0039, "Name")
 						return
 					}
-					if zb0077--; zb0077 == 0 {
+					if zb0079--; zb0079 == 0 {
 						break
 					}
 					{
-						var zb0078 int64
-						zb0078, bts, err = msgp.ReadInt64Bytes(bts)
+						var zb0080 int64
+						zb0080, bts, err = msgp.ReadInt64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Calls", za0039, "Began")
 							return
 						}
-						z.Calls[za0039].Began = Time(zb0078)
+						z.Calls[za0039].Began = Time(zb0080)
 					}
-					if zb0077--; zb0077 == 0 {
+					if zb0079--; zb0079 == 0 {
 						break
 					}
-					for ; zb0077 > 0; zb0077-- {
+					for ; zb0079 > 0; zb0079-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2559,20 +2622,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0079 uint32
-			zb0079, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0081 uint32
+			zb0081, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0079 > zf88ce922limitArrays {
+			if zb0081 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0079) {
-				z.Quotas = (z.Quotas)[:zb0079]
+			if cap(z.Quotas) >= int(zb0081) {
+				z.Quotas = (z.Quotas)[:zb0081]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0079)
+				z.Quotas = make([]QuotaChange, zb0081)
 			}
 			for za0040 := range z.Quotas {
 				bts, err = z.Quotas[za0040].UnmarshalMsg(bts)
@@ -2582,51 +2645,51 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CORS":
-			var zb0080 uint32
-			zb0080, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0082 uint32
+			zb0082, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			if zb0080 > zf88ce922limitArrays {
+			if zb0082 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0080) {
-				z.CORS = (z.CORS)[:zb0080]
+			if cap(z.CORS) >= int(zb0082) {
+				z.CORS = (z.CORS)[:zb0082]
 			} else {
-				z.CORS = make([]CORSChange, zb0080)
+				z.CORS = make([]CORSChange, zb0082)
 			}
 			for za0041 := range z.CORS {
-				var zb0081 uint32
-				zb0081, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0083 uint32
+				zb0083, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CORS", za0041)
 					return
 				}
-				for zb0081 > 0 {
+				for zb0083 > 0 {
 					bts, err = z.CORS[za0041].Bucket.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", za0041, "Bucket")
 						return
 					}
-					if zb0081--; zb0081 == 0 {
+					if zb0083--; zb0083 == 0 {
 						break
 					}
-					var zb0082 uint32
-					zb0082, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0084 uint32
+					zb0084, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", za0041, "Rules")
 						return
 					}
-					if zb0082 > zf88ce922limitArrays {
+					if zb0084 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0041].Rules) >= int(zb0082) {
-						z.CORS[za0041].Rules = (z.CORS[za0041].Rules)[:zb0082]
+					if cap(z.CORS[za0041].Rules) >= int(zb0084) {
+						z.CORS[za0041].Rules = (z.CORS[za0041].Rules)[:zb0084]
 					} else {
-						z.CORS[za0041].Rules = make([]CORSRule, zb0082)
+						z.CORS[za0041].Rules = make([]CORSRule, zb0084)
 					}
 					for za0042 := range z.CORS[za0041].Rules {
 						bts, err = z.CORS[za0041].Rules[za0042].UnmarshalMsg(bts)
@@ -2635,10 +2698,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
-					if zb0081--; zb0081 == 0 {
+					if zb0083--; zb0083 == 0 {
 						break
 					}
-					for ; zb0081 > 0; zb0081-- {
+					for ; zb0083 > 0; zb0083-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2648,20 +2711,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "EndRestores":
-			var zb0083 uint32
-			zb0083, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0085 uint32
+			zb0085, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "EndRestores")
 				return
 			}
-			if zb0083 > zf88ce922limitArrays {
+			if zb0085 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.EndRestores) >= int(zb0083) {
-				z.EndRestores = (z.EndRestores)[:zb0083]
+			if cap(z.EndRestores) >= int(zb0085) {
+				z.EndRestores = (z.EndRestores)[:zb0085]
 			} else {
-				z.EndRestores = make([]record.BucketID, zb0083)
+				z.EndRestores = make([]record.BucketID, zb0085)
 			}
 			for za0043 := range z.EndRestores {
 				bts, err = z.EndRestores[za0043].UnmarshalMsg(bts)
@@ -2753,6 +2816,12 @@ func (z *Delta) Msgsize() (s int) {
 	s += 11 + msgp.ArrayHeaderSize + (len(z.RevokeKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
 	for za0020 := range z.Options {
 		s += z.Options[za0020].Msgsize()
+	}
+	s += 9
+	if z.Calendar == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.DurationSize + msgp.Int64Size
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Spend) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
 	for za0022 := range z.Settle {

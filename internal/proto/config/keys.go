@@ -83,6 +83,8 @@ type Key struct {
 
 	// ReadsRoutes lets a gateway fetch the routes of every bucket. It is false until the cluster has format 5.
 	ReadsRoutes bool
+	// NoDestroy lets the key add versions, and remove none. It is false until the cluster has format 5.
+	NoDestroy bool
 }
 
 // Role is what a credential may do with the cluster. Each includes those before it.

@@ -70,8 +70,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.ID.Born))
@@ -96,6 +96,7 @@ func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Role))
 	o = msgp.AppendBytes(o, z.Proof)
 	o = msgp.AppendBool(o, z.ReadsRoutes)
+	o = msgp.AppendBool(o, z.NoDestroy)
 	return
 }
 
@@ -297,6 +298,14 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NoDestroy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoDestroy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -315,7 +324,7 @@ func (z *Key) Msgsize() (s int) {
 	for za0001 := range z.Grants {
 		s += 1 + z.Grants[za0001].Bucket.Msgsize() + msgp.Uint8Size
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Proof) + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Proof) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -21,6 +21,7 @@ type Options struct {
 	Snapshot string `msg:",omitempty"`
 	// Versioning is the mode of the windows that are fixed from now on.
 	Versioning record.Versioning `msg:",omitempty"`
+	Lifecycle  []LifecycleRule   `msg:",omitempty"`
 }
 
 // Quota limits what a bucket holds. Zero is no limit.
@@ -38,7 +39,7 @@ func (q Quota) check() error {
 }
 
 // Bulk returns what the options add to a config's.
-func (o *Options) Bulk() int { return BulkOf(o.CORS) }
+func (o *Options) Bulk() int { return BulkOf(o.CORS) + BulkOfLifecycle(o.Lifecycle) }
 
 func (o *Options) lacks(what Removable) bool {
 	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0

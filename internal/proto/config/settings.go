@@ -44,6 +44,8 @@ type Settings struct {
 	CodeAfter time.Duration `msg:",omitempty"`
 	// StandInAfter is zero for the default, so read it through StandInWait.
 	StandInAfter time.Duration `msg:",omitempty"`
+	// LifecycleDay is zero for 24 hours, so read it through DayLength. A shorter one is for trying lifecycle rules out.
+	LifecycleDay time.Duration `msg:",omitempty"`
 }
 
 // DefaultSettings returns the settings of a new cluster.
@@ -69,6 +71,12 @@ func durations() unit {
 		func(s string) (int64, error) { d, err := typed.Duration(s); return int64(d), err },
 		func(n int64) string { return time.Duration(n).String() },
 	}
+}
+
+func days() unit {
+	u := durations()
+	u.most = int64(24 * time.Hour)
+	return u
 }
 
 func counts() unit {
@@ -106,6 +114,7 @@ func (s *Settings) fields() []setting {
 		{"split-bytes", &s.SplitBytes, 0, sizes()},
 		{"split-ops", &s.SplitOps, 0, counts()},
 		{"upload-expiry", (*int64)(&s.UploadExpiry), 0, durations()},
+		{"lifecycle-day", (*int64)(&s.LifecycleDay), int64(time.Second), days()},
 		{"resume-after", (*int64)(&s.ResumeAfter), 0, durations()},
 		{"erase-within", (*int64)(&s.EraseWithin), int64(time.Second), durations()},
 		{"code", (*int64)(&s.Code), 0, codes()},
@@ -119,13 +128,14 @@ func (s Settings) check() error { return s.spelledOut().checkRanges() }
 // spelledOut puts the defaults where zero stands for them.
 func (s Settings) spelledOut() Settings {
 	s.EraseWithin, s.CodeAfter, s.StandInAfter = s.EraseDeadline(), s.CodingAge(), s.StandInWait()
+	s.LifecycleDay = s.DayLength()
 	return s
 }
 
 // At returns the settings that a config of that format can hold.
 func (s Settings) At(level format.Level) Settings {
 	if level < format.Five {
-		s.StandInAfter, s.ResumeAfter = 0, 0
+		s.StandInAfter, s.ResumeAfter, s.LifecycleDay = 0, 0, 0
 	}
 	return s
 }

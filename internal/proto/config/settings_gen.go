@@ -10,8 +10,8 @@ import (
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.ResumeAfter == 0 {
 		zb0001Len--
@@ -28,6 +28,10 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.StandInAfter == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.LifecycleDay == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -80,6 +84,11 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "StandInAfter"
 			o = append(o, 0xac, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x49, 0x6e, 0x41, 0x66, 0x74, 0x65, 0x72)
 			o = msgp.AppendDuration(o, z.StandInAfter)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "LifecycleDay"
+			o = append(o, 0xac, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65, 0x44, 0x61, 0x79)
+			o = msgp.AppendDuration(o, z.LifecycleDay)
 		}
 	}
 	return
@@ -189,6 +198,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "StandInAfter")
 				return
 			}
+		case "LifecycleDay":
+			z.LifecycleDay, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LifecycleDay")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -203,6 +218,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize + 13 + msgp.DurationSize
+	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize + 13 + msgp.DurationSize + 13 + msgp.DurationSize
 	return
 }

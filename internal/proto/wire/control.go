@@ -172,6 +172,7 @@ const (
 	MarkHistory
 	// SetVersioning renews each of the bucket's routes in a mode. It answers Conflict if the cluster cannot yet.
 	SetVersioning
+	SetLifecycle
 )
 
 // HasToken reports whether an action needs a Token to take effect only once.
@@ -193,8 +194,9 @@ type BucketChange struct {
 	Began config.Time `msg:",omitempty"`
 	// Snapshot comes with BeginRestore, and is as in config.Options.
 	Snapshot string `msg:",omitempty"`
-	// Versioning comes with SetVersioning.
+	// These come with SetVersioning and SetLifecycle.
 	Versioning record.Versioning
+	Lifecycle  []config.LifecycleRule `msg:",omitempty"`
 }
 
 // The Problems that a sender acts on.

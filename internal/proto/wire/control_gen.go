@@ -174,8 +174,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -184,6 +184,10 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Snapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Lifecycle == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -247,6 +251,18 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Versioning")
 			return
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Lifecycle"
+			o = append(o, 0xa9, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lifecycle)))
+			for za0002 := range z.Lifecycle {
+				o, err = z.Lifecycle[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifecycle", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -349,6 +365,29 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Versioning")
 				return
 			}
+		case "Lifecycle":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifecycle")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lifecycle) >= int(zb0004) {
+				z.Lifecycle = (z.Lifecycle)[:zb0004]
+			} else {
+				z.Lifecycle = make([]config.LifecycleRule, zb0004)
+			}
+			for za0002 := range z.Lifecycle {
+				bts, err = z.Lifecycle[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifecycle", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -367,7 +406,10 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize()
+	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Lifecycle {
+		s += z.Lifecycle[za0002].Msgsize()
+	}
 	return
 }
 

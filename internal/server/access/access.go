@@ -18,6 +18,8 @@ var (
 	ErrDenied = errors.New("the access key does not allow this")
 	// ErrRevoked is the ErrDenied of a key that has been revoked.
 	ErrRevoked = fmt.Errorf("%w: it has been revoked", ErrDenied)
+	// ErrNoDestroy is the ErrDenied of a key that may only add versions.
+	ErrNoDestroy = fmt.Errorf("%w: it may write only where versioning is enabled, and may remove no version", ErrDenied)
 	// ErrRestoreEnded refuses a restore's write to a bucket that takes deletes, one of which it could undo.
 	ErrRestoreEnded = errors.New("the bucket is not being restored")
 )
@@ -126,10 +128,23 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 		}
 		return p.Allows(bucket, config.Write)
 	}
+	if !p.MayDestroy() {
+		w.Under = requireVersions
+	}
 	if w.Abandoned == nil {
 		w.Abandoned = p.Caller.Abandoned
 	}
 	return w
+}
+
+// MayDestroy reports whether the caller may remove a version, or write where that replaces one.
+func (p *Pass) MayDestroy() bool { return p.Caller.Key == nil || !p.Caller.Key.NoDestroy }
+
+func requireVersions(mode record.Versioning) error {
+	if mode != record.Enabled {
+		return ErrNoDestroy
+	}
+	return nil
 }
 
 // Waited returns the caller's Waited. If there is none, the call arrives now.

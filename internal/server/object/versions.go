@@ -86,11 +86,16 @@ type Removal struct {
 	If func(*record.Record) error
 	// Reserved, when set, is that of the call's attempts. None of them removes a null version from after it.
 	Reserved *coord.Reservation
+	// Sight is as in a Write.
+	Sight *coord.Sight
 }
 
 // RemoveVersion succeeds also if there is no such version. It reports whether it has removed a delete marker.
 func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ error) {
 	p := s.Gate.Pass(c)
+	if !p.MayDestroy() {
+		return false, access.ErrNoDestroy
+	}
 	waited := p.Waited()
 	var doubt error
 	err := untilSteady(p.Records, func() error {
@@ -101,7 +106,7 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 			return nil
 		case err != nil:
 			return err
-		case req.Version.Null && req.Reserved == nil && coord.Late(waited()):
+		case req.Version.Null && req.Reserved == nil && coord.Late(waited()) && !req.Sight.Follows(v.head.Key, id):
 			return coord.ErrLate // its client may have left, and written this null version
 		case req.If != nil:
 			if err := req.If(&v.Record); err != nil {

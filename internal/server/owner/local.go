@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"strings"
+
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/records"
 )
@@ -71,4 +73,24 @@ func (o *Owner) LocalRowsNaming(k record.Key, id record.UploadID) ([]record.Entr
 // Unfinished yields the keys whose heads are unfinished, from a key on and across buckets.
 func (o *Owner) Unfinished(from record.Key, yield func(record.Key) bool) error {
 	return o.Store.Unfinished(from, yield)
+}
+
+// LocalHistory yields a head, and then the rows that it covers, newest first.
+func (o *Owner) LocalHistory(head *record.Entry, yield func(*record.Record) bool) error {
+	history, prefix := head.Record.History, record.RowsOf(head.Key.Name)
+	if !yield(&head.Record) || history == nil {
+		return nil
+	}
+	return o.Store.Entries(head.Key.Row(history.ID), func(row *record.Entry) bool {
+		kept := row.Record.HasVersion() && history.Covers(row.Record.Origin)
+		return strings.HasPrefix(row.Key.Name, prefix) && (!kept || yield(&row.Record))
+	})
+}
+
+// ChangedKeys visits the key of each change after one place in the log, and up to another.
+func (o *Owner) ChangedKeys(after, upTo record.Seq, visit func(record.Key)) error {
+	return o.Store.Changes(after, upTo, func(_ record.Seq, d record.Digest) bool {
+		visit(d.Key)
+		return true
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/env"
 )
@@ -101,7 +100,7 @@ func (w *uploadWalk) walk(bucket record.BucketID) (err error) {
 				from.Name, seen = record.PastFolder(record.RowsPrefix("")), pageKeys
 				return false
 			}
-			if e.Record.Live && inCharge(cfg, e.Key) == w.Self {
+			if e.Record.Live && cfg.InCharge(e.Key) == w.Self {
 				keys = append(keys, e.Key)
 			}
 			from, seen = e.Key.Next(), seen+1
@@ -113,16 +112,6 @@ func (w *uploadWalk) walk(bucket record.BucketID) (err error) {
 		}
 	}
 	return err
-}
-
-// inCharge picks one of the floor's owners for each key, so that the three do not repeat each other's work.
-func inCharge(cfg *config.Config, k record.Key) config.ServerID {
-	route := cfg.RouteOf(k)
-	if route == nil {
-		return 0
-	}
-	owners := route.Windows[0].Owners
-	return owners[record.Hash(k.Name)%uint64(len(owners))]
 }
 
 func (w *uploadWalk) visit(k record.Key) (err error) {

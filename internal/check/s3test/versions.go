@@ -1,0 +1,32 @@
+package s3test
+
+import (
+	"errors"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/object"
+)
+
+// SetVersioning fails: a Backend keeps no versions. Tests of them need a cluster.
+func (*Backend) SetVersioning(access.Caller, string, record.Versioning) error {
+	return errors.ErrUnsupported
+}
+
+// RemoveVersion finds no version, since each file has only its null one.
+func (*Backend) RemoveVersion(access.Caller, object.Removal) (bool, error) { return false, nil }
+
+// ListVersions shows each file as its null version.
+func (b *Backend) ListVersions(c access.Caller, bucket string, s object.VersionSelection) (object.VersionPage, error) {
+	if s.Below.Null {
+		s.From += "\x00"
+	}
+	limit := s.Limit
+	s.Limit++
+	files, err := b.List(c, bucket, s.Selection)
+	page := object.VersionPage{More: len(files.Files) > limit}
+	for _, f := range files.Files[:min(limit, len(files.Files))] {
+		page.Versions = append(page.Versions, object.Version{Listed: f, Ref: record.VersionRef{Null: true}, Latest: true})
+	}
+	return page, err
+}

@@ -1,0 +1,19 @@
+package control
+
+import (
+	"baton.example/baton/internal/control/core"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+)
+
+// stepCalendar adds the time that this controller has counted. A step that is not written is lost, which only
+// delays expiry. If the cluster's time has gone back, that is noted at once: new files now get old dates.
+func (t *controller) stepCalendar(d *core.Draft) {
+	if !d.Timed || d.Config.Format < format.Five {
+		return
+	}
+	step := config.CalendarStep{Passed: d.Elapsed - max(t.stepped, t.Began), Now: d.Now}
+	if tick := d.Config.Settings.CalendarTick(); step.Passed >= tick || d.Config.Calendar.WentBack(step, tick) {
+		d.Delta.Calendar, t.stepped = &step, d.Elapsed
+	}
+}

@@ -1,0 +1,31 @@
+package config
+
+//msgp:vartuple LifecycleRule
+
+// MaxLifecycleDays keeps every span of a rule within a time.Duration.
+const MaxLifecycleDays = 100 * 365
+
+// LifecycleRule says what of the keys with a prefix expires. The fields are S3's, and zero turns each off.
+type LifecycleRule struct {
+	ID, Prefix string
+	Disabled   bool
+	// BarePrefix says that the rule was given in S3's older form, which has no Filter.
+	BarePrefix bool
+
+	// Days and Date expire a current file. LoneMarkers removes a delete marker that has no other version beside it.
+	Days        int32
+	Date        Time
+	LoneMarkers bool
+	// A noncurrent version is removed once it has been so for NoncurrentDays, and KeepNewer are newer.
+	NoncurrentDays, KeepNewer int32
+	// AbortDays ends a multipart upload.
+	AbortDays int32
+}
+
+// BulkOfLifecycle returns what lifecycle rules add to a config's.
+func BulkOfLifecycle(rules []LifecycleRule) (n int) {
+	for i := range rules {
+		n += rules[i].Msgsize()
+	}
+	return n
+}

@@ -1,0 +1,204 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+)
+
+const (
+	maxLifecycleBytes = 512 << 10
+	maxLifecycleRules = 1000
+	maxRuleID         = 255
+	maxKeptVersions   = 1_000_000
+)
+
+type lifecycleDocument struct {
+	XMLName   xml.Name        `xml:"LifecycleConfiguration"`
+	Namespace string          `xml:"xmlns,attr"`
+	Rules     []lifecycleRule `xml:"Rule"`
+	Unknown   *xml.Name       `xml:",any"`
+}
+
+type lifecycleRule struct {
+	ID                             string
+	Prefix                         *string
+	Filter                         *lifecycleFilter
+	Status                         string
+	Expiration                     *expiration
+	NoncurrentVersionExpiration    *noncurrentExpiration
+	AbortIncompleteMultipartUpload *uploadExpiration
+	Unknown                        *xml.Name `xml:",any"`
+}
+
+type lifecycleFilter struct {
+	Prefix  string
+	And     *lifecycleFilter
+	Unknown *xml.Name `xml:",any"`
+}
+
+type expiration struct {
+	Days                      *int32
+	Date                      string    `xml:",omitempty"`
+	ExpiredObjectDeleteMarker bool      `xml:",omitempty"`
+	Unknown                   *xml.Name `xml:",any"`
+}
+
+type noncurrentExpiration struct {
+	NoncurrentDays, NewerNoncurrentVersions *int32
+	Unknown                                 *xml.Name `xml:",any"`
+}
+
+type uploadExpiration struct {
+	DaysAfterInitiation *int32
+	Unknown             *xml.Name `xml:",any"`
+}
+
+func orZero[T any](p *T) T { return *cmp.Or(p, new(T)) }
+
+// orNil undoes orZero.
+func orNil[T comparable](v T) *T {
+	var zero T
+	if v == zero {
+		return nil
+	}
+	return &v
+}
+
+// parse refuses by name whatever Baton would not carry out.
+func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
+	filter, current := orZero(r.Filter), orZero(r.Expiration)
+	noncurrent, uploads := orZero(r.NoncurrentVersionExpiration), orZero(r.AbortIncompleteMultipartUpload)
+	all := orZero(filter.And)
+	unknown := cmp.Or(r.Unknown, filter.Unknown, all.Unknown, current.Unknown, noncurrent.Unknown, uploads.Unknown)
+	if unknown != nil {
+		return rule, notImplemented("the element " + unknown.Local + " in a lifecycle rule")
+	}
+	rule = config.LifecycleRule{
+		Days: orZero(current.Days), LoneMarkers: current.ExpiredObjectDeleteMarker,
+		NoncurrentDays: orZero(noncurrent.NoncurrentDays), KeepNewer: orZero(noncurrent.NewerNoncurrentVersions),
+		AbortDays: orZero(uploads.DaysAfterInitiation),
+	}
+	if current.Date != "" {
+		date, err := time.Parse(time.RFC3339, current.Date)
+		if err != nil || !date.Truncate(24*time.Hour).Equal(date) || date.Year() <= 1970 || date.Year() > 2200 {
+			return rule, invalidArgument("A lifecycle rule's Date must be a midnight in UTC, such as 2030-01-01T00:00:00Z.")
+		}
+		rule.Date = config.TimeOf(date)
+	}
+	badDays := func(days *int32) bool { return days != nil && (*days < 1 || *days > config.MaxLifecycleDays) }
+	switch {
+	case r.Status != "Enabled" && r.Status != "Disabled":
+		return rule, badRequest("MalformedXML", "A lifecycle rule's Status must be Enabled or Disabled.")
+	case r.Prefix != nil && r.Filter != nil, filter.And != nil && filter.Prefix != "", all.And != nil:
+		return rule, badRequest("MalformedXML", "A lifecycle rule may have only one Prefix.")
+	case rule.Date != 0 && current.Days != nil, rule.LoneMarkers && (rule.Date != 0 || current.Days != nil):
+		return rule, badRequest("MalformedXML", "Expiration may have only one of Days, Date and ExpiredObjectDeleteMarker.")
+	case slices.ContainsFunc([]*int32{current.Days, noncurrent.NoncurrentDays, uploads.DaysAfterInitiation}, badDays):
+		return rule, invalidArgument(fmt.Sprintf("A lifecycle rule's days must be from 1 to %d.", config.MaxLifecycleDays))
+	case rule.KeepNewer < 0 || rule.KeepNewer > maxKeptVersions:
+		return rule, invalidArgument(fmt.Sprintf("NewerNoncurrentVersions must be from 1 to %d.", maxKeptVersions))
+	case rule == config.LifecycleRule{} && r.Expiration == nil:
+		return rule, badRequest("InvalidRequest", "A lifecycle rule needs at least one action.")
+	}
+	rule.ID, rule.Disabled, rule.BarePrefix = r.ID, r.Status == "Disabled", r.Prefix != nil
+	rule.Prefix = cmp.Or(orZero(r.Prefix), filter.Prefix, all.Prefix)
+	if len(rule.ID) > maxRuleID || len(rule.Prefix) > maxKeyBytes {
+		return rule, invalidArgument("A lifecycle rule's ID is at most 255 bytes, and its Prefix at most 1,024.")
+	}
+	return rule, nil
+}
+
+func showRule(r *config.LifecycleRule) lifecycleRule {
+	current := expiration{Days: orNil(r.Days), ExpiredObjectDeleteMarker: r.LoneMarkers}
+	if r.Date != 0 {
+		current.Date = xmlTime(r.Date.Std())
+	}
+	noncurrent := noncurrentExpiration{NoncurrentDays: orNil(r.NoncurrentDays), NewerNoncurrentVersions: orNil(r.KeepNewer)}
+	shown := lifecycleRule{
+		ID: r.ID, Status: "Enabled", Filter: &lifecycleFilter{Prefix: r.Prefix},
+		Expiration: orNil(current), NoncurrentVersionExpiration: orNil(noncurrent),
+		AbortIncompleteMultipartUpload: orNil(uploadExpiration{DaysAfterInitiation: orNil(r.AbortDays)}),
+	}
+	if r.Disabled {
+		shown.Status = "Disabled"
+	}
+	if r.BarePrefix {
+		shown.Prefix, shown.Filter = &r.Prefix, nil
+	}
+	return shown
+}
+
+func (q *request) putBucketLifecycle() error {
+	var document lifecycleDocument
+	if err := q.readDocument(maxLifecycleBytes, &document); err != nil {
+		return err
+	}
+	if document.Unknown != nil || len(document.Rules) == 0 || len(document.Rules) > maxLifecycleRules {
+		return badRequest("MalformedXML", "LifecycleConfiguration must hold from 1 to 1,000 Rule elements, and nothing else.")
+	}
+	var rules []config.LifecycleRule
+	for i := range document.Rules {
+		rule, err := document.Rules[i].parse()
+		if err != nil {
+			return err
+		}
+		rule.ID = cmp.Or(rule.ID, fmt.Sprintf("%s-%d", q.trace.id(), i+1))
+		if slices.ContainsFunc(rules, func(other config.LifecycleRule) bool { return other.ID == rule.ID }) {
+			return invalidArgument(fmt.Sprintf("Two lifecycle rules have the ID %q.", rule.ID))
+		}
+		rules = append(rules, rule)
+	}
+	if err := q.Backend.SetLifecycle(q.caller, q.bucket, rules); err != nil {
+		return err
+	}
+	return q.respond(http.StatusOK)
+}
+
+func (q *request) getBucketLifecycle() error {
+	b, err := q.latestBucket()
+	if err != nil {
+		return err
+	}
+	if len(b.Lifecycle) == 0 {
+		return &apiError{http.StatusNotFound, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle rules."}
+	}
+	document := lifecycleDocument{Namespace: s3Namespace}
+	for i := range b.Lifecycle {
+		document.Rules = append(document.Rules, showRule(&b.Lifecycle[i]))
+	}
+	return q.respondXML(http.StatusOK, document)
+}
+
+func (q *request) deleteBucketLifecycle() error {
+	if err := q.Backend.SetLifecycle(q.caller, q.bucket, nil); err != nil {
+		return err
+	}
+	return q.respond(http.StatusNoContent)
+}
+
+// setExpiration says when a rule will expire the request's current file, which has a date.
+func (q *request) setExpiration(date int64) {
+	if q.found == nil {
+		return
+	}
+	var first config.Time
+	for _, r := range q.found.Lifecycle {
+		at := r.Date
+		if r.Days > 0 {
+			at = config.Time(date + int64(r.Days)*int64(q.config.Settings.DayLength()))
+		}
+		if at != 0 && !r.Disabled && strings.HasPrefix(q.key, r.Prefix) && (first == 0 || at < first) {
+			first = at
+			q.set("X-Amz-Expiration",
+				fmt.Sprintf(`expiry-date=%q, rule-id=%q`, at.Std().UTC().Format(http.TimeFormat), url.PathEscape(r.ID)))
+		}
+	}
+}

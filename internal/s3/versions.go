@@ -1,0 +1,193 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/object"
+)
+
+const (
+	versionParam        = "versionId"
+	versionHeader       = "X-Amz-Version-Id"
+	sourceVersionHeader = "X-Amz-Copy-Source-Version-Id"
+	markerHeader        = "X-Amz-Delete-Marker"
+	// nullVersion is the id of what was written while versioning was not enabled.
+	nullVersion = "null"
+)
+
+func errBadVersion() error { return invalidArgument("The version id is not one that Baton gave out.") }
+
+// versionAsked is zero unless the request names a version.
+func (q *request) versionAsked() (record.VersionRef, error) {
+	version, ok := record.ParseVersionRef(q.query.Get(versionParam))
+	if !ok && q.query.Has(versionParam) {
+		return version, errBadVersion()
+	}
+	return version, nil
+}
+
+// readFile reads the version that the request names, or else the current one.
+func (q *request) readFile(toOpen bool) (*object.File, error) {
+	version, err := q.versionAsked()
+	if err != nil {
+		return nil, err
+	}
+	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key, Version: version, ToOpen: toOpen})
+	if marker, found := errors.AsType[*object.MarkerError](err); found {
+		q.set(markerHeader, "true")
+		q.set(versionHeader, marker.Version.String())
+		if !version.IsZero() {
+			q.setLastModified(&record.Record{Meta: record.Meta{Modified: marker.Modified}})
+			q.set("Allow", http.MethodDelete)
+			return nil, &apiError{http.StatusMethodNotAllowed, "MethodNotAllowed", "The version is a delete marker."}
+		}
+	}
+	return file, err
+}
+
+// setVersion names the version that was read from a bucket, which may be nil, unless that has never had versioning.
+func (q *request) setVersion(header string, b *config.Bucket, v record.VersionRef) {
+	if !v.IsZero() || b != nil && b.Versioning != record.Unversioned {
+		q.set(header, cmp.Or(v.String(), nullVersion))
+	}
+}
+
+func (q *request) setSourceVersion() {
+	q.setVersion(sourceVersionHeader, q.config.BucketNamed(q.source.bucket), q.copied)
+}
+
+type versioningDocument struct {
+	XMLName   xml.Name  `xml:"VersioningConfiguration"`
+	Namespace string    `xml:"xmlns,attr"`
+	Status    string    `xml:",omitempty"`
+	MfaDelete string    `xml:",omitempty"`
+	Unknown   *xml.Name `xml:",any"`
+}
+
+func statusOf(mode record.Versioning) string {
+	return [...]string{record.Enabled: "Enabled", record.Suspended: "Suspended"}[mode]
+}
+
+// latestBucket returns the request's bucket with every setting that was made before the call.
+func (q *request) latestBucket() (*config.Bucket, error) {
+	cfg, err := q.Backend.Latest()
+	if err != nil {
+		return nil, err
+	}
+	return q.bucketIn(cfg, needsRead)
+}
+
+// getBucketVersioning needs no control plane. A change of mode fences the owners, whom HeadBucket asks.
+func (q *request) getBucketVersioning() error {
+	if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
+		return err
+	}
+	b, err := q.bucketIn(q.Backend.Config(), needsRead)
+	if err != nil {
+		return err
+	}
+	return q.respondXML(http.StatusOK, versioningDocument{Namespace: s3Namespace, Status: statusOf(b.Versioning)})
+}
+
+const s3Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+
+// readDocument decodes the request's body, which may have so many bytes.
+func (q *request) readDocument(most int64, document any) error {
+	b, err := q.openBody(most)
+	if err != nil {
+		return err
+	}
+	defer b.close()
+	return decodeXML(b, maxXMLTags, document)
+}
+
+func (q *request) putBucketVersioning() error {
+	var document versioningDocument
+	if err := q.readDocument(maxCORSBytes, &document); err != nil {
+		return err
+	}
+	if document.MfaDelete != "" && document.MfaDelete != "Disabled" {
+		return notImplemented("MfaDelete")
+	}
+	for _, mode := range []record.Versioning{record.Enabled, record.Suspended} {
+		if document.Status != statusOf(mode) || document.Unknown != nil {
+			continue
+		}
+		if err := q.Backend.SetVersioning(q.caller, q.bucket, mode); err != nil {
+			return err
+		}
+		return q.respond(http.StatusOK)
+	}
+	return badRequest("MalformedXML", "VersioningConfiguration must hold only a Status, which is Enabled or Suspended.")
+}
+
+// selectVersions reads the markers of a listing of versions.
+func (q *request) selectVersions(w *walk, key, version string) (object.VersionSelection, error) {
+	s := object.VersionSelection{Selection: w.selection()}
+	s.Limit, s.Abandoned = w.limit, func() bool { return q.r.Context().Err() != nil }
+	if version == "" {
+		return s, nil
+	}
+	below, ok := record.ParseVersionRef(version)
+	if !ok || key == "" {
+		return s, invalidArgument("version-id-marker must be an id that Baton gave out, and needs a key-marker.")
+	}
+	if key >= w.prefix && w.commonPrefix(key) == "" {
+		s.From, s.Below = key, below
+	}
+	return s, nil
+}
+
+func (q *request) listVersions() error {
+	marker, versionMarker := q.query.Get("key-marker"), q.query.Get("version-id-marker")
+	w, l, err := q.newWalk(marker, "", "max-keys")
+	if err != nil {
+		return err
+	}
+	selection, err := q.selectVersions(w, marker, versionMarker)
+	var page object.VersionPage
+	if err == nil && w.limit == 0 {
+		err = q.Backend.HeadBucket(q.caller, q.bucket)
+	} else if err == nil {
+		page, err = q.Backend.ListVersions(q.caller, q.bucket, selection)
+	}
+	if err != nil {
+		return err
+	}
+	result := struct {
+		XMLName             xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListVersionsResult"`
+		KeyMarker           exactText
+		VersionIDMarker     string    `xml:"VersionIdMarker"`
+		NextKeyMarker       exactText `xml:",omitempty"`
+		NextVersionIDMarker string    `xml:"NextVersionIdMarker,omitempty"`
+		*objectList
+	}{KeyMarker: l.encode(marker), VersionIDMarker: versionMarker, objectList: l}
+	l.IsTruncated = page.More
+	for i := range page.Versions {
+		v := &page.Versions[i]
+		folder := w.commonPrefix(v.Name)
+		if folder != "" {
+			l.CommonPrefixes = append(l.CommonPrefixes, listedPrefix{l.encode(folder)})
+		} else {
+			l.Files = versionForm(v).appendFile(l.Files, l.encode(v.Name), &v.Record)
+		}
+		if page.More {
+			result.NextKeyMarker, result.NextVersionIDMarker = l.encode(cmp.Or(folder, v.Name)), v.Ref.String()
+		}
+	}
+	return q.respondXML(http.StatusOK, result)
+}
+
+func versionForm(v *object.Version) fileForm {
+	form := fileForm{"Version", soleOwner(), fmt.Sprintf("<VersionId>%s</VersionId><IsLatest>%t</IsLatest>", v.Ref, v.Latest)}
+	if v.Record.IsMarker() {
+		form.element = "DeleteMarker"
+	}
+	return form
+}

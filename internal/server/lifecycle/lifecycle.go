@@ -1,0 +1,262 @@
+// Package lifecycle is what owners do about versions by themselves. It finishes the heads whose writers have stopped
+// (rule V7), and applies the buckets' lifecycle rules (rule V12).
+//
+// One of the floor's owners is in charge of each key. It reads its own records once, when it gets the bucket or the rules
+// change, and keeps in memory when each run of keys next has something expire. Its change log tells it of later writes.
+// Its own records only raise a suspicion: verdict.go judges the key again on a confirmed read.
+//
+// Ages come from the config's Calendar, so this package reads no wall clock. It acts once for each step of it.
+package lifecycle
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/owner"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
+)
+
+const (
+	tick = time.Second
+	// writers is how many keys are changed at once.
+	writers = 8
+)
+
+// Options are the parts of a booted server that this package needs.
+type Options struct {
+	Runtime env.Runtime
+	Tasks   *env.Group
+	Feed    *feed.Feed
+	Owner   *owner.Owner
+	Files   *object.Service
+	// Abort is upload.Service's.
+	Abort func(c access.Caller, bucket string, u record.Upload) error
+	Log   *slog.Logger
+}
+
+// Start begins the work in the background.
+func Start(o Options) {
+	e := &expirer{Options: o}
+	for _, pass := range []func() error{(&finisher{Options: o}).pass, e.pass} {
+		o.Tasks.Go(func() {
+			for o.Tasks.Tick(tick) {
+				if err := pass(); err != nil && !o.Tasks.Stopped() {
+					o.Log.Debug("old versions kept for now", "error", err)
+				}
+			}
+		})
+	}
+}
+
+// writeEach returns early if the server stops. A write may wait long for a quorum, and may be broken off anywhere.
+func writeEach[T any](o Options, items []T, write func(T)) {
+	if len(items) == 0 {
+		return
+	}
+	var done env.Latch
+	o.Runtime.Go(func() {
+		defer done.Open()
+		env.Each(o.Runtime, items, writers, func(item T) {
+			if !o.Tasks.Stopped() {
+				write(item)
+			}
+		})
+	})
+	for ended := false; !ended && !o.Tasks.Stopped(); {
+		ended = done.Wait(o.Runtime, tick)
+	}
+}
+
+// expirer applies the rules.
+type expirer struct {
+	Options
+	schedules map[record.BucketID]*schedule
+	// followed is how much of the change log the schedules know.
+	followed record.Seq
+	// acted is the calendar under which it last did.
+	acted *config.Calendar
+}
+
+func policyOf(cfg *config.Config, id record.BucketID) *policy {
+	p := &policy{calendar: cfg.Calendar, settings: cfg.Settings}
+	if b := cfg.Bucket(id); b != nil && !b.Restoring {
+		p.rules = b.Lifecycle
+	}
+	return p
+}
+
+func (e *expirer) pass() (err error) {
+	cfg := e.Feed.Current()
+	if err := e.follow(); err != nil || cfg.Calendar == e.acted {
+		return err
+	}
+	e.acted = cfg.Calendar
+	if e.review(cfg); len(e.schedules) == 0 {
+		return nil
+	}
+	if _, err := e.Files.Latest(); err != nil { // a rule may have been taken back
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(e.schedules)) {
+		err = errors.Join(err, e.expireDue(id, e.schedules[id]), e.abortUploads(id))
+	}
+	return err
+}
+
+// review leaves a schedule for each bucket that has rules and records here.
+func (e *expirer) review(cfg *config.Config) {
+	kept := map[record.BucketID]*schedule{}
+	for _, id := range e.Owner.Held() {
+		r := cfg.Route(id)
+		if r == nil || kept[r.Span.Bucket] != nil || len(policyOf(cfg, r.Span.Bucket).rules) == 0 {
+			continue
+		}
+		s, on := e.schedules[r.Span.Bucket], basisOf(cfg, cfg.Bucket(r.Span.Bucket), e.Owner.Self)
+		if s == nil || !s.equal(on) {
+			s = newSchedule(on)
+		}
+		kept[r.Span.Bucket] = s
+	}
+	e.schedules = kept
+}
+
+// follow brings forward the runs in which keys have changed.
+func (e *expirer) follow() error {
+	from, cfg := e.followed, e.Feed.Current()
+	if e.followed = e.Owner.LogEnd(); len(e.schedules) == 0 {
+		return nil
+	}
+	err := e.Owner.ChangedKeys(from, e.followed, func(k record.Key) {
+		if s := e.schedules[k.Bucket]; s != nil && !record.Internal(k.Name) {
+			s.hasten(k.Name, after(cfg.Calendar.Counted, policyOf(cfg, k.Bucket).afterChange(k.Name)))
+		}
+	})
+	if err != nil {
+		e.schedules = nil
+	}
+	return err
+}
+
+// expireDue goes through the runs that are due, and cuts them anew.
+func (e *expirer) expireDue(bucket record.BucketID, s *schedule) error {
+	var runs []run
+	for i, r := range s.runs {
+		if r.due > e.acted.Counted {
+			runs = append(runs, r)
+			continue
+		}
+		end := record.FirstInternal
+		if i+1 < len(s.runs) {
+			end = s.runs[i+1].from
+		}
+		for from := r.from; from < end && !e.Tasks.Stopped(); {
+			heads, next, err := e.localHeads(record.Key{Bucket: bucket, Name: from}, end)
+			if err != nil {
+				return err
+			}
+			if len(heads) > 0 || len(runs) == 0 {
+				runs = append(runs, run{from, after(e.acted.Counted, e.expireAll(heads))})
+			}
+			from = next
+		}
+	}
+	s.runs = runs
+	return nil
+}
+
+// localHeads returns one run's worth of this server's heads, and the name at which the next begins.
+func (e *expirer) localHeads(from record.Key, end string) (heads []record.Entry, next string, _ error) {
+	next = end
+	err := e.Owner.LocalEntries(from, func(head *record.Entry) bool {
+		if head.Key.Name >= end || len(heads) == runKeys {
+			next = min(end, head.Key.Name)
+			return false
+		}
+		heads = append(heads, *head)
+		return true
+	})
+	return heads, next, err
+}
+
+// expireAll returns how long it will be until anything more of some keys expires.
+func (e *expirer) expireAll(heads []record.Entry) time.Duration {
+	cfg, wait := e.Feed.Current(), env.Forever
+	var suspects []record.Key
+	for _, head := range pace.Paced(e.Owner.Store.Pacer, pace.Chore, heads) {
+		if !head.Record.HasVersion() || cfg.InCharge(head.Key) != e.Owner.Self {
+			continue
+		}
+		v := policyOf(cfg, head.Key.Bucket).judge(head.Key.Name)
+		if err := e.Owner.LocalHistory(&head, v.see); err != nil || v.end() {
+			suspects, v.wait = append(suspects, head.Key), 0
+		}
+		wait = min(wait, v.wait)
+	}
+	began := e.Runtime.Elapsed()
+	writeEach(e.Options, suspects, func(k record.Key) {
+		if err := e.expire(k); err != nil {
+			e.Log.Debug("expired versions kept for now", "bucket", k.Bucket, "error", err)
+		}
+	})
+	if len(suspects) > 0 {
+		e.Tasks.Sleep(e.Owner.Store.Pacer.Rest(e.Runtime.Elapsed() - began))
+	}
+	return wait
+}
+
+// expire judges a key on a confirmed read, and acts on that.
+func (e *expirer) expire(k record.Key) error {
+	for !e.Tasks.Stopped() {
+		cfg := e.Feed.Current()
+		if r := cfg.RouteOf(k); r == nil || r.IsRestoring() { // some of its rows may be missing
+			return nil
+		}
+		v := policyOf(cfg, k.Bucket).judge(k.Name)
+		if err := e.Files.ReadHistory(k, v.see); err != nil || !v.end() {
+			return err
+		}
+		if len(v.remove) == 0 {
+			return e.Files.DeleteExpired(k, v.head)
+		}
+		if err := e.Files.RemoveExpired(k, v.head, v.remove); err != nil || len(v.remove) < mostRemoved && !v.deleteFile {
+			return err
+		}
+	}
+	return nil
+}
+
+// mostAborted bounds the uploads that one pass ends in a bucket.
+const mostAborted = 10_000
+
+func (e *expirer) abortUploads(bucket record.BucketID) error {
+	cfg := e.Feed.Current()
+	p, prefix := policyOf(cfg, bucket), record.UploadsPrefix("")
+	if !slices.ContainsFunc(p.rules, func(r config.LifecycleRule) bool { return r.AbortDays > 0 }) {
+		return nil
+	}
+	var old []record.Upload
+	err := e.Owner.LocalEntries(record.Key{Bucket: bucket, Name: prefix}, func(state *record.Entry) bool {
+		if !strings.HasPrefix(state.Key.Name, prefix) {
+			return false
+		}
+		u := record.ParseName(state.Key.Name).Upload
+		if state.Record.Live && cfg.InCharge(state.Key) == e.Owner.Self && p.aborts(u) {
+			old = append(old, u)
+		}
+		return len(old) < mostAborted
+	})
+	writeEach(e.Options, old, func(u record.Upload) {
+		_ = e.Abort(access.Caller{}, cfg.Bucket(bucket).Name, u) // the next pass tries again
+	})
+	return err
+}

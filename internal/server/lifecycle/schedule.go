@@ -1,0 +1,58 @@
+package lifecycle
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/env"
+)
+
+// runKeys is how many keys share one time in a schedule. An expiry costs the reading of at most that many here.
+const runKeys = 128
+
+// run is the keys from a name up to the next run's. None has anything expire before the calendar's count reaches due.
+type run struct {
+	from string
+	due  time.Duration
+}
+
+// schedule says when to look at which of a bucket's keys. It is kept in memory, and holds for one basis.
+type schedule struct {
+	basis
+	runs []run // in order, and the first is from ""
+}
+
+// basis is what a schedule was worked out from.
+type basis struct {
+	rules []config.LifecycleRule
+	day   time.Duration
+	// places has this server's among the floor's owners of each route, or -1.
+	places []int
+}
+
+func basisOf(cfg *config.Config, b *config.Bucket, self config.ServerID) basis {
+	on := basis{rules: b.Lifecycle, day: cfg.Settings.DayLength()}
+	for _, ref := range b.Routes {
+		on.places = append(on.places, slices.Index(cfg.Route(ref.ID).Windows[0].Owners[:], self))
+	}
+	return on
+}
+
+func (b basis) equal(o basis) bool {
+	return b.day == o.day && slices.Equal(b.rules, o.rules) && slices.Equal(b.places, o.places)
+}
+
+func newSchedule(on basis) *schedule { return &schedule{on, []run{{}}} }
+
+// hasten has a key looked at by a count.
+func (s *schedule) hasten(name string, due time.Duration) {
+	r := &s.runs[sort.Search(len(s.runs), func(i int) bool { return s.runs[i].from > name })-1]
+	r.due = min(r.due, due)
+}
+
+// after adds a wait, which may be env.Forever, to a count.
+func after(counted, wait time.Duration) time.Duration {
+	return counted + min(wait, env.Forever-counted)
+}

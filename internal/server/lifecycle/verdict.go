@@ -1,0 +1,151 @@
+package lifecycle
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
+)
+
+// This file has every decision that something has expired. It sends nothing, and reads no clock.
+
+const (
+	// mostRemoved bounds the versions that one round removes.
+	mostRemoved = 256
+	// jumpDays is how long the cluster's time must have stood after a jump before a rule's Date goes by it.
+	jumpDays = 7
+)
+
+// policy is a bucket's rules under one config.
+type policy struct {
+	rules    []config.LifecycleRule
+	calendar *config.Calendar
+	settings config.Settings
+}
+
+func (p *policy) span(days int32) time.Duration { return time.Duration(days) * p.settings.DayLength() }
+
+// untilOld returns how long it will be until a date is some days old. It is not positive if it is already.
+func (p *policy) untilOld(date int64, days int32) time.Duration {
+	if days == 0 {
+		return 0
+	}
+	return time.Duration(config.Time(date) - p.calendar.Cutoff(p.span(days), p.settings.CalendarTick()))
+}
+
+// rulesOn returns the rules that apply to a file.
+func (p *policy) rulesOn(file string) (rules []*config.LifecycleRule) {
+	for i := range p.rules {
+		if r := &p.rules[i]; !r.Disabled && strings.HasPrefix(file, r.Prefix) {
+			rules = append(rules, r)
+		}
+	}
+	return rules
+}
+
+// untilExpiry is untilOld for a current version.
+func (p *policy) untilExpiry(r *config.LifecycleRule, date int64) time.Duration {
+	switch {
+	case r.Days > 0:
+		return p.untilOld(date, r.Days)
+	case r.Date != 0:
+		return p.untilOld(int64(r.Date), jumpDays) - p.span(jumpDays)
+	}
+	return env.Forever
+}
+
+// afterChange returns how soon a change to a file can make any of its versions expire.
+func (p *policy) afterChange(file string) time.Duration {
+	wait := env.Forever
+	for _, r := range p.rulesOn(file) {
+		if r.LoneMarkers {
+			return 0
+		}
+		if r.NoncurrentDays+r.KeepNewer > 0 {
+			wait = min(wait, p.span(r.NoncurrentDays))
+		}
+		if r.Days > 0 {
+			wait = min(wait, p.span(r.Days))
+		} else {
+			wait = min(wait, p.untilExpiry(r, 0))
+		}
+	}
+	return wait
+}
+
+// aborts reports whether an upload has been open for too long.
+func (p *policy) aborts(u record.Upload) bool {
+	return slices.ContainsFunc(p.rulesOn(u.File), func(r *config.LifecycleRule) bool {
+		return r.AbortDays > 0 && p.untilOld(u.ID.Created().UnixNano(), r.AbortDays) <= 0
+	})
+}
+
+// verdict is what has expired of one key. It is shown the key's head, and then its noncurrent versions, newest first.
+type verdict struct {
+	*policy
+	on []*config.LifecycleRule
+
+	head *record.Record
+	// noncurrent counts those that it has seen, and newer is the date of the last version.
+	noncurrent int32
+	newer      int64
+
+	remove     []*record.Record
+	deleteFile bool
+	// wait is how long it will be until anything else expires.
+	wait time.Duration
+}
+
+func (p *policy) judge(file string) *verdict {
+	return &verdict{policy: p, on: p.rulesOn(file), wait: env.Forever}
+}
+
+// see takes the next record, and reports whether the one after it matters.
+func (v *verdict) see(r *record.Record) bool {
+	until, matters := env.Forever, false
+	for _, rule := range v.on {
+		removes := rule.NoncurrentDays+rule.KeepNewer > 0
+		if matters = matters || removes; removes && v.noncurrent >= rule.KeepNewer {
+			until = min(until, v.untilOld(v.newer, rule.NoncurrentDays))
+		}
+	}
+	v.newer = r.Meta.Modified
+	if v.head == nil {
+		v.head = r
+		return matters || len(v.on) > 0 && r.IsMarker()
+	}
+	v.noncurrent++
+	if v.isDue(until) {
+		v.remove = append(v.remove, r)
+	}
+	return matters && len(v.remove) < mostRemoved
+}
+
+// end judges the current version. It reports whether anything has expired.
+func (v *verdict) end() bool {
+	lone := v.head.IsMarker() && v.noncurrent == 0
+	until := env.Forever
+	for _, rule := range v.on {
+		if lone && rule.LoneMarkers {
+			until = 0
+		} else if lone || v.head.Live {
+			until = min(until, v.untilExpiry(rule, v.head.Meta.Modified))
+		}
+	}
+	if due := v.isDue(until); due && lone {
+		v.remove = append(v.remove, v.head)
+	} else {
+		v.deleteFile = due
+	}
+	return v.deleteFile || len(v.remove) > 0
+}
+
+func (v *verdict) isDue(until time.Duration) bool {
+	if until > 0 {
+		v.wait = min(v.wait, until)
+	}
+	return until <= 0
+}

@@ -1,0 +1,52 @@
+package object
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/coord"
+)
+
+// historyPage is how many rows are listed at a time.
+const historyPage = 256
+
+// ReadHistory yields a key's confirmed head, and then its noncurrent versions, newest first.
+func (s *Service) ReadHistory(k record.Key, yield func(*record.Record) bool) error {
+	head, err := s.Records.Get(coord.ByID(k), false)
+	if err != nil || !yield(&head.Record) {
+		return err
+	}
+	return eachRow(s.Records, &head, historyPage, yield)
+}
+
+// RemoveExpired removes some versions that ReadHistory has shown under a head: noncurrent ones, or a lone delete marker.
+// It fails if the choice may no longer hold (rule V12).
+func (s *Service) RemoveExpired(k record.Key, head *record.Record, versions []*record.Record) error {
+	removal, manifests := new(coord.Removal), []*record.Manifest{}
+	for _, v := range versions {
+		removal.IDs, manifests = append(removal.IDs, v.VersionID()), append(manifests, v.Manifest)
+	}
+	lone := slices.Contains(removal.IDs, head.VersionID())
+	unchanged := func(present *record.Record) error {
+		if present.Head().Cut != head.Head().Cut || lone && present.Origin != head.Origin {
+			return errHistoryChanged
+		}
+		return nil
+	}
+	return s.commitRemoval(s.Records, k, coord.Write{Removal: removal, If: unchanged}, manifests...)
+}
+
+// DeleteExpired deletes a file as a client would, unless it is no longer current.
+func (s *Service) DeleteExpired(k record.Key, head *record.Record) error {
+	_, err := s.Put(s.Gate.Pass(access.Caller{}), coord.ByID(k), coord.Write{
+		Expects: coord.Expectation{ETag: head.Meta.ETag},
+		If: func(present *record.Record) error {
+			if present.VersionID() != head.VersionID() {
+				return errHistoryChanged
+			}
+			return nil
+		},
+	})
+	return err
+}
