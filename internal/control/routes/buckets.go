@@ -182,7 +182,7 @@ func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Rep
 	return &wire.Reply{}
 }
 
-// setVersioning is rule V1. It renews the routes even in the mode that they have: the caller waits for just that.
+// setVersioning is rule V1.
 func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
 	routes := OfBucket(d.Config, b)
 	migrating := slices.ContainsFunc(routes, func(r *config.Route) bool { return len(d.Config.OldHolders(r)) > 0 })
@@ -191,6 +191,8 @@ func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Re
 		return wire.Fail(fmt.Errorf("unknown mode of versioning %d", req.Versioning))
 	case d.Config.Format < format.Five, migrating:
 		return &wire.Reply{Status: wire.Conflict}
+	case req.Versioning == b.Versioning:
+		return &wire.Reply{}
 	case !d.Timed:
 		return nil
 	case slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }):

@@ -46,7 +46,8 @@ func (d *Draft) renewAfterRestart(r *config.Route) bool {
 func probation(r *config.Route) time.Duration {
 	renewals := 0
 	for i := len(r.Windows) - 1; i > 0 && r.Windows[i].Owners == r.Windows[i-1].Owners; i-- {
-		if time.Duration(r.Windows[i].Start-r.Windows[i-1].Start) >= CrashLoopGap {
+		w, before := &r.Windows[i], &r.Windows[i-1]
+		if time.Duration(w.Start-before.Start) >= CrashLoopGap || w.Versioning != before.Versioning {
 			break
 		}
 		if !r.Windows[i].Closed && !r.Windows[i-1].Closed {

@@ -6,13 +6,13 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// HasSettled reports whether every window that a bucket had at a version has settled, or been passed by one that has.
-// No write under an earlier one can then be acknowledged.
-func (c *Config) HasSettled(b *Bucket, at Version) bool {
+// ModeHasSettled reports whether every change of a bucket's versioning up to a version has settled.
+// No write in an earlier mode can then be acknowledged.
+func (c *Config) ModeHasSettled(b *Bucket, at Version) bool {
 	return c.Version >= at && !slices.ContainsFunc(b.Routes, func(ref RouteRef) bool {
 		r := c.Route(ref.ID)
-		next := r.Window(r.Settled + 1)
-		return next != nil && next.FixedAt <= at
+		open := r.Consulted(r.Last().Num)
+		return slices.ContainsFunc(open, func(w Window) bool { return w.FixedAt <= at && w.Versioning != open[0].Versioning })
 	})
 }
 
