@@ -47,10 +47,10 @@ func probation(r *config.Route) time.Duration {
 	renewals := 0
 	for i := len(r.Windows) - 1; i > 0 && r.Windows[i].Owners == r.Windows[i-1].Owners; i-- {
 		w, before := &r.Windows[i], &r.Windows[i-1]
-		if time.Duration(w.Start-before.Start) >= CrashLoopGap || w.Versioning != before.Versioning {
+		if time.Duration(w.Start-before.Start) >= CrashLoopGap {
 			break
 		}
-		if !r.Windows[i].Closed && !r.Windows[i-1].Closed {
+		if !w.Closed && !before.Closed && w.Versioning == before.Versioning {
 			renewals++
 		}
 	}
