@@ -85,7 +85,7 @@ func (s *sim) onlyFiles(n *node) (extra error) {
 			case !e.Record.HasVersion(), e.Record.IsUnfinished():
 				extra = fmt.Errorf("%v of %v", recordText{&e.Record}, e.Key)
 			case record.IsRow(e.Key.Name):
-				if !s.isOfAVersion(e) {
+				if !s.isOfAVersion(n.store, e) {
 					extra = fmt.Errorf("%v of %v, a row of no version", recordText{&e.Record}, e.Key.OfBytes())
 				}
 			case record.Internal(e.Key.Name) && !s.isNamed(n.store, e.Key):

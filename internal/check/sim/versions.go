@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/records"
 )
 
 // versionedSeeds is the first seed that turns versioning on, in any simulation.
@@ -85,7 +86,7 @@ func (s *sim) beginVersioning() {
 	}
 	if v := s.versioning; v != nil && (s.isDrill || s.Chance(0.5)) {
 		s.switchMode(s.coordinator(nil))
-		s.await("enabling versioning", refusalLimit, func() bool { return v.switches[0].end != 0 })
+		s.RunUntil(refusalLimit, func() bool { return v.switches[0].end != 0 })
 	}
 }
 
@@ -283,7 +284,10 @@ func (p *prober) readEveryVersion() {
 }
 
 // isOfAVersion reports whether a row's version is one that its key has now.
-func (s *sim) isOfAVersion(row *record.Entry) bool {
+func (s *sim) isOfAVersion(st *records.Store, row *record.Entry) bool {
+	if head := s.recordOf(st, row.Key.OfBytes()); head.VersionID() == row.Record.Origin {
+		return true // a write that lost has carried it
+	}
 	states, _ := s.statesOf(s.versioning.keys[row.Key.OfBytes().Name]) // checkVersions reports the error
 	return len(states) > 0 && slices.Contains(states[len(states)-1].ids, row.Record.Origin)
 }
