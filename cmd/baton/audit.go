@@ -61,7 +61,11 @@ func showAudited(w io.Writer, a *api.Audited) {
 	header := "FINDING\tBUCKET\tKEY\n"
 	list := func(finding string, files []api.File, count int) {
 		for _, f := range files {
-			fmt.Fprintf(w, "%s%s\t%s\t%q\n", header, finding, f.Bucket, f.Key)
+			version := ""
+			if f.Version != "" {
+				version = ", its version " + f.Version
+			}
+			fmt.Fprintf(w, "%s%s\t%s\t%q%s\n", header, finding, f.Bucket, f.Key, version)
 			header = ""
 		}
 		if count > len(files) {

@@ -29,7 +29,12 @@ func locateCommand() *cobra.Command {
 
 func showLocation(w io.Writer, l *admin.Location) {
 	fmt.Fprintf(w, "Key:\t%q in %s\nVersion:\t%s\n", l.Key, l.Bucket, l.Version)
-	if l.Deleted {
+	if l.VersionID != "" {
+		fmt.Fprintf(w, "Version id:\t%s\n", l.VersionID)
+	}
+	if l.Deleted && l.VersionID != "" {
+		fmt.Fprintf(w, "Deleted:\tdelete marker on %s; older versions are kept\n", strings.Join(l.Record, " "))
+	} else if l.Deleted {
 		fmt.Fprintf(w, "Deleted:\ttombstone on %s\n", strings.Join(l.Record, " "))
 		showRemains(w, l)
 	} else {

@@ -66,7 +66,7 @@ func rootCommand() *cobra.Command {
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
 		drainCommand(), rebalanceCommand(), splitCommand(), resumeCommand(), salvageCommand())
 	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand(), exportCommand(), importCommand())
-	group("Move in, back up and restore:", backupCommand(), mirrorCommand())
+	group("Move in, back up and restore:", backupCommand(), mirrorCommand(), rewindCommand())
 	root.AddCommand(versionCommand())
 	completeNames(root)
 	takeTypedValues(root)

@@ -70,10 +70,6 @@ type versioningDocument struct {
 	Unknown   *xml.Name `xml:",any"`
 }
 
-func statusOf(mode record.Versioning) string {
-	return [...]string{record.Enabled: "Enabled", record.Suspended: "Suspended"}[mode]
-}
-
 // latestBucket returns the request's bucket with every setting that was made before the call.
 func (q *request) latestBucket() (*config.Bucket, error) {
 	cfg, err := q.Backend.Latest()
@@ -92,7 +88,7 @@ func (q *request) getBucketVersioning() error {
 	if err != nil {
 		return err
 	}
-	return q.respondXML(http.StatusOK, versioningDocument{Namespace: s3Namespace, Status: statusOf(b.Versioning)})
+	return q.respondXML(http.StatusOK, versioningDocument{Namespace: s3Namespace, Status: b.Versioning.String()})
 }
 
 const s3Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
@@ -115,16 +111,14 @@ func (q *request) putBucketVersioning() error {
 	if document.MfaDelete != "" && document.MfaDelete != "Disabled" {
 		return notImplemented("MfaDelete")
 	}
-	for _, mode := range []record.Versioning{record.Enabled, record.Suspended} {
-		if document.Status != statusOf(mode) || document.Unknown != nil {
-			continue
-		}
-		if err := q.Backend.SetVersioning(q.caller, q.bucket, mode); err != nil {
-			return err
-		}
-		return q.respond(http.StatusOK)
+	var mode record.Versioning
+	if mode.UnmarshalText([]byte(document.Status)) != nil || document.Unknown != nil {
+		return badRequest("MalformedXML", "VersioningConfiguration must hold only a Status, which is Enabled or Suspended.")
 	}
-	return badRequest("MalformedXML", "VersioningConfiguration must hold only a Status, which is Enabled or Suspended.")
+	if err := q.Backend.SetVersioning(q.caller, q.bucket, mode); err != nil {
+		return err
+	}
+	return q.respond(http.StatusOK)
 }
 
 // selectVersions reads the markers of a listing of versions.

@@ -8,6 +8,8 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // bucketsPage is about how many buckets and CORS rules one answer holds. A bucket's rules take up to 64 KiB.
@@ -17,7 +19,7 @@ const bucketsPage = 1000
 func ListBuckets(c *config.Config, query api.BucketsQuery) (*[]api.Bucket, error) {
 	page, size := []api.Bucket{}, 0
 	for b := range c.BucketsFrom(query.From) {
-		page, size = append(page, api.BucketOf(b)), size+1+len(b.CORS)
+		page, size = append(page, api.BucketOf(b)), size+1+len(b.CORS)+len(b.Lifecycle)
 		if size >= bucketsPage {
 			break
 		}
@@ -34,7 +36,7 @@ func ListRevoked(c *config.Config, query api.RevokedQuery) (*[]api.KeyToken, err
 	return new(later[:min(len(later), revokedPage)]), nil
 }
 
-// ImportBucket gives a bucket the quota and the CORS rules that it lacks, unless they were removed here.
+// ImportBucket gives a bucket the settings that it lacks, unless they were removed here.
 // What it has is newer than any export. If the bucket is to be created first, the result says so.
 func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 	result, b := &api.Imported{}, d.Config.BucketNamed(order.Bucket)
@@ -58,15 +60,31 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 	}
 	quota := b.Quota != config.Quota{Bytes: order.MaxBytes, Files: order.MaxFiles} && takes(config.ItsQuota, "quota", b.Quota != config.Quota{})
 	cors := len(b.CORS)+len(order.CORS) > 0 && !reflect.DeepEqual(b.CORS, order.Rules()) && takes(config.ItsCORS, "CORS rules", len(b.CORS) > 0)
-	if quota || cors {
+	lifecycle := !slices.Equal(b.Lifecycle, order.Lifecycle) &&
+		takes(config.ItsLifecycle, "lifecycle rules", len(b.Lifecycle) > 0)
+	versioning := b.Versioning != order.Versioning && takes(config.WholeBucket, "versioning", b.Versioning != record.Unversioned)
+	if quota || cors || lifecycle {
 		if err := d.checkKnowsRemovals("a setting of " + b.Name); err != nil {
 			return nil, err
 		}
 	}
-	if cors {
-		if err := d.Config.CheckBulk(&d.Delta, config.BulkOf(order.Rules())); err != nil {
+	if slices.ContainsFunc(order.Lifecycle, func(r config.LifecycleRule) bool { return !r.IsValid() }) {
+		return nil, fmt.Errorf("a lifecycle rule of %s has a number that is out of range", b.Name)
+	}
+	if cors || lifecycle {
+		bulk := config.BulkOf(order.Rules()) + config.BulkOfLifecycle(order.Lifecycle)
+		if err := d.Config.CheckBulk(&d.Delta, bulk); err != nil {
 			return nil, err
 		}
+	}
+	// Versioning comes first, since without it a rule would destroy the files that it expires.
+	if versioning {
+		if err := d.importVersioning(b, order.Versioning); err != nil {
+			return nil, err
+		}
+	}
+	if lifecycle {
+		d.Delta.ChangeOptions(d.Config, b, config.ItsLifecycle, func(o *config.Options) { o.Lifecycle = order.Lifecycle })
 	}
 	if quota {
 		if _, err := d.SetQuota(&api.SetQuota{Bucket: b.Name, Bytes: &order.MaxBytes, Files: &order.MaxFiles}); err != nil {
@@ -77,6 +95,17 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 		d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = order.Rules() })
 	}
 	return result, nil
+}
+
+func (d *Draft) importVersioning(b *config.Bucket, mode record.Versioning) error {
+	change := &wire.BucketChange{Action: wire.SetVersioning, ID: b.ID, Versioning: mode}
+	switch reply := d.Routes.ChangeBucket(change); {
+	case reply == nil:
+		return fmt.Errorf("the bucket %s is being changed: import again", b.Name)
+	case reply.Status != wire.OK:
+		return fmt.Errorf("the bucket %s does not take its versioning: %v %s", b.Name, reply.Status, reply.Problem)
+	}
+	return nil
 }
 
 func (d *Draft) checkKnowsRemovals(what string) error {

@@ -175,10 +175,13 @@ func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Rep
 	if d.Config.Format < format.Five {
 		return &wire.Reply{Status: wire.Conflict}
 	}
+	if slices.ContainsFunc(req.Lifecycle, func(r config.LifecycleRule) bool { return !r.IsValid() }) {
+		return wire.Fail(errors.New("a lifecycle rule has a number that is out of range"))
+	}
 	if d.Config.CheckBulk(&d.Delta, config.BulkOfLifecycle(req.Lifecycle)-config.BulkOfLifecycle(b.Lifecycle)) != nil {
 		return &wire.Reply{Status: wire.Full}
 	}
-	d.Delta.ChangeOptions(d.Config, b, config.NotExported, func(o *config.Options) { o.Lifecycle = req.Lifecycle })
+	d.Delta.ChangeOptions(d.Config, b, config.ItsLifecycle, func(o *config.Options) { o.Lifecycle = req.Lifecycle })
 	return &wire.Reply{}
 }
 

@@ -252,7 +252,8 @@ func (r *auditRun) add(bucket string, page *wire.AuditPage) {
 	defer r.mu.Unlock()
 	name := func(files []api.File, keys []string, most int) []api.File {
 		for _, key := range keys[:min(len(keys), most)] {
-			files = append(files, api.File{Bucket: bucket, Key: key})
+			n := record.ParseName(key)
+			files = append(files, api.File{Bucket: bucket, Key: n.File, Version: n.Version().String()})
 		}
 		return files
 	}

@@ -25,8 +25,10 @@ type Location struct {
 	Bucket  string `json:"bucket"`
 	Key     string `json:"key"`
 	Version string `json:"version"`
-	Deleted bool   `json:"deleted"` // the winner is a tombstone
-	Size    int64  `json:"size"`
+	// VersionID is the id that S3 gives the current version. If the key is Deleted, that is a delete marker.
+	VersionID string `json:"version_id,omitempty"`
+	Deleted   bool   `json:"deleted"` // the winner is a tombstone
+	Size      int64  `json:"size"`
 	// The servers that hold that version's record, those that hold any of its bytes, and those that did not answer.
 	Record      []string `json:"record"`
 	Bytes       []string `json:"bytes"`
@@ -139,9 +141,9 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 		Bucket: bucket, Key: name, Version: winner.Ballot.String(), Deleted: !winner.Live, Size: winner.Size,
 		Bytes: []string{}, Unreachable: []string{}, Blobs: []BlobLocation{},
 	}}
-	l.Record = l.holdersOfRecord(file)
+	l.Record, l.VersionID = l.holdersOfRecord(file), winner.Version().String()
 	if !winner.Live {
-		if within, err := time.ParseDuration(status.Settings["erase-within"]); err == nil {
+		if within, err := time.ParseDuration(status.Settings["erase-within"]); err == nil && !winner.IsMarker() {
 			l.ErasedBy = time.Unix(0, winner.Origin.Date()).Add(within).UTC()
 		}
 		l.findReplaced(file.Key)

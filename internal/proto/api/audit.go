@@ -8,6 +8,8 @@ import (
 type File struct {
 	Bucket string `json:"bucket"`
 	Key    string `json:"key"`
+	// Version is the id of a noncurrent version, or empty.
+	Version string `json:"version,omitempty"`
 }
 
 // Audited is what an audit has found. The lists are in order.

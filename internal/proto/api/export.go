@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 // The commands behind export and import.
@@ -116,12 +117,15 @@ type BucketsQuery struct {
 // Bucket is a bucket's name and its settings.
 type Bucket struct {
 	Quota
-	CORS []CORSRule `json:"cors,omitempty"`
+	CORS       []CORSRule             `json:"cors,omitempty"`
+	Versioning record.Versioning      `json:"versioning,omitempty"`
+	Lifecycle  []config.LifecycleRule `json:"lifecycle,omitempty"`
 }
 
 // BucketOf describes a bucket.
 func BucketOf(b *config.Bucket) Bucket {
 	described := Bucket{Quota: Quota{Bucket: b.Name, MaxBytes: b.Quota.Bytes, MaxFiles: b.Quota.Files}}
+	described.Versioning, described.Lifecycle = b.Versioning, b.Lifecycle
 	for _, rule := range b.CORS {
 		described.CORS = append(described.CORS, CORSRule(rule))
 	}

@@ -10,7 +10,7 @@ const maxBulk = 48 << 20
 const grantBytes = 7
 
 // ErrTooBulky refuses an order that would pass maxBulk.
-var ErrTooBulky = errors.New("the cluster's access keys and CORS rules would take over 48 MiB together: remove some, or give keys fewer buckets")
+var ErrTooBulky = errors.New("the cluster's access keys, CORS rules and lifecycle rules would take over 48 MiB together: remove some, or give keys fewer buckets")
 
 // Bulk returns what the key adds to a config's.
 func (k *Key) Bulk() int { return len(k.Name) + grantBytes*len(k.Grants) }
@@ -36,7 +36,7 @@ func (c *Config) CheckBulk(d *Delta, more int) error {
 		more += BulkOf(change.Rules)
 	}
 	for i := range d.Options {
-		if change := &d.Options[i]; change.Of == ItsCORS || len(change.Options.Lifecycle) > 0 {
+		if change := &d.Options[i]; change.Of == ItsCORS || change.Of == ItsLifecycle {
 			more += change.Options.Bulk()
 		}
 	}

@@ -29,3 +29,9 @@ func BulkOfLifecycle(rules []LifecycleRule) (n int) {
 	}
 	return n
 }
+
+// IsValid reports whether the rule's numbers are in range.
+func (r LifecycleRule) IsValid() bool {
+	least, longest := min(r.Days, r.NoncurrentDays, r.AbortDays), max(r.Days, r.NoncurrentDays, r.AbortDays)
+	return least >= 0 && longest <= MaxLifecycleDays && r.KeepNewer >= 0 && r.Date >= 0
+}

@@ -42,7 +42,8 @@ func (q Quota) check() error {
 func (o *Options) Bulk() int { return BulkOf(o.CORS) + BulkOfLifecycle(o.Lifecycle) }
 
 func (o *Options) lacks(what Removable) bool {
-	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0
+	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0 ||
+		what == ItsLifecycle && len(o.Lifecycle) == 0
 }
 
 // OptionsChange replaces a bucket's options.

@@ -10,10 +10,11 @@ type Removable string
 
 // The values of Removable are hashed into stored configs.
 const (
-	NotExported Removable = ""
-	WholeBucket Removable = "bucket"
-	ItsQuota    Removable = "quota"
-	ItsCORS     Removable = "cors"
+	NotExported  Removable = ""
+	WholeBucket  Removable = "bucket"
+	ItsQuota     Removable = "quota"
+	ItsCORS      Removable = "cors"
+	ItsLifecycle Removable = "lifecycle"
 )
 
 func removal(what Removable, bucket string) uint64 { return record.Hash(string(what) + "/" + bucket) }
@@ -37,7 +38,7 @@ func (e *editor) rememberRemoved(what Removable, bucket string) {
 // forgetRemovals is for a bucket that a restore creates, which is the export's own again.
 func (e *editor) forgetRemovals(bucket string) {
 	if e.KnowsEveryRemoval() { // a full set must stay full
-		for _, what := range []Removable{WholeBucket, ItsQuota, ItsCORS} {
+		for _, what := range []Removable{WholeBucket, ItsQuota, ItsCORS, ItsLifecycle} {
 			e.removed.edit(e.Config).Delete(removal(what, bucket))
 		}
 	}

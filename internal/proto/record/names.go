@@ -84,6 +84,8 @@ type Name struct {
 	// Upload is set for an upload and for a part, and Part for a part.
 	Upload Upload
 	Part   Part
+
+	rowID string
 }
 
 // ParseName takes any string.
@@ -100,8 +102,8 @@ func ParseName(name string) Name {
 			n.Part = Part{Number: binary.BigEndian.Uint16(part), Attempt: binary.BigEndian.Uint64(part[2:])}
 		}
 	case RowName:
-		file, _, _ := strings.Cut(name[markBytes:], endOfFile)
-		n.File = strings.ReplaceAll(file, escapedZero, "\x00")
+		file, id, _ := strings.Cut(name[markBytes:], endOfFile)
+		n.File, n.rowID = strings.ReplaceAll(file, escapedZero, "\x00"), id
 	case VerdictName, HoldsName, UnknownName:
 	}
 	return n

@@ -94,6 +94,13 @@ func (k Key) Row(id Ballot) Key {
 	return Key{k.Bucket, RowsOf(k.Name) + rowDigits.EncodeToString(id.bytes())}
 }
 
+// Version is zero unless the name is a row's.
+func (n Name) Version() (v VersionRef) {
+	raw, _ := rowDigits.DecodeString(n.rowID)          // what is malformed is too short
+	_, _ = binary.Decode(raw, binary.BigEndian, &v.ID) // and that leaves the id zero
+	return v
+}
+
 // IsRow reports whether a name is that of a version's row.
 func IsRow(name string) bool { return KindOf(name) == RowName }
 

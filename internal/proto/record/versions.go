@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -19,6 +20,24 @@ const (
 	Enabled
 	Suspended
 )
+
+// String is S3's word for the mode.
+func (v Versioning) String() string {
+	return [...]string{Enabled: "Enabled", Suspended: "Suspended"}[v]
+}
+
+// MarshalText is String.
+func (v Versioning) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
+
+// UnmarshalText takes Enabled and Suspended.
+func (v *Versioning) UnmarshalText(text []byte) error {
+	for _, *v = range []Versioning{Enabled, Suspended} {
+		if v.String() == string(text) {
+			return nil
+		}
+	}
+	return fmt.Errorf("versioning is Enabled or Suspended, not %q", text)
+}
 
 // History is the part of a record that a versioned window has written. A row has only the ID.
 // It never changes once it is made, since copies of a record share it.

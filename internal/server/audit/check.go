@@ -58,7 +58,7 @@ func checkPage(s *object.Service, q *wire.Audit, abandoned func() bool) (*wire.A
 	a := &auditPage{Service: s, locator: s.Locator(s.Records), rt: s.Records.Runtime, abandoned: abandoned}
 	a.census = &blob.Census{Client: s.Blobs, Read: q.Read, Silent: slices.Clone(q.Down), Rest: a.rest}
 	began := a.rt.Elapsed()
-	page, err := s.Records.ListBlobs(q.Bucket, coord.Selection{From: q.From, Limit: auditPageFiles, Spans: q.Spans, Abandoned: abandoned})
+	page, err := a.list(q)
 	if err == nil {
 		a.Next, a.Last = page.Next, page.Last
 		a.rest(a.rt.Elapsed() - began)
@@ -68,6 +68,21 @@ func checkPage(s *object.Service, q *wire.Audit, abandoned func() bool) (*wire.A
 		return &wire.AuditPage{Last: true}, nil
 	}
 	return &a.AuditPage, err
+}
+
+// list goes through a bucket's files, and then through its noncurrent versions.
+func (a *auditPage) list(q *wire.Audit) (coord.Page, error) {
+	selection := coord.Selection{From: q.From, Limit: auditPageFiles, Spans: q.Spans, Abandoned: a.abandoned}
+	if record.IsRow(q.From) {
+		selection.Prefix = record.RowsPrefix("")
+	}
+	page, err := a.Records.ListBlobs(q.Bucket, selection)
+	page.Files = slices.DeleteFunc(page.Files, func(f coord.Listed) bool { return f.Record.IsMarker() })
+	b := a.Config().Bucket(q.Bucket)
+	if page.Last && selection.Prefix == "" && b != nil && b.Versioning != record.Unversioned {
+		page.Next, page.Last = record.RowsPrefix(""), false
+	}
+	return page, err
 }
 
 func (a *auditPage) rest(worked time.Duration) bool {
