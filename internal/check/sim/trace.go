@@ -214,6 +214,9 @@ func describeReply(r *wire.Reply) string {
 	if r.Since != 0 {
 		text += fmt.Sprint(" since ", r.Since)
 	}
+	if r.Promised {
+		text += " granted"
+	}
 	for i := range r.Entries {
 		text += fmt.Sprint(" ", recordText{&r.Entries[i].Record})
 		if !r.Entries[i].Promise.IsZero() {

@@ -21,7 +21,8 @@ func full(t *testing.T) *Config {
 	d := Delta{
 		Boots:        []Boot{{Name: "s5", Domains: []string{"example.com"}}},
 		CreateGroups: []NewGroup{{Holders: []ServerID{1, 2, 3}}}, OpenEra: 1, Redeploy: &Redeploy{},
-		Spend: []Token{1}, Calls: []BucketCall{CallOn("a", 1)}, Changes: []Change{{Order: "an order"}},
+		Calendar: &CalendarStep{Now: 1},
+		Spend:    []Token{1}, Calls: []BucketCall{CallOn("a", 1)}, Changes: []Change{{Order: "an order"}},
 	}
 	d.ChangeOptions(c, c.Bucket(1), ItsCORS, func(o *Options) { o.CORS = []CORSRule{{ID: "rule"}} })
 	c = apply(t, c, d)

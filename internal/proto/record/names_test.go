@@ -17,7 +17,8 @@ func FuzzInternalNames(f *testing.F) {
 		}
 		u, p := Upload{File: file}, Part{Number: number, Attempt: attempt}
 		copy(u.ID[:], id)
-		for name, want := range map[string]Name{u.Name(): {UploadName, file, u, Part{}}, u.PartName(p): {PartName, file, u, p}} {
+		for name, want := range map[string]Name{u.Name(): {Kind: UploadName, File: file, Upload: u},
+			u.PartName(p): {Kind: PartName, File: file, Upload: u, Part: p}} {
 			if got := ParseName(name); got != want || Hash(name) != Hash(file) || name <= other {
 				t.Errorf("%q is read as %+v, or is out of place", name, got)
 			}

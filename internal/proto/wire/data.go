@@ -50,10 +50,9 @@ type Bid struct {
 	ETag   string
 	// NeedsRoom expects a disk that takes new files.
 	NeedsRoom bool
-	// Insists says that the write has no other way, so that even a key with rivals takes the bid.
+	// Insists has even a key with rivals take the bid, in the order of ballots. Every owner gets such a bid, and its
+	// write has counted past the earlier announcements already.
 	Insists bool
-	// Announced says that the ballot is a reservation's, which has counted past the earlier announcements.
-	Announced bool
 }
 
 // Expects reports whether the write would replace a record.

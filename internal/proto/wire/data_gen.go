@@ -10,13 +10,12 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Bid) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Absent)
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendBool(o, z.NeedsRoom)
 	o = msgp.AppendBool(o, z.Insists)
-	o = msgp.AppendBool(o, z.Announced)
 	return
 }
 
@@ -61,14 +60,6 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Announced, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Announced")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -83,7 +74,7 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bid) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

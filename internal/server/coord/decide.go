@@ -76,6 +76,8 @@ type situation struct {
 	exposure exposure
 	// ballot is the value's. first is the lowest under which any attempt may have sent the value.
 	ballot, first record.Ballot
+	// doubted is the lowest ballot that this attempt has in doubt.
+	doubted record.Ballot
 	// stray is the ballot of a lost bid, which some owner has promised all the same.
 	stray record.Ballot
 
@@ -179,7 +181,7 @@ func (s *situation) byDecidedLineage() (_ decision, known bool) {
 	if ours := slices.IndexFunc(line, s.isOurs); ours >= 0 {
 		return decision{origin: line[ours], basis: decidedLineage}, !s.straddles(line[ours])
 	}
-	if s.shared != nil || s.straddles(s.first) || !line[0].Above(s.ballot) || line[len(line)-1].Above(s.first) {
+	if s.straddles(s.doubted) || !line[0].Above(s.ballot) || line[len(line)-1].Above(s.doubted) {
 		return decision{}, false
 	}
 	after := *s

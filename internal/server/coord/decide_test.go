@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -18,21 +19,32 @@ func file(origin record.Ballot, lineage ...record.Ballot) *record.Record {
 // A trait sets one side of a situation. The write has announced own(), and has seen rival(10) in time.
 type trait func(*situation)
 
-func conditional(s *situation) { s.conditional = true }
-func withBlobs(s *situation)   { s.hasBlobs = true }
-func aDelete(s *situation)     { s.live = false }
-func noRetry(s *situation)     { s.noRetry = true }
-func late(s *situation)        { s.late = true }
-func sawNothing(s *situation)  { s.place = place{} }
-func steady(s *situation)      { s.steady, s.trail = true, trail{start: s.place, asked: 2} }
-func highCeiling(s *situation) { s.sight.ceiling = rival(99) }
-func floorRisen(s *situation)  { s.floor = 3 }
-func sent(s *situation)        { s.exposure, s.first = inDoubt, s.ballot }
-func kept(s *situation)        { s.step = keeping }
-func inRound(s *situation)     { s.step = promising }
-func outbid(s *situation)      { s.step, s.outbid = promising, true }
-func unconfirmed(s *situation) { s.confirmed = false }
-func promised(s *situation)    { s.promise = rival(50) }
+func conditional(s *situation)   { s.conditional = true }
+func unconditional(s *situation) { s.conditional = false }
+func withBlobs(s *situation)     { s.hasBlobs = true }
+func aDelete(s *situation)       { s.live = false }
+func noRetry(s *situation)       { s.noRetry = true }
+func late(s *situation)          { s.late = true }
+func sawNothing(s *situation)    { s.place = place{} }
+func steady(s *situation)        { s.steady, s.trail = true, trail{start: s.place, asked: 2} }
+func highCeiling(s *situation)   { s.sight.ceiling = rival(99) }
+func floorRisen(s *situation)    { s.floor = 3 }
+func sent(s *situation)          { s.exposure, s.first, s.doubted = inDoubt, s.ballot, s.ballot }
+func kept(s *situation)          { s.step = keeping }
+func inRound(s *situation)       { s.step = promising }
+func outbid(s *situation)        { s.step, s.outbid = promising, true }
+func unconfirmed(s *situation)   { s.confirmed = false }
+func promised(s *situation)      { s.promise = rival(50) }
+
+func versioned(s *situation)     { s.versionedFrom, s.decided = 2, true }
+func undecidedHead(s *situation) { s.decided = false }
+func justVersioned(s *situation) { s.versionedFrom, s.decided = 3, true }
+
+func head(origin record.Ballot, lineage ...record.Ballot) *record.Record {
+	r := file(origin, lineage...)
+	r.History = &record.History{ID: origin}
+	return r
+}
 
 func looked(s *situation) {
 	s.step, s.conditional = looking, true
@@ -110,6 +122,21 @@ func TestAWritesDecisions(t *testing.T) {
 		{"which is a swap's conflict", is{sent, looked, withBlobs}, swapped,
 			decision{askCondition: true, outcome: ErrConflict, basis: onLook}},
 
+		{"V2: its plain value has won after all", is{justVersioned, sent, inRound}, file(own()),
+			decision{outcome: errStraddled}},
+		{"V2: another hides it", is{justVersioned, sent, inRound}, plain, decision{outcome: errOvertaken}},
+		{"V2: its blobs may be gone", is{justVersioned, sent, inRound, withBlobs}, swapped,
+			decision{outcome: errBlobsPassed, basis: inR}},
+		{"V3: having lost, it keeps its blobs", is{versioned, sent, inRound, withBlobs}, head(rival(30), rival(10)),
+			decision{move: propose, basis: inR}},
+		{"V3: a plain write gives no way", is{versioned, looked, unconditional, unconfirmed, promised}, seen,
+			decision{move: startRound}},
+		{"V4: the head may yet lose", is{versioned, undecidedHead, inRound}, seen, decision{move: decideWinner, basis: inR}},
+		{"V4: any head's lineage shows a success", is{versioned, sent, looked, unconfirmed}, head(rival(30), own()),
+			decision{origin: own(), basis: decidedLineage}},
+		{"V4: or a loss", is{versioned, sent, inRound}, head(rival(40), rival(30), rival(10)),
+			decision{move: propose, basis: inR, lost: true}},
+
 		{"outbid by a promise alone", is{sent, outbid}, seen, decision{move: backOff}},
 		{"outbid by a plain write", is{sent, outbid}, plain, decision{move: lookBack}},
 		{"outbid by a swap", is{sent, outbid}, swapped, decision{move: backOff}},
@@ -133,6 +160,15 @@ func TestAWritesDecisions(t *testing.T) {
 		}
 		if got := decide(&s); got != test.want {
 			t.Errorf("%s: got %+v, want %+v", test.name, got, test.want)
+		}
+	}
+}
+
+func TestAWriteTakesTheModeOfItsWindow(t *testing.T) {
+	chain := &config.Route{Windows: []config.Window{{Num: 1}, {Num: 2, Versioning: record.Enabled}}, VersionedFrom: 2}
+	for i, want := range []bool{false, true} {
+		if o := (op{chain: chain, window: &chain.Windows[i]}); o.versioned() != want {
+			t.Errorf("window %d is versioned: %v", i+1, !want)
 		}
 	}
 }

@@ -26,6 +26,7 @@ func (w *writer) pass() error {
 	waited := w.waited()
 	w.Sight.note(w.op, t, waited, w.If != nil || w.versioned())
 	w.noteDecided(t)
+	w.heard = true
 	if asked != promising { // a round may find the write's own value
 		w.replaced = t.winner.Manifest
 	}
@@ -139,7 +140,7 @@ func (w *writer) situation(winner *record.Record, waited time.Duration) situatio
 	return situation{
 		id: w.id, attempt: w.attempt, noRetry: w.Call.First, shared: w.Reserved,
 		conditional: w.If != nil, live: w.Value.Live, hasBlobs: w.Bytes != nil,
-		exposure: w.exposure, ballot: w.Value.Ballot, first: w.first, stray: w.stray,
+		exposure: w.exposure, ballot: w.Value.Ballot, first: w.first, doubted: w.doubted, stray: w.stray,
 		late: Late(waited), place: w.place(), sight: *w.Sight,
 		steady: w.Pulse.steadyFor(waited) && !w.Pulse.sawHidden(), trail: w.Pulse.trailOf(w.key),
 		winner: winner, floor: w.floor,

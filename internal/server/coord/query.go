@@ -81,7 +81,10 @@ func (o *op) consult(request func(spare, best bool) wire.Request, take func(conf
 	assert.That(len(windows) > 0, "a request under window %d is behind the settled one, %d, and would hear from nobody", o.window.Num, o.chain.Settled)
 	servers := config.OwnersOf(windows)
 	o.Peers.RankOwners(servers, o.chain)
-	eager := o.bringForward(servers, windows)
+	eager := len(servers)
+	if !o.asksAll {
+		eager = o.bringForward(servers, windows)
+	}
 
 	voters := make([]config.Voter, 0, len(servers))
 	p := o.start(servers, eager, func(rank int) wire.Request { return request(rank >= eager, rank == 0) })

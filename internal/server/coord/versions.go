@@ -39,7 +39,7 @@ func (w *writer) nextVersionedStep() step {
 // versionBid fills in a bid under a versioned window.
 func (w *writer) versionBid(q *question) {
 	q.inline = fromAll
-	if w.next != bidding {
+	if w.heard {
 		q.bid = &wire.Bid{NeedsRoom: q.room, Insists: true}
 	}
 	if w.If == nil {
@@ -47,7 +47,7 @@ func (w *writer) versionBid(q *question) {
 	}
 	// Reserved writes take their turns in the order of their reservations. Under a new ballot, one would expire the rest.
 	if r := cmp.Or(w.Reserved, w.Since); r != nil && w.If == nil && r.Ballot.Window == w.window.Num && !w.bidReserved {
-		q.ballot, q.bid.Announced = r.Ballot, true
+		q.ballot, q.bid.Insists = r.Ballot, true
 		q.ballot.Attempt = w.attempt
 	}
 	w.bidReserved = true

@@ -39,7 +39,7 @@ func grants(q *wire.Query, look *wire.Reply) bool {
 
 // outbid reports whether a query is a bid that has failed to count past an earlier announcement.
 func outbid(q *wire.Query, proposed uint64) bool {
-	return q.Bid != nil && !q.Bid.Announced && proposed >= q.Ballot.Counter
+	return q.Bid != nil && !q.Bid.Insists && proposed >= q.Ballot.Counter
 }
 
 // hasEnded reports whether the commit or the withdrawal of a query's ballot has overtaken it.

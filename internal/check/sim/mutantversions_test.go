@@ -1,0 +1,81 @@
+//go:build mutants
+
+package sim_test
+
+// versionMutants break the rules of versions, V1 to V12.
+func versionMutants() []scriptedMutant {
+	const (
+		sim, coord, rec = "check/sim", "server/coord", "proto/record"
+
+		heads   = "proto/record/versions.go"
+		decide  = "server/coord/decide.go"
+		round   = "server/coord/versions.go"
+		batch   = "store/records/batch.go"
+		verdict = "server/reclaim/verdict.go"
+
+		decisions = "TestAWritesDecisions"
+		follows   = "TestWhichHeadFollowsWhich"
+		straddles = "TestASaveThatStraddlesEnablingDestroysNothing"
+		sixteen   = "TestSixteenWritersShareAVersionedKeyThroughHandovers"
+		mayLose   = "TestNoRemovalIsFinishedThatMayYetLose"
+		noCarry   = "TestNoFileIsCarriedThatAPlainSaveMayYetReplace"
+		keeps     = "TestANoncurrentVersionKeepsItsBytesUntilItIsRemoved"
+		dies      = "TestARemovalWhoseWriterDiesIsHiddenAndThenFinished"
+		wrong     = "the versions are"
+	)
+	unasserted := edit{"server/coord/write.go", "w.versioned() == (w.Value.History != nil)", "true"}
+	return []scriptedMutant{
+		{"v1-mode-by-config", coord, "TestAWriteTakesTheModeOfItsWindow", "versioned",
+			one(round, "return o.window.Versioning !=", "return o.chain.Last().Versioning !=")},
+		{"v1-return-unsettled", sim, "TestEnablingWaitsUntilItsWindowHasSettled", "has returned",
+			one("server/object/bucket.go", "cfg.ModeHasSettled(b, at)", "true")},
+		{"v2-resend-plain", sim, straddles, wrong, []edit{unasserted,
+			{"server/coord/pass.go", "return w.nextVersionedStep()", "if w.exposure != inDoubt { return w.nextVersionedStep() }"}}},
+		{"v2-ack-late-plain", coord, decisions, "won after all", one(decide, "s.straddles(succession[ours])", "false")},
+		{"v2-retry-released", coord, decisions, "V2: its blobs", one(decide, " && !s.straddles(s.first):", ":")},
+		{"v3-plain-put", sim, sixteen, wrong, []edit{
+			{"server/owner/proposals.go", "Promise: q.Ballot}}}", "Promise: record.Ballot{}}}}"},
+			{"server/owner/proposals.go", "if outbid(q, proposed) || o.shuns(q) {", "if true {"}}},
+		{"v3-loser-says-ok", coord, decisions, "another hides it", one(decide, "!s.versioned() && len(", "len(")},
+		{"v4-replace-unconfirmed", sim, mayLose, wrong, one(round, " || !t.confirmed(w.window)", "")},
+		{"v4-ignore-earlier-promise", sim, mayLose, wrong, one(round, "!t.confirmed(w.window)", "len(t.holders) < 2")},
+		{"v4-carry-unversioned", sim, noCarry, wrong, one(round, "t.winner.Ballot.Window >= w.chain.VersionedFrom", "true")},
+		{"v4-one-promise", sim, "TestAHeadThatIsDecidedFirstGetsASecondPromise", "no promise", one(round,
+			"w.decided, w.next = &winner.Origin, promising", "ballot.Attempt += 2; w.attempt += 2; if true { return w.propose(ballot, &winner, false) }")},
+		{"v5-own-row", sim, noCarry, wrong, one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `seq = t.mergeCarry(e, rowBody, seq)
+			own := record.Entry{Key: e.Key.Row(e.Record.Origin), Record: e.Record}
+			own.Record.History = &record.History{ID: e.Record.Origin}
+			t.merge(t.entry(own.Key), &own, op.body(i, f), seq); seq++`)},
+		{"v5-keep-displaced", sim, noCarry, wrong, one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `_ = rowBody
+			own := *e
+			own.Record.History = old.Record.Adding(e.Record.Origin, record.Enabled)
+			seq = t.mergeCarry(&own, old.Body, seq)`)},
+		{"v5-merge-skips-rows", sim, "TestAHeadBringsItsRowByRepairToo", "has come with",
+			one(batch, "if e.Record.History != nil &&", "if op.Commit && e.Record.History != nil &&")},
+		{"v5-old-stamp", rec, follows, "old stamp", one(heads, "row.Stamp = r.Stamp", "")},
+		{"v5-carry-removed", rec, follows, "head 4", one(heads, " && !slices.Contains(next.Gone, old.ID)", "")},
+		{"v6-remove-at-once", rec, follows, "head 3", one(heads, "old.Cut, old.Gone", "old.Cut, next.Gone")},
+		{"v6-heir-unchecked", sim, "TestARemovalRestoresNoVersionThatIsGone", wrong,
+			one("server/object/versions.go", "present.Origin != head.Origin &&", "false &&")},
+		{"v7-no-finish", sim, dies, "is still", one("server/lifecycle/finish.go", "_ = f.Files.Finish(k)", "")},
+		{"v7-forget-unfinished", rec, follows, "head 9", one(heads, " || r.IsUnfinished()", "")},
+		{"v7-forget-marker", rec, follows, "head 8", one(heads, "r.HasVersion() || r.IsUnf", "r.Live || r.IsUnf")},
+		{"v8-keep-old-null", rec, follows, "head 3", one(heads, "next.Gone = []Ballot{next.Null}", "")},
+		{"v9-show-gone", sim, dies, wrong, one(heads, " && !slices.Contains(h.Gone, id)", "")},
+		{"v9-show-newer", rec, "TestOnlyOlderRowsBelongToAHead", "wrong rows", one(heads, "h.ID.Above(id)", "h.ID != id")},
+		{"v9-rows-new-window-only", sim, "TestVersionsAreListedWhileTheirRouteChangesHands", wrong,
+			one("server/coord/survey.go", "o.chain.Consulted(o.window.Num)", "[]config.Window{*o.window}")},
+		{"v9-no-second-look", sim, "TestAListingOfVersionsShowsOneInstant", wrong,
+			one("server/object/listversions.go", "return l.lookAgain()", "return nil")},
+		{"v10-release-by-head", "server/reclaim", "TestWhatRowsSayOfABlob", "a later head",
+			one(verdict, "q.confirmed != nil && q.confirmed.Versioned", "false")},
+		{"v10-sweep-head-only", sim, keeps, "cannot be read", one(verdict, "return a.RowNames", "return false")},
+		{"v10-sweep-one-answer", "server/reclaim", "TestWhatRowsSayOfABlob", "one owner",
+			one(verdict, "shown.Names, rowNames(answers)", "shown.Names, shown.RowNames")},
+		{"v11-tidy-head-only", sim, keeps, "cannot be read", one("server/upload/tidy.go", "file.History != nil", "false")},
+		{"v12-expire-unchecked", sim, "TestARuleRemovesNoVersionOnACountThatIsOutOfDate", wrong,
+			one("server/object/expire.go", "present.Head().Cut != head.Head().Cut || ", "")},
+		{"v12-age-by-the-clock", "proto/config", "TestTheCalendarMakesNoFileOlderThanItIs", "counts as old: true",
+			one("proto/config/calendar.go", "i == 0 || s.From <= since", "i >= 0")},
+	}
+}
