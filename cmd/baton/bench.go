@@ -24,10 +24,14 @@ type benchOptions struct {
 	client    bench.Client
 	timeout   time.Duration
 	coded     bool
+	explain   bool
 	bench.Session
 }
 
-const awaitCodingUsage = "begin the load once the files written beforehand are coded; needs a short code-after"
+const (
+	awaitCodingUsage = "begin the load once the files written beforehand are coded; needs a short code-after"
+	explainUsage     = "also show the waits by size, and why the slowest calls were slow"
+)
 
 func benchCommand() *cobra.Command {
 	o := benchOptions{Session: bench.Session{Workload: bench.DefaultWorkload()}}
@@ -73,6 +77,7 @@ func benchCommand() *cobra.Command {
 	f.Var((*byteSize)(&o.WriteLimit), "write-limit", "end the load early once the run has sent this much, the preload included")
 	f.BoolVar(&o.Keep, "keep", false, "leave the files in the store")
 	f.BoolVar(&o.coded, "await-coding", false, awaitCodingUsage)
+	f.BoolVar(&o.explain, "explain", false, explainUsage)
 	workloadFlags(f, &o.Workload, &o.client)
 	cmd.MarkFlagsMutuallyExclusive("rate", "workers")
 	return cmd
@@ -148,6 +153,6 @@ func (o *benchOptions) target() (t bench.Target, err error) {
 		t.Endpoints = o.endpoints
 	}
 	t.CAFile = cmp.Or(t.CAFile, os.Getenv("AWS_CA_BUNDLE"))
-	t.Client, t.Timeout = o.client, o.timeout
+	t.Client, t.Timeout, t.Explain = o.client, o.timeout, o.explain
 	return t, err
 }

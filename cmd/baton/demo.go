@@ -27,6 +27,7 @@ func demoCommand() *cobra.Command {
 	f.StringVar(&o.Cluster.Binary, "program", "", "the `FILE` that the cluster runs, such as an earlier release (default this one)")
 	f.StringVar(&o.Cores, "cores", "", "hold the cluster to a `LIST` of cores, such as 0-7")
 	f.BoolVar(&s.AwaitCoding, "await-coding", false, awaitCodingUsage)
+	f.BoolVar(&s.Explain, "explain", false, explainUsage)
 	f.Float64Var(&s.Rate, "rate", 0, "requests a second")
 	f.Float64Var(&s.Share, "share", s.Share, "the load as a share of the capacity, which is measured first")
 	f.IntVar(&s.Replace, "replace", s.Replace, "how many owners of each route change; 0 moves nothing")

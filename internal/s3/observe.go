@@ -102,6 +102,7 @@ func (q *request) responding(status int) {
 	q.trace.Status, q.trace.Wait = status, time.Since(q.trace.began)
 	// Caches compare this with Last-Modified, and SDKs correct their signatures by it.
 	q.set("Date", q.answerDate().Format(http.TimeFormat))
+	q.tellTiming()
 	if q.stopping() {
 		// Closing an idle connection instead would race with the client's next request.
 		q.set("Connection", "close")

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"baton.example/baton/client/shared/extension"
 )
 
 const (
@@ -29,6 +32,8 @@ const (
 	stepRecord             // queries and commits, and whatever else the operation does
 	steps
 )
+
+func (s step) String() string { return [steps]string{"auth", "queue", "client", "bytes", "record"}[s] }
 
 // stopwatch shares out a request's time among its steps. A copy runs on several tasks, hence the atomics.
 type stopwatch struct {
@@ -55,12 +60,31 @@ func (t *trace) enter(next step) {
 func (s *stopwatch) describe(total time.Duration) string {
 	s.settle(total)
 	var words []string
-	for i, name := range [steps]string{"auth", "queue", "client", "bytes", "record"} {
+	for i := range steps {
 		if spent := time.Duration(s.spent[i].Load()).Round(time.Millisecond); spent > 0 {
-			words = append(words, name+" "+spent.String())
+			words = append(words, i.String()+" "+spent.String())
 		}
 	}
 	return strings.Join(words, ", ")
+}
+
+// tellTiming gives a client that has asked for them the facts of a slow request's log line, in the W3C's Server-Timing.
+func (q *request) tellTiming() {
+	t := &q.trace
+	if q.r.Header[extension.TimingHeader] == nil || t.Status >= http.StatusMultipleChoices || q.key == "" {
+		return
+	}
+	t.watch.settle(t.Wait)
+	var metrics []string
+	for i := range steps {
+		metrics = append(metrics, fmt.Sprintf("%v;dur=%.2f", i, float64(t.watch.spent[i].Load())/1e6))
+	}
+	if q.Delays != nil && q.r.Method != http.MethodOptions { // which needs no signature
+		if delays := q.Delays(t.Wait); delays != "" {
+			metrics = append(metrics, fmt.Sprintf("waited-for;desc=%q", delays))
+		}
+	}
+	q.set("Server-Timing", strings.Join(metrics, ", "))
 }
 
 // logLine is one kind of line about requests. Each has a limit of its own, so that a flood of one hides no other.

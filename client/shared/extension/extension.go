@@ -34,6 +34,8 @@ const (
 	TimeHeader = "X-Baton-Time"
 	// StoppingHeader comes with the 503 at ReadyPath of a server that will still finish its requests.
 	StoppingHeader = "X-Baton-Stopping"
+	// TimingHeader asks for a Server-Timing header, which shares out the time until the answer began.
+	TimingHeader = "Baton-Timing"
 	// SourceSizeHeader comes with a copy's reservation, and has the size of the file that it reads.
 	SourceSizeHeader = "X-Baton-Source-Size"
 	// FinalHeader marks the refusal of an attempt if no other attempt with its reservation has taken effect either, and none can.

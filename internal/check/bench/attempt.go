@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/check/history"
 )
 
@@ -34,6 +35,7 @@ type caller struct {
 	rng      *rand.Rand
 	once     bool                 // a call gets one attempt
 	using    atomic.Pointer[conn] // the connection of its present attempt
+	story    story
 
 	// A plain attempt reuses these.
 	attempt attempt
@@ -72,6 +74,7 @@ type callOptions struct {
 // call behaves like an S3 client behind a list of endpoints: it picks one at random, and after a timeout, a broken
 // connection or a 5xx it backs off and tries the next. The routing client makes its own attempts, so it gets another only after SlowDown.
 func (c *caller) call(o callOptions, try func(*attempt) error) error {
+	c.story = story{began: time.Now()}
 	endpoints := c.connection.endpoints
 	first := c.rng.IntN(len(endpoints))
 	routed := c.connection.client == Routing || c.connection.client == Both && c.rng.IntN(2) == 0
@@ -183,11 +186,15 @@ func (a *attempt) send(r request) (answer, error) {
 	if r.header == nil {
 		r.header = c.header // signing replaces all that it holds
 	}
+	if c.connection.explain {
+		r.header.Set(extension.TimingHeader, "true")
+	}
 	c.request = http.Request{Method: r.method, URL: &c.url, Host: c.url.Host, Header: r.header}
 	if r.body != nil {
 		c.request.Body, c.request.ContentLength = r.body(), r.size
 	}
 	response, err := a.do(&c.request, r.body)
+	c.story.answered, c.story.size, c.story.timing = time.Now(), max(r.size, response.size), response.timing
 	if err == nil && response.status/100 != 2 {
 		err = readError(response)
 	}
@@ -214,7 +221,10 @@ func (a *attempt) do(r *http.Request, body func() io.ReadCloser) (answer, error)
 	if err != nil {
 		return answer{}, err
 	}
-	return answer{response.StatusCode, response.Header.Get("ETag"), response.Header.Get(versionHeader), response.ContentLength, response.Body}, nil
+	return answer{
+		status: response.StatusCode, etag: response.Header.Get("ETag"), version: response.Header.Get(versionHeader),
+		timing: response.Header.Get(timingHeader), size: response.ContentLength, body: response.Body,
+	}, nil
 }
 
 func (a answer) read() ([]byte, error) {

@@ -13,7 +13,10 @@ import (
 	"baton.example/baton/internal/check/history"
 )
 
-const versionHeader = "X-Baton-Version"
+const (
+	versionHeader = "X-Baton-Version"
+	timingHeader  = "Server-Timing"
+)
 
 // file is what a read found.
 type file struct {

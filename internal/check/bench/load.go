@@ -74,6 +74,7 @@ type Load struct {
 
 	mu      sync.Mutex
 	samples []sample
+	slow    []slowCall
 }
 
 // Start begins a load at a valid pace. It runs until Stop; ending ctx cuts its requests short.
@@ -177,7 +178,7 @@ func (l *Load) Stop() *Result {
 	r.ServerMemory = l.servers.peakMemory
 	l.side.Wait()
 	r.Retries, r.Misses, r.samples = l.counters.retries.Load(), l.counters.misses.Load(), l.samples
-	r.Errors, r.Failures = l.counters.attempts.all(), l.counters.calls.all()
+	r.Errors, r.Failures, r.slow = l.counters.attempts.all(), l.counters.calls.all(), l.slow
 	r.HiddenAfterStall, r.HiddenAtOnce = int(l.rivals.hiddenAfterStall.Load()), int(l.rivals.hiddenAtOnce.Load())
 	slices.SortFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.due, b.due) })
 	r.summarize()
@@ -208,7 +209,13 @@ func (w *worker) record(c class, due time.Duration, err error) {
 	if l.pace.Overload && errorCode(err) == slowDown {
 		c, err = classShed, nil
 	}
-	w.samples = append(w.samples, sample{due: due, wait: wait, class: c, failed: err != nil})
+	s := sample{due: due, wait: wait, size: int32(w.story.size), class: c, failed: err != nil}
+	w.samples = append(w.samples, s)
+	if w.connection.explain && wait >= notedFrom && getOrPut(&s) {
+		l.mu.Lock()
+		l.slow = append(l.slow, explain(s, l.began.Add(due), w.story))
+		l.mu.Unlock()
+	}
 	if err != nil {
 		l.failed.Add(1)
 		l.counters.calls.note(c.String()+": ", err)

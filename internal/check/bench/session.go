@@ -86,6 +86,9 @@ func (s *Session) Run(ctx context.Context, target Target, stdout, stderr io.Writ
 		report.Before, report.After = new(report.Between(report.Began, split)), new(report.Between(split, split.Add(s.Duration)))
 		text += "\n" + report.Before.Row("  before the split") + "\n" + report.After.Row("  after it")
 	}
+	if target.Explain {
+		text += "\n\n" + report.Explain(report.Began, report.Began, time.Now())
+	}
 	report.History, err = b.Verify(ctx, history.PromisedRefusal, progress)
 	if err == nil && !s.Keep {
 		err = b.Clean(ctx, progress)

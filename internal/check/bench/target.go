@@ -45,6 +45,8 @@ type Target struct {
 	Direct bool
 	// Impatient makes a SlowDown from the routing client fail its call, which would otherwise be tried again.
 	Impatient bool
+	// Explain has the servers say where each call's time went, for Result.Explain.
+	Explain bool
 	// Killed, which may be nil, reports whether an endpoint's server has been killed on purpose and is not yet back.
 	// A plain call may lose up to four more attempts to such servers: no store can help a client that meets one kill after another.
 	Killed func(endpoint string) bool
@@ -93,6 +95,7 @@ type connection struct {
 	timeout   time.Duration
 	direct    bool
 	impatient bool
+	explain   bool
 	killed    func(string) bool
 	pids      func() []int
 	keyring   *sigv4.Keyring
@@ -106,7 +109,10 @@ func connect(t Target) (*connection, error) {
 	if err := t.Client.Validate(); err != nil {
 		return nil, err
 	}
-	c := &connection{client: t.Client, timeout: t.Timeout, direct: t.Direct, impatient: t.Impatient, killed: t.Killed, pids: t.PIDs}
+	c := &connection{
+		client: t.Client, timeout: t.Timeout, direct: t.Direct, impatient: t.Impatient, explain: t.Explain,
+		killed: t.Killed, pids: t.PIDs,
+	}
 	if c.timeout == 0 {
 		c.timeout = DefaultTimeout
 	}

@@ -31,6 +31,7 @@ const (
 type answer struct {
 	status        int
 	etag, version string
+	timing        string
 	size          int64 // -1 if the response does not say
 	body          io.ReadCloser
 }
@@ -170,6 +171,8 @@ func (c *conn) readHead(method string) (a answer, err error) {
 			a.etag = string(value)
 		case is(versionHeader):
 			a.version = string(value)
+		case is(timingHeader):
+			a.timing = string(value)
 		case is("Content-Length"):
 			if a.size, err = strconv.ParseInt(string(value), 10, 64); err != nil {
 				return a, err

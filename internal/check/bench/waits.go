@@ -34,6 +34,7 @@ func (c class) String() string {
 // sample is one call. Its wait runs from when it was due until its last attempt ended.
 type sample struct {
 	due, wait time.Duration
+	size      int32 // of a GET's or a PUT's body
 	class     class
 	failed    bool
 }
@@ -122,7 +123,8 @@ type Result struct {
 	// ServerMemory is the most that any one of the store's processes held.
 	ServerMemory int `json:"server_peak_rss_bytes"`
 
-	samples []sample // by due time, which counts from Began
+	samples []sample   // by due time, which counts from Began
+	slow    []slowCall // the GETs and PUTs that took notedFrom, if the Target has Explain
 }
 
 func (r *Result) summarize() {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// longCall is the least delay that is worth naming.
-	longCall    = 100 * time.Millisecond
+	longCall    = 10 * time.Millisecond
 	namedDelays = 4
 )
 
@@ -32,7 +32,7 @@ func (p *Peers) Delays(span time.Duration) string {
 			if d.ended >= now-span {
 				took = max(took, d.took)
 			}
-			if server := cfg.Server(id); server != nil && took >= longCall {
+			if server := cfg.Server(id); server != nil && took >= max(longCall, min(span/4, 10*longCall)) {
 				all = append(all, found{took, fmt.Sprintf("%s %v %v", server.Name, took.Round(time.Millisecond), e)})
 			}
 		}

@@ -22,6 +22,8 @@ type Figures struct {
 	IncompleteAtSecondMove int `json:"incomplete_at_second_move"`
 	// Span sums up the GETs and PUTs from 5 s before the boundary to 25 s after.
 	Span bench.Waits `json:"span"`
+	// Explanation is for people. It says why the span's slowest calls were slow, if that was asked for.
+	Explanation string `json:"explanation,omitempty"`
 	// The times from the boundary until no route had a window that was not settled, and until none had one that was not
 	// complete. The second includes the outage and the second move.
 	Settled  float64 `json:"settled_seconds"`
@@ -32,6 +34,9 @@ type Figures struct {
 
 func (f *Figures) String() string {
 	lines := []string{f.Load.String(), f.Span.Row(bench.SpanLabel), ""}
+	if f.Explanation != "" {
+		lines = append(lines, f.Explanation, "")
+	}
 	if c := f.Capacity; c != nil {
 		lines = append(lines, fmt.Sprintf("Capacity: %.0f operations a second, or %.0f for each server core. The load was %.0f%% of that.",
 			c.Rate, 1e6/c.ServerCPU, 100*f.Offered/c.Rate))

@@ -36,6 +36,8 @@ type Options struct {
 	SecondMove bool
 	// AwaitCoding holds the load back until the files that were written beforehand are coded.
 	AwaitCoding bool
+	// Explain adds why the slowest calls were slow.
+	Explain bool
 
 	// Fleet is set if the cluster is a lived-in one. The storm fills it up first, and checks its old files too.
 	Fleet *LivedIn
@@ -106,6 +108,7 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	}
 	defer hangUp()
 	target := Target(cluster, o.Client)
+	target.Explain = o.Explain
 	if o.Balancer != "" {
 		url, stop, err := StartHAProxy(ctx, o.Balancer, filepath.Dir(cluster.File), target.Endpoints)
 		if err != nil {
@@ -150,6 +153,9 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 		return nil, context.Cause(ctx)
 	}
 	s.figures.Span = s.figures.Load.Around(s.figures.Boundary)
+	if at := s.figures.Boundary; o.Explain {
+		s.figures.Explanation = s.figures.Load.Explain(at, at.Add(-bench.SpanBefore), at.Add(bench.SpanAfter))
+	}
 	s.figures.History, err = b.Verify(ctx, history.PromisedRefusal, o.Progress)
 	if o.Fleet != nil {
 		err = errors.Join(err, o.Fleet.Verify(ctx, o.Progress))
