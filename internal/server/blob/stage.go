@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/assert"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -106,10 +107,11 @@ func (s *staging) enter(g *config.Group) {
 
 // sendMissing sends the body only where there may be room, and nowhere unless that is enough to make it durable.
 func (s *staging) sendMissing() {
+	needed := len(s.data) + s.room.promised(s.wait.Since, s.Runtime.Elapsed())
 	for slot, id := range s.group.Holders[:config.Copies] {
 		switch {
 		case s.copies[slot] != unsent && s.copies[slot] != refusedAsFull:
-		case s.Peers.LacksRoom(id, len(s.data)):
+		case s.Peers.LacksRoom(id, needed):
 			s.copies[slot], s.problem = refusedAsFull, fmt.Errorf("server %d has no room", id)
 		default:
 			s.copies[slot] = unsent
@@ -118,7 +120,7 @@ func (s *staging) sendMissing() {
 	if s.count(refusedAsFull) >= config.Quorum {
 		return
 	}
-	put := wire.Request{PutCopy: &wire.PutCopy{Blob: s.id, Epoch: s.group.Epoch, Key: s.key, Sums: s.sums}, Payload: s.data}
+	put := wire.Request{PutCopy: &wire.PutCopy{Blob: s.id, Epoch: s.group.Epoch, Key: s.key, Sums: s.sums}, Payload: buffer.Of(s.data)}
 	answers, timeout := s.answers, copyTimeout<<min(s.rounds, 3)
 	s.restUntil = s.Runtime.Elapsed() + firstRest<<min(s.rounds, 3)
 	s.rounds++

@@ -1,0 +1,103 @@
+// Package gateway serves S3 to stock clients, and hides failed servers from them.
+//
+// Routing, hedging, resuming and reserving are the Go client's. This package adds what a proxy needs. It keeps bodies
+// within a budget of memory, so that they can be sent again. It knows how long each write has waited, for rule L7.
+// And it turns the client's errors into S3's answers. It verifies no signature.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/sys/buffer"
+)
+
+const (
+	headerWait     = 20 * time.Second
+	idleWait       = time.Minute      // for any progress on a body, in either direction
+	keepAlive      = 2 * time.Minute  // longer than clients keep idle connections, so that they close first
+	lingerFor      = 30 * time.Second // for the rest of a body that has been refused
+	strangersWait  = 2 * time.Second  // takes the place of idleWait and lingerFor in the answer to a stranger
+	maxHeaderBytes = 32 << 10
+)
+
+// Options configure a Gateway. All but Domains are required.
+type Options struct {
+	Client *client.Client
+	// Domains are those under which a host names a bucket.
+	Domains []string
+	// Memory is how many bytes of bodies all requests may hold between them. Further bodies are streamed.
+	Memory int64
+	Log    *slog.Logger
+}
+
+// Gateway is an http.Handler.
+type Gateway struct {
+	options  Options
+	memory   *budget
+	buffers  *buffer.Pool
+	stopping atomic.Bool
+	answers  *prometheus.CounterVec
+	streamed prometheus.Counter
+}
+
+// New returns a gateway. It contacts no server.
+func New(o Options) *Gateway {
+	return &Gateway{
+		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
+		answers: newAnswers(), streamed: newStreamed(),
+	}
+}
+
+// connKey finds a request's net.Conn in its context.
+type connKey struct{}
+
+// Server returns a server for an arrival.Listener, or TLS on one. It speaks HTTP/1 only, as the cluster's servers do.
+func (g *Gateway) Server() *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler: g, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: headerWait, IdleTimeout: keepAlive,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, c)
+		},
+		ErrorLog: slog.NewLogLogger(g.options.Log.Handler(), slog.LevelWarn),
+	}
+}
+
+// BeginStop fails the readiness check, and has each connection closed after its next answer.
+func (g *Gateway) BeginStop() { g.stopping.Store(true) }
+
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if g.stopping.Load() {
+		w.Header().Set("Connection", "close")
+	}
+	x := &exchange{Gateway: g, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
+	x.bucket, x.key = locate(r.Host, r.URL.Path, g.options.Domains)
+	switch {
+	case r.URL.Path == extension.ReadyPath && r.URL.RawQuery == "" && r.Header["Authorization"] == nil:
+		if g.stopping.Load() {
+			w.Header().Set(extension.StoppingHeader, "true")
+			x.respond(http.StatusServiceUnavailable)
+			return
+		}
+		x.bucket, x.key = "", "" // the gateway is ready if some server tells it so
+	case x.key != "" && lacksLength(r):
+		x.refuse(http.StatusLengthRequired, "MissingContentLength", "The request needs Content-Length.")
+		return
+	case r.ContentLength == 0 && strings.EqualFold(r.Header.Get("Expect"), "100-continue"):
+		x.allowWrite()
+		w.WriteHeader(http.StatusContinue) // net/http skips this, and botocore then misreads the next response
+	}
+	x.forward()
+}
