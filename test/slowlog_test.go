@@ -21,16 +21,14 @@ func TestTheLogNamesTheServersThatHeldARequestUp(t *testing.T) {
 	signal := func(s syscall.Signal) error {
 		return errors.Join(syscall.Kill(c.PID("s2"), s), syscall.Kill(c.PID("s3"), s))
 	}
-	c.kill(c.controls()...) // with a controller, the two would soon be known to be down, and the call refused
+	c.kill(c.controls()...) // with a controller, the two might be known to be down, and the call would not wait
 	must(t, signal(syscall.SIGSTOP))
 	time.Sleep(200 * time.Millisecond) // for every thread to stop
-	resumed := make(chan error, 1)
-	time.AfterFunc(3*time.Second, func() { resumed <- signal(syscall.SIGCONT) })
 	response, err := http.DefaultClient.Do(c.signed("s1", http.MethodGet, "bucket/file", nil))
-	must(t, errors.Join(err, <-resumed))
+	must(t, errors.Join(err, signal(syscall.SIGCONT)))
 	must(t, response.Body.Close())
-	want := regexp.MustCompile(`slow request" request_id=` + response.Header.Get("X-Amz-Request-Id") +
-		` operation=get bucket=bucket status=200 .*steps="[^"]*record \d.*waited_for="[^"]*s[23] \S+ reading records`)
+	want := regexp.MustCompile(`request failed" request_id=` + response.Header.Get("X-Amz-Request-Id") +
+		` operation=get bucket=bucket status=503 .*steps="[^"]*record \d.*waited_for="[^"]*s[23] \S+ reading records`)
 	c.eventually(func() error {
 		log, err := os.ReadFile(c.Process("s1").Log)
 		must(t, err)

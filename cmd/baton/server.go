@@ -252,6 +252,7 @@ func (f *serverFlags) serveS3(
 		node.AwaitReady()
 		starting.Store(false)
 	}()
+	go node.Objects().Records.Peers.CheckUp(log, func() bool { return ctx.Err() != nil })
 	front := s3.NewServer(s3.Options{
 		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key), OldestSecret: key.All()[0].Digest(),
 		SecretOf:       keySecrets(key),
@@ -260,9 +261,8 @@ func (f *serverFlags) serveS3(
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		ServedUnknownHost: node.NoteUnknownHost,
-		Unfit: func() bool {
-			return starting.Load() || node.Objects().Records.Peers.CutOff() || f.watchdog.Stalled() || node.Deposed() != nil
-		},
+		Unfit:             func() bool { return starting.Load() || f.watchdog.Stalled() || node.Deposed() != nil },
+		Aside:             node.Objects().Records.Peers.Aside,
 	})
 	listener = connlimit.Listener(front, listener, min(f.connections.Clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)

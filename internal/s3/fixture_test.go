@@ -101,6 +101,7 @@ func startAt(t testing.TB, level format.Level, adjust ...func(*fixture)) *fixtur
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: f.reservationKey, Next: f.next, Now: time.Now, Log: f.log,
 		Region: f.region, LogCrowded: f.logCrowded, Spool: f.spool, SecretOf: secrets,
+		Delays: func(time.Duration) string { return "s2 1s reading records" },
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {

@@ -81,6 +81,8 @@ func (q *request) probe() bool {
 	case q.stopping():
 		status = http.StatusServiceUnavailable
 		q.set(extension.StoppingHeader, "true")
+	case q.aside():
+		status = http.StatusServiceUnavailable
 	}
 	q.tellTime()
 	_ = q.respond(status)
@@ -88,6 +90,8 @@ func (q *request) probe() bool {
 }
 
 func (h *handler) stopping() bool { return h.Stopping.begun.Load() }
+
+func (h *handler) aside() bool { return h.Aside != nil && h.Aside() }
 
 func (q *request) begin() {
 	var id [8]byte
@@ -103,6 +107,9 @@ func (q *request) responding(status int) {
 	// Caches compare this with Last-Modified, and SDKs correct their signatures by it.
 	q.set("Date", q.answerDate().Format(http.TimeFormat))
 	q.tellTiming()
+	if q.aside() {
+		q.set(extension.AsideHeader, "true")
+	}
 	if q.stopping() {
 		// Closing an idle connection instead would race with the client's next request.
 		q.set("Connection", "close")

@@ -43,6 +43,18 @@ func TestAFloodOfFailuresIsCountedAndHidesNoOtherLine(t *testing.T) {
 	}
 }
 
+func TestOnlyAClientThatAsksIsToldWhereTheTimeWent(t *testing.T) {
+	f := start(t)
+	f.put("k", "x")
+	want := regexp.MustCompile(`^auth;dur=[\d.]+, queue;dur=.*, record;dur=[\d.]+, waited-for;desc="s2 [^"]*"$`)
+	if got := f.do(http.MethodGet, "/files/k", "", "Baton-Timing", "true").Header.Get("Server-Timing"); !want.MatchString(got) {
+		t.Errorf("the timing is %q", got)
+	}
+	if got := f.do(http.MethodGet, "/files/k", "").Header.Get("Server-Timing"); got != "" {
+		t.Errorf("unasked, the timing is %q", got)
+	}
+}
+
 func TestASlowRequestNamesItsSlowStep(t *testing.T) {
 	for _, slow := range []string{"bytes", "record"} {
 		t.Run(slow, func(t *testing.T) {
@@ -55,7 +67,7 @@ func TestASlowRequestNamesItsSlowStep(t *testing.T) {
 					return record.Ballot{}, nil
 				}), nil
 			}, func(f *fixture) { f.put("k", "") })
-			if !regexp.MustCompile(`slow request.* steps="[^"]*` + slow + ` \d+(\.\d+)?s`).MatchString(log) {
+			if !regexp.MustCompile(`slow request.* steps="[^"]*` + slow + ` \d+(\.\d+)?s.* waited_for="s2 `).MatchString(log) {
 				t.Errorf("the log is:\n%s", log)
 			}
 		})

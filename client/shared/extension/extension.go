@@ -48,6 +48,8 @@ const (
 	LeadBytes = 32 << 10
 	// StoppingHeader comes with the 503 at ReadyPath of a server that will still finish its requests.
 	StoppingHeader = "X-Baton-Stopping"
+	// AsideHeader comes with every answer of a server that is cut off or far slower than its peers.
+	AsideHeader = "X-Baton-Aside"
 	// TimingHeader asks for a Server-Timing header, which shares out the time until the answer began.
 	TimingHeader = "Baton-Timing"
 	// SourceSizeHeader comes with a copy's reservation, and has the size of the file that it reads.

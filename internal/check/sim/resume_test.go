@@ -164,11 +164,15 @@ func TestARouteWithTwoDeadOwnersRefusesPromptly(t *testing.T) {
 	}
 }
 
-// One fault must refuse nothing: here the controller, or else the coordinator, is the one that cannot hear two owners.
+// The controller cannot hear two owners, or else the coordinator cannot for a short while. Neither is a reason to refuse.
 func TestOwnersThatOnlyOneProcessMissesAreWaitedFor(t *testing.T) {
 	for _, controller := range []bool{true, false} {
 		s, a, b, c := trio(t)
-		until := s.Elapsed() + 8*time.Second
+		before, lasts := 4*time.Second, 8*time.Second
+		if !controller {
+			before, lasts = 1500*ms, 2200*ms
+		}
+		until := s.Elapsed() + lasts
 		s.net.Meddle = func(p *world.Packet) {
 			isDeaf := func(name string) bool { return controller && s.nodeNamed(name) == nil || !controller && name == c.name }
 			pair := []*node{a, b}
@@ -178,7 +182,7 @@ func TestOwnersThatOnlyOneProcessMissesAreWaitedFor(t *testing.T) {
 				p.Delay += 200 * time.Millisecond
 			}
 		}
-		s.wait(4 * time.Second)
+		s.wait(before)
 		if err := s.try(c, getOf(filesBucket, "absent")); !errors.Is(err, object.ErrNoSuchKey) {
 			t.Errorf("stuck: with the controller cut off (%v), a read ends with %v", controller, err)
 		}

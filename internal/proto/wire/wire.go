@@ -61,7 +61,18 @@ type Sender struct {
 	Format format.Level
 	// Last says that this boot has ended, and showed no more of its log.
 	Last bool
+	Lag  Lag
 }
+
+// Lag is how long a server's clients wait for it to run and to hear from others. It counts milliseconds, from 1.
+// Zero is unknown.
+type Lag uint16
+
+// LagOf takes up to a minute.
+func LagOf(d time.Duration) Lag { return Lag(d/time.Millisecond) + 1 }
+
+// Duration is rounded up.
+func (l Lag) Duration() time.Duration { return time.Duration(l) * time.Millisecond }
 
 // Request has exactly one of its pointers set. Each has a Kind.
 type Request struct {

@@ -150,11 +150,22 @@ func (s *staging) await() error {
 			}
 			return fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(s.problem, wire.ErrTimeout))
 		}
+		if s.cutOff(s.Runtime.Elapsed() - began) {
+			return fmt.Errorf("%w: this server reaches too few holders of any group", ErrUnavailable)
+		}
 		if err := s.reconsider(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// cutOff reports whether a blob that has been held for some time has no group within reach.
+func (c *Client) cutOff(held time.Duration) bool {
+	open := c.currentChoices(c.Feed.Current()).open
+	return len(open) > 0 && !slices.ContainsFunc(open, func(g *config.Group) bool {
+		return !c.Peers.OutOfReach(g.Holders[:config.Copies], config.Quorum, held)
+	})
 }
 
 // collect takes answers until the blob is durable, and then reports true, or until it is time to reconsider.

@@ -145,6 +145,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 				return errAgain
 			case hedged && p.inVain():
 				return errOwnersDown
+			case hedged && !o.sent && p.outOfReach(o.Runtime.Elapsed()-began):
+				return errCutOff
 			}
 			p.askIdle(1 << 30)
 			hedged, wake = true, o.Runtime.Elapsed()+reconsider
@@ -186,7 +188,16 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 	}
 }
 
-var errOwnersDown = fmt.Errorf("%w: too many of the route's owners are down", ErrUnavailable)
+var (
+	errOwnersDown = fmt.Errorf("%w: too many of the route's owners are down", ErrUnavailable)
+	errCutOff     = fmt.Errorf("%w: this server reaches too few of the route's owners", ErrUnavailable)
+)
+
+func (p *phase) outOfReach(held time.Duration) bool {
+	return slices.ContainsFunc(p.needs, func(w config.Window) bool {
+		return p.op.Peers.OutOfReach(w.Owners[:], w.Quorum(), held)
+	})
+}
 
 func (p *phase) inVain() bool { return slices.ContainsFunc(p.needs, p.op.lacksQuorum) }
 

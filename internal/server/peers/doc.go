@@ -7,7 +7,16 @@
 // all choose by it. A holder answers "busy" once 8 MiB are queued for a disk that is a second behind, and the writer tries
 // another group.
 //
-// A query goes to the quickest owners that make up a quorum, and to the rest after three times the usual wait, or 5 ms. A
+// A query goes to the quickest owners that make up a quorum, and to the rest once an answer is later than usual, by 5 ms at least. A
 // connection that owes an answer and is silent for 1.6 s is dialled again. At most 64 MiB wait on a connection, and a
 // process handles at most 8,192 of its peers' requests at once.
+//
+// Only useful answers show that a server is quick. A refusal adds to its expected wait, however soon it came.
+//
+// # A server that is the sick one
+//
+// CheckUp measures this server's lag: how late it wakes, how long its nearest neighbours take to answer, and what
+// share of the routes has no quorum that answers. Every message tells it. A server whose lag is far above the median
+// of its peers' steps aside (aside.go). That only steers clients. Requests are refused by OutOfReach alone, which goes
+// by how long this server has been running without an answer from the owners.
 package peers

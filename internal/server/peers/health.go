@@ -14,6 +14,8 @@ const (
 	hungAfter = time.Second
 	// forgetAfter is the half-life of a measured wait while no call is sent, so that a server that was slow once is tried again.
 	forgetAfter = time.Second
+	// refusalCost is what a refusal adds to a server's wait, beyond a quarter. One changes no rank, and several do.
+	refusalCost = 500 * time.Microsecond
 	// probeEvery is how often a server that has failed or is full is asked whether it has recovered.
 	probeEvery   = 500 * time.Millisecond
 	probeTimeout = time.Second
@@ -57,13 +59,43 @@ func (c *calls) begin(now time.Duration) {
 	c.waiting++
 }
 
-func (c *calls) end(began, now time.Duration, failed bool) {
+// outcome is what the end of a call shows of its server.
+type outcome uint8
+
+const (
+	useful  outcome = iota
+	refused         // another server may do what this one did not, so however quick the answer was, it cost time
+	alive           // it answered a probe, which took no work
+	failed
+)
+
+func outcomeOf(kind wire.Kind, e wire.Errand, reply *wire.Reply) outcome {
+	switch {
+	case reply == nil:
+		return failed
+	case e == wire.Anything:
+		return useful
+	case e == wire.WritingBytes && (reply.Status == wire.Failed || reply.Status == wire.NotReady):
+		return failed
+	case e != kind.Errand():
+		return alive
+	case e <= wire.WritingBytes && slices.Contains([]wire.Status{wire.Failed, wire.NotReady, wire.Absent}, reply.Status):
+		return refused
+	}
+	return useful
+}
+
+func (c *calls) end(began, now time.Duration, result outcome) {
 	c.waiting--
-	c.heard, c.failed = now, failed
-	if failed {
-		c.probed = now
-	} else {
+	c.heard, c.failed = now, result == failed
+	switch result {
+	case useful:
 		c.usual += (now - began - c.usual) / 4
+	case refused:
+		c.usual = min(c.usual+c.usual/4+refusalCost, max(c.usual, hungAfter/4))
+	case failed:
+		c.probed = now
+	case alive:
 	}
 	if now-began >= longCall {
 		c.took, c.ended = now-began, now
@@ -76,7 +108,6 @@ func (p *Peers) asked(id config.ServerID, e wire.Errand) (began time.Duration, w
 	defer p.mu.Unlock()
 	k := p.peer(id)
 	if id != p.Self {
-		p.silence.asked(k, now, len(p.known))
 		k.unansweredSince = cmp.Or(k.unansweredSince, now)
 	}
 	if e != wire.Anything {
@@ -87,27 +118,23 @@ func (p *Peers) asked(id config.ServerID, e wire.Errand) (began time.Duration, w
 }
 
 // answered takes the outcome of a call. reply is nil if there was no answer.
-func (p *Peers) answered(id config.ServerID, e wire.Errand, began time.Duration, reply *wire.Reply) {
+func (p *Peers) answered(id config.ServerID, kind wire.Kind, e wire.Errand, began time.Duration, reply *wire.Reply) {
 	now := p.Runtime.Elapsed()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := p.peer(id)
-	k.calls[wire.Anything].end(began, now, reply == nil)
-	switch {
-	case e == wire.Anything:
-	case reply == nil || e != wire.WritingBytes:
-		k.calls[e].end(began, now, reply == nil)
-	default:
-		k.calls[e].end(began, now, reply.Status == wire.Failed || reply.Status == wire.NotReady)
-		if reply.Status == wire.OK || reply.Status == wire.Full {
-			k.room, k.full = reply.Room, reply.Status == wire.Full || reply.Room <= 0
-		}
+	result := outcomeOf(kind, e, reply)
+	k.calls[wire.Anything].end(began, now, outcomeOf(kind, wire.Anything, reply))
+	if e != wire.Anything {
+		k.calls[e].end(began, now, result)
+	}
+	if e == wire.WritingBytes && reply != nil && (reply.Status == wire.OK || reply.Status == wire.Full) {
+		k.room, k.full = reply.Room, reply.Status == wire.Full || reply.Room <= 0
 	}
 	if reply != nil && id != p.Self {
-		p.silence.end()
 		p.hearsay.note(reply.From)
-		k.unansweredSince = 0
-		if e == wire.ReadingRecords {
+		p.lastAnswer, k.unansweredSince, k.silence, k.pinged = now, 0, 0, 0
+		if e == wire.ReadingRecords && result == useful {
 			p.queries.observe(now - began)
 		}
 	}
@@ -200,8 +227,10 @@ func (p *Peers) RankOwners(ids []config.ServerID, r *config.Route) {
 }
 
 func (p *Peers) rank(e wire.Errand, ids, preferred, last []config.ServerID) {
-	const lead = 2 * time.Millisecond
-	now := p.Runtime.Elapsed()
+	now, lead := p.Runtime.Elapsed(), 2*time.Millisecond
+	if e == wire.ReadingBytes {
+		lead = max(lead, p.fetches.noise())
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	cost := func(id config.ServerID) time.Duration {

@@ -6,7 +6,7 @@ import "testing"
 func TestATimeFromBeforeTheLastAnswerCountsAsThen(t *testing.T) {
 	var c calls
 	c.begin(0)
-	c.end(0, 4*forgetAfter, false)
+	c.end(0, 4*forgetAfter, useful)
 	if got := c.wait(forgetAfter); got != c.usual {
 		t.Fatalf("the wait is %v, want %v", got, c.usual)
 	}

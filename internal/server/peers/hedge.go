@@ -5,19 +5,26 @@ import (
 	"time"
 )
 
-// hedge says how long one kind of call is given before another server is asked too. It follows the usual time,
-// or a busy cluster would hedge every call and so get busier, and slow links would carry every chunk three times.
+// hedge says how long one kind of call is given before another server is asked too. It follows the usual time and its
+// spread, as TCP does, or a busy cluster would hedge many calls and so get busier. A lost update does no harm.
 type hedge struct {
-	least time.Duration
-	usual atomic.Int64 // a moving average
+	least            time.Duration
+	usual, deviation atomic.Int64 // moving averages
 }
 
-func (h *hedge) after() time.Duration { return max(h.least, 3*time.Duration(h.usual.Load())) }
+func (h *hedge) after() time.Duration {
+	return max(h.least, 2*time.Duration(h.usual.Load())+h.noise())
+}
 
-// observe lets one straggler move the average little, so that it does not switch hedging off for the others.
+// noise is by how much the waits for two sound servers may differ.
+func (h *hedge) noise() time.Duration { return 4 * time.Duration(h.deviation.Load()) }
+
+// observe lets one straggler move the averages little, so that it does not switch hedging off for the others.
 func (h *hedge) observe(took time.Duration) {
 	usual := time.Duration(h.usual.Load())
-	h.usual.Add(int64(min(took, 3*usual+h.least)-usual) / 16)
+	off := min(took, 3*usual+h.least) - usual
+	h.usual.Add(int64(off) / 16)
+	h.deviation.Add((int64(off.Abs()) - h.deviation.Load()) / 16)
 }
 
 // QueryHedge is how long the best servers get to answer a query before the rest are asked too.

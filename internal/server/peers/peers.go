@@ -50,20 +50,27 @@ type Peers struct {
 	fleet            atomic.Pointer[wire.Fleet]
 	unheardUntil     atomic.Int64 // a time.Duration
 
-	mu      sync.Mutex
-	known   map[config.ServerID]*peer
-	named   []config.ServerID // by the controller, as unfit
-	silence silence
-	strand  strand
-	hearsay hearsay
+	// These belong to CheckUp. consulted says that Aside has been called since its last rest.
+	aside, consulted atomic.Bool
+	lag              atomic.Uint32 // a wire.Lag
+	wanted           env.Signal
+
+	mu    sync.Mutex
+	known map[config.ServerID]*peer
+	named []config.ServerID // by the controller, as unfit
+	// watched is when silences were last counted, and lastAnswer when any other server last answered.
+	watched, lastAnswer time.Duration
+	hearsay             hearsay
 }
 
 type peer struct {
 	furthest wire.Sender
-	askedIn  uint64 // the last silence in which it was asked, plus one
+	lag      wire.Lag
 	calls    [wire.ErrandCount]calls
 	// unansweredSince is when the first call since its last answer was sent, or zero.
 	unansweredSince time.Duration
+	// silence is how much of the time since then this server has run. pinged is when watch last called it.
+	silence, pinged time.Duration
 	// downSince is since when the controller has said that it is down, or zero.
 	downSince time.Duration
 	// room and full are what it last said to a copy.
@@ -73,7 +80,7 @@ type peer struct {
 
 // New returns Peers that know nobody yet.
 func New(o Options) *Peers {
-	p := &Peers{Options: o, known: map[config.ServerID]*peer{}}
+	p := &Peers{Options: o, known: map[config.ServerID]*peer{}, wanted: o.Runtime.NewSignal()}
 	p.queries.least, p.fetches.least = leastQueryHedge, leastFetchHedge
 	return p
 }
@@ -91,7 +98,7 @@ func (p *Peers) peer(id config.ServerID) *peer {
 func (p *Peers) Sender() wire.Sender {
 	return wire.Sender{
 		Server: p.Self, Boot: p.Boot, Config: p.Feed.Current().Version, Log: p.Head(), Throttle: p.Pacer.Throttle(), Unheard: p.isUnheard(),
-		Format: p.Format(),
+		Format: p.Format(), Lag: wire.Lag(p.lag.Load()),
 	}
 }
 
@@ -103,6 +110,7 @@ func (p *Peers) Observe(from wire.Sender) {
 	p.mu.Lock()
 	p.heardFormat.Store(max(p.heardFormat.Load(), uint32(from.Format)))
 	k := p.peer(from.Server)
+	k.lag = from.Lag
 	last := from.Last || from.Boot == k.furthest.Boot && k.furthest.Last
 	if cmp.Or(cmp.Compare(from.Boot, k.furthest.Boot), cmp.Compare(from.Log.Seq, k.furthest.Log.Seq)) > 0 {
 		k.furthest = from
@@ -144,11 +152,12 @@ func (p *Peers) send(to config.ServerID, errand wire.Errand, req wire.Request, t
 		return
 	}
 	began, waiting := p.asked(to, errand)
+	kind := req.Kind()
 	answered := func(reply *wire.Reply, err error) {
-		p.answered(to, errand, began, reply)
+		p.answered(to, kind, errand, began, reply)
 		if err == nil {
 			p.Observe(reply.From)
-			if req.Kind().Bulk() {
+			if kind.Bulk() {
 				p.Pacer.Hear(reply.From.Throttle)
 			}
 		}

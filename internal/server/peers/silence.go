@@ -1,66 +1,71 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 )
 
 const (
-	// cutOffAfter is well past the time in which one of many servers would answer.
-	cutOffAfter = 250 * time.Millisecond
-	// cutOffFor ends the verdict of a server that has stopped asking, which would otherwise never get clients again.
-	cutOffFor    = 5 * time.Second
-	furtherAsked = 8
+	// watchEvery is how often silences are counted, and how long a server may owe an answer before it is pinged.
+	watchEvery = 50 * time.Millisecond
+	// watchStep is the most that one count adds, so that a server which was paused does not blame the others for that.
+	watchStep = 150 * time.Millisecond
+	// pingTimeout is long, so that a server behind a very slow link is heard in the end.
+	pingTimeout = 10 * time.Second
+
+	// unreachedAfter outlasts a stall of two owners, in which no other server could serve their routes either.
+	unreachedAfter = 3 * time.Second
+	// isolatedAfter takes its place while no process at all answers this server, since the fault is then here.
+	isolatedAfter = 500 * time.Millisecond
+	// leastHeld gives each request's own calls the time to show that a link is back.
+	leastHeld = 200 * time.Millisecond
 )
 
-// silence follows the calls to other servers since the last answer from any.
-type silence struct {
-	number  uint64
-	servers int           // how many have been asked in it
-	wide    bool          // they are so many that the fault is probably here
-	since   time.Duration // when it became wide
-	last    time.Duration // of the calls
-	checked bool          // further servers have been asked
-}
-
-func (s *silence) asked(k *peer, now time.Duration, known int) {
-	s.last = now
-	if k.askedIn == s.number+1 {
-		return
-	}
-	k.askedIn = s.number + 1
-	s.servers++
-	if !s.wide && s.servers >= max(2, known/2) {
-		s.wide, s.since = true, now
-	}
-}
-
-func (s *silence) end() { *s = silence{number: s.number + 1} }
-
-// CutOff reports whether this server has asked the others and heard from none or too few, so that clients are better off elsewhere.
-// A quiet server asks mostly those that are down, so it first asks some more.
-func (p *Peers) CutOff() bool {
-	silent, unasked := p.silent()
-	for _, id := range unasked {
-		p.ping(id, cutOffAfter)
-	}
-	return p.stranded() || silent && len(unasked) == 0
-}
-
-func (p *Peers) silent() (silent bool, unasked []config.ServerID) {
-	now := p.Runtime.Elapsed()
+// watch counts for how long each server has owed an answer. It pings those servers, since a call may be long for good
+// reasons. It does not block.
+func (p *Peers) watch() {
+	now, down, cfg := p.Runtime.Elapsed(), p.Fleet().Down, p.Newest.Current()
+	var doubted []config.ServerID
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	s := &p.silence
-	if !s.wide || now-s.since < cutOffAfter || now-s.last >= cutOffFor {
-		return false, nil
-	}
-	for id, k := range p.known {
-		if !s.checked && id != p.Self && k.askedIn != s.number+1 && len(unasked) < furtherAsked {
-			unasked, s.since = append(unasked, id), now
+	if step := min(now-p.watched, watchStep); step >= watchEvery {
+		p.watched = now
+		for s := range cfg.Servers() {
+			k := p.known[s.ID]
+			if k == nil || k.unansweredSince == 0 || now-k.unansweredSince < watchEvery {
+				continue
+			}
+			k.silence = min(k.silence+step, now-k.unansweredSince)
+			if now-k.pinged >= probeEvery && s.Leaves == 0 && !slices.Contains(down, s.ID) {
+				k.pinged, doubted = now, append(doubted, s.ID)
+			}
 		}
 	}
-	s.checked = true
-	return true, unasked
+	p.mu.Unlock()
+	for _, id := range doubted {
+		p.ping(id, pingTimeout)
+	}
+}
+
+// OutOfReach reports whether a request that has been held for some time should be refused, because fewer than need of
+// the servers answer this one. They may well be up, so the client is better off elsewhere. Only a request that has
+// changed nothing may end for this reason. A request that is held up calls it every few tens of milliseconds.
+func (p *Peers) OutOfReach(servers []config.ServerID, need int, held time.Duration) bool {
+	p.watch()
+	if held < leastHeld {
+		return false
+	}
+	now, limit := p.Runtime.Elapsed(), unreachedAfter
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.isUnheard() && now-p.lastAnswer >= isolatedAfter {
+		limit = isolatedAfter
+	}
+	for _, id := range servers {
+		if k := p.known[id]; k == nil || k.silence < limit {
+			need--
+		}
+	}
+	return need > 0
 }

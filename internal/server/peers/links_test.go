@@ -2,6 +2,7 @@ package peers
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -20,6 +21,8 @@ type links struct {
 	*Peers
 	process      *world.Process
 	cut, unheard []config.ServerID
+	// refusals come at once, and other answers after a millisecond.
+	refusals map[config.ServerID]wire.Status
 }
 
 func (l *links) Send(_ string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
@@ -29,7 +32,12 @@ func (l *links) Send(_ string, req *wire.Request, timeout time.Duration, done fu
 			done(nil, wire.ErrTimeout)
 			return
 		}
-		done(&wire.Reply{From: wire.Sender{Server: req.To, Unheard: slices.Contains(l.unheard, req.To)}}, nil)
+		status := l.refusals[req.To]
+		if status == wire.OK {
+			env.Sleep(l.process, time.Millisecond)
+		}
+		from := wire.Sender{Server: req.To, Unheard: slices.Contains(l.unheard, req.To)}
+		done(&wire.Reply{Status: status, From: from}, nil)
 	})
 }
 
@@ -58,49 +66,12 @@ func withLinks(t *testing.T, test func(*links)) {
 	}
 }
 
-// cutOffAfterAWhile has s1 call some servers, hear the controller and be probed for five seconds.
-func (l *links) cutOffAfterAWhile(fleet *wire.Fleet, called ...config.ServerID) (cutOff bool) {
-	for range 50 {
-		for _, id := range called {
-			l.ping(id, time.Second)
-		}
-		l.HearFleet(fleet)
-		env.Sleep(l.process, 100*time.Millisecond)
-		cutOff = l.CutOff()
-	}
-	return cutOff
-}
-
-func TestAServerThatReachesFewOthersIsCutOff(t *testing.T) {
-	others := []config.ServerID{2, 3, 5, 6}
-	for name, test := range map[string]struct {
-		cut   []config.ServerID
-		fleet *wire.Fleet
-		want  bool
-	}{
-		"it reaches only its zone":          {others, &wire.Fleet{}, true},
-		"it reaches two zones":              {[]config.ServerID{2, 5}, &wire.Fleet{}, false},
-		"the others are down for everybody": {others, &wire.Fleet{Down: others}, false},
-		"no controller says if they are":    {others, nil, false},
-	} {
-		withLinks(t, func(l *links) {
-			l.cut = test.cut
-			if got := l.cutOffAfterAWhile(test.fleet, 2, 3, 4, 5, 6); got != test.want {
-				t.Errorf("%s: cut off is %t", name, got)
-			}
-			l.cut = nil
-			if l.cutOffAfterAWhile(test.fleet) {
-				t.Errorf("%s: it stays cut off after the links are back, since no client has it call anybody", name)
-			}
-		})
-	}
-}
-
 func TestAServerListensForThoseThatTheControllerDoesNotHear(t *testing.T) {
 	withLinks(t, func(l *links) {
 		l.cut, l.unheard = []config.ServerID{2}, []config.ServerID{3} // s4 answers, but has stopped reporting
-		for range 10 {
-			l.cutOffAfterAWhile(&wire.Fleet{Down: []config.ServerID{2, 3, 4}})
+		for range 500 {
+			l.HearFleet(&wire.Fleet{Down: []config.ServerID{2, 3, 4}})
+			env.Sleep(l.process, 100*time.Millisecond)
 		}
 		if heard := l.TakeHeard(); !slices.Equal(heard, l.unheard) {
 			t.Errorf("it has heard %v", heard)
@@ -110,4 +81,47 @@ func TestAServerListensForThoseThatTheControllerDoesNotHear(t *testing.T) {
 			t.Error("it does not say that its report went unanswered")
 		}
 	})
+}
+
+func TestAServerThatRefusesQuicklyIsAskedLast(t *testing.T) {
+	for status, req := range map[wire.Status]wire.Request{
+		wire.Absent: {GetCopy: &wire.GetCopy{}}, wire.NotReady: {Query: &wire.Query{}}, wire.Failed: {Query: &wire.Query{}},
+	} {
+		withLinks(t, func(l *links) {
+			l.refusals = map[config.ServerID]wire.Status{2: status}
+			firstAfter := func(calls int) config.ServerID {
+				ids := []config.ServerID{2, 3}
+				for range calls {
+					l.SendEach(map[config.ServerID]wire.Request{2: req, 3: req}, time.Second)(nil)
+				}
+				l.RankFor(req.Kind().Errand(), ids, []config.ServerID{2})
+				return ids[0]
+			}
+			if firstAfter(1) != 2 {
+				t.Errorf("%v: one refusal has cost a server its preference", status)
+			}
+			if firstAfter(5) != 3 {
+				t.Errorf("%v: the server that always refuses is asked first", status)
+			}
+			env.Sleep(l.process, 5*forgetAfter)
+			if firstAfter(0) != 2 {
+				t.Errorf("%v: the server gets no second chance", status)
+			}
+		})
+	}
+}
+
+func TestFewCallsAreHedgedWhenAllWaitsAreLongAndUneven(t *testing.T) {
+	const calls = 20_000
+	h, rng, hedged := hedge{least: leastFetchHedge}, rand.New(rand.NewPCG(1, 1)), 0
+	for range calls {
+		took := time.Duration(rng.ExpFloat64() * float64(20*time.Millisecond))
+		if took > h.after() {
+			hedged++
+		}
+		h.observe(took)
+	}
+	if hedged > calls/50 {
+		t.Errorf("%d calls of %d were hedged", hedged, calls)
+	}
 }

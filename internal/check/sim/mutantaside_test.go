@@ -1,0 +1,14 @@
+//go:build mutants
+
+package sim_test
+
+// asideMutants break the rules by which a server that is cut off refuses calls.
+func asideMutants() []scriptedMutant {
+	const dir, silence = "check/sim", "server/peers/silence.go"
+	return []scriptedMutant{
+		{"refuse-a-write-that-was-sent", dir, "TestAWriteThatHasBeenSentOnWaitsForItsOutcome", "stuck: ",
+			one("server/coord/phase.go", " && !o.sent", "")},
+		{"blame-others-for-a-pause", dir, "TestAServerThatWasPausedRefusesNothing", "stuck: ",
+			one(silence, "min(now-p.watched, watchStep)", "now - p.watched")},
+	}
+}

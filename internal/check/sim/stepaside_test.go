@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
+)
+
+func isRefusal(err error) bool {
+	unavailable := errors.Is(err, coord.ErrUnavailable) || errors.Is(err, blob.ErrUnavailable)
+	return unavailable && !errors.Is(err, coord.ErrIndeterminate)
+}
+
+func TestAServerThatIsCutOffRefusesTheCallsThatItHasTaken(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	n := s.nodes[0]
+	for i, call := range []func(*session) error{putOf("b", "f", 1), getOf("b", "f"), putOf("b", "f", 3<<20)} {
+		s.Run(aWhile)
+		s.cutApart(n)
+		began := s.Elapsed()
+		if err := s.try(n, call); !isRefusal(err) || s.Elapsed()-began > time.Second {
+			t.Errorf("stuck: call %d ends with %v after %v", i, err, s.Elapsed()-began)
+		}
+		s.net.Meddle = nil
+		if err := s.try(n, call); err != nil {
+			t.Errorf("stuck: once the link is back, call %d ends with %v", i, err)
+		}
+	}
+}
+
+func TestAWriteThatHasBeenSentOnWaitsForItsOutcome(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	s.Run(aWhile)
+	var until time.Duration
+	s.net.Meddle = func(p *world.Packet) {
+		if until == 0 && p.Request.Commit != nil {
+			until = s.Elapsed() + 5*time.Second
+		}
+		p.Lost = p.Lost || s.Elapsed() < until && (p.From == "s1") != (p.To == "s1")
+	}
+	if err := s.try(s.nodes[0], putOf("b", "f", 1)); err != nil || s.Elapsed() < until {
+		t.Errorf("stuck: the write ends with %v, %v before the link is back", err, until-s.Elapsed())
+	}
+}
+
+func TestAServerThatWasPausedRefusesNothing(t *testing.T) {
+	s := scripted(t, 4, time.Hour, "b")
+	s.Run(aWhile)
+	n, err := s.nodes[0], errors.New("no answer")
+	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || p.To == n.name }
+	n.process.Go(func() { err = putOf("b", "f", 1)(n.coord) })
+	s.Run(100 * ms)
+	n.process.Pause()
+	s.Run(5 * time.Second)
+	s.net.Meddle = nil
+	n.process.Resume()
+	s.Run(5 * time.Second)
+	if err != nil {
+		t.Errorf("stuck: the write ends with %v", err)
+	}
+}
+
+// meddleBetween meddles with the packets that pass between two sets of processes. "c" is the control plane.
+func (s *sim) meddleBetween(one, other string, meddle func(*world.Packet)) {
+	in := func(set, name string) bool {
+		if s.nodeNamed(name) == nil {
+			name = "c"
+		}
+		return strings.Contains(set, name)
+	}
+	s.net.Meddle = func(p *world.Packet) {
+		if in(one, p.From) && in(other, p.To) || in(one, p.To) && in(other, p.From) {
+			meddle(p)
+		}
+	}
+}
+
+// whoStepsAside has clients use every server for a while, and names the servers that were aside at any time.
+// tick is called every 10 ms.
+func (s *sim) whoStepsAside(span time.Duration, buckets int, tick func(int)) string {
+	aside := map[string]bool{}
+	for i := range int(span / (10 * ms)) {
+		n := s.nodes[i%len(s.nodes)]
+		if call := getOf(fmt.Sprint("b", s.Rand.IntN(buckets)), "absent"); n.coord != nil && !n.process.Dead() {
+			n.process.Go(func() { _ = call(n.coord) })
+			if n.coord.Records.Peers.Aside() {
+				aside[n.name] = true
+			}
+		}
+		tick(i)
+		s.Run(10 * ms)
+	}
+	return strings.Join(slices.Sorted(maps.Keys(aside)), " ")
+}
+
+// The zones are s1 and s4, s2 and s5, and s3 and s6.
+func TestOnlyAServerThatIsWorseOffThanItsPeersStepsAside(t *testing.T) {
+	const all, buckets = "c s1 s2 s3 s4 s5 s6", 16
+	cut := func(one, other string) func(*sim, int) {
+		return func(s *sim, _ int) { s.meddleBetween(one, other, func(p *world.Packet) { p.Lost = true }) }
+	}
+	delay := func(one, other string) func(*sim, int) {
+		return func(s *sim, _ int) { s.meddleBetween(one, other, func(p *world.Packet) { p.Delay += 25 * ms }) }
+	}
+	for _, test := range []struct {
+		name, aside string
+		within      time.Duration
+		fault       func(s *sim, tick int)
+	}{
+		{"cut off", "s1", 500 * ms, cut("s1", all)},
+		{"cut off from half", "s1", time.Second, cut("s1", "s2 s4 s6")},
+		{"it reaches only its zone", "s1", time.Second, cut("s1", "s2 s3 s5 s6")},
+		{"it reaches two zones", "", 5 * time.Second, cut("s1", "s2 s5")},
+		{"a zone that the controller hears", "s1 s4", 5 * time.Second, cut("s1 s4", "s2 s3 s5 s6")},
+		{"a zone that may be the last", "", 5 * time.Second, cut("s1 s4", "c s2 s3 s5 s6")},
+		{"a slow link", "s1", 700 * ms, delay("s1", all)},
+		{"a far zone", "", 5 * time.Second, delay("s1 s4", "c s2 s3 s5 s6")},
+		{"all links are slow", "", 5 * time.Second, delay(all, all)},
+		{"two zones are dead", "", 5 * time.Second, func(s *sim, tick int) {
+			for _, i := range []int{1, 2, 4, 5} {
+				if tick == 0 {
+					s.kill(s.nodes[i])
+				}
+			}
+		}},
+		{"starved", "s1", 1500 * ms, func(s *sim, tick int) {
+			if s.nodes[0].process.Pause(); tick%10 == 9 {
+				s.nodes[0].process.Resume()
+			}
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := inZones(t, 6)
+			for i := range buckets {
+				s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket(fmt.Sprint("b", i)) })
+			}
+			for _, n := range s.nodes {
+				n.process.Go(func() { n.coord.Records.Peers.CheckUp(slog.New(slog.DiscardHandler), n.process.Dead) })
+			}
+			expect := func(want, when string, span time.Duration, tick func(int)) {
+				if got := s.whoStepsAside(span, buckets, tick); got != want {
+					t.Fatalf("stuck: %s, the servers that step aside are %q", when, got)
+				}
+			}
+			calm := func(int) {}
+			expect("", "before the fault", time.Second, calm)
+			expect(test.aside, "in the fault", test.within, func(tick int) { test.fault(s, tick) })
+			s.net.Meddle = nil
+			s.Run(2 * time.Second) // with no client
+			expect("", "after the fault", time.Second, calm)
+		})
+	}
+}

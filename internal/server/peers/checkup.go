@@ -1,0 +1,133 @@
+package peers
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+// The longest rests between two checkups: while something is amiss, while clients are served, and otherwise.
+// Each rest is random, or the checkups could keep in step with a CPU quota.
+const (
+	alertRest = 60 * time.Millisecond
+	busyRest  = 130 * time.Millisecond
+	idleRest  = 3 * time.Second
+)
+
+// neighbours is how many servers a checkup pings. The first answer counts: if even that is late, the fault is here.
+const neighbours = 3
+
+// trial is one measurement of this server's lag.
+type trial struct {
+	due      time.Duration
+	least    time.Duration // the lag from routes that have no quorum in reach
+	answered atomic.Int64  // when the first ping was, or zero
+}
+
+func (t *trial) lag(now time.Duration) time.Duration {
+	return max(t.least, min(cmp.Or(time.Duration(t.answered.Load()), now)-t.due, longestLag))
+}
+
+// Aside reports whether this server is cut off or far slower than its peers, so that clients are better off elsewhere.
+// It still serves what it can. Asking makes CheckUp look more often.
+func (p *Peers) Aside() bool {
+	if !p.consulted.Load() && !p.consulted.Swap(true) {
+		p.wanted.Notify()
+	}
+	return p.aside.Load()
+}
+
+// CheckUp keeps Aside up to date until stopped reports true.
+func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
+	var trials []*trial
+	for due := p.Runtime.Elapsed(); !stopped(); {
+		p.watch()
+		cfg, down := p.Newest.Current(), p.Fleet().Down
+		t := p.try(due, cfg, down)
+		trials = append(trials[max(len(trials)+1-keptLags, 0):], t)
+
+		own, now := make(lags, len(trials)), p.Runtime.Elapsed()
+		for i, t := range trials {
+			own[i] = t.lag(now)
+		}
+		p.lag.Store(uint32(wire.LagOf(own.told())))
+		aside := stepsAside(p.aside.Load(), own, lagsOf(p.sightings(cfg, down), own.told(), p.HearsController()))
+		switch was := p.aside.Swap(aside); {
+		case aside && !was:
+			log.Warn("not ready, since this server is cut off or far slower than its peers", "lag", own.told())
+		case was && !aside:
+			log.Info("this server keeps up with its peers again")
+		}
+		due = p.rest(aside || t.lag(now) >= lagSlack)
+	}
+}
+
+// try pings the neighbours, and waits a little for the first answer. A later one still counts.
+func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerID) *trial {
+	others := p.sightings(cfg, down)
+	t := &trial{due: due, least: routeLag(cfg, down, others)}
+	if len(others) == 0 {
+		t.answered.Store(int64(due)) // there is nobody to make way for
+	}
+	var answered env.Latch
+	for _, s := range nearest(cfg.Server(p.Self), others) {
+		p.Send(s.ID, wire.Request{Ping: &wire.Ping{}}, pingTimeout, func(_ *wire.Reply, err error) {
+			if err == nil && t.answered.CompareAndSwap(0, int64(p.Runtime.Elapsed())) {
+				answered.Open()
+			}
+		})
+	}
+	answered.Wait(p.Runtime, lagSlack)
+	return t
+}
+
+// rest sleeps until the next checkup, and returns when that was due.
+func (p *Peers) rest(alert bool) (due time.Duration) {
+	longest := alertRest
+	if !alert {
+		longest = busyRest
+		if !p.consulted.Swap(false) && p.wanted.Wait(idleRest) {
+			return p.Runtime.Elapsed()
+		}
+	}
+	rest := env.Jitter(p.Runtime, longest)
+	due = p.Runtime.Elapsed() + rest
+	env.Sleep(p.Runtime, rest)
+	return due
+}
+
+func (p *Peers) sightings(cfg *config.Config, down []config.ServerID) (others []sighting) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for s := range cfg.Servers() {
+		if s.ID == p.Self || s.Leaves != 0 || slices.Contains(down, s.ID) {
+			continue
+		}
+		if k := p.known[s.ID]; k != nil {
+			others = append(others, sighting{s, k.silence, k.lag.Duration()})
+		} else if len(others) < neighbours { // a new server may have called nobody yet
+			others = append(others, sighting{Server: s})
+		}
+	}
+	return others
+}
+
+// nearest returns the neighbours of a server: those that answer, in its zone if it can, and then the next by id.
+// So a zone that lies far from the others does not pass for slow.
+func nearest(self *config.Server, others []sighting) []sighting {
+	foreign := func(s sighting) int {
+		if s.Zone == self.Zone {
+			return 0
+		}
+		return 1
+	}
+	return slices.SortedFunc(slices.Values(others), func(a, b sighting) int {
+		return cmp.Or(cmp.Compare(a.silence, b.silence), foreign(a)-foreign(b), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
+	})[:min(len(others), neighbours)]
+}
