@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/client/shared/congestion"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 )
@@ -78,7 +79,8 @@ func New(o Options) (*Client, error) {
 		// send that packet.
 		keepAlive := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second}
 		transport := &http.Transport{
-			DialContext: (&net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}).DialContext, TLSHandshakeTimeout: 5 * time.Second,
+			DialContext:         congestion.Dial(&net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}),
+			TLSHandshakeTimeout: 5 * time.Second,
 			MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second,
 			DisableCompression: true, TLSClientConfig: o.TLS,
 		}

@@ -136,6 +136,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
+- [A server steps aside](a-server-steps-aside.md)
+- [The tail of a calm cluster](a-calm-tail.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)
 - [One control of load, which sees the disks](one-control-of-load.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)

@@ -18,7 +18,7 @@
 // No record says whether a blob is coded. A reader guesses by its age, and a wrong guess costs one round trip and corrects
 // the next for that group. A range comes straight from the data shards that it lies in. For a whole blob, or if one of
 // those holders is slow, the reader takes any k whole shards, and holds what it decodes against the uploader's checksums.
-// A holder that has not answered after 10 ms, or three times the usual wait, is joined by another. The third recent read
+// A holder that has not answered after 10 ms, or longer if that is usual, is joined by another. The third recent read
 // of a range of one coded blob takes all of it, for the cache.
 //
 // The cache has one entry for each place in a file, so a new version replaces the old. A holder also keeps there each copy

@@ -10,6 +10,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"baton.example/baton/client/shared/congestion"
 )
 
 // mostBytes bounds one system call, since the garbage collector cannot stop the world during it.
@@ -38,6 +40,7 @@ type conn struct {
 
 // Wrap takes a TCP connection. What it returns also has SyscallConn and CloseWrite.
 func Wrap(c net.Conn) net.Conn {
+	congestion.Suit(c)
 	if raceDetector {
 		return c
 	}
