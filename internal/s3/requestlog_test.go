@@ -47,10 +47,10 @@ func TestOnlyAClientThatAsksIsToldWhereTheTimeWent(t *testing.T) {
 	f := start(t)
 	f.put("k", "x")
 	want := regexp.MustCompile(`^auth;dur=[\d.]+, queue;dur=.*, record;dur=[\d.]+, waited-for;desc="s2 [^"]*"$`)
-	if got := f.do(http.MethodGet, "/files/k", "", "Baton-Timing", "true").Header.Get("Server-Timing"); !want.MatchString(got) {
+	if got := f.do(http.MethodGet, "/files/k", "", "Baton-Timing", "true").header.Get("Server-Timing"); !want.MatchString(got) {
 		t.Errorf("the timing is %q", got)
 	}
-	if got := f.do(http.MethodGet, "/files/k", "").Header.Get("Server-Timing"); got != "" {
+	if got := f.do(http.MethodGet, "/files/k", "").header.Get("Server-Timing"); got != "" {
 		t.Errorf("unasked, the timing is %q", got)
 	}
 }
