@@ -31,6 +31,17 @@ But when two owners stall for 300 ms, no server can do better, and a short wait 
 A server with an empty disk says `Absent` sooner than any other sends bytes, so it was asked first. A refusal now adds a quarter and 0.5 ms to the expected wait: one changes no rank, as after a wrong guess of whether a blob is coded, and five do.
 The answer to a probe no longer enters the average. Hedges go by twice the mean and four deviations, and not by three times the mean, which fires for 5% of exponential waits. A coded read makes five calls.
 
+## A frozen server behind HAProxy
+A paused server cannot step aside, and its writes [waited for up to 56 s](a-call-that-waited-behind-haproxy.md). Breaking them off at a failed check had been undone, since it cut the writes of busy servers.
+The rule is now narrower: two checks in a row have *timed out*, over 3 s, while half of the servers or more pass theirs. A busy server answers its checks, and overload fails them all.
+
+| Option | A write to a frozen stub |
+|---|---|
+| A Lua task calls `shut_sess` on the server, which would free downloads too | The connection closed after 3.9 s with no answer. That is what makes `aws s3 sync` skip files. Dropped. |
+| Each write waits in a Lua action, as reads do, and then meets `tcp-response content close` | 500 after 4.0 s, also for 64 MiB and on a used connection. Chosen. |
+
+Those rules end with the answer's first byte, and a `100 Continue` is one. So transfers that are under way still wait.
+
 ## Cost
 A server with clients sends about 30 pings a second, and an idle one sends one. Each message has one more byte. The two old tests took 161 lines, and the new rules take 330.
 A server with a narrow link and no delay is well again once its clients have left, so it comes and goes about once a second.

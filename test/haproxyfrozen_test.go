@@ -41,6 +41,11 @@ func sendToAServerThatFreezes(t *testing.T, method, body string, limit time.Dura
 		return server.URL
 	}
 	url := behindHAProxy(t, stub(1), stub(2))
+	for range 4 { // HAProxy treats a connection that has been used before in its own way
+		r, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url+"/files/earlier", nil)
+		must(t, err)
+		send(r)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, method, url+"/files/k", strings.NewReader(body))
@@ -69,7 +74,22 @@ func TestHAProxysWaitsKeepToThePromisedLimits(t *testing.T) {
 	second := wait(haproxyScript, `patience = { \d+, (\d+) }`, "ms")
 	same(t, "whether a read leaves a frozen server within a second", max(connect, first) < time.Second, true)
 	same(t, "whether it leaves a second one in time", first+second < singleFaultLimit, true)
+	between, again := wait(haproxyConfig, ` inter (\w+)`, ""), wait(haproxyConfig, `fastinter (\w+)`, "")
+	failsTwice := 2*wait(haproxyConfig, `timeout check (\w+)`, "") + again
+	look := wait(haproxyScript, `look_every = (\d+)`, "ms")
+	same(t, "whether a write leaves it in time", between+failsTwice+look < singleFaultLimit, true)
 	same(t, "whether every wait is under a minute", first+second+server < time.Minute, true)
+}
+
+func TestHAProxyBreaksOffAWriteIfItsServerFreezes(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{5, 64 << 20} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			status := sendToAServerThatFreezes(t, http.MethodPut, strings.Repeat("x", size), 4*singleFaultLimit)
+			same(t, "the status", status, http.StatusInternalServerError)
+		})
+	}
 }
 
 func TestHAProxySendsAReadElsewhereIfItsServerFreezes(t *testing.T) {
