@@ -141,7 +141,7 @@ func (a *archive) shardsOf(b admin.BlobLocation) (record.BlobID, [][]byte) {
 		if err != nil || reply.Status != wire.OK {
 			a.t.Fatalf("reading shard %d gave %+v, %v", s.Number, reply, err)
 		}
-		shards[s.Number] = slices.Clone(reply.Payload)
+		shards[s.Number] = slices.Clone(reply.Payload.Bytes())
 	}
 	return id, shards
 }
@@ -165,7 +165,7 @@ func TestEveryCodedBlobOutlivesAnyMOfItsHolders(t *testing.T) {
 						for slot := range gone.All() {
 							left[slot] = nil
 						}
-						if got, _, err := codec.Decode(id, left); err != nil || !bytes.Equal(got, body[b.Offset:][:b.Size]) {
+						if got, _, err := codec.Decode(nil, id, left); err != nil || !bytes.Equal(got.Bytes(), body[b.Offset:][:b.Size]) {
 							t.Fatalf("%s at %d, without the shards %b: %v", key, b.Offset, gone, err)
 						}
 					}

@@ -48,7 +48,7 @@ func TestTheConsolesVerdict(t *testing.T) {
 		o.Storage.FailuresTolerated = 2
 		(*change.Load())(&o)
 		payload, _ := json.Marshal(o) // it always marshals
-		return &wire.Reply{Payload: payload}
+		return &wire.Reply{Attachment: payload}
 	})
 	calm := func(*api.Overview) {}
 	enter(calm)

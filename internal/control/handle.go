@@ -43,7 +43,7 @@ func (m *Member) Handle(req *wire.Request) *wire.Reply {
 	case req.Bucket != nil:
 		return t.requests.submit(func(d *orders.Draft) *wire.Reply { return d.Routes.ChangeBucket(req.Bucket) })
 	case req.Admin != nil:
-		return m.command(t, req.Admin, req.Payload)
+		return m.command(t, req.Admin, req.Attachment)
 	}
 	return wire.Fail(errors.New("a control member does not answer this request"))
 }
@@ -183,7 +183,7 @@ func result[T any](value *T, err error) *wire.Reply {
 	if err != nil {
 		return wire.Fail(err)
 	}
-	return &wire.Reply{Payload: payload}
+	return &wire.Reply{Attachment: payload}
 }
 
 // Status returns nil unless the member is the controller. It does not ask the ledger, so it may lag.

@@ -172,7 +172,7 @@ func (f *follower) watch(address string, wait, timeout time.Duration) error {
 		}
 	}
 	if n := f.receipts.Receipt(); n.List.Removes(address) {
-		req.Payload = n.Encode() // if that member still runs, this stops it
+		req.Attachment = n.Encode() // if that member still runs, this stops it
 	}
 	reply, err := wire.Call(f.Runtime, f.Network, address, req, wait+timeout)
 	switch {

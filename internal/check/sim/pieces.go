@@ -208,7 +208,7 @@ func (s *sim) partsOf(k record.Key, file *record.Record) iter.Seq2[record.Key, *
 func readable(st *pieces.Store, b record.Blob, content history.Value, offset int64) bool {
 	piece, err := st.Get(b.ID)
 	got := &verifier{value: content, offset: offset}
-	_, _ = got.Write(piece.Data)
+	_, _ = got.Write(piece.Data.Bytes())
 	return err == nil && !got.wrong && got.offset == offset+b.Size
 }
 

@@ -18,10 +18,10 @@ func TestAServerTakesNoConfigFromRemovedMembers(t *testing.T) {
 	list := feed.List{Controls: config.Controls{Members: s.memberNames()}.Then([]string{"x", "y", "z"}), Epoch: 2, After: before}
 	note := func(n *node, sent feed.Receipt) (held feed.Receipt, v config.Version) {
 		s.outside.Do(time.Minute, func() {
-			reply, err := wire.Call(s.outside, s.net.From(s.outside), n.name, &wire.Request{Watch: &wire.Watch{Have: 1 << 40}, Payload: sent.Encode()}, time.Second)
+			reply, err := wire.Call(s.outside, s.net.From(s.outside), n.name, &wire.Request{Watch: &wire.Watch{Have: 1 << 40}, Attachment: sent.Encode()}, time.Second)
 			if err == nil {
 				v = reply.Version
-				held, err = feed.DecodeReceipt(reply.Payload)
+				held, err = feed.DecodeReceipt(reply.Attachment)
 			}
 			if err != nil {
 				t.Error(err)

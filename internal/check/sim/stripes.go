@@ -41,7 +41,7 @@ func (s *sim) isCodable(g *config.Group, b record.Blob) bool {
 // None may keep a copy, unless coding has stopped in the group.
 func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, offset int64) error {
 	data := content(value, offset, int(b.Size))
-	want, err := s.codecs.For(g.Code).Encode(b.ID, record.SumBlob(b.ID, data), data)
+	want, err := s.codecs.For(g.Code).Encode(nil, b.ID, record.SumBlob(b.ID, data), data)
 	if err != nil {
 		return err
 	}
@@ -51,11 +51,11 @@ func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, o
 		if st := n.pieces; st != nil {
 			n.process.Do(time.Minute, func() {
 				p, _ := st.Get(b.ID.Shard(slot)) // a failure gives no bytes
-				got = p.Data
+				got = p.Data.Bytes()
 			})
 		}
 		switch {
-		case !bytes.Equal(got, want[slot].Data):
+		case !bytes.Equal(got, want[slot].Data.Bytes()):
 			return fmt.Errorf("%s cannot read %s of %+v", n.name, blobText(b.ID.Shard(slot)), *g)
 		case s.config.Codes(g) && s.hasPiece(n, b.ID):
 			return fmt.Errorf("%s keeps a copy of %s, which is coded", n.name, blobText(b.ID))

@@ -1,7 +1,6 @@
 package world
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // The errors of a call, besides wire.ErrTimeout.
@@ -33,6 +33,7 @@ type Packet struct {
 }
 
 // Network joins processes. An address is the name of a process. Every message passes through the real codec.
+// A payload stays in its sender's memory until it arrives, so a sender that frees or changes it too soon is found out.
 type Network struct {
 	// Meddle, if set, sees every packet and decides its fate. Without it all arrive, out of order, within a millisecond.
 	Meddle func(*Packet)
@@ -95,10 +96,11 @@ func (p port) Send(address string, req *wire.Request, timeout time.Duration, don
 	c := &call{port: p, to: address, request: req, done: done}
 	c.timeout = event{process: p.p, run: func() { c.end(nil, wire.ErrTimeout) }}
 	p.n.w.schedule(&c.timeout, timeout)
-	c.travel(&Packet{From: p.p.Name, To: address, Request: req}, c.arrive)
+	c.travel(&Packet{From: p.p.Name, To: address, Request: req}, req.Cargo(), c.arrive)
 }
 
-func (c *call) travel(packet *Packet, arrive func()) {
+// travel borrows the cargo, and lends it to arrive.
+func (c *call) travel(packet *Packet, cargo buffer.Buffer, arrive func(buffer.Buffer)) {
 	n := c.n
 	packet.Delay, packet.Lost = n.latency(), n.cuts[link{packet.From, packet.To}] > 0
 	if n.Meddle != nil {
@@ -109,34 +111,46 @@ func (c *call) travel(packet *Packet, arrive func()) {
 	case packet.Reset:
 		c.fail(ErrReset)
 	default:
-		n.w.After(packet.Delay, arrive)
+		n.carry(cargo, packet.Delay, arrive)
 		if packet.Repeat > 0 && packet.Reply == nil {
-			n.w.After(packet.Delay+packet.Repeat, arrive)
+			n.carry(cargo, packet.Delay+packet.Repeat, arrive)
 		}
 	}
+}
+
+func (n *Network) carry(cargo buffer.Buffer, delay time.Duration, arrive func(buffer.Buffer)) {
+	held := cargo.Share()
+	n.w.After(delay, func() {
+		arrive(held)
+		held.Release()
+	})
 }
 
 func (n *Network) latency() time.Duration { return n.w.Between(100*time.Microsecond, time.Millisecond) }
 
 // arrive encodes the request only now, so that a sender that changes it in flight is found out.
-func (c *call) arrive() {
+func (c *call) arrive(cargo buffer.Buffer) {
 	l := c.n.listeners[c.to]
 	if l == nil || l.process.dead {
 		c.fail(ErrRefused)
 		return
 	}
-	req := &wire.Request{Payload: bytes.Clone(c.request.Payload)}
+	req := &wire.Request{}
 	c.n.recode(c.request, req)
+	req.SetCargo(l.process.buffers.Copy(cargo.Bytes()))
 	l.serving = append(l.serving, c)
 	l.process.Go(func() {
 		reply := l.handler(req)
+		req.Payload.Release()
 		i := slices.Index(l.serving, c)
 		l.serving = slices.Delete(l.serving, i, i+1)
-		c.travel(&Packet{From: c.to, To: c.p.Name, Request: req, Reply: reply}, func() {
-			copied := &wire.Reply{Payload: bytes.Clone(reply.Payload)}
+		c.travel(&Packet{From: c.to, To: c.p.Name, Request: req, Reply: reply}, reply.Cargo(), func(cargo buffer.Buffer) {
+			copied := &wire.Reply{}
 			c.n.recode(reply, copied)
+			copied.SetCargo(req.Kind(), c.p.buffers.Copy(cargo.Bytes()))
 			c.endAfter(0, copied, nil)
 		})
+		reply.Release()
 	})
 }
 
@@ -162,9 +176,12 @@ func (c *call) endAfter(d time.Duration, reply *wire.Reply, err error) {
 }
 
 func (c *call) end(reply *wire.Reply, err error) {
-	if done := c.done; done != nil {
-		c.done = nil
-		c.n.w.cancel(&c.timeout)
-		done(reply, err)
+	done := c.done
+	if done == nil {
+		reply.Release()
+		return
 	}
+	c.done = nil
+	c.n.w.cancel(&c.timeout)
+	done(reply, err)
 }

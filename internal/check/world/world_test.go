@@ -131,14 +131,14 @@ func TestNetworkFaults(t *testing.T) {
 			n.Listen(b, func(req *wire.Request) *wire.Reply {
 				handled++
 				env.Sleep(b, time.Second)
-				return &wire.Reply{Problem: req.Admin.Command, Payload: req.Payload}
+				return &wire.Reply{Problem: req.Admin.Command, Attachment: req.Attachment}
 			})
 			c.fault(w, n, b)
 			answers := 0
-			req := &wire.Request{Admin: &wire.Admin{Command: "echo"}, Payload: []byte("bytes")}
+			req := &wire.Request{Admin: &wire.Admin{Command: "echo"}, Attachment: []byte("bytes")}
 			n.From(a).Send("b", req, 10*time.Second, func(reply *wire.Reply, err error) {
 				answers++
-				if !errors.Is(err, c.err) || err == nil && reply.Problem+string(reply.Payload) != "echobytes" {
+				if !errors.Is(err, c.err) || err == nil && reply.Problem+string(reply.Attachment) != "echobytes" {
 					t.Errorf("got %+v, %v; want error %v", reply, err, c.err)
 				}
 			})

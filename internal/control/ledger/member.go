@@ -129,7 +129,7 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 	m.mu.Lock()
 	if req.Watch != nil && m.session != nil {
 		// A server brings its receipt to a member that it knows to be removed.
-		if n, err := feed.DecodeReceipt(req.Payload); err == nil {
+		if n, err := feed.DecodeReceipt(req.Attachment); err == nil {
 			m.session.heed(n)
 		}
 	}

@@ -84,14 +84,14 @@ func (c command[In, Out]) call(net wire.Network, address string, in In) (out Out
 	if err := gob.NewEncoder(&payload).Encode(in); err != nil {
 		return out, err
 	}
-	reply, err := call(net, address, &wire.Request{Admin: &wire.Admin{Command: commandPrefix + c.name}, Payload: payload.Bytes()}, c.timeout)
+	reply, err := call(net, address, &wire.Request{Admin: &wire.Admin{Command: commandPrefix + c.name}, Attachment: payload.Bytes()}, c.timeout)
 	if err != nil {
 		return out, err
 	}
 	if reply.Status != wire.OK {
 		return out, fmt.Errorf("%s: %s", address, reply.Problem)
 	}
-	err = gob.NewDecoder(bytes.NewReader(reply.Payload)).Decode(&out)
+	err = gob.NewDecoder(bytes.NewReader(reply.Attachment)).Decode(&out)
 	return out, err
 }
 
@@ -99,7 +99,7 @@ func (c command[In, Out]) call(net wire.Network, address string, in In) (out Out
 func (c command[In, Out]) route(routes map[string]wire.Handler, answer func(In) (Out, error)) {
 	routes[commandPrefix+c.name] = func(req *wire.Request) *wire.Reply {
 		var in In
-		if err := gob.NewDecoder(bytes.NewReader(req.Payload)).Decode(&in); err != nil {
+		if err := gob.NewDecoder(bytes.NewReader(req.Attachment)).Decode(&in); err != nil {
 			return wire.Fail(err)
 		}
 		var payload bytes.Buffer
@@ -107,7 +107,7 @@ func (c command[In, Out]) route(routes map[string]wire.Handler, answer func(In) 
 		if err := errors.Join(err, gob.NewEncoder(&payload).Encode(out)); err != nil {
 			return wire.Fail(err)
 		}
-		return &wire.Reply{Payload: payload.Bytes()}
+		return &wire.Reply{Attachment: payload.Bytes()}
 	}
 }
 

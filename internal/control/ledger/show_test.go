@@ -55,7 +55,7 @@ func TestRunningMembersStopOnceTheyHearOfANewList(t *testing.T) {
 				must(0, err)
 			}
 			if asked {
-				p.ask(leader.self, &wire.Request{Watch: &wire.Watch{}, Payload: feed.Receipt{List: list}.Encode()})
+				p.ask(leader.self, &wire.Request{Watch: &wire.Watch{}, Attachment: feed.Receipt{List: list}.Encode()})
 			} else if leader.Append(p.config.Version+1, new(config.Delta).Encode()) == nil {
 				t.Fatal("removed members have changed the config")
 			}

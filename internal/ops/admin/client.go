@@ -43,7 +43,7 @@ func call[Result, Args any](c *Client, command string, args Args, patience time.
 	if err != nil {
 		return nil, err
 	}
-	req := &wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Payload: payload}
+	req := &wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Attachment: payload}
 	reply, doubt, err := c.plane.Order(req, attempt, patience)
 	// The version that waits for the servers may be an earlier attempt at this very order.
 	if err == nil && doubt && strings.HasPrefix(reply.Problem, wire.ConfigFrozen) {
@@ -53,7 +53,7 @@ func call[Result, Args any](c *Client, command string, args Args, patience time.
 		return nil, err
 	}
 	result := new(Result)
-	if err := json.Unmarshal(reply.Payload, result); err != nil {
+	if err := json.Unmarshal(reply.Attachment, result); err != nil {
 		return nil, fmt.Errorf("the controller's answer to %s: %w", command, err)
 	}
 	return result, nil

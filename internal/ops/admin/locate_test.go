@@ -32,14 +32,14 @@ func (h holdings) Send(_ string, req *wire.Request, _ time.Duration, done func(*
 	switch {
 	case req.Admin != nil && req.Admin.Command == api.CommandRoutes:
 		payload, err := json.Marshal(api.RoutesPage{Routes: []api.Route{{BucketID: 7}}})
-		done(&wire.Reply{Payload: payload}, err)
+		done(&wire.Reply{Attachment: payload}, err)
 	case req.Admin != nil:
 		var s api.Status
 		for i := range h.held {
 			s.Servers = append(s.Servers, api.Server{ID: config.ServerID(i + 1), Name: fmt.Sprint("s", i+1), Health: api.Up})
 		}
 		payload, err := json.Marshal(s)
-		done(&wire.Reply{Payload: payload}, err)
+		done(&wire.Reply{Attachment: payload}, err)
 	case h.held[req.To-1] == nil:
 		done(nil, wire.ErrTimeout)
 	case req.HasPieces != nil:

@@ -12,6 +12,6 @@ func (c *Client) Relay(address string, req *wire.Request, timeout time.Duration)
 	if address != "" {
 		return wire.Call(c.rt, c.net, address, req, timeout)
 	}
-	order := &wire.Request{Admin: &wire.Admin{Command: req.Admin.Command, By: c.by}, Payload: req.Payload}
+	order := &wire.Request{Admin: &wire.Admin{Command: req.Admin.Command, By: c.by}, Attachment: req.Attachment}
 	return c.plane.Call(order, timeout, 0) // the other client tries again
 }

@@ -35,7 +35,7 @@ func newRig() *rig {
 
 func (r *rig) Send(_ string, req *wire.Request, _ time.Duration, done func(*wire.Reply, error)) {
 	r.asked = append(r.asked, req)
-	done(&wire.Reply{Payload: []byte("{}")}, nil)
+	done(&wire.Reply{Attachment: []byte("{}")}, nil)
 }
 
 func (r *rig) do(route, token, body string, headers ...string) *httptest.ResponseRecorder {
@@ -111,7 +111,7 @@ func TestABadMoveIsExplained(t *testing.T) {
 		}
 	}
 	if len(r.asked) > 0 {
-		t.Errorf("the controller was asked %s", r.asked[0].Payload)
+		t.Errorf("the controller was asked %s", r.asked[0].Attachment)
 	}
 }
 

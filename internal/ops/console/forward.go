@@ -31,9 +31,9 @@ const (
 
 // parcel carries a wire.Request or a wire.Reply over HTTP.
 type parcel struct {
-	Message []byte        `json:"message"`
-	Payload []byte        `json:"payload,omitempty"`
-	Timeout time.Duration `json:"timeout_ns,omitempty"`
+	Message    []byte        `json:"message"`
+	Attachment []byte        `json:"payload,omitempty"`
+	Timeout    time.Duration `json:"timeout_ns,omitempty"`
 }
 
 func (p parcel) open(into msgp.Unmarshaler) error {
@@ -52,8 +52,8 @@ var errNeedsSecret = errors.New("no credential allows this: it needs the cluster
 func screen(r *wire.Request) (*wire.Request, config.Role, error) {
 	switch {
 	case r.Admin != nil:
-		role, err := roleFor(r.Admin.Command, r.Payload)
-		return &wire.Request{Admin: r.Admin, Payload: r.Payload}, role, err
+		role, err := roleFor(r.Admin.Command, r.Attachment)
+		return &wire.Request{Admin: r.Admin, Attachment: r.Attachment}, role, err
 	case r.Ping != nil:
 		return &wire.Request{To: r.To, Ping: &wire.Ping{}}, config.Watch, nil
 	case r.Tally != nil:
@@ -114,7 +114,7 @@ func (c *Console) forward(w http.ResponseWriter, r *http.Request, v visitor) {
 		fail(w, http.StatusBadRequest, err)
 		return
 	}
-	whole.Payload = sent.Payload
+	whole.Attachment = sent.Attachment
 	req, role, err := screen(&whole)
 	if err == nil {
 		err = v.may(role)
@@ -126,7 +126,7 @@ func (c *Console) forward(w http.ResponseWriter, r *http.Request, v visitor) {
 	var back parcel
 	reply, err := c.deliver(v, req, min(sent.Timeout, maxForwardTimeout))
 	if err == nil {
-		back.Payload = reply.Payload
+		back.Attachment = reply.Attachment
 		back.Message, err = reply.MarshalMsg(nil)
 	}
 	relay(w, back, err)

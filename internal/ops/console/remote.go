@@ -62,13 +62,13 @@ func (r *Remote) exchange(req *wire.Request, timeout time.Duration) (*wire.Reply
 	if err != nil {
 		return nil, err
 	}
-	back, err := fetch[parcel](r, http.MethodPost, forwardPath, parcel{message, req.Payload, timeout}, timeout+checkAllowance)
+	back, err := fetch[parcel](r, http.MethodPost, forwardPath, parcel{message, req.Attachment, timeout}, timeout+checkAllowance)
 	if errors.As(err, new(admin.Refusal)) {
 		return wire.Fail(err), nil
 	} else if err != nil {
 		return nil, err
 	}
-	reply := &wire.Reply{Payload: back.Payload}
+	reply := &wire.Reply{Attachment: back.Attachment}
 	return reply, back.open(reply)
 }
 

@@ -96,10 +96,10 @@ func (b *ReceiptBook) Receipt() Receipt { return *b.saved.Load() }
 
 // Answer saves the receipt that a Watch brings, if any, and only then has watch answer.
 func (b *ReceiptBook) Answer(req *wire.Request, watch func(*wire.Watch) *wire.Reply) *wire.Reply {
-	if len(req.Payload) == 0 {
+	if len(req.Attachment) == 0 {
 		return watch(req.Watch)
 	}
-	n, err := DecodeReceipt(req.Payload)
+	n, err := DecodeReceipt(req.Attachment)
 	if err == nil {
 		err = b.add(n)
 	}
@@ -108,7 +108,7 @@ func (b *ReceiptBook) Answer(req *wire.Request, watch func(*wire.Watch) *wire.Re
 	}
 	reply, held := watch(req.Watch), b.Receipt()
 	held.Server = b.server
-	reply.Payload = held.Encode()
+	reply.Attachment = held.Encode()
 	return reply
 }
 

@@ -8,7 +8,7 @@ import (
 	"hash/crc32"
 )
 
-//msgp:vartuple Blocks
+//msgp:ignore Blocks
 
 // GroupID names a group of servers that hold blobs. It has 24 bits.
 type GroupID uint32
@@ -92,7 +92,7 @@ type Blocks struct {
 	Size  int // of the whole blob
 	First int // the number of the first block
 	Sums  Sums
-	Data  []byte `msg:",zerocopy"`
+	Data  []byte
 }
 
 // Check returns ErrChecksum unless these are one or more blocks of the blob. It trusts no field.

@@ -843,11 +843,16 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.ErrLimitExceeded
 			return
 		}
+		if z.Inline == nil || uint32(cap(z.Inline)) < zb0004 {
+			z.Inline = make([]byte, zb0004)
+		} else {
+			z.Inline = z.Inline[:zb0004]
+		}
 		if uint32(len(bts)) < zb0004 {
 			err = msgp.ErrShortBytes
 			return
 		}
-		z.Inline = bts[:zb0004]
+		copy(z.Inline, bts[:zb0004])
 		bts = bts[zb0004:]
 		if zb0001--; zb0001 == 0 {
 			break

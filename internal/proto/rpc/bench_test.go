@@ -25,7 +25,7 @@ func benchmarkCalls(b *testing.B, callers int, req *wire.Request, reply *wire.Re
 	must(r.call(req, patience))
 	// A server has a large live heap, so it collects garbage far less often than a bare benchmark would.
 	heap := make([]byte, 128<<20)
-	b.SetBytes(int64(len(req.Payload)))
+	b.SetBytes(int64(req.Payload.Len()))
 	b.ReportAllocs()
 	b.ResetTimer()
 	began := cpuTime()

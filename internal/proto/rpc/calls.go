@@ -12,6 +12,7 @@ const never time.Duration = 1<<63 - 1
 
 // call is a request that awaits its answer. Whoever removes it from its set must call done, exactly once.
 type call struct {
+	kind     wire.Kind
 	id       callID
 	deadline time.Duration
 	done     func(*wire.Reply, error)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/secret"
 )
@@ -41,12 +42,12 @@ func newRig(tb testing.TB, handler wire.Handler) *rig {
 	return r
 }
 
-func echo(req *wire.Request) *wire.Reply { return &wire.Reply{From: req.From, Payload: req.Payload} }
+func echo(req *wire.Request) *wire.Reply { return &wire.Reply{From: req.From, Payload: req.Payload.Share()} }
 
 func ping() *wire.Request { return &wire.Request{Ping: &wire.Ping{}} }
 
 func stage(payload []byte) *wire.Request {
-	return &wire.Request{PutCopy: &wire.PutCopy{}, Payload: payload}
+	return &wire.Request{PutCopy: &wire.PutCopy{}, Payload: buffer.Of(payload)}
 }
 
 func (r *rig) call(req *wire.Request, timeout time.Duration) (*wire.Reply, error) {

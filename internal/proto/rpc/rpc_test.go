@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/secret"
 )
@@ -40,7 +41,7 @@ func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 			}
 			// Comparing afterwards also shows that no buffer was reused.
 			for i, req := range requests {
-				if replies[i].From != req.From || !bytes.Equal(replies[i].Payload, req.Payload) {
+				if replies[i].From != req.From || !bytes.Equal(replies[i].Cargo().Bytes(), req.Payload.Bytes()) {
 					t.Errorf("caller %d, call %d: got another's answer", caller, i)
 				}
 			}
@@ -124,7 +125,7 @@ func TestPausedPeerCostsBoundedMemoryAndGetsNoExpiredRequests(t *testing.T) {
 	t.Parallel()
 	var handled atomic.Int32
 	r := newRig(t, func(req *wire.Request) *wire.Reply {
-		if len(req.Payload) > 0 {
+		if req.Payload.Len() > 0 {
 			handled.Add(1)
 		}
 		return &wire.Reply{}
@@ -169,7 +170,7 @@ func TestSmallCallsPassBlockedBulk(t *testing.T) {
 func TestPausedClientCostsBoundedMemory(t *testing.T) {
 	chunk := make([]byte, 4<<20)
 	var handled atomic.Int32
-	r := newRig(t, func(*wire.Request) *wire.Reply { handled.Add(1); return &wire.Reply{Payload: chunk} })
+	r := newRig(t, func(*wire.Request) *wire.Reply { handled.Add(1); return &wire.Reply{Payload: buffer.Of(chunk)} })
 	l := r.rawLink()
 	const calls = 200
 	for id := range callID(calls) {

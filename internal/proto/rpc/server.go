@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -120,11 +121,12 @@ type job struct {
 func (j job) bytes() int64 { return int64(len(j.frame.message) + len(j.frame.payload)) }
 
 func (s *Server) answer(j job) {
-	req := &wire.Request{Payload: j.frame.payload}
+	req := &wire.Request{}
 	if err := j.frame.decode(req); err != nil {
 		s.finish(j, wire.Fail(err))
 		return
 	}
+	req.SetCargo(buffer.Of(j.frame.payload))
 	if fetched := req.FetchedBytes(); fetched > 0 {
 		defer s.handledBytes.Add(-fetched)
 		if !s.charge(fetched) {
@@ -157,7 +159,7 @@ type caller struct {
 }
 
 func (c *caller) reply(id callID, reply *wire.Reply) {
-	err := c.outbox.push(outgoing{id: id, message: reply, payload: reply.Payload}, c.queueBytes)
+	err := c.outbox.push(outgoing{id: id, message: reply, payload: reply.Cargo().Bytes()}, c.queueBytes)
 	if err == nil {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/nonblock"
 )
 
@@ -89,7 +90,7 @@ func (s *session) run(ctx context.Context) error {
 
 // send queues a call. If it returns nil, the session will call done exactly once.
 func (s *session) send(req *wire.Request, deadline time.Duration, done func(*wire.Reply, error)) error {
-	c := &call{deadline: deadline, done: done}
+	c := &call{kind: req.Kind(), deadline: deadline, done: done}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if end := s.ending.Load(); end != nil {
@@ -100,7 +101,7 @@ func (s *session) send(req *wire.Request, deadline time.Duration, done func(*wir
 	}
 	s.lastID++
 	c.id = s.lastID
-	if err := s.outbox.push(outgoing{id: c.id, message: req, payload: req.Payload, ended: &c.ended}, s.client.limits.QueueBytes); err != nil {
+	if err := s.outbox.push(outgoing{id: c.id, message: req, payload: req.Cargo().Share().Bytes(), ended: &c.ended}, s.client.limits.QueueBytes); err != nil {
 		return err
 	}
 	s.calls.add(c)
@@ -121,11 +122,12 @@ func (s *session) deliver(f frame) {
 		c.done(nil, ErrBusy)
 		return
 	}
-	reply := &wire.Reply{Payload: f.payload}
+	reply := &wire.Reply{}
 	if err := f.decode(reply); err != nil {
 		c.done(nil, err)
 		return
 	}
+	reply.SetCargo(c.kind, buffer.Of(f.payload))
 	c.done(reply, nil)
 }
 

@@ -34,13 +34,13 @@ func SelfTest() error {
 	id := record.NewBlobID(1, 2, 3)
 	for _, known := range knownAnswers() {
 		blob, code := sample(known.size), config.NewCode(known.k, known.m)
-		shards, err := codecs.For(code).Encode(id, record.SumBlob(id, blob), blob)
+		shards, err := codecs.For(code).Encode(nil, id, record.SumBlob(id, blob), blob)
 		if err != nil {
 			return fmt.Errorf("erasure coding does not work on this machine: %w", err)
 		}
 		h := xxhash.New()
 		for _, s := range shards {
-			_, _ = h.Write(s.Data) // it cannot fail
+			_, _ = h.Write(s.Data.Bytes()) // it cannot fail
 		}
 		if h.Sum64() != known.digest {
 			return fmt.Errorf("erasure coding does not work on this machine: code %s of %d bytes gives shards with digest %#x, not %#x",

@@ -23,6 +23,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -68,7 +69,17 @@ type Codec struct {
 // Shard is a shard as it is stored, trailer included.
 type Shard struct {
 	Sums record.Sums
-	Data []byte
+	Data buffer.Buffer
+}
+
+// Shards are all the shards of a blob, by number.
+type Shards []Shard
+
+// Release releases the Data of every shard.
+func (shards Shards) Release() {
+	for _, s := range shards {
+		s.Data.Release()
+	}
 }
 
 // ShardLen returns how many bytes of code each shard of a blob has.
@@ -86,27 +97,32 @@ func (c *Codec) Gains(size int) bool {
 }
 
 // Encode returns all the shards of a blob, once it has decoded them back to the blob's sums through every parity shard.
-func (c *Codec) Encode(id record.BlobID, sums record.Sums, blob []byte) ([]Shard, error) {
+func (c *Codec) Encode(pool *buffer.Pool, id record.BlobID, sums record.Sums, blob []byte) (Shards, error) {
 	trailer := binary.BigEndian.AppendUint32([]byte{byte(c.Codec), byte(c.K), byte(c.M), 0}, uint32(len(blob)))
 	trailer = binary.BigEndian.AppendUint64(trailer, digest(sums))
 	length, size := c.ShardLen(len(blob)), c.PieceSize(len(blob))
-	all := make([]byte, c.Width()*size)
+	shards := make(Shards, c.Width())
 	pieces, bare := make([][]byte, c.Width()), make([][]byte, c.Width())
 	for i := range pieces {
-		pieces[i] = all[i*size:][:size:size]
+		shards[i].Data = pool.Get(size)
+		pieces[i] = shards[i].Data.Bytes()
 		bare[i] = pieces[i][:length]
-		copy(bare[i], blob[min(i*length, len(blob)):])
+		if i < c.K {
+			filled := copy(bare[i], blob[min(i*length, len(blob)):])
+			clear(bare[i][filled:])
+		}
 		copy(pieces[i][length:], trailer)
 	}
 	if err := c.rs.Encode(bare); err != nil {
+		shards.Release()
 		return nil, err
 	}
 	// The sums come before the proof, so that no byte can change unnoticed between the two.
-	shards := make([]Shard, len(pieces))
 	for i, piece := range pieces {
-		shards[i] = Shard{record.SumBlob(id.Shard(i), piece), piece}
+		shards[i].Sums = record.SumBlob(id.Shard(i), piece)
 	}
-	if err := c.prove(id, pieces); err != nil {
+	if err := c.prove(pool, id, pieces); err != nil {
+		shards.Release()
 		return nil, fmt.Errorf("new shards do not decode to their blob: %w", err)
 	}
 	return shards, nil
@@ -114,20 +130,22 @@ func (c *Codec) Encode(id record.BlobID, sums record.Sums, blob []byte) ([]Shard
 
 // prove decodes runs of k shards, from the last parity shard backwards, until every parity shard has been used.
 // The data shards that the first run leaves out must be the bytes that it gives, padding included.
-func (c *Codec) prove(id record.BlobID, pieces [][]byte) error {
+func (c *Codec) prove(pool *buffer.Pool, id record.BlobID, pieces [][]byte) error {
 	for end := len(pieces); end > c.K; end -= c.K {
 		run := make([][]byte, len(pieces))
 		copy(run[end-c.K:], pieces[end-c.K:end])
-		blob, _, err := c.decode(id, run)
+		d, err := c.decode(pool, id, run)
 		if err != nil {
 			return err
 		}
-		length := c.ShardLen(len(blob))
+		length := c.ShardLen(d.size)
 		for i, piece := range pieces[:min(end-c.K, c.K)] {
-			if !bytes.HasPrefix(piece, blob[:c.K*length][i*length:][:length]) {
+			if !bytes.HasPrefix(piece, d.padded.Bytes()[i*length:][:length]) {
+				d.padded.Release()
 				return fmt.Errorf("%w: data shard %d of %x", record.ErrChecksum, i, id[:])
 			}
 		}
+		d.padded.Release()
 	}
 	return nil
 }
@@ -143,35 +161,43 @@ func CodeOf(piece []byte) config.Code {
 
 // Decode returns a blob, and the sums that its writer made. pieces has the Data of shard i at index i, or nil.
 // It fails with record.ErrChecksum rather than return other bytes. Given more than k shards, it gets past one that is wrong.
-func (c *Codec) Decode(id record.BlobID, pieces [][]byte) ([]byte, record.Sums, error) {
-	blob, sums, err := c.decode(id, pieces)
+func (c *Codec) Decode(pool *buffer.Pool, id record.BlobID, pieces [][]byte) (buffer.Buffer, record.Sums, error) {
+	d, err := c.decode(pool, id, pieces)
 	for i := 0; i < len(pieces) && errors.Is(err, record.ErrChecksum); i++ {
 		others := slices.Clone(pieces)
 		others[i] = nil
-		if blob, sums, without := c.decode(id, others); without == nil {
-			return blob, sums, nil
+		if d, without := c.decode(pool, id, others); without == nil {
+			return d.padded.Slice(0, d.size), d.sums, nil
 		}
 	}
-	return blob, sums, err
+	return d.padded.Slice(0, d.size), d.sums, err
+}
+
+// decoded is a blob of size bytes, followed by the padding of its data shards.
+type decoded struct {
+	padded buffer.Buffer
+	size   int
+	sums   record.Sums
 }
 
 // decode uses the first k pieces.
-func (c *Codec) decode(id record.BlobID, pieces [][]byte) ([]byte, record.Sums, error) {
+func (c *Codec) decode(pool *buffer.Pool, id record.BlobID, pieces [][]byte) (decoded, error) {
 	first := slices.IndexFunc(pieces, func(p []byte) bool { return p != nil })
 	if first < 0 || len(pieces) != c.Width() {
-		return nil, nil, ErrTooFew
+		return decoded{}, ErrTooFew
 	}
 	trailer := pieces[first][max(len(pieces[first])-trailerSize, 0):]
 	if len(trailer) < trailerSize || !bytes.HasPrefix(trailer, []byte{byte(c.Codec), byte(c.K), byte(c.M)}) {
-		return nil, nil, fmt.Errorf("%w: shard %d of %x is not of code %s", record.ErrChecksum, first, id[:], c.Code)
+		return decoded{}, fmt.Errorf("%w: shard %d of %x is not of code %s", record.ErrChecksum, first, id[:], c.Code)
 	}
 	size := int(binary.BigEndian.Uint32(trailer[4:]))
 	misfit := func(p []byte) bool { return p != nil && len(p) != c.PieceSize(size) }
 	if size == 0 || size > record.MaxBlobSize || slices.ContainsFunc(pieces, misfit) {
-		return nil, nil, fmt.Errorf("%w: the shards of %x do not fit a blob of %d bytes", record.ErrChecksum, id[:], size)
+		return decoded{}, fmt.Errorf("%w: the shards of %x do not fit a blob of %d bytes", record.ErrChecksum, id[:], size)
 	}
 	length := c.ShardLen(size)
-	blob, bare := make([]byte, c.K*length), make([][]byte, len(pieces))
+	padded := pool.Get(c.K * length)
+	blob, bare := padded.Bytes(), make([][]byte, len(pieces))
 	for i, piece := range pieces {
 		switch {
 		case piece != nil:
@@ -181,16 +207,18 @@ func (c *Codec) decode(id record.BlobID, pieces [][]byte) ([]byte, record.Sums, 
 		}
 	}
 	if err := c.Reconstruct(bare); err != nil {
-		return nil, nil, err
+		padded.Release()
+		return decoded{}, err
 	}
 	for i, piece := range pieces[:c.K] {
 		copy(blob[i*length:][:length], piece)
 	}
 	sums := record.SumBlob(id, blob[:size])
 	if digest(sums) != binary.BigEndian.Uint64(trailer[8:]) {
-		return nil, nil, fmt.Errorf("%w: %x, decoded from its shards", record.ErrChecksum, id[:])
+		padded.Release()
+		return decoded{}, fmt.Errorf("%w: %x, decoded from its shards", record.ErrChecksum, id[:])
 	}
-	return blob[:size], sums, nil
+	return decoded{padded, size, sums}, nil
 }
 
 // Reconstruct fills in the data shards that are empty. ranges has the same range of at least k shards, by number, within ShardLen.

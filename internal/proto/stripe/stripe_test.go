@@ -18,15 +18,15 @@ func codec(k, m int) *Codec { return new(Codecs).For(config.NewCode(k, m)) }
 
 func encode(t testing.TB, c *Codec, size int) (id record.BlobID, blob []byte, pieces [][]byte) {
 	id, blob = record.NewBlobID(4, 5, 6), sample(size)
-	shards, err := c.Encode(id, record.SumBlob(id, blob), blob)
+	shards, err := c.Encode(nil, id, record.SumBlob(id, blob), blob)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for i, s := range shards {
-		if s.Sums.Check(id.Shard(i), s.Data) != nil || s.Sums.Check(id.Shard(i+1), s.Data) == nil || len(s.Data) != c.PieceSize(size) {
+		if s.Sums.Check(id.Shard(i), s.Data.Bytes()) != nil || s.Sums.Check(id.Shard(i+1), s.Data.Bytes()) == nil || s.Data.Len() != c.PieceSize(size) {
 			t.Fatalf("shard %d has the wrong size, or sums that are not bound to its number", i)
 		}
-		pieces = append(pieces, s.Data)
+		pieces = append(pieces, s.Data.Bytes())
 	}
 	return id, blob, pieces
 }
@@ -48,12 +48,12 @@ func TestAnyKShardsGiveTheBlobAndItsSums(t *testing.T) {
 						some[i] = pieces[i]
 					}
 				}
-				got, sums, err := c.Decode(id, some)
+				got, sums, err := c.Decode(nil, id, some)
 				if bits.OnesCount(set) < c.K {
 					if !errors.Is(err, ErrTooFew) {
 						t.Fatalf("%s, shards %b: %v", c.Code, set, err)
 					}
-				} else if err != nil || !bytes.Equal(got, blob) || !slices.Equal(sums, record.SumBlob(id, blob)) {
+				} else if err != nil || !bytes.Equal(got.Bytes(), blob) || !slices.Equal(sums, record.SumBlob(id, blob)) {
 					t.Fatalf("%s, %d bytes, shards %b: %v", c.Code, size, set, err)
 				}
 			}
@@ -78,15 +78,15 @@ func TestAWrongShardNeverGivesWrongBytes(t *testing.T) {
 	} {
 		some := append([][]byte{nil, nil, nil}, pieces[3:]...)
 		some[3] = spoil(slices.Clone(some[3]))
-		if got, _, err := c.Decode(id, some); err != nil || !bytes.Equal(got, blob) {
+		if got, _, err := c.Decode(nil, id, some); err != nil || !bytes.Equal(got.Bytes(), blob) {
 			t.Errorf("%s, with a shard to spare: %v", name, err)
 		}
 		some[8] = nil
-		if _, _, err := c.Decode(id, some); !errors.Is(err, record.ErrChecksum) {
+		if _, _, err := c.Decode(nil, id, some); !errors.Is(err, record.ErrChecksum) {
 			t.Errorf("%s, with none to spare: %v", name, err)
 		}
 	}
-	if _, _, err := c.Decode(record.NewBlobID(4, 5, 7), pieces); !errors.Is(err, record.ErrChecksum) {
+	if _, _, err := c.Decode(nil, record.NewBlobID(4, 5, 7), pieces); !errors.Is(err, record.ErrChecksum) {
 		t.Errorf("as another blob: %v", err)
 	}
 }
@@ -107,7 +107,7 @@ func TestEncodeReturnsNoStripeWithAWrongShard(t *testing.T) {
 	for _, c := range []*Codec{codec(3, 3), codec(5, 4), codec(6, 3), codec(2, 5)} {
 		for shard := range c.Width() {
 			broken := &Codec{c.Code, faulty{c.rs, shard}}
-			if _, err := broken.Encode(id, record.SumBlob(id, blob), blob); !errors.Is(err, record.ErrChecksum) {
+			if _, err := broken.Encode(nil, id, record.SumBlob(id, blob), blob); !errors.Is(err, record.ErrChecksum) {
 				t.Errorf("%s, shard %d: %v", c.Code, shard, err)
 			}
 		}
@@ -169,12 +169,12 @@ func BenchmarkCodec(b *testing.B) {
 		clear(pieces[:c.M])
 		b.Run(fmt.Sprint("encode and prove ", c.Code), func(b *testing.B) {
 			for b.Loop() {
-				_, _ = c.Encode(id, sums, blob)
+				_, _ = c.Encode(nil, id, sums, blob)
 			}
 		})
 		b.Run(fmt.Sprint("decode ", c.Code), func(b *testing.B) {
 			for b.Loop() {
-				_, _, _ = c.Decode(id, pieces)
+				_, _, _ = c.Decode(nil, id, pieces)
 			}
 		})
 	}

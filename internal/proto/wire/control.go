@@ -199,7 +199,7 @@ const (
 // Latest asks for a Version no lower than any that was committed before the request was sent.
 type Latest struct{}
 
-// Admin is an operator's command. Its arguments and its result are JSON in the Payloads.
+// Admin is an operator's command. Its arguments and its result are JSON in the Attachments.
 type Admin struct {
 	Command string
 	By      string // who gives it, in their own words

@@ -2,7 +2,7 @@ package wire
 
 import "baton.example/baton/internal/proto/record"
 
-// FetchOld asks for the bytes [From, To) of a chunk from format 1, which come back as the Payload.
+// FetchOld asks for the bytes [From, To) of a chunk from format 1, which come back as the Attachment.
 type FetchOld struct {
 	Key      record.Key
 	Blob     record.BlobID

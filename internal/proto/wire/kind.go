@@ -60,11 +60,20 @@ const (
 type traits struct {
 	name string
 	// bulk means that the request or its answer can be large, so that it must not queue in front of small calls.
-	bulk   bool
-	errand Errand
+	bulk    bool
+	errand  Errand
+	payload payloadPlace
 	// fetches, if set, returns the most file bytes that a server reads for the answer.
 	fetches func(*Request) int64
 }
+
+// payloadPlace says which message of a call has a Payload.
+type payloadPlace uint8
+
+const (
+	inRequest payloadPlace = iota + 1
+	inReply
+)
 
 var kinds = [kindCount]traits{
 	KindUnknown:    {name: "unknown"},
@@ -72,8 +81,8 @@ var kinds = [kindCount]traits{
 	KindCommit:     {name: "Commit", errand: WritingRecords},
 	KindList:       {name: "List"},
 	KindWithdraw:   {name: "Withdraw"},
-	KindPutCopy:    {name: "PutCopy", bulk: true, errand: WritingBytes},
-	KindGetCopy:    {name: "GetCopy", bulk: true, errand: ReadingBytes, fetches: rangeOfBlob},
+	KindPutCopy:    {name: "PutCopy", bulk: true, errand: WritingBytes, payload: inRequest},
+	KindGetCopy:    {name: "GetCopy", bulk: true, errand: ReadingBytes, payload: inReply, fetches: rangeOfBlob},
 	KindDrop:       {name: "Drop", errand: Reclaiming},
 	KindScan:       {name: "Scan", bulk: true},
 	KindCollect:    {name: "Collect", bulk: true},
@@ -91,7 +100,7 @@ var kinds = [kindCount]traits{
 	KindDownloads:  {name: "Downloads"},
 	KindNotes:      {name: "Notes", bulk: true},
 	KindCompare:    {name: "Compare", bulk: true},
-	KindFetchPiece: {name: "FetchPiece", bulk: true, errand: Coding, fetches: wholeBlob},
+	KindFetchPiece: {name: "FetchPiece", bulk: true, errand: Coding, payload: inReply, fetches: wholeBlob},
 	KindArrived:    {name: "Arrived"},
 	KindHasPieces:  {name: "HasPieces"},
 	KindCatchUp:    {name: "CatchUp"},
@@ -99,7 +108,7 @@ var kinds = [kindCount]traits{
 	KindMend:       {name: "Mend"},
 	KindRetire:     {name: "Retire"},
 	KindShow:       {name: "Show", bulk: true, errand: Coding},
-	KindPutShard:   {name: "PutShard", bulk: true, errand: Coding},
+	KindPutShard:   {name: "PutShard", bulk: true, errand: Coding, payload: inRequest},
 	KindCoded:      {name: "Coded"},
 	KindShardRoom:  {name: "ShardRoom", errand: Coding},
 	KindFetchOld:   {name: "FetchOld", bulk: true, fetches: wholeBlob},

@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -20,12 +21,16 @@ import (
 //msgp:replace pace.Throttle with:uint8
 
 // Handler answers a request. It runs as a task of its own and may block.
+// It borrows the request's Payload until it returns, and gives the reply's Payload to its caller.
 type Handler func(*Request) *Reply
 
 // Network carries requests. It may lose, delay, reorder and repeat them.
 type Network interface {
 	// Send never blocks. It calls done exactly once, within the timeout, perhaps before it returns. done must not block.
 	// After an error the request may still take effect.
+	//
+	// Send borrows the request's Payload: the network keeps a reference of its own, which may outlast the call.
+	// The reply's Payload is given to done.
 	Send(address string, req *Request, timeout time.Duration, done func(*Reply, error))
 }
 
@@ -120,8 +125,10 @@ type Request struct {
 	// PassOnFor asks a member that is not the controller to pass the request on, and to wait so long for the answer.
 	PassOnFor time.Duration `msg:",omitempty"`
 
-	// Payload travels beside the message, uncopied.
-	Payload []byte `msg:"-"`
+	// Payload is the bytes of a piece, and Attachment is any other bytes that travel beside the message.
+	// A message has at most one of them.
+	Payload    buffer.Buffer `msg:"-"`
+	Attachment []byte        `msg:"-"`
 }
 
 // Status is how a request, or one route of a scan, was taken.
@@ -191,7 +198,9 @@ type Reply struct {
 	Audit    *AuditPage          `msg:",omitempty"`
 	Disk     *DiskState          `msg:",omitempty"` // answers Retire, unless the disk is retired
 
-	Payload []byte `msg:"-"`
+	// Payload and Attachment are as in a Request.
+	Payload    buffer.Buffer `msg:"-"`
+	Attachment []byte        `msg:"-"`
 }
 
 // Fail returns the reply that reports err.

@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -104,7 +105,7 @@ func (r *rig) answer(h *fakeHolder, req *wire.Request) *wire.Reply {
 			return &wire.Reply{Status: wire.Absent}
 		}
 		first, end := int(req.GetCopy.From/record.BlockSize), record.BlockCount(int(req.GetCopy.To))
-		reply.Sums, reply.Payload = put.PutCopy.Sums[first:end], put.Payload[first*record.BlockSize:min(end*record.BlockSize, len(put.Payload))]
+		reply.Sums, reply.Payload = put.PutCopy.Sums[first:end], put.Payload.Slice(first*record.BlockSize, min(end*record.BlockSize, put.Payload.Len())).Share()
 	case req.FetchPiece != nil:
 		reply.Key = &h.copies[req.FetchPiece.Blob].PutCopy.Key
 	case req.PutShard != nil:
@@ -301,8 +302,8 @@ func TestAReadTakesOnlyBytesWithTheWritersChecksum(t *testing.T) {
 	id := blobs[0].ID
 	// One holder has a flipped bit, and one has another blob's bytes with that blob's valid checksums.
 	rotten := r.servers[1].copies[id]
-	rotten.Payload = slices.Clone(data)
-	rotten.Payload[70_000] ^= 1
+	rotten.Payload = buffer.Of(slices.Clone(data))
+	rotten.Payload.Bytes()[70_000] ^= 1
 	r.servers[1].copies[id], r.servers[2].copies[id] = rotten, r.servers[2].copies[other[0].ID]
 	if got, err := r.read(blobs); err != nil || !bytes.Equal(got, data) {
 		t.Fatalf("read %d bytes, error %v", len(got), err)

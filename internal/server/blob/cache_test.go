@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 func wholeBlob(id record.BlobID, size int64) Extent {
@@ -45,7 +46,7 @@ func TestEvictedBlobsAreNotFoundByID(t *testing.T) {
 
 func TestTheCacheAnswersForAHolderOnlyWithWhatItStored(t *testing.T) {
 	c, id, data := &Client{cache: newCache(1 << 20)}, record.NewBlobID(1, 1, 1), content(100_000)
-	put := &wire.Request{PutCopy: &wire.PutCopy{Blob: id, Key: fileKey(), Sums: record.SumBlob(id, data)}, Payload: data}
+	put := &wire.Request{PutCopy: &wire.PutCopy{Blob: id, Key: fileKey(), Sums: record.SumBlob(id, data)}, Payload: buffer.Of(data)}
 	pass := func(req *wire.Request, holders wire.Status) *wire.Reply {
 		var m wire.Mux
 		for _, kind := range []wire.Kind{wire.KindPutCopy, wire.KindGetCopy, wire.KindDrop} {
@@ -62,8 +63,8 @@ func TestTheCacheAnswersForAHolderOnlyWithWhatItStored(t *testing.T) {
 		t.Error("a refused copy is served")
 	}
 	pass(put, wire.OK)
-	if reply := get(len(data)); !bytes.Equal(reply.Payload, data) || !slices.Equal(reply.Sums, put.PutCopy.Sums) {
-		t.Errorf("a stored copy is answered with %v and %d bytes", reply.Status, len(reply.Payload))
+	if reply := get(len(data)); !bytes.Equal(reply.Payload.Bytes(), data) || !slices.Equal(reply.Sums, put.PutCopy.Sums) {
+		t.Errorf("a stored copy is answered with %v and %d bytes", reply.Status, reply.Payload.Len())
 	}
 	if !bytes.Equal(c.cache.get(wholeBlob(id, int64(len(data)))), data) {
 		t.Error("this server's own clients do not find it")

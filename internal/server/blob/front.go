@@ -3,6 +3,7 @@ package blob
 import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // Front puts the cache before the handlers of this server's holder. A copy that the holder has stored stays in the
@@ -19,7 +20,7 @@ func (c *cache) getCopy(holder wire.Handler, req *wire.Request) *wire.Reply {
 	get := req.GetCopy
 	if b := c.find(get.Blob); b != nil && b.sums != nil && get.From == 0 && get.To == int64(len(b.data)) {
 		c.blobs.GetIfPresent(b.place) // counts the read
-		return &wire.Reply{Sums: b.sums, Payload: b.data}
+		return &wire.Reply{Sums: b.sums, Payload: buffer.Of(b.data)}
 	}
 	return holder(req)
 }
@@ -27,8 +28,8 @@ func (c *cache) getCopy(holder wire.Handler, req *wire.Request) *wire.Reply {
 func (c *cache) putCopy(holder wire.Handler, req *wire.Request) *wire.Reply {
 	put, reply := req.PutCopy, holder(req)
 	// A full blob is left out: it belongs to a large file, as a rule, and its Place is not known here.
-	if reply.Status == wire.OK && len(req.Payload) < record.MaxBlobSize {
-		c.keep(&cached{place: Place{File: put.Key}, id: put.Blob, data: req.Payload, sums: put.Sums})
+	if reply.Status == wire.OK && req.Payload.Len() < record.MaxBlobSize {
+		c.keep(&cached{place: Place{File: put.Key}, id: put.Blob, data: req.Payload.Share().Bytes(), sums: put.Sums})
 	}
 	return reply
 }

@@ -256,7 +256,8 @@ func (r *reading) takeShard(kind record.PieceKind, shard []byte) []byte {
 	if r.has.Count() < r.enough {
 		return nil
 	}
-	whole, sums, err := r.codec.Decode(r.Blob.ID, r.shards)
+	decoded, sums, err := r.codec.Decode(nil, r.Blob.ID, r.shards)
+	whole := decoded.Bytes()
 	if err == nil && int64(len(whole)) != r.Blob.Size {
 		err = errors.New("the shards are those of a blob of another size")
 	}
@@ -274,9 +275,9 @@ func (r *reading) takeShard(kind record.PieceKind, shard []byte) []byte {
 // replaceWrongShards is for shards that have sound checksums and do not decode. A holder finds any other damage by itself.
 // If this fails, the next read tries again.
 func (r *reading) replaceWrongShards(sums record.Sums, whole []byte) {
-	right, err := r.codec.Encode(r.Blob.ID, sums, whole)
+	right, err := r.codec.Encode(nil, r.Blob.ID, sums, whole)
 	for slot, shard := range r.shards {
-		if err != nil || shard == nil || slices.Equal(shard, right[slot].Data) {
+		if err != nil || shard == nil || slices.Equal(shard, right[slot].Data.Bytes()) {
 			continue
 		}
 		holder, id := r.group.Holders[slot], r.Blob.ID.Shard(slot)
@@ -294,13 +295,13 @@ func (c *call) checked(blob record.BlobID) ([]byte, error) {
 		return nil, err
 	}
 	reply := c.answer.Reply
-	blocks := record.Blocks{Size: c.size, First: c.from / record.BlockSize, Sums: reply.Sums, Data: reply.Payload}
+	blocks := record.Blocks{Size: c.size, First: c.from / record.BlockSize, Sums: reply.Sums, Data: reply.Payload.Bytes()}
 	if err := blocks.Check(blob.Piece(c.kind)); err != nil {
 		return nil, err
 	}
 	data, ok := blocks.Slice(c.from, c.to-c.from)
 	if !ok {
-		return nil, fmt.Errorf("%d bytes came, which do not reach byte %d", len(reply.Payload), c.to)
+		return nil, fmt.Errorf("%d bytes came, which do not reach byte %d", reply.Payload.Len(), c.to)
 	}
 	return data, nil
 }

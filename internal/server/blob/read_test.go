@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -45,24 +46,26 @@ func newCodedRig(t *testing.T) *wideRig {
 }
 
 func (r *wideRig) code() {
-	shards, err := r.codecs.For(config.NewCode(3, 3)).Encode(r.id, record.SumBlob(r.id, r.data), r.data)
+	shards, err := r.codecs.For(config.NewCode(3, 3)).Encode(nil, r.id, record.SumBlob(r.id, r.data), r.data)
 	if err != nil {
 		r.t.Fatal(err)
 	}
 	for slot, shard := range shards {
-		r.setShard(slot, shard.Data)
+		r.setShard(slot, shard.Data.Bytes())
 		delete(r.holder(slot).copies, r.id)
 	}
 }
 
 func (r *wideRig) holder(slot int) *fakeHolder { return r.servers[config.ServerID(slot+1)] }
 
-func (r *wideRig) shard(slot int) []byte { return r.holder(slot).copies[r.id.Shard(slot)].Payload }
+func (r *wideRig) shard(slot int) []byte {
+	return r.holder(slot).copies[r.id.Shard(slot)].Payload.Bytes()
+}
 
 // setShard stores bytes with sound checksums.
 func (r *wideRig) setShard(slot int, data []byte) {
 	id := r.id.Shard(slot)
-	r.holder(slot).copies[id] = wire.Request{PutCopy: &wire.PutCopy{Key: fileKey(), Sums: record.SumBlob(id, data)}, Payload: data}
+	r.holder(slot).copies[id] = wire.Request{PutCopy: &wire.PutCopy{Key: fileKey(), Sums: record.SumBlob(id, data)}, Payload: buffer.Of(data)}
 }
 
 // get returns which pieces a read has asked for, and how long it took.

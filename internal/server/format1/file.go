@@ -150,7 +150,7 @@ func (b *oldBody) next() ([]byte, error) {
 			problem = wanted.check(reply)
 		}
 		if problem == nil {
-			return reply.Payload, nil
+			return reply.Attachment, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: chunk %d: %w", errNoChunk, wanted.Index, problem)

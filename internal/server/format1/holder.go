@@ -83,7 +83,7 @@ func (h *Holder) Fetch(f *wire.FetchOld) *wire.Reply {
 	case f.From < 0 || f.From > f.To || f.To > int64(len(data)):
 		return wire.Fail(errors.New("the range lies outside the chunk"))
 	}
-	return &wire.Reply{Payload: data[f.From:f.To]}
+	return &wire.Reply{Attachment: data[f.From:f.To]}
 }
 
 // Has reports whether this server has every chunk of some old blobs of a key.

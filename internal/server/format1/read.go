@@ -53,8 +53,8 @@ func rangesOf(k record.Key, r *record.Record, offset, length int64) (ranges []ol
 }
 
 func (o *oldRange) check(reply *wire.Reply) error {
-	if int64(len(reply.Payload)) != o.To-o.From {
-		return fmt.Errorf("%d bytes came in place of %d", len(reply.Payload), o.To-o.From)
+	if int64(len(reply.Attachment)) != o.To-o.From {
+		return fmt.Errorf("%d bytes came in place of %d", len(reply.Attachment), o.To-o.From)
 	}
 	return nil
 }
@@ -154,7 +154,7 @@ func race(p *peers.Peers, holders []config.ServerID, wanted oldRange) blob.Pendi
 				problem = wanted.check(a.Reply)
 			}
 			if problem == nil {
-				return a.Reply.Payload, nil
+				return a.Reply.Attachment, nil
 			}
 			if a.Err == nil && a.Reply.Status == wire.Absent {
 				mayHave--

@@ -161,7 +161,12 @@ func (p *Peers) send(to config.ServerID, errand wire.Errand, req wire.Request, t
 	case waiting > maxLocalCalls:
 		answered(nil, errors.New("too many calls are waiting for this server's disk"))
 	default:
-		p.Runtime.Go(func() { answered(p.Local(&req), nil) })
+		req.Payload = req.Payload.Share()
+		p.Runtime.Go(func() {
+			reply := p.Local(&req)
+			req.Payload.Release()
+			answered(reply, nil)
+		})
 	}
 }
 
@@ -171,6 +176,7 @@ func (p *Peers) Call(to config.ServerID, req wire.Request, timeout time.Duration
 	p.Post(box, to, req, timeout)
 	a, ok := box.Take(timeout)
 	if !ok {
+		box.Close(Answer.Release)
 		return nil, wire.ErrTimeout
 	}
 	return a.Reply, a.Problem()
@@ -182,6 +188,9 @@ type Answer struct {
 	Reply *wire.Reply
 	Err   error
 }
+
+// Release releases the reply's Payload, if there is one.
+func (a Answer) Release() { a.Reply.Release() }
 
 // Problem returns nil if the answer's status is OK.
 func (a Answer) Problem() error {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -49,13 +50,13 @@ type benchCaller struct {
 }
 
 func (c *benchCaller) put() (Info, error) {
-	p := Piece{ID: record.NewBlobID(c.group, 1, rand.Uint64()), Data: c.data[:150_000+rand.IntN(300_000)]}
-	p.Key.Name, p.Sums = "projects/0123456789abcdef/page.fig", record.SumBlob(p.ID, p.Data)
+	p := Piece{ID: record.NewBlobID(c.group, 1, rand.Uint64()), Data: buffer.Of(c.data[:150_000+rand.IntN(300_000)])}
+	p.Key.Name, p.Sums = "projects/0123456789abcdef/page.fig", record.SumBlob(p.ID, p.Data.Bytes())
 	began := time.Now()
 	err := c.store.Put(p)
 	c.waits = append(c.waits, time.Since(began))
-	c.stored += int64(len(p.Data))
-	return Info{ID: p.ID, Size: len(p.Data)}, err
+	c.stored += int64(p.Data.Len())
+	return Info{ID: p.ID, Size: p.Data.Len()}, err
 }
 
 func (c *benchCaller) overwrite(reads int) (err error) {
@@ -74,7 +75,7 @@ func benchmarkOverwrite(b *testing.B, count, reads int) {
 	s := openReal(b, Tuning{}, 24*time.Hour, dir)
 	callers := make([]*benchCaller, count)
 	for i := range callers {
-		callers[i] = &benchCaller{store: s, group: record.GroupID(i), data: piece(1, 1, 450_000).Data}
+		callers[i] = &benchCaller{store: s, group: record.GroupID(i), data: piece(1, 1, 450_000).Data.Bytes()}
 	}
 	repeat := func(times int, step func(*benchCaller) error) {
 		var wg sync.WaitGroup
@@ -151,7 +152,7 @@ func BenchmarkOpen(b *testing.B) {
 func BenchmarkRetire(b *testing.B) {
 	dirs := []string{b.TempDir(), b.TempDir()}
 	s := openReal(b, Tuning{}, 24*time.Hour, dirs[1])
-	c := &benchCaller{store: s, data: piece(1, 1, 450_000).Data}
+	c := &benchCaller{store: s, data: piece(1, 1, 450_000).Data.Bytes()}
 	for n := range b.N {
 		c.group = record.GroupID(n % 8)
 		_, err := c.put()

@@ -34,8 +34,8 @@ func (m groupModel) compare(s *Store, g record.GroupID) error {
 	var infos, listed []Info
 	var size int64
 	for _, p := range m.pieces {
-		ids, infos = append(ids, p.ID), append(infos, Info{p.ID, p.Key, len(p.Data)})
-		size += int64(len(p.Data))
+		ids, infos = append(ids, p.ID), append(infos, Info{p.ID, p.Key, p.Data.Len()})
+		size += int64(p.Data.Len())
 	}
 	slices.SortFunc(infos, func(a, b Info) int { return a.ID.Compare(b.ID) })
 	page := Arrivals{More: true}

@@ -180,7 +180,7 @@ func TestListsOfDirectoriesThatCouldDoHarmAreRefused(t *testing.T) {
 func traces(dir string, p Piece) (paths []string) {
 	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path) // a folder, or a file that has just gone, has none
-		for _, trace := range [][]byte{[]byte(p.Key.Name), p.Data[:32], p.Data[len(p.Data)-32:]} {
+		for _, trace := range [][]byte{[]byte(p.Key.Name), p.Data.Bytes()[:32], p.Data.Bytes()[p.Data.Len()-32:]} {
 			if bytes.Contains(content, trace) {
 				paths = append(paths, path)
 			}

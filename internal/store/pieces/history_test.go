@@ -14,7 +14,7 @@ func TestARebuiltIndexKeepsTheHistoryOfAWholeDiskOnly(t *testing.T) {
 		"no harm":      {func(*rig, []byte) error { return nil }, true},
 		"failed start": {func(r *rig, _ []byte) error { return r.boot() }, true},
 		"rot": {func(r *rig, _ []byte) error {
-			r.mems[0].RotIn(first.Data[:32])
+			r.mems[0].RotIn(first.Data.Bytes()[:32])
 			return nil
 		}, false},
 		"cut short": {func(r *rig, _ []byte) error { return r.volumes[0].data.files[0].Truncate(r.fileSize() - pageSize) }, false},

@@ -241,7 +241,7 @@ func (s *Store) overflow(g *group, full *volume, p Piece) bool {
 	if all[len(all)-1].volume != full {
 		return true
 	}
-	to := s.roomiestBut(full, pagesFor(len(p.Data)+pageSize).bytes())
+	to := s.roomiestBut(full, pagesFor(p.Data.Len()+pageSize).bytes())
 	if to == nil {
 		return false
 	}

@@ -182,8 +182,8 @@ func TestAPowerLossThatTakesOnlyZerosOffTheLastPieceIsNoCut(t *testing.T) {
 	r, last := started(t, 1), piece(1, 2, 3*pageSize)
 	r.put(piece(1, 1, 9000))
 	head, err := r.Head(1)
-	clear(last.Data)
-	last.Sums = record.SumBlob(last.ID, last.Data)
+	clear(last.Data.Bytes())
+	last.Sums = record.SumBlob(last.ID, last.Data.Bytes())
 	r.put(last)
 	file := r.volumes[0].data.files[0]
 	must(t, errors.Join(err, file.Truncate(file.least.Load()-pageSize), r.boot(), r.boot()))

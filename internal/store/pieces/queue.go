@@ -47,7 +47,7 @@ type queuedGroup struct {
 
 // count adds n, which is 1 or -1, to all that counts c.
 func (q *queue) count(c *change, n int) {
-	q.bytes += int64(n * len(c.piece.Data))
+	q.bytes += int64(n * c.piece.Data.Len())
 	id := c.op.ID
 	g := q.groups[id.Group()]
 	if g == nil {

@@ -7,15 +7,22 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/buffer"
 )
 
+// Blocks are blocks of a piece, with the Buffer whose bytes are their Data. Whoever gets them releases it.
+type Blocks struct {
+	record.Blocks
+	Buffer buffer.Buffer
+}
+
 // Read returns the blocks that hold a range of a blob, checked. A range that runs past the blob's end is cut short.
-func (s *Store) Read(id record.BlobID, offset, length int) (record.Blocks, error) {
+func (s *Store) Read(id record.BlobID, offset, length int) (Blocks, error) {
 	if offset < 0 || length <= 0 {
-		return record.Blocks{}, fmt.Errorf("%w: %d bytes from %d", ErrInvalid, length, offset)
+		return Blocks{}, fmt.Errorf("%w: %d bytes from %d", ErrInvalid, length, offset)
 	}
 	c, err := s.read(id, offset, length)
-	return c.blocks, err
+	return Blocks{c.blocks, buffer.Of(c.blocks.Data)}, err
 }
 
 // Get returns a whole piece, checked, as Put took it.
@@ -87,7 +94,9 @@ type content struct {
 	blocks record.Blocks
 }
 
-func (c content) piece() Piece { return Piece{ID: c.ID, Key: c.Key, Sums: c.Sums, Data: c.blocks.Data} }
+func (c content) piece() Piece {
+	return Piece{ID: c.ID, Key: c.Key, Sums: c.Sums, Data: buffer.Of(c.blocks.Data)}
+}
 
 func (v *volume) get(id record.BlobID) (Piece, error) {
 	c, err := v.read(id, 0, record.MaxBlobSize)

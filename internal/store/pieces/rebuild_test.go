@@ -53,15 +53,15 @@ func TestARebuildKeepsBothOfTwoPiecesThatSharePages(t *testing.T) {
 	r.world.Run(tick) // until the eraser is done
 	zeros := func(n uint64) Piece {
 		p := piece(1, n, 5000)
-		clear(p.Data)
-		p.Sums = record.SumBlob(p.ID, p.Data)
+		clear(p.Data.Bytes())
+		p.Sums = record.SumBlob(p.ID, p.Data.Bytes())
 		return p
 	}
 	a, b, data := zeros(1), zeros(2), &r.volumes[0].data
 	start := data.usable(0).Start
 	for i, p := range []Piece{a, b} {
-		h := header{ID: p.ID, Key: p.Key, Size: len(p.Data), Sums: p.Sums, Extents: []extent{{start + page(2*i), 1}, {start + 4, 1}}}
-		must(t, data.write(h.Extents, padded(append(seal(headerMagic, data.Salt, h.Extents[0].Start, &h), p.Data...))))
+		h := header{ID: p.ID, Key: p.Key, Size: p.Data.Len(), Sums: p.Sums, Extents: []extent{{start + page(2*i), 1}, {start + 4, 1}}}
+		must(t, data.write(h.Extents, padded(append(seal(headerMagic, data.Salt, h.Extents[0].Start, &h), p.Data.Bytes()...))))
 	}
 	r.rebuildAtNextBoot()
 	must(t, r.boot())
@@ -73,7 +73,7 @@ func TestARebuildKeepsBothOfTwoPiecesThatSharePages(t *testing.T) {
 func TestAFilesBytesCannotPassForAPiece(t *testing.T) {
 	r, carrier, forged := started(t, 1), piece(1, 1, 5*pageSize), piece(1, 2, 100)
 	at := r.volumes[0].data.usable(0).Start + 2
-	h := header{ID: forged.ID, Key: forged.Key, Size: len(forged.Data), Sums: forged.Sums, Extents: []extent{{at, 1}}}
+	h := header{ID: forged.ID, Key: forged.Key, Size: forged.Data.Len(), Sums: forged.Sums, Extents: []extent{{at, 1}}}
 	// Its maker knows the layout and the very page, and everything but the salt.
 	r.put(carrier)
 	var row pieceRow
@@ -81,8 +81,8 @@ func TestAFilesBytesCannotPassForAPiece(t *testing.T) {
 		row, err = r.volumes[0].find(carrier.ID)
 		return errors.Join(err, r.Drop(carrier.ID).Wait())
 	})
-	copy(carrier.Data[2*pageSize-row.HeaderSize:], append(seal(headerMagic, 0, at, &h), forged.Data...))
-	carrier.Sums = record.SumBlob(carrier.ID, carrier.Data)
+	copy(carrier.Data.Bytes()[2*pageSize-row.HeaderSize:], append(seal(headerMagic, 0, at, &h), forged.Data.Bytes()...))
+	carrier.Sums = record.SumBlob(carrier.ID, carrier.Data.Bytes())
 	r.put(carrier)
 	if b, _ := r.volumes[0].data.readAround(extent{at, 1}); sealedSize(headerMagic, 0, at, b) == 0 {
 		t.Fatal("the forgery is not where it should be")

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -132,7 +133,7 @@ func holds(s *Store, pieces ...Piece) error {
 		if err != nil {
 			return fmt.Errorf("piece %x: %w", want.ID, err)
 		}
-		if got.Key != want.Key || !bytes.Equal(got.Data, want.Data) || got.Sums.Check(want.ID, got.Data) != nil {
+		if got.Key != want.Key || !bytes.Equal(got.Data.Bytes(), want.Data.Bytes()) || got.Sums.Check(want.ID, got.Data.Bytes()) != nil {
 			return fmt.Errorf("piece %x has changed", want.ID)
 		}
 	}
@@ -141,12 +142,12 @@ func holds(s *Store, pieces ...Piece) error {
 
 // piece returns the nth piece of a group, with bytes and a name that no other has.
 func piece(g record.GroupID, n uint64, size int) Piece {
-	p := Piece{ID: record.NewBlobID(g, record.Era(n%3), n), Data: make([]byte, size)}
+	p := Piece{ID: record.NewBlobID(g, record.Era(n%3), n), Data: buffer.Of(make([]byte, size))}
 	p.Key = record.Key{Bucket: record.BucketID(n), Name: fmt.Sprintf("the name of %x", p.ID)}
 	var seed [32]byte
 	copy(seed[:], p.ID[:])
-	_, _ = rand.NewChaCha8(seed).Read(p.Data)
-	p.Sums = record.SumBlob(p.ID, p.Data)
+	_, _ = rand.NewChaCha8(seed).Read(p.Data.Bytes())
+	p.Sums = record.SumBlob(p.ID, p.Data.Bytes())
 	return p
 }
 

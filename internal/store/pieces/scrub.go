@@ -58,8 +58,8 @@ func (v *volume) scrubPage() (bool, error) {
 		if err != nil && !isGone(err) && v.failure() == nil {
 			v.log.Warn("the scrubber cannot read", "error", err)
 		}
-		v.locked(func() { v.scrubbed += int64(len(p.Data)) })
-		if !v.tasks.Sleep(time.Duration(len(p.Data)+scrubReadCost) * time.Second / scrubRate) {
+		v.locked(func() { v.scrubbed += int64(p.Data.Len()) })
+		if !v.tasks.Sleep(time.Duration(p.Data.Len()+scrubReadCost) * time.Second / scrubRate) {
 			return false, nil
 		}
 	}

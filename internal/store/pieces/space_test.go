@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // taken returns the bytes that the first disk's files take.
@@ -83,9 +84,9 @@ func TestADiskThatIs95PercentFullRefusesNoSize(t *testing.T) {
 	var stored, written int64
 	r.must(func() error {
 		for n := uint64(0); written < 4*capacity; n++ {
-			p := Piece{ID: record.NewBlobID(1, 1, n), Data: bytes[:heavyTailed(r.world.NormFloat64())]}
-			p.Sums = record.SumBlob(p.ID, p.Data)
-			for stored+int64(len(p.Data)) > capacity*95/100 {
+			p := Piece{ID: record.NewBlobID(1, 1, n), Data: buffer.Of(bytes[:heavyTailed(r.world.NormFloat64())])}
+			p.Sums = record.SumBlob(p.ID, p.Data.Bytes())
+			for stored+int64(p.Data.Len()) > capacity*95/100 {
 				i := r.world.IntN(len(live))
 				if err := r.Drop(live[i].ID).Wait(); err != nil {
 					return err
@@ -96,8 +97,8 @@ func TestADiskThatIs95PercentFullRefusesNoSize(t *testing.T) {
 			if err := r.Put(p); err != nil {
 				return err
 			}
-			live = append(live, Info{ID: p.ID, Size: len(p.Data)})
-			stored, written = stored+int64(len(p.Data)), written+int64(len(p.Data))
+			live = append(live, Info{ID: p.ID, Size: p.Data.Len()})
+			stored, written = stored+int64(p.Data.Len()), written+int64(p.Data.Len())
 		}
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/assert"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -64,7 +65,8 @@ type Piece struct {
 	ID   record.BlobID
 	Key  record.Key
 	Sums record.Sums
-	Data []byte
+	// Data is lent to Put, and given by Get.
+	Data buffer.Buffer
 	// FreesMore lets Put use a part of the reserve, since the piece will let a larger one be dropped. It is not stored.
 	FreesMore bool
 }
@@ -165,10 +167,10 @@ func (p Piece) check() error {
 	if p.ID == (record.BlobID{}) {
 		return fmt.Errorf("%w: the zero id, which no listing could show", ErrInvalid)
 	}
-	if len(p.Data) == 0 || len(p.Data) > record.MaxBlobSize || len(p.Key.Name) > MaxNameSize {
-		return fmt.Errorf("%w: a piece of %d bytes with a name of %d", ErrInvalid, len(p.Data), len(p.Key.Name))
+	if p.Data.Len() == 0 || p.Data.Len() > record.MaxBlobSize || len(p.Key.Name) > MaxNameSize {
+		return fmt.Errorf("%w: a piece of %d bytes with a name of %d", ErrInvalid, p.Data.Len(), len(p.Key.Name))
 	}
-	return p.Sums.Check(p.ID, p.Data)
+	return p.Sums.Check(p.ID, p.Data.Bytes())
 }
 
 func putChange(p Piece) *change { return &change{op: op{Kind: opPut, ID: p.ID}, piece: p} }

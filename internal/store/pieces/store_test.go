@@ -18,12 +18,12 @@ func TestARangeComesAsWholeBlocksWithTheirSums(t *testing.T) {
 	p.Key.Name = strings.Repeat("n", MaxNameSize)
 	r.put(p)
 	for _, c := range []struct{ offset, length, blocks int }{
-		{0, 1, 1}, {record.BlockSize - 1, 2, 2}, {record.BlockSize, record.BlockSize, 1}, {len(p.Data) - 1, 9, 1}, {5, math.MaxInt, 32},
+		{0, 1, 1}, {record.BlockSize - 1, 2, 2}, {record.BlockSize, record.BlockSize, 1}, {p.Data.Len() - 1, 9, 1}, {5, math.MaxInt, 32},
 	} {
 		r.must(func() error {
 			b, err := r.Read(p.ID, c.offset, c.length)
-			length := min(c.length, len(p.Data)-c.offset)
-			if got, _ := b.Slice(c.offset, length); len(b.Sums) != c.blocks || !bytes.Equal(got, p.Data[c.offset:][:length]) {
+			length := min(c.length, p.Data.Len()-c.offset)
+			if got, _ := b.Slice(c.offset, length); len(b.Sums) != c.blocks || !bytes.Equal(got, p.Data.Bytes()[c.offset:][:length]) {
 				t.Errorf("%+v: got %d blocks from %d", c, len(b.Sums), b.First)
 			}
 			return errors.Join(err, b.Check(p.ID))

@@ -44,8 +44,8 @@ func (v *volume) writePiece(c *change) error {
 		c.settled = true
 		return err
 	}
-	h := header{ID: p.ID, Key: p.Key, Size: len(p.Data), Sums: p.Sums}
-	pages := pagesFor(headerRoom(h) + len(p.Data))
+	h := header{ID: p.ID, Key: p.Key, Size: p.Data.Len(), Sums: p.Sums}
+	pages := pagesFor(headerRoom(h) + p.Data.Len())
 	var err error
 	h.Extents, err = v.allocate(pages, p.FreesMore)
 	if h.Extents == nil {
@@ -54,7 +54,7 @@ func (v *volume) writePiece(c *change) error {
 	}
 	sealed := seal(headerMagic, v.data.Salt, h.Extents[0].Start, &h)
 	if err = v.data.renew(h.Extents); err == nil {
-		err = v.data.write(h.Extents, sealed, p.Data, make([]byte, int(pages.bytes())-len(sealed)-len(p.Data)))
+		err = v.data.write(h.Extents, sealed, p.Data.Bytes(), make([]byte, int(pages.bytes())-len(sealed)-p.Data.Len()))
 	}
 	if errors.Is(err, disk.ErrNoSpace) {
 		c.settled, c.err = true, ErrFull

@@ -41,7 +41,7 @@ func decode(b []byte, into msgp.Unmarshaler) error {
 		return fmt.Errorf("%w: undecodable %T: %w", ErrCorrupt, into, err)
 	}
 	if row, ok := into.(*entryRow); ok {
-		row.Record.Inline = nil // it is empty, but points into b
+		row.Record.Inline = nil // the decoder makes an empty slice
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -88,7 +89,7 @@ func (h *Holder) within(id record.GroupID, epoch config.Epoch, step func(*config
 }
 
 // putCopy is the holder's half of rule B1.
-func (h *Holder) putCopy(put *wire.PutCopy, data []byte) *wire.Reply {
+func (h *Holder) putCopy(put *wire.PutCopy, data buffer.Buffer) *wire.Reply {
 	reply := replyTo(h.within(put.Blob.Group(), put.Epoch, func(g *config.Group) error {
 		if g.Sealed {
 			return errSealed
@@ -156,7 +157,7 @@ func (h *Holder) getCopy(get *wire.GetCopy) *wire.Reply {
 	if err != nil {
 		return replyTo(err)
 	}
-	return &wire.Reply{Sums: blocks.Sums, Payload: blocks.Data}
+	return &wire.Reply{Sums: blocks.Sums, Payload: blocks.Buffer}
 }
 
 func (h *Holder) compare(c *wire.Compare) *wire.Reply {

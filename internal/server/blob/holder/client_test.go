@@ -32,7 +32,7 @@ func TestAWriterAddsUpNoAcknowledgementsAcrossEpochs(t *testing.T) {
 	liftB := r.block(to(b, putCopies))
 	var stored []record.Blob
 	writer.process.Go(func() {
-		u, err := r.clientOn(writer).Upload(file.Key, client.From(bytes.NewReader(file.Data)), int64(len(file.Data)), sha256.New())
+		u, err := r.clientOn(writer).Upload(file.Key, client.From(bytes.NewReader(file.Data.Bytes())), int64(file.Data.Len()), sha256.New())
 		if err == nil {
 			u.Send()
 			stored, err = u.Await(file.Key, 0)
@@ -63,7 +63,7 @@ func TestAReaderLearnsFromDrainedServersWhereABlobWent(t *testing.T) {
 	reader, file := r.servers[8], r.put(a, b, c)
 	extents := make([]client.Extent, 10)
 	for i := range extents {
-		extents[i] = client.Extent{Blob: record.Blob{ID: file.ID, Size: int64(len(file.Data))}, To: int64(len(file.Data))}
+		extents[i] = client.Extent{Blob: record.Blob{ID: file.ID, Size: int64(file.Data.Len())}, To: int64(file.Data.Len())}
 	}
 	reader.stale = true
 	reader.holder.Peers.Behind = func(config.Version, config.ServerID) { reader.stale = false }
@@ -83,7 +83,7 @@ func TestAReaderLearnsFromDrainedServersWhereABlobWent(t *testing.T) {
 
 	var err error
 	reader.process.Do(time.Minute, func() { err = resume() })
-	if !bytes.Equal(got.Bytes(), bytes.Repeat(file.Data, len(extents))) {
+	if !bytes.Equal(got.Bytes(), bytes.Repeat(file.Data.Bytes(), len(extents))) {
 		t.Errorf("the download broke off after %d bytes: %v", got.Len(), err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -213,7 +214,7 @@ func (h *Holder) codeBlob(c *config.Group, j job) (shown, error) {
 	} else if err != nil {
 		return s, err
 	}
-	shards, err := codec.Encode(j.blob, whole.Sums, whole.Data)
+	shards, err := codec.Encode(h.Runtime.Buffers(), j.blob, whole.Sums, whole.Data.Bytes())
 	if err != nil {
 		h.Log.Error("a blob keeps its copies, since this machine makes wrong shards", "blob", fmt.Sprintf("%x", j.blob[:]), "error", err)
 		return s, err
@@ -246,7 +247,7 @@ func (h *Holder) sendShard(c *config.Group, p pieces.Piece) error {
 }
 
 // putShard is the holder's half of rule B8. Its answer counts as that to a comparison, so it comes only under the epoch.
-func (h *Holder) putShard(put *wire.PutShard, data []byte) *wire.Reply {
+func (h *Holder) putShard(put *wire.PutShard, data buffer.Buffer) *wire.Reply {
 	return replyTo(h.within(put.Shard.Group(), put.Epoch, func(c *config.Group) error {
 		if !put.Shard.IsShard() || !h.hasSlotFor(c, put.Shard) {
 			return errNoSlot
@@ -284,10 +285,10 @@ func (h *Holder) discardOther(p pieces.Piece) error {
 	case errors.Is(err, pieces.ErrNotFound) || errors.Is(err, pieces.ErrCorrupt):
 		return nil
 	case errors.Is(err, pieces.ErrUnreadable):
-	case err != nil || bytes.Equal(old.Data, p.Data):
+	case err != nil || bytes.Equal(old.Data.Bytes(), p.Data.Bytes()):
 		return err
 	}
-	if err := p.Sums.Check(p.ID, p.Data); err != nil {
+	if err := p.Sums.Check(p.ID, p.Data.Bytes()); err != nil {
 		return err
 	}
 	h.Log.Error("replacing a piece that cannot be read, or has sound checksums and wrong bytes", "blob", fmt.Sprintf("%x", p.ID[:]))

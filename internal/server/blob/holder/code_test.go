@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 func TestOneCoderCodesEachOldBlobOnce(t *testing.T) {
@@ -145,7 +146,7 @@ func TestTheWeakestStripeIsRebuiltFirst(t *testing.T) {
 func TestARottenShardIsMended(t *testing.T) {
 	r := newWideRig(t, 5, 4)
 	b := r.saveCoded(1)
-	if !r.diskOf(r.holder(7)).RotIn(r.shards(b)[7].Data[:32]) {
+	if !r.diskOf(r.holder(7)).RotIn(r.shards(b)[7].Data.Bytes()[:32]) {
 		t.Fatal("there is no shard to damage")
 	}
 	r.within(5*time.Minute, "scrubbing and mending", func() bool { return r.fetched() == 1 })
@@ -158,7 +159,7 @@ func spoiled(data []byte) []byte { return append([]byte{^data[0]}, data[1:]...) 
 func TestAWrongShardDoesNotCountAndIsReplaced(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	b := r.save(1)
-	r.plantAs(b, 4, spoiled(r.shards(b)[4].Data))
+	r.plantAs(b, 4, spoiled(r.shards(b)[4].Data.Bytes()))
 	r.codeAfter(time.Second)
 	r.wait(aWhile)
 	r.checkTidy(true)
@@ -168,7 +169,7 @@ func TestARebuildGetsPastAWrongShardAndHasItReplaced(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	r.saveCoded(smallPage)
 	for _, b := range r.blobs {
-		r.plantAs(b, 0, spoiled(r.shards(b)[0].Data))
+		r.plantAs(b, 0, spoiled(r.shards(b)[0].Data.Bytes()))
 	}
 	r.forgetSent()
 	r.destroy(5)
@@ -193,10 +194,10 @@ func TestBadCodingRequestsAreRefused(t *testing.T) {
 	}
 	r.plant(b, 0)
 	for _, req := range []wire.Request{
-		putAs(b.ID.Shard(1), record.SumBlob(b.ID.Shard(1), shard.Data)),
-		putAs(b.ID.Shard(20), record.SumBlob(b.ID.Shard(20), shard.Data)),
-		putAs(b.ID, record.SumBlob(b.ID, shard.Data)),
-		{PutShard: putAs(b.ID.Shard(0), shard.Sums).PutShard, Payload: spoiled(shard.Data)},
+		putAs(b.ID.Shard(1), record.SumBlob(b.ID.Shard(1), shard.Data.Bytes())),
+		putAs(b.ID.Shard(20), record.SumBlob(b.ID.Shard(20), shard.Data.Bytes())),
+		putAs(b.ID, record.SumBlob(b.ID, shard.Data.Bytes())),
+		{PutShard: putAs(b.ID.Shard(0), shard.Sums).PutShard, Payload: buffer.Of(spoiled(shard.Data.Bytes()))},
 		{PutCopy: &wire.PutCopy{Blob: b.ID.Shard(0), Epoch: epoch, Sums: shard.Sums}, Payload: shard.Data},
 		{Drop: &wire.Drop{Blobs: []record.BlobID{b.ID.Shard(0)}}},
 		{Coded: &wire.Coded{Group: 1, Epoch: epoch, Blobs: []record.BlobID{b.ID.Shard(0)}}},
@@ -522,7 +523,7 @@ func TestAHolderThatDroppedItsCopyMendsItsShard(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	b := r.saveCoded(1)
 	shard := r.shards(b)[0].Data
-	r.diskOf(r.holder(0)).RotIn(shard[len(shard)-32:])
+	r.diskOf(r.holder(0)).RotIn(shard.Bytes()[shard.Len()-32:])
 	if r.kinds(r.holder(0), b) != 0 {
 		t.Fatal("a read has not found the damage")
 	}
@@ -609,7 +610,7 @@ func TestAShardThatWasGivenUpOnIsMadeOnceItsBlobReturns(t *testing.T) {
 		d.MoveSlots = append(d.MoveSlots, config.SlotMove{Group: 1, Slot: i, To: r.spare(i).id})
 		d.GiveUpMembers = append(d.GiveUpMembers, config.GroupMember{Group: 1, Server: s.id})
 	}
-	if !r.diskOf(last).RotIn(r.shards(b)[5].Data[:32]) {
+	if !r.diskOf(last).RotIn(r.shards(b)[5].Data.Bytes()[:32]) {
 		t.Fatal("there is no shard to damage")
 	}
 	r.change(d)
@@ -641,7 +642,7 @@ func TestCodedBlobsOutliveRandomFaults(t *testing.T) {
 			r.wait(2 * ample)
 			r.checkTidy(true)
 			for _, b := range r.blobs {
-				b.dead = b.dead || !r.codec.Gains(len(b.Data)) // three copies promise less
+				b.dead = b.dead || !r.codec.Gains(b.Data.Len()) // three copies promise less
 			}
 			r.destroy(r.Perm(r.codec.Width())[:r.codec.M]...)
 			r.settle()

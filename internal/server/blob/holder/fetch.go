@@ -174,7 +174,7 @@ func (h *Holder) storeFetched(g *group, id record.BlobID, p pieces.Piece) error 
 	err := h.store(p)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	size := int64(len(p.Data))
+	size := int64(p.Data.Len())
 	switch {
 	case err == nil:
 		g.refused = 0

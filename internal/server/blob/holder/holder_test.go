@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -25,8 +26,8 @@ func TestARangeComesBackAsWholeBlocksWithTheirSums(t *testing.T) {
 		t.Errorf("the room is %d", reply.Room)
 	}
 	reply := r.expect(wire.OK, a, wire.Request{GetCopy: &wire.GetCopy{Blob: b.ID, From: record.BlockSize + 7, To: math.MaxInt64}})
-	if !bytes.Equal(reply.Payload, b.Data[record.BlockSize:]) || !slices.Equal(reply.Sums, b.Sums[1:]) {
-		t.Errorf("got %d bytes and %d sums", len(reply.Payload), len(reply.Sums))
+	if !bytes.Equal(reply.Payload.Bytes(), b.Data.Bytes()[record.BlockSize:]) || !slices.Equal(reply.Sums, b.Sums[1:]) {
+		t.Errorf("got %d bytes and %d sums", reply.Payload.Len(), len(reply.Sums))
 	}
 }
 
@@ -34,7 +35,7 @@ func TestBadRequestsAreRefusedAndStoreNothing(t *testing.T) {
 	r, a, _, _ := newRig(t)
 	b, epoch := r.newBlob(1, 100), r.group().Epoch
 	damaged := b.under(epoch)
-	damaged.Payload = make([]byte, 100)
+	damaged.Payload = buffer.Of(make([]byte, 100))
 	r.expect(wire.Failed, a, damaged)
 	r.expect(wire.Failed, r.servers[3], b.under(epoch))
 	r.expect(wire.Redirect, a, b.under(epoch-1))

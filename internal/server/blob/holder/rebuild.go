@@ -109,7 +109,7 @@ type reading struct {
 	shown
 	// key and stripe are set once the blob has been read and coded again.
 	key    record.Key
-	stripe []stripe.Shard
+	stripe stripe.Shards
 }
 
 func (r *reading) piece(kind record.PieceKind) (pieces.Piece, error) {
@@ -160,11 +160,11 @@ func (r *reading) recode() error {
 		}
 	}
 	r.key = whole.Key
-	if r.stripe, err = codec.Encode(r.blob, whole.Sums, whole.Data); err != nil {
+	if r.stripe, err = codec.Encode(r.Runtime.Buffers(), r.blob, whole.Sums, whole.Data.Bytes()); err != nil {
 		return err
 	}
 	for number, data := range used {
-		if data != nil && !bytes.Equal(data, r.stripe[number].Data) {
+		if data != nil && !bytes.Equal(data, r.stripe[number].Data.Bytes()) {
 			_ = r.sendShard(r.shown.group, shardPiece(r.blob, r.key, r.stripe, number)) // its holder replaces a wrong one, and logs that
 		}
 	}
@@ -183,11 +183,11 @@ func (r *reading) decode(codec *stripe.Codec) (whole pieces.Piece, shards [][]by
 			fetched[kind.Number()], failures[kind.Number()] = r.fetchKind(kind)
 		})
 		for _, kind := range next {
-			if p := fetched[kind.Number()]; p.Data != nil {
-				shards[kind.Number()], whole.Key, have = p.Data, p.Key, have+1
+			if p := fetched[kind.Number()]; p.Data.Len() > 0 {
+				shards[kind.Number()], whole.Key, have = p.Data.Bytes(), p.Key, have+1
 			}
 		}
-		whole.Data, whole.Sums, err = codec.Decode(r.blob, shards)
+		whole.Data, whole.Sums, err = codec.Decode(r.Runtime.Buffers(), r.blob, shards)
 	}
 	if err != nil {
 		return whole, nil, fmt.Errorf("cannot rebuild blob %x: %w", r.blob[:], errors.Join(err, cmp.Or(failures...)))

@@ -20,6 +20,7 @@ import (
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -424,7 +425,7 @@ func (r *rig) newBlob(g record.GroupID, size int) *blob {
 		data[i] = byte(r.Uint64())
 	}
 	key := record.Key{Bucket: 1, Name: fmt.Sprint("file-", len(r.blobs))}
-	b := &blob{Piece: pieces.Piece{ID: id, Key: key, Sums: record.SumBlob(id, data), Data: data}, acks: map[config.Epoch][]*server{}}
+	b := &blob{Piece: pieces.Piece{ID: id, Key: key, Sums: record.SumBlob(id, data), Data: buffer.Of(data)}, acks: map[config.Epoch][]*server{}}
 	r.blobs = append(r.blobs, b)
 	return b
 }
@@ -473,7 +474,7 @@ func (r *rig) has(s *server, b *blob) (has bool) {
 	store := s.holder.Pieces
 	s.process.Do(time.Minute, func() {
 		p, err := store.Get(b.ID)
-		has = err == nil && p.Key == b.Key && bytes.Equal(p.Data, b.Data)
+		has = err == nil && p.Key == b.Key && bytes.Equal(p.Data.Bytes(), b.Data.Bytes())
 	})
 	return has
 }
@@ -519,7 +520,7 @@ func (r *rig) destroyOthers() {
 // rot flips a bit in a server's copy of a blob, behind the store's back.
 func (r *rig) rot(s *server, b *blob) {
 	r.t.Helper()
-	if !r.diskOf(s).RotIn(b.Data[:32]) {
+	if !r.diskOf(s).RotIn(b.Data.Bytes()[:32]) {
 		r.t.Fatalf("%s has no copy to damage", s.name)
 	}
 }

@@ -230,7 +230,7 @@ func (s *shedding) handBack(id record.BlobID) error {
 	}
 	c, code := s.config, config.Code{}
 	if id.IsShard() {
-		code = stripe.CodeOf(p.Data)
+		code = stripe.CodeOf(p.Data.Bytes())
 	}
 	if c == nil || c.Sealed || id.IsShard() && code != c.Code {
 		s.stranded, s.code = true, cmp.Or(code, s.code)

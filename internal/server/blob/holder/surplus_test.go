@@ -69,7 +69,7 @@ func TestAGivenUpMemberHandsBackTheLastCopy(t *testing.T) {
 func TestGivenUpMembersHandBackTheShardsThatAStripeNeeds(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	x := r.saveCoded(1)
-	if !r.diskOf(r.holder(0)).RotIn(r.shards(x)[0].Data[:32]) {
+	if !r.diskOf(r.holder(0)).RotIn(r.shards(x)[0].Data.Bytes()[:32]) {
 		t.Fatal("there is no shard to damage")
 	}
 	away := r.giveUp(3, 4, 5)

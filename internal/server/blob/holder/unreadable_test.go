@@ -7,7 +7,7 @@ import (
 )
 
 func getCopy(b *blob) wire.Request {
-	return wire.Request{GetCopy: &wire.GetCopy{Blob: b.ID, To: int64(len(b.Data))}}
+	return wire.Request{GetCopy: &wire.GetCopy{Blob: b.ID, To: int64(b.Data.Len())}}
 }
 
 func TestCopiesThatNoHolderCanReadForAWhileAreKept(t *testing.T) {
@@ -15,7 +15,7 @@ func TestCopiesThatNoHolderCanReadForAWhileAreKept(t *testing.T) {
 	x := r.put(a, b, c)
 	var mends []func()
 	for _, s := range []*server{a, b, c} {
-		mends = append(mends, r.diskOf(s).FailReadsOf(x.Data[:32]))
+		mends = append(mends, r.diskOf(s).FailReadsOf(x.Data.Bytes()[:32]))
 		r.expect(wire.NotReady, s, getCopy(x))
 	}
 	r.wait(4 * aWhile)
@@ -34,8 +34,8 @@ func TestCopiesThatNoHolderCanReadForAWhileAreKept(t *testing.T) {
 func TestAPieceOnABadSectorIsReplaced(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	coded, whole, a := r.saveCoded(1), r.save(1), r.holder(0)
-	r.diskOf(a).FailReadsOf(whole.Data[:32])
-	r.diskOf(a).FailReadsOf(r.shards(coded)[0].Data[:32])
+	r.diskOf(a).FailReadsOf(whole.Data.Bytes()[:32])
+	r.diskOf(a).FailReadsOf(r.shards(coded)[0].Data.Bytes()[:32])
 	if r.kinds(a, coded)|r.kinds(a, whole) != 0 {
 		t.Fatal("the pieces can be read")
 	}

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -95,20 +96,20 @@ func (r wideRig) saveCoded(count int) *blob {
 func (r wideRig) shards(b *blob) []stripe.Shard {
 	if r.stripes[b] == nil {
 		var err error
-		r.stripes[b], err = r.codec.Encode(b.ID, b.Sums, b.Data)
+		r.stripes[b], err = r.codec.Encode(nil, b.ID, b.Sums, b.Data.Bytes())
 		r.must(err)
 	}
 	return r.stripes[b]
 }
 
 // plant gives a slot its shard, as a coder would that got no further.
-func (r wideRig) plant(b *blob, slot int) { r.plantAs(b, slot, r.shards(b)[slot].Data) }
+func (r wideRig) plant(b *blob, slot int) { r.plantAs(b, slot, r.shards(b)[slot].Data.Bytes()) }
 
 func (r wideRig) plantAs(b *blob, slot int, data []byte) {
 	r.t.Helper()
 	id := b.ID.Shard(slot)
 	put := &wire.PutShard{Shard: id, Epoch: r.group().Epoch, Key: b.Key, Sums: record.SumBlob(id, data)}
-	r.expect(wire.OK, r.holder(slot), wire.Request{PutShard: put, Payload: data})
+	r.expect(wire.OK, r.holder(slot), wire.Request{PutShard: put, Payload: buffer.Of(data)})
 }
 
 func (r wideRig) release(b *blob, members ...*server) {
@@ -123,13 +124,13 @@ func (r wideRig) kinds(s *server, b *blob) (kinds record.PieceKinds) {
 	if r.has(s, b) {
 		kinds = record.Copy.Set()
 	}
-	if s.holder == nil || !r.codec.Gains(len(b.Data)) {
+	if s.holder == nil || !r.codec.Gains(b.Data.Len()) {
 		return kinds
 	}
 	store, shards := s.holder.Pieces, r.shards(b)
 	s.process.Do(time.Minute, func() {
 		for number, want := range shards {
-			if p, err := store.Get(b.ID.Shard(number)); err == nil && p.Key == b.Key && bytes.Equal(p.Data, want.Data) {
+			if p, err := store.Get(b.ID.Shard(number)); err == nil && p.Key == b.Key && bytes.Equal(p.Data.Bytes(), want.Data.Bytes()) {
 				kinds |= record.ShardKind(number).Set()
 			}
 		}
@@ -166,7 +167,7 @@ func (r wideRig) untidy(coded bool) error {
 	for _, b := range r.live() {
 		for _, s := range r.servers {
 			want := kindsFor(r.group(), r.group().SlotsOf(s.id))
-			if coded && r.codec.Gains(len(b.Data)) {
+			if coded && r.codec.Gains(b.Data.Len()) {
 				want = want.Shards()
 			} else {
 				want &= record.Copy.Set()
