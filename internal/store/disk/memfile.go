@@ -240,4 +240,5 @@ func (f memFile) Sync() error {
 func (f memFile) Renew(_, _ int64) error { return nil }
 func (f memFile) Uncache(_, _ int64)     {}
 func (f memFile) NoReadAhead()           {}
+func (f memFile) BypassCache()           {}
 func (f memFile) Close() error           { return nil }

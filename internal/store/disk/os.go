@@ -198,6 +198,8 @@ func CheckHoles(dir string) error {
 func (f osFile) Uncache(off, length int64) { f.advise(off, length, unix.FADV_DONTNEED) }
 func (f osFile) NoReadAhead()              { f.advise(0, 0, unix.FADV_RANDOM) }
 
+func (f osFile) BypassCache() { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+
 func (f osFile) advise(off, length int64, advice int) {
 	_ = unix.Fadvise(int(f.Fd()), off, length, advice) // nothing but speed depends on it
 }

@@ -97,7 +97,7 @@ func (t *txn) check(err error) { t.err = errors.Join(t.err, err) }
 func (t *txn) apply(o op) {
 	switch o.Kind {
 	case opPut:
-		t.put(o.ID, *o.Row)
+		t.put(o.ID, *o.Row, o.IsNew)
 	case opDrop:
 		t.drop(o.ID)
 	case opLose:
@@ -154,10 +154,15 @@ func (t *txn) piece(g *groupRow, id record.BlobID) (row pieceRow, found bool) {
 	return row, found
 }
 
-func (t *txn) put(id record.BlobID, row pieceRow) {
+func (t *txn) holds(g *groupRow, id record.BlobID) bool {
+	_, held := t.piece(g, id)
+	return held
+}
+
+func (t *txn) put(id record.BlobID, row pieceRow, isNew bool) {
 	t.take(row.Extents)
 	g := t.groupOrNew(id.Group())
-	if _, held := t.piece(g, id); held {
+	if !isNew && t.holds(g, id) {
 		t.release(row.Extents) // two puts of it were in the queue together
 		return
 	}
@@ -194,7 +199,7 @@ func (t *txn) lose(id record.BlobID, arrival record.Seq) {
 
 func (t *txn) lack(id record.BlobID, why []byte) {
 	g := t.groupOrNew(id.Group())
-	if _, held := t.piece(g, id); !held {
+	if !t.holds(g, id) {
 		t.clearLost(g, id)
 		t.rows.Set(lostTable.piece(g.Born, id), why)
 		g.Lost++

@@ -1,9 +1,11 @@
 package pieces
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/sys/env"
@@ -17,6 +19,8 @@ const (
 	hungTicks    = 60
 	// maxCalls bounds the threads that a disk can block before it is found stalled.
 	maxCalls = 1024
+	// maxInPlace bounds the callers that a disk can keep for as long as it hangs.
+	maxInPlace = 16
 )
 
 // calls tracks the calls to a disk that are under way, to find one that hangs, and to keep extents from their next
@@ -75,32 +79,75 @@ func (v *volume) watched(step func() error) error {
 	return step()
 }
 
+// beginRead returns the number of a caller's read, unless the disk takes none. The caller holds mu.
+func (v *volume) beginRead() (uint64, error) {
+	if v.err != nil {
+		return 0, v.err
+	}
+	if v.calls.stalled() || len(v.calls.running) >= maxCalls {
+		return 0, ErrBusy
+	}
+	return v.calls.begin(), nil
+}
+
 // serve runs a caller's read in a task of its own, so that the caller can leave a disk that hangs.
 func serve[T any](v *volume, read func() (T, error)) (none T, _ error) {
 	v.mu.Lock()
-	err := v.err
-	if err == nil && (v.calls.stalled() || len(v.calls.running) >= maxCalls) {
-		err = ErrBusy
-	}
+	number, err := v.beginRead()
 	if err != nil {
 		v.mu.Unlock()
 		return none, err
 	}
 	var result T
-	number, done := v.calls.begin(), v.rt.NewSignal()
+	var over atomic.Bool // set by the read when it ends, and by the caller when it leaves
+	done := v.rt.NewSignal()
 	// Starting it under mu keeps it from coming after the tasks have been stopped.
 	v.tasks.Go(func() {
 		result, err = read()
 		v.endCall(number)
+		if over.Swap(true) {
+			discard(result)
+		}
 		done.Notify()
 	})
 	v.mu.Unlock()
 	for range stalledTicks {
 		if done.Wait(tick) {
-			return result, err
+			break
 		}
 	}
+	if over.Swap(true) {
+		return result, err
+	}
 	return none, fmt.Errorf("%w: a read of %s has not ended", ErrBusy, v.disk.name())
+}
+
+// serveInPlace is serve in the caller's own task, which saves two wake-ups. A disk that hangs keeps such a caller,
+// so once maxInPlace calls are under way the others are served as usual.
+func serveInPlace[T any](v *volume, read func() (T, error)) (none T, _ error) {
+	v.mu.Lock()
+	if len(v.calls.running) >= maxInPlace || x('S') {
+		v.mu.Unlock()
+		return serve(v, read)
+	}
+	number, err := v.beginRead()
+	v.mu.Unlock()
+	if err != nil {
+		return none, err
+	}
+	defer v.endCall(number)
+	result, err := read()
+	if err != nil {
+		return none, cmp.Or(v.failure(), err) // a volume that stops closes its files without waiting for this read
+	}
+	return result, nil
+}
+
+// discard releases the bytes of a result that nobody gets, if it has any.
+func discard(result any) {
+	if c, ok := result.(content); ok {
+		c.blocks.Buffer.Release()
+	}
 }
 
 // checked fails the disk if its index has failed, and then returns the disk's error.

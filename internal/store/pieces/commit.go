@@ -1,8 +1,10 @@
 package pieces
 
 import (
+	"slices"
 	"time"
 
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
@@ -18,7 +20,15 @@ func (v *volume) runCommitter() error {
 		batch = v.queue.changes[:v.queue.written]
 		return len(batch) > 0 && v.unflushed() < v.data.LogPages-1
 	}) {
-		ops, taken := fillFrame(batch)
+		var ops []op
+		var taken int
+		err := v.watched(func() error {
+			ops, taken = v.fillFrame(batch)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 		if err := v.commit(ops); disk.IsFull(err) {
 			v.shedPuts()
 			v.awaitRoom()
@@ -34,10 +44,12 @@ func (v *volume) runCommitter() error {
 // unflushed counts the frames that a restart may have to replay. The caller holds mu.
 func (v *volume) unflushed() page { return page(v.state.Applied - v.flushed) }
 
-func fillFrame(batch []*change) (ops []op, taken int) {
+// fillFrame returns the ops of the first changes, and how many changes those are.
+func (v *volume) fillFrame(batch []*change) (ops []op, taken int) {
 	room := frameRoom
+	batch = batch[:min(len(batch), pageRows)]
 	for i, c := range batch {
-		if c.settled || c.op.Kind == opSync {
+		if c.settled || c.op.Kind == opSync || c.op.Kind == opDrop && v.nothingToDrop(c.op.ID, ops) {
 			continue
 		}
 		room -= len(encode(&c.op))
@@ -47,6 +59,18 @@ func fillFrame(batch []*change) (ops []op, taken int) {
 		ops = append(ops, c.op)
 	}
 	return ops, len(batch)
+}
+
+// nothingToDrop reports whether a piece will be neither held nor lost, after the earlier ops of its frame.
+// The index shows only what is synced, so the drop of such a piece is durable already.
+func (v *volume) nothingToDrop(id record.BlobID, earlier []op) bool {
+	g := v.groups[id.Group()]
+	if g.Lost > 0 || slices.ContainsFunc(earlier, func(o op) bool { return o.ID == id }) {
+		return false
+	}
+	var held bool
+	err := v.index.Get(pieceTable.piece(g.Born, id), func([]byte) { held = true })
+	return err == nil && !held
 }
 
 // commit only syncs if there are no ops.

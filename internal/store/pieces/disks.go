@@ -126,6 +126,7 @@ func (d *realDisk) openIndex(discard bool, user indexUser) (disk.Index, error) {
 // rowShare is the inverse of the part of an index's cache that holds single rows.
 const rowShare = 8
 
-// isCached picks the pieces' rows: a put looks for its own twice, and a read or a drop often follows soon.
-// Only a dropped group's are deleted by range, and no later group has its keys.
-func isCached(key []byte) bool { return table(key[0]) == pieceTable }
+// isCached picks the pieces' rows, since a read or a drop often follows a put, and the maps of used pages, which every
+// put and drop reads. Only a dropped group's rows are deleted by range, and no later group has their keys.
+// Maps are deleted by range only at a start, before any has been read.
+func isCached(key []byte) bool { return table(key[0]) == pieceTable || table(key[0]) == usedTable }

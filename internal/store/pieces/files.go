@@ -10,19 +10,23 @@ import (
 	"sync/atomic"
 
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
 // dataFiles is a disk's pages. File n has those from n × FilePages. The first begins with the label and the log.
 type dataFiles struct {
 	label
-	files []*dataFile
+	files   []*dataFile
+	buffers *buffer.Pool
 	// warnOfHoles is called whenever the file system refuses to punch.
 	warnOfHoles func()
 }
 
 type dataFile struct {
 	disk.File
+	// direct is the same file, past the page cache.
+	direct disk.File
 	// dirty is set after a change, and cleared before a sync.
 	dirty atomic.Bool
 	// least is a size that the file has had. Nothing here ever makes it shorter.
@@ -31,6 +35,13 @@ type dataFile struct {
 
 // errCut means that something else has taken the end off a data file.
 var errCut = errors.New("a data file has been cut short")
+
+func (f *dataFile) handle(direct bool) disk.File {
+	if direct {
+		return f.direct
+	}
+	return f.File
+}
 
 // checkSize fails with errCut.
 func (f *dataFile) checkSize() error {
@@ -43,14 +54,14 @@ func (f *dataFile) checkSize() error {
 }
 
 // write looks at the size before it goes to the end, since that would hide a cut.
-func (f *dataFile) write(offset, length int64, buffers [][]byte) error {
+func (f *dataFile) write(through disk.File, offset, length int64, buffers [][]byte) error {
 	atEnd := offset+length >= f.least.Load()
 	if atEnd {
 		if err := f.checkSize(); err != nil {
 			return err
 		}
 	}
-	err := f.WriteAt(offset, buffers...)
+	err := through.WriteAt(offset, buffers...)
 	f.dirty.Store(true)
 	for least := f.least.Load(); err == nil && least < offset+length; least = f.least.Load() {
 		f.least.CompareAndSwap(least, offset+length)
@@ -74,7 +85,12 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 			return err
 		}
 		f.NoReadAhead()
-		d.files = append(d.files, &dataFile{File: f})
+		direct, err := dir.Open(dataName(n))
+		if err != nil {
+			return errors.Join(err, f.Close())
+		}
+		direct.BypassCache()
+		d.files = append(d.files, &dataFile{File: f, direct: direct})
 		d.files[n].dirty.Store(true) // the last run may have left writes in the page cache
 		size, err := f.Size()
 		if err != nil {
@@ -86,7 +102,7 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 
 func (d *dataFiles) close() (err error) {
 	for _, f := range d.files {
-		err = errors.Join(err, f.Close())
+		err = errors.Join(err, f.Close(), f.direct.Close())
 	}
 	return err
 }
@@ -109,24 +125,37 @@ func (d *dataFiles) locate(p page) (*dataFile, int64) {
 	return d.files[p/d.FilePages], (p % d.FilePages).bytes()
 }
 
-// read returns count pages of what the extents hold, after skipping some. What lies beyond a file's end reads as zeros.
+// read returns count pages of what the extents hold, after skipping some.
 func (d *dataFiles) read(extents []extent, skip, count page) ([]byte, error) {
-	buffer := make([]byte, count.bytes())
-	rest := buffer
+	b := make([]byte, count.bytes())
+	return b, d.fill(b, pagesOf(extents, skip, skip+count), false)
+}
+
+// pagesOf returns where the pages from one number up to another lie, of those that the extents hold.
+func pagesOf(extents []extent, from, to page) (part []extent) {
+	var first page // of the extent
 	for _, e := range extents {
-		skipped := min(skip, e.Pages)
-		skip -= skipped
-		size := min((e.Pages - skipped).bytes(), int64(len(rest)))
-		if size == 0 {
-			continue
+		if start, end := max(from, first), min(to, first+e.Pages); start < end {
+			part = append(part, extent{e.Start + start - first, end - start})
 		}
-		f, offset := d.locate(e.Start + skipped)
-		if _, err := f.ReadAt(rest[:size], offset); err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
-		}
-		rest = rest[size:]
+		first += e.Pages
 	}
-	return buffer, nil
+	return part
+}
+
+// fill reads the extents into b. What lies beyond a file's end reads as zeros.
+func (d *dataFiles) fill(b []byte, extents []extent, direct bool) error {
+	for _, e := range extents {
+		f, offset := d.locate(e.Start)
+		part := b[:e.Pages.bytes()]
+		n, err := f.handle(direct).ReadAt(part, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		clear(part[n:])
+		b = b[len(part):]
+	}
+	return nil
 }
 
 // readAround reads an extent, with zeros in place of the pages that the device cannot read.
@@ -155,11 +184,29 @@ func (d *dataFiles) lacks(e extent) bool {
 
 // write fills the extents with the buffers, which must be exactly as long.
 func (d *dataFiles) write(extents []extent, buffers ...[]byte) error {
+	return d.writeThrough(false, extents, buffers...)
+}
+
+func (d *dataFiles) writePiece(extents []extent, header, data []byte, direct bool) error {
+	size := int(totalPages(extents).bytes())
+	if !direct {
+		return d.write(extents, header, data, make([]byte, size-len(header)-len(data)))
+	}
+	pages := d.buffers.Get(size)
+	defer pages.Release()
+	b := pages.Bytes()
+	copy(b, header)
+	copy(b[len(header):], data)
+	clear(b[len(header)+len(data):])
+	return d.writeThrough(true, extents, b)
+}
+
+func (d *dataFiles) writeThrough(direct bool, extents []extent, buffers ...[]byte) error {
 	for _, e := range extents {
 		var part [][]byte
 		part, buffers = cut(buffers, int(e.Pages.bytes()))
 		f, offset := d.locate(e.Start)
-		if err := f.write(offset, e.Pages.bytes(), part); err != nil {
+		if err := f.write(f.handle(direct), offset, e.Pages.bytes(), part); err != nil {
 			return err
 		}
 	}

@@ -99,10 +99,16 @@ func (s *Store) afterLayout(g *group, v *volume, ops ...op) *Ticket {
 
 // copyHome returns drops for the pieces that the home has synced.
 func (s *Store) copyHome(m move, page []Entry) (drops []op, failure error) {
-	tickets := make([]*Ticket, len(page))
+	tickets, read := make([]*Ticket, len(page)), make([]Piece, len(page))
+	defer func() {
+		for _, p := range read {
+			p.Data.Release()
+		}
+	}()
 	for i := 0; i < len(page) && failure == nil; i++ {
 		tickets[i], failure = s.carry(m, page[i].ID, func() (*change, error) {
 			p, err := m.from.get(page[i].ID)
+			read[i] = p
 			return putChange(p), err
 		})
 	}

@@ -47,6 +47,7 @@ func (v *volume) open(tuning Tuning) error {
 		if err := v.submit(putChange(p)).Wait(); err != nil {
 			v.log.Error("cannot keep a piece that shared its place with another", "error", err)
 		}
+		p.Data.Release()
 	}
 	v.opened.Open()
 	return nil
@@ -63,6 +64,7 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	v.tuning = tuning.withDefaults(v.space.capacity)
 	v.space.reserve, v.space.slack, v.space.limit = v.tuning.Reserve, v.tuning.Slack, v.tuning.Extents
 	v.mu.Unlock()
+	v.newcomers, v.data.buffers = newNewcomers(v.tuning.Newcomers), v.rt.Buffers()
 	if v.data.label, err = v.loadLabel(); err != nil {
 		return err
 	}
@@ -134,7 +136,7 @@ func (v *volume) tornPieces(last frame) (torn []op, _ error) {
 				return err
 			}
 			// One that lacks only zeros reads well, but would pass for a sign that the file was cut short.
-			if _, err = v.data.readPiece(o.ID, row, 0, row.Size); errors.Is(err, ErrCorrupt) || slices.ContainsFunc(row.Extents, v.data.lacks) {
+			if err = v.data.checkPiece(o.ID, row); errors.Is(err, ErrCorrupt) || slices.ContainsFunc(row.Extents, v.data.lacks) {
 				torn, err = append(torn, loseOp(o.ID, row)), nil
 			} else if errors.Is(err, ErrUnreadable) {
 				v.noteRead(o.ID, err)

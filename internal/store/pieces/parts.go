@@ -128,6 +128,7 @@ func steadily[T any](s *Store, id record.GroupID, read func(all parts, lost erro
 		if after, lost = s.partsOf(id); slices.Equal(before, after) {
 			return result, err
 		}
+		discard(result)
 		before = after
 	}
 	return none, fmt.Errorf("%w: the group keeps changing disks", ErrBusy)

@@ -17,31 +17,37 @@ type Blocks struct {
 }
 
 // Read returns the blocks that hold a range of a blob, checked. A range that runs past the blob's end is cut short.
+// Unlike other reads, it may not return while the disk hangs: it is for a handler whose caller has a timeout.
 func (s *Store) Read(id record.BlobID, offset, length int) (Blocks, error) {
 	if offset < 0 || length <= 0 {
 		return Blocks{}, fmt.Errorf("%w: %d bytes from %d", ErrInvalid, length, offset)
 	}
-	c, err := s.read(id, offset, length)
-	return Blocks{c.blocks, buffer.Of(c.blocks.Data)}, err
+	c, err := s.read(id, offset, length, serveInPlace)
+	return c.blocks, err
 }
 
-// Get returns a whole piece, checked, as Put took it.
+// Get returns a whole piece, checked, as Put took it. The caller releases its Data.
 func (s *Store) Get(id record.BlobID) (Piece, error) {
-	c, err := s.read(id, 0, record.MaxBlobSize)
+	c, err := s.read(id, 0, record.MaxBlobSize, serve)
 	s.noteGet(id, err)
 	return c.piece(), err
 }
 
 // Stat reads a piece's header.
 func (s *Store) Stat(id record.BlobID) (Info, error) {
-	c, err := s.read(id, 0, 0)
+	c, err := s.read(id, 0, 0, serve)
 	return Info{ID: c.ID, Key: c.Key, Size: c.Size}, err
 }
 
+// readServer is serve or serveInPlace.
+type readServer func(*volume, func() (content, error)) (content, error)
+
 // read serves what is left of a lost group too, since a piece never changes.
-func (s *Store) read(id record.BlobID, offset, length int) (content, error) {
+func (s *Store) read(id record.BlobID, offset, length int, run readServer) (content, error) {
 	return steadily(s, id.Group(), func(all parts, lost error) (content, error) {
-		return search(all, lost, func(v *volume) (content, error) { return v.read(id, offset, length) })
+		return search(all, lost, func(v *volume) (content, error) {
+			return run(v, func() (content, error) { return v.read(id, offset, length) })
+		})
 	})
 }
 
@@ -91,40 +97,38 @@ func isGone(err error) bool {
 // content is what was read of a piece.
 type content struct {
 	header
-	blocks record.Blocks
+	blocks Blocks
 }
 
 func (c content) piece() Piece {
-	return Piece{ID: c.ID, Key: c.Key, Sums: c.Sums, Data: buffer.Of(c.blocks.Data)}
+	return Piece{ID: c.ID, Key: c.Key, Sums: c.Sums, Data: c.blocks.Buffer}
 }
 
 func (v *volume) get(id record.BlobID) (Piece, error) {
-	c, err := v.read(id, 0, record.MaxBlobSize)
+	c, err := serve(v, func() (content, error) { return v.read(id, 0, record.MaxBlobSize) })
 	return c.piece(), err
 }
 
 // read discards a piece that it finds damaged.
 func (v *volume) read(id record.BlobID, offset, length int) (content, error) {
-	return serve(v, func() (content, error) {
-		row, err := v.find(id)
-		if err != nil {
+	row, err := v.find(id)
+	if err != nil {
+		return content{}, err
+	}
+	c, err := v.data.readPiece(id, row, offset, length)
+	v.noteRead(id, err)
+	if errors.Is(err, ErrCorrupt) {
+		if cause := v.data.check(); cause != nil { // it is not this piece alone
+			v.fail(cause)
+			return content{}, v.failure()
+		}
+		v.locked(func() { v.damaged++ })
+		v.log.Error("discarding a damaged piece", "blob", fmt.Sprintf("%x", id[:]), "error", err)
+		if err := v.submit(&change{op: loseOp(id, row)}).Wait(); err != nil {
 			return content{}, err
 		}
-		c, err := v.data.readPiece(id, row, offset, length)
-		v.noteRead(id, err)
-		if errors.Is(err, ErrCorrupt) {
-			if cause := v.data.check(); cause != nil { // it is not this piece alone
-				v.fail(cause)
-				return content{}, v.failure()
-			}
-			v.locked(func() { v.damaged++ })
-			v.log.Error("discarding a damaged piece", "blob", fmt.Sprintf("%x", id[:]), "error", err)
-			if err := v.submit(&change{op: loseOp(id, row)}).Wait(); err != nil {
-				return content{}, err
-			}
-		}
-		return c, err
-	})
+	}
+	return c, err
 }
 
 func loseOp(id record.BlobID, row pieceRow) op {
@@ -147,7 +151,7 @@ func (v *volume) find(id record.BlobID) (row pieceRow, _ error) {
 	return row, v.checked(err)
 }
 
-// readPiece reads and checks the header, and the blocks of a range unless length is 0.
+// readPiece reads and checks the header, and the blocks of a range unless length is 0. The caller releases those.
 func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int) (c content, _ error) {
 	if offset >= row.Size {
 		return c, fmt.Errorf("%w: offset %d in a blob of %d bytes", ErrInvalid, offset, row.Size)
@@ -155,28 +159,39 @@ func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int
 	firstBlock, endBlock := offset/record.BlockSize, record.BlockCount(offset+min(length, row.Size-offset))
 	from := row.HeaderSize + firstBlock*record.BlockSize
 	to := row.HeaderSize + min(endBlock*record.BlockSize, row.Size)
-	skip := page(from / pageSize)
-	b, err := d.read(row.Extents, skip, pagesFor(to)-skip)
-	firstPage := b
-	if err == nil && skip > 0 {
-		firstPage, err = d.read(row.Extents, 0, 1)
+	// The pages between the header's and the range's are left out.
+	gap := page(max(from/pageSize-1, 0))
+	wanted := pagesOf(row.Extents, 0, pagesFor(to))
+	if gap > 0 {
+		wanted = append(pagesOf(row.Extents, 0, 1), pagesOf(row.Extents, 1+gap, pagesFor(to))...)
 	}
-	if errors.Is(err, disk.ErrIO) {
+	pages := d.buffers.Get(int(totalPages(wanted).bytes()))
+	defer pages.Release()
+	if err := d.fill(pages.Bytes(), wanted, x('r') || id.IsShard() && x('R')); errors.Is(err, disk.ErrIO) {
 		return c, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	} else if err != nil {
 		return c, err
 	}
-	if unseal(headerMagic, d.Salt, row.Extents[0].Start, firstPage, &c.header) != row.HeaderSize || c.ID != id {
+	if unseal(headerMagic, d.Salt, row.Extents[0].Start, pages.Bytes(), &c.header) != row.HeaderSize || c.ID != id {
 		return content{}, fmt.Errorf("%w: the piece's header is not there", ErrCorrupt)
 	}
 	if length == 0 {
 		return c, nil
 	}
-	c.blocks = record.Blocks{Size: c.Size, First: firstBlock, Sums: c.Sums[firstBlock:endBlock], Data: b[from%pageSize:][:to-from]}
-	if err := c.blocks.Check(id); err != nil {
+	data := pages.Slice(from-int(gap.bytes()), to-int(gap.bytes()))
+	blocks := record.Blocks{Size: c.Size, First: firstBlock, Sums: c.Sums[firstBlock:endBlock], Data: data.Bytes()}
+	if err := blocks.Check(id); err != nil {
 		return content{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
+	c.blocks = Blocks{blocks, data.Share()}
 	return c, nil
+}
+
+// checkPiece reads a whole piece, and keeps nothing of it.
+func (d *dataFiles) checkPiece(id record.BlobID, row pieceRow) error {
+	c, err := d.readPiece(id, row, 0, row.Size)
+	discard(c)
+	return err
 }
 
 // listsAsLost fails with ErrNotFound if the disk does not, or if the piece is being dropped.

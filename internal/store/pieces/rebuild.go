@@ -93,10 +93,12 @@ func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
 			case err != nil || mapErr != nil:
 				t.check(errors.Join(err, mapErr))
 			case free:
-				t.put(h.ID, row)
+				t.put(h.ID, row, false)
 			default:
 				displaced = append(displaced, c.piece())
+				continue
 			}
+			discard(c)
 		}
 	})
 	return displaced, err

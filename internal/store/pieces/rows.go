@@ -72,6 +72,8 @@ type op struct {
 	Run    record.Run    `msg:"e,omitempty"`
 	Files  int           `msg:"f,omitempty"`
 	Layout *layout       `msg:"l,omitempty"`
+	// IsNew spares a put its lookup, which would find nothing. It is not logged.
+	IsNew bool `msg:"-"`
 }
 
 type pieceRow struct {

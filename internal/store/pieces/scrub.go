@@ -55,6 +55,7 @@ func (v *volume) scrubPage() (bool, error) {
 	}
 	for _, id := range ids {
 		p, err := v.get(id)
+		p.Data.Release()
 		if err != nil && !isGone(err) && v.failure() == nil {
 			v.log.Warn("the scrubber cannot read", "error", err)
 		}

@@ -21,6 +21,8 @@ type Tuning struct {
 	Slack int64
 	// Extents is how many warm extents a disk keeps in memory, and how many cold ones: 32,768, which take 2.5 MB.
 	Extents int
+	// Newcomers is how many of its latest pieces a disk remembers, to spare new ones a lookup: 524,288, which take 1 MiB.
+	Newcomers int
 	// QueueBytes bounds the pieces that wait for one disk: 64 MiB.
 	QueueBytes int64
 	// Scrub is the least time between the starts of two passes of the scrubber: a day.
@@ -29,7 +31,7 @@ type Tuning struct {
 
 // Small returns a tuning for a disk in memory, on which opening should cost next to nothing.
 func Small() Tuning {
-	return Tuning{LogSize: 8 * pageSize, Reserve: 64 << 10, Ballast: -1, Slack: 256 << 10, Extents: 16}
+	return Tuning{LogSize: 8 * pageSize, Reserve: 64 << 10, Ballast: -1, Slack: 256 << 10, Extents: 16, Newcomers: 32}
 }
 
 func (t Tuning) withDefaults(capacity int64) Tuning {
@@ -40,6 +42,7 @@ func (t Tuning) withDefaults(capacity int64) Tuning {
 		Ballast:    cmp.Or(t.Ballast, min(capacity/64, 16<<20)),
 		Slack:      cmp.Or(t.Slack, 32<<20),
 		Extents:    cmp.Or(t.Extents, 1<<15),
+		Newcomers:  cmp.Or(t.Newcomers, 1<<19),
 		QueueBytes: cmp.Or(t.QueueBytes, 64<<20),
 		Scrub:      cmp.Or(t.Scrub, 24*time.Hour),
 	}

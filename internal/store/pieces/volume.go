@@ -42,6 +42,8 @@ type volume struct {
 	mapping sync.Mutex
 	// refillAt is where the writer next looks for free pages.
 	refillAt page
+	// newcomers is the writer's too.
+	newcomers newcomers
 
 	// mu is never held during a call to the disk or the index, which may hang.
 	mu sync.Mutex

@@ -39,14 +39,20 @@ func (v *volume) runWriter() error {
 
 // writePiece gives a put its op, or settles it. It returns only the failures of the disk.
 func (v *volume) writePiece(c *change) error {
-	p := c.piece
-	if _, err := v.find(p.ID); !errors.Is(err, ErrNotFound) {
-		c.settled = true
+	p, err := v.borrow(c)
+	if err != nil {
 		return err
+	}
+	defer p.Data.Release()
+	c.op.IsNew = v.newcomers.admit(p.ID, v.noneSince) && !x('N')
+	if !c.op.IsNew {
+		if _, err := v.find(p.ID); !errors.Is(err, ErrNotFound) {
+			c.settled = true
+			return err
+		}
 	}
 	h := header{ID: p.ID, Key: p.Key, Size: p.Data.Len(), Sums: p.Sums}
 	pages := pagesFor(headerRoom(h) + p.Data.Len())
-	var err error
 	h.Extents, err = v.allocate(pages, p.FreesMore)
 	if h.Extents == nil {
 		c.settled, c.err = true, ErrFull
@@ -54,7 +60,7 @@ func (v *volume) writePiece(c *change) error {
 	}
 	sealed := seal(headerMagic, v.data.Salt, h.Extents[0].Start, &h)
 	if err = v.data.renew(h.Extents); err == nil {
-		err = v.data.write(h.Extents, sealed, p.Data.Bytes(), make([]byte, int(pages.bytes())-len(sealed)-p.Data.Len()))
+		err = v.data.writePiece(h.Extents, sealed, p.Data.Bytes(), x('w') || p.ID.IsShard() && x('W'))
 	}
 	if errors.Is(err, disk.ErrNoSpace) {
 		c.settled, c.err = true, ErrFull
@@ -67,6 +73,19 @@ func (v *volume) writePiece(c *change) error {
 	c.op.Row = h.row(len(sealed))
 	c.op.Row.Stored = v.rt.Now().UnixMilli()
 	return err
+}
+
+// borrow keeps a put's bytes for the writer. The put's caller holds them only until it is answered,
+// which happens at any moment if the volume stops.
+func (v *volume) borrow(c *change) (Piece, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.err != nil {
+		return Piece{}, v.err
+	}
+	p := c.piece
+	p.Data = p.Data.Share()
+	return p, nil
 }
 
 // allocate returns nil if the disk is full. Punching scattered pages lets the file system put them to use elsewhere.
