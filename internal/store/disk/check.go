@@ -13,15 +13,17 @@ var ErrCutShort = errors.New("the file has been cut short")
 
 // CheckFile fails if an open file has been cut to less than a size, removed, replaced or unmounted.
 // Writes to it would still succeed, and be gone at the next start.
-func CheckFile(f File, size int64) error {
-	have, err := f.Size()
-	if err != nil {
-		return err
-	}
-	if have < size {
+func CheckFile(f File, size int64) error { return checkSize(f.SizeInPlace, size) }
+
+// CheckSize fails if an open file has been cut to less than a size.
+func CheckSize(f File, size int64) error { return checkSize(f.Size, size) }
+
+func checkSize(measure func() (int64, error), size int64) error {
+	have, err := measure()
+	if err == nil && have < size {
 		return fmt.Errorf("%w, from %d bytes to %d", ErrCutShort, size, have)
 	}
-	return f.InPlace()
+	return err
 }
 
 func (p *pebbleIndex) CheckFiles() error {

@@ -57,12 +57,11 @@ type File interface {
 	Uncache(off, length int64)
 	// NoReadAhead makes each read fetch only the pages that it asks for.
 	NoReadAhead()
-	// BypassCache advises that reads and writes of whole pages, in memory that begins a page, go straight to the device.
-	BypassCache()
 	Truncate(size int64) error
 	Size() (int64, error)
-	// InPlace fails with fs.ErrNotExist if the file's name no longer leads to it: it was removed, replaced or unmounted.
-	InPlace() error
+	// SizeInPlace is Size by the file's name. It fails with fs.ErrNotExist if the name no longer leads to the file,
+	// which was removed, replaced or unmounted.
+	SizeInPlace() (int64, error)
 	Sync() error
 }
 

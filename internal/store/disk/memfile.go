@@ -203,8 +203,9 @@ func (f memFile) Size() (size int64, err error) {
 	return size, err
 }
 
-func (f memFile) InPlace() error {
-	return f.mount.do(func(m *Mem) error {
+func (f memFile) SizeInPlace() (size int64, err error) {
+	err = f.mount.do(func(m *Mem) error {
+		size = int64(len(f.inode.cached))
 		for _, n := range m.names {
 			if n == f.inode {
 				return nil
@@ -212,6 +213,7 @@ func (f memFile) InPlace() error {
 		}
 		return fs.ErrNotExist
 	})
+	return size, err
 }
 
 // Sync covers the writes that came before it began, and not those that come while it waits.
@@ -240,5 +242,4 @@ func (f memFile) Sync() error {
 func (f memFile) Renew(_, _ int64) error { return nil }
 func (f memFile) Uncache(_, _ int64)     {}
 func (f memFile) NoReadAhead()           {}
-func (f memFile) BypassCache()           {}
 func (f memFile) Close() error           { return nil }

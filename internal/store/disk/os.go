@@ -93,7 +93,13 @@ func (d osDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, quotaAsFull(err)
 	}
-	return osFile{f, d.isBtrfs, d.synced}, nil
+	identity, err := f.Stat()
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	// A read that follows a write would otherwise change the inode. Only speed depends on it.
+	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_NOATIME)
+	return osFile{f, identity, d.isBtrfs, d.synced}, nil
 }
 
 func (d osDir) Space() (free, total int64, err error) {
@@ -119,8 +125,9 @@ func (d osDir) Device() uint64 { return d.device }
 
 type osFile struct {
 	*os.File
-	onBtrfs bool
-	synced  func(took time.Duration)
+	identity fs.FileInfo
+	onBtrfs  bool
+	synced   func(took time.Duration)
 }
 
 func (f osFile) WriteAt(off int64, buffers ...[]byte) error {
@@ -198,8 +205,6 @@ func CheckHoles(dir string) error {
 func (f osFile) Uncache(off, length int64) { f.advise(off, length, unix.FADV_DONTNEED) }
 func (f osFile) NoReadAhead()              { f.advise(0, 0, unix.FADV_RANDOM) }
 
-func (f osFile) BypassCache() { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
-
 func (f osFile) advise(off, length int64, advice int) {
 	_ = unix.Fadvise(int(f.Fd()), off, length, advice) // nothing but speed depends on it
 }
@@ -212,13 +217,15 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f osFile) InPlace() error {
-	open, openErr := f.Stat()
-	named, namedErr := os.Stat(f.Name())
-	if err := errors.Join(openErr, namedErr); err != nil || os.SameFile(open, named) {
-		return err
+func (f osFile) SizeInPlace() (int64, error) {
+	named, err := os.Stat(f.Name())
+	if err != nil {
+		return 0, err
 	}
-	return fmt.Errorf("%s has been replaced: %w", f.Name(), fs.ErrNotExist)
+	if !os.SameFile(f.identity, named) {
+		return 0, fmt.Errorf("%s has been replaced: %w", f.Name(), fs.ErrNotExist)
+	}
+	return named.Size(), nil
 }
 
 func (f osFile) ReadAt(b []byte, off int64) (int, error) {

@@ -126,7 +126,7 @@ func serve[T any](v *volume, read func() (T, error)) (none T, _ error) {
 // so once maxInPlace calls are under way the others are served as usual.
 func serveInPlace[T any](v *volume, read func() (T, error)) (none T, _ error) {
 	v.mu.Lock()
-	if len(v.calls.running) >= maxInPlace || x('S') {
+	if len(v.calls.running) >= maxInPlace {
 		v.mu.Unlock()
 		return serve(v, read)
 	}

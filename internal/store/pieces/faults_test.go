@@ -87,6 +87,20 @@ func (x faultyIndex) Get(key []byte, use func([]byte)) error {
 	return errors.Join(x.faults.indexErr, x.Index.Get(key, use))
 }
 
+func (x faultyIndex) Begin() (disk.Txn, error) {
+	t, err := x.Index.Begin()
+	return faultyTxn{t, x.faults}, err
+}
+
+type faultyTxn struct {
+	disk.Txn
+	faults *faults
+}
+
+func (t faultyTxn) Get(key []byte, use func([]byte)) error {
+	return errors.Join(t.faults.indexErr, t.Txn.Get(key, use))
+}
+
 func (x faultyIndex) Flush() error {
 	if d := x.faults.flushTime; d > 0 {
 		env.Sleep(x.faults.rig.process, d)

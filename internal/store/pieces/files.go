@@ -25,43 +25,21 @@ type dataFiles struct {
 
 type dataFile struct {
 	disk.File
-	// direct is the same file, past the page cache.
-	direct disk.File
 	// dirty is set after a change, and cleared before a sync.
 	dirty atomic.Bool
 	// least is a size that the file has had. Nothing here ever makes it shorter.
 	least atomic.Int64
 }
 
-// errCut means that something else has taken the end off a data file.
-var errCut = errors.New("a data file has been cut short")
-
-func (f *dataFile) handle(direct bool) disk.File {
-	if direct {
-		return f.direct
-	}
-	return f.File
-}
-
-// checkSize fails with errCut.
-func (f *dataFile) checkSize() error {
-	least := f.least.Load()
-	size, err := f.Size()
-	if err == nil && size < least {
-		return fmt.Errorf("%w, from %d bytes to %d", errCut, least, size)
-	}
-	return err
-}
-
 // write looks at the size before it goes to the end, since that would hide a cut.
-func (f *dataFile) write(through disk.File, offset, length int64, buffers [][]byte) error {
+func (f *dataFile) write(offset, length int64, buffers [][]byte) error {
 	atEnd := offset+length >= f.least.Load()
 	if atEnd {
-		if err := f.checkSize(); err != nil {
+		if err := disk.CheckSize(f, f.least.Load()); err != nil {
 			return err
 		}
 	}
-	err := through.WriteAt(offset, buffers...)
+	err := f.WriteAt(offset, buffers...)
 	f.dirty.Store(true)
 	for least := f.least.Load(); err == nil && least < offset+length; least = f.least.Load() {
 		f.least.CompareAndSwap(least, offset+length)
@@ -85,12 +63,7 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 			return err
 		}
 		f.NoReadAhead()
-		direct, err := dir.Open(dataName(n))
-		if err != nil {
-			return errors.Join(err, f.Close())
-		}
-		direct.BypassCache()
-		d.files = append(d.files, &dataFile{File: f, direct: direct})
+		d.files = append(d.files, &dataFile{File: f})
 		d.files[n].dirty.Store(true) // the last run may have left writes in the page cache
 		size, err := f.Size()
 		if err != nil {
@@ -102,7 +75,7 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 
 func (d *dataFiles) close() (err error) {
 	for _, f := range d.files {
-		err = errors.Join(err, f.Close(), f.direct.Close())
+		err = errors.Join(err, f.Close())
 	}
 	return err
 }
@@ -128,7 +101,7 @@ func (d *dataFiles) locate(p page) (*dataFile, int64) {
 // read returns count pages of what the extents hold, after skipping some.
 func (d *dataFiles) read(extents []extent, skip, count page) ([]byte, error) {
 	b := make([]byte, count.bytes())
-	return b, d.fill(b, pagesOf(extents, skip, skip+count), false)
+	return b, d.fill(b, pagesOf(extents, skip, skip+count))
 }
 
 // pagesOf returns where the pages from one number up to another lie, of those that the extents hold.
@@ -144,11 +117,11 @@ func pagesOf(extents []extent, from, to page) (part []extent) {
 }
 
 // fill reads the extents into b. What lies beyond a file's end reads as zeros.
-func (d *dataFiles) fill(b []byte, extents []extent, direct bool) error {
+func (d *dataFiles) fill(b []byte, extents []extent) error {
 	for _, e := range extents {
 		f, offset := d.locate(e.Start)
 		part := b[:e.Pages.bytes()]
-		n, err := f.handle(direct).ReadAt(part, offset)
+		n, err := f.ReadAt(part, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -184,29 +157,11 @@ func (d *dataFiles) lacks(e extent) bool {
 
 // write fills the extents with the buffers, which must be exactly as long.
 func (d *dataFiles) write(extents []extent, buffers ...[]byte) error {
-	return d.writeThrough(false, extents, buffers...)
-}
-
-func (d *dataFiles) writePiece(extents []extent, header, data []byte, direct bool) error {
-	size := int(totalPages(extents).bytes())
-	if !direct {
-		return d.write(extents, header, data, make([]byte, size-len(header)-len(data)))
-	}
-	pages := d.buffers.Get(size)
-	defer pages.Release()
-	b := pages.Bytes()
-	copy(b, header)
-	copy(b[len(header):], data)
-	clear(b[len(header)+len(data):])
-	return d.writeThrough(true, extents, b)
-}
-
-func (d *dataFiles) writeThrough(direct bool, extents []extent, buffers ...[]byte) error {
 	for _, e := range extents {
 		var part [][]byte
 		part, buffers = cut(buffers, int(e.Pages.bytes()))
 		f, offset := d.locate(e.Start)
-		if err := f.write(f.handle(direct), offset, e.Pages.bytes(), part); err != nil {
+		if err := f.write(offset, e.Pages.bytes(), part); err != nil {
 			return err
 		}
 	}

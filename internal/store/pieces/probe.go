@@ -75,7 +75,7 @@ func (v *volume) checkFrame(number uint64) error {
 // check fails if a file has been removed, replaced, unmounted or cut short.
 func (d *dataFiles) check() (err error) {
 	for _, f := range d.files {
-		err = errors.Join(err, f.InPlace(), f.checkSize())
+		err = errors.Join(err, disk.CheckFile(f, f.least.Load()))
 	}
 	return err
 }

@@ -30,3 +30,20 @@ func TestABatchSharesOneCommitAndEachPieceHasItsOwnOutcome(t *testing.T) {
 	r.getFails(ErrNotFound, batch[spoiled])
 	r.holds(slices.Delete(batch, spoiled, spoiled+1)...)
 }
+
+func TestDroppingWhatIsNotHeldTakesNoSync(t *testing.T) {
+	r, held := started(t, 1), piece(1, 1, 9)
+	r.put(held)
+	r.must(func() error { return r.Drop(held.ID).Wait() })
+	r.mems[0].OnSync(func() { t.Error("the disk was synced") })
+	r.must(func() error { return r.Drop(held.ID, piece(1, 2, 9).ID).Wait() })
+}
+
+func TestADropThatSharesAFrameWithItsPutTakesEffect(t *testing.T) {
+	r, p := started(t, 1), piece(1, 1, 9)
+	r.must(func() error {
+		_, _, stored := r.queuePut(p)
+		return errors.Join(r.Drop(p.ID).Wait(), stored.Wait())
+	})
+	r.getFails(ErrNotFound, p)
+}

@@ -167,7 +167,7 @@ func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int
 	}
 	pages := d.buffers.Get(int(totalPages(wanted).bytes()))
 	defer pages.Release()
-	if err := d.fill(pages.Bytes(), wanted, x('r') || id.IsShard() && x('R')); errors.Is(err, disk.ErrIO) {
+	if err := d.fill(pages.Bytes(), wanted); errors.Is(err, disk.ErrIO) {
 		return c, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	} else if err != nil {
 		return c, err

@@ -115,7 +115,8 @@ func (r *rig) fails(want error, f func() error) {
 func (r *rig) getFails(want error, p Piece) {
 	r.t.Helper()
 	r.fails(want, func() error {
-		_, err := r.Get(p.ID)
+		got, err := r.Get(p.ID)
+		got.Data.Release()
 		return err
 	})
 }
@@ -133,6 +134,7 @@ func holds(s *Store, pieces ...Piece) error {
 		if err != nil {
 			return fmt.Errorf("piece %x: %w", want.ID, err)
 		}
+		defer got.Data.Release()
 		if got.Key != want.Key || !bytes.Equal(got.Data.Bytes(), want.Data.Bytes()) || got.Sums.Check(want.ID, got.Data.Bytes()) != nil {
 			return fmt.Errorf("piece %x has changed", want.ID)
 		}

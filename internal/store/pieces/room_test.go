@@ -93,14 +93,15 @@ func TestAPutThatAQuotaRefusesGoesToAnotherDisk(t *testing.T) {
 }
 
 func TestTheBallastGoesWhenTheLogIsRefusedAndComesBack(t *testing.T) {
-	r, p := started(t, 1, func(r *rig) { r.tuning.Ballast = 1 << 20 }), piece(1, 1, 9000)
-	r.put(p)
-	for _, step := range []struct {
+	r := started(t, 1, func(r *rig) { r.tuning.Ballast = 1 << 20 })
+	held := []Piece{piece(1, 1, 9000), piece(1, 2, 9000), piece(1, 3, 9000)}
+	r.put(held...)
+	for i, step := range []struct {
 		refuses float64
 		want    bool
 	}{{0, true}, {1, false}, {0, true}} {
 		r.mems[0].RefuseRoom(step.refuses)
-		r.Drop(p.ID)
+		r.Drop(held[i].ID)
 		r.world.Run(2 * doubtFor)
 		if r.taken() > r.tuning.Ballast != step.want {
 			t.Fatalf("at %+v the files take %d bytes", step, r.taken())

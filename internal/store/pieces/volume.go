@@ -42,8 +42,9 @@ type volume struct {
 	mapping sync.Mutex
 	// refillAt is where the writer next looks for free pages.
 	refillAt page
-	// newcomers is the writer's too.
+	// newcomers is the writer's too, and so are the zeros with which it fills a piece's pages.
 	newcomers newcomers
+	padding   [2 * pageSize]byte
 
 	// mu is never held during a call to the disk or the index, which may hang.
 	mu sync.Mutex

@@ -44,7 +44,7 @@ func (v *volume) writePiece(c *change) error {
 		return err
 	}
 	defer p.Data.Release()
-	c.op.IsNew = v.newcomers.admit(p.ID, v.noneSince) && !x('N')
+	c.op.IsNew = v.newcomers.admit(p.ID, v.noneSince)
 	if !c.op.IsNew {
 		if _, err := v.find(p.ID); !errors.Is(err, ErrNotFound) {
 			c.settled = true
@@ -60,7 +60,7 @@ func (v *volume) writePiece(c *change) error {
 	}
 	sealed := seal(headerMagic, v.data.Salt, h.Extents[0].Start, &h)
 	if err = v.data.renew(h.Extents); err == nil {
-		err = v.data.writePiece(h.Extents, sealed, p.Data.Bytes(), x('w') || p.ID.IsShard() && x('W'))
+		err = v.data.write(h.Extents, sealed, p.Data.Bytes(), v.padding[:int(pages.bytes())-len(sealed)-p.Data.Len()])
 	}
 	if errors.Is(err, disk.ErrNoSpace) {
 		c.settled, c.err = true, ErrFull

@@ -225,7 +225,7 @@ func (l *lane) append(group []*write) error {
 		return err
 	}
 	// Reserve would hide a cut, by extending the file again.
-	if err := l.log.CheckFile(); err != nil {
+	if err := l.log.CheckSize(); err != nil {
 		return err
 	}
 	if err := l.log.Reserve(size, l.segmentLimit()); err != nil {
