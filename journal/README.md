@@ -8,6 +8,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Why the look-back pull alone is not enough](why-the-pull-is-not-enough.md)
 - [Two protocol choices, measured: consulting both windows, and renewing at every restart](waiting-and-renewing.md)
 - [No file's order rests on a date](late-writes-without-dates.md)
+- [A trail that proved too much](a-trail-that-proved-too-much.md)
 - [A write's decisions are one pure function](a-writes-decisions-as-one-function.md)
 - [Other keys' writes shared a file's second](a-second-shared-with-other-keys.md)
 - [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
@@ -75,6 +76,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Replacement and salvage](replacement-and-salvage.md)
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
 - [The config rests on most servers](the-config-rests-on-most-servers.md)
+- [A drain that ended twice, and an order that failed and took effect](drained-and-frozen.md)
 - [Any member passes a call on](any-member-passes-a-call-on.md)
 - [Ready means ready](ready-means-ready.md)
 - [An owner that cannot boot](an-owner-that-cannot-boot.md)
@@ -122,7 +124,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The routing client](routing-client.md)
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
-- [A gateway for stock clients: a design, not yet built](a-gateway-for-stock-clients.md)
+- [A gateway for stock clients](a-gateway-for-stock-clients.md)
 
 ## Speed and overload
 
