@@ -9,6 +9,7 @@ import (
 
 const (
 	// Ample is the limit from which every cache and buffer has its full size. Below it they shrink in proportion.
+	// Above it only the cache of files grows.
 	Ample = 8 << 30
 	// Least is the limit below which nothing shrinks further.
 	Least = 128 << 20
@@ -41,6 +42,7 @@ func lesser(cgroup, machine memlimit.Provider) memlimit.Provider {
 // The other half is for connections, the config, and garbage.
 type Plan struct {
 	ChunkCache int64 // the files that are read most
+	SpareCache int64 // more of those files, while the machine can spare it
 	IndexCache int64 // Pebble's blocks and memtables
 	RowCache   int64 // the rows of recently used keys; the end of the change log takes a quarter as much again
 	LaneQueue  int64 // file bytes on their way to each of the store's logs
@@ -49,6 +51,8 @@ type Plan struct {
 	PeerCalls  int64 // other servers' requests in progress, with the bytes that they fetch
 	PieceQueue int64 // pieces on their way to all the disks together
 	Repair     int64 // pieces that repair is fetching; the ids of recent drops take a fifth as much again
+	// IdleBuffers is the memory that file bytes have left, and that waits for the next ones.
+	IdleBuffers int64
 	// PieceIndexCache is IndexCache for the piece store's indexes together.
 	PieceIndexCache int64
 	// GatewayBodies is what a gateway keeps of uploads and downloads. It has none of the buffers above.
@@ -64,9 +68,11 @@ const connectionBytes = 40 << 10
 
 // PlanFor divides a limit. A queue always has room for several chunks.
 func PlanFor(limit int64) Plan {
+	spare := max(limit-Ample, 0)
 	limit = min(max(limit, Least), Ample)
 	return Plan{
 		ChunkCache:      limit / 8,
+		SpareCache:      spare / 2,
 		IndexCache:      max(limit/32, 8<<20),
 		RowCache:        limit / 128,
 		LaneQueue:       max(limit/128, 8<<20),
@@ -76,6 +82,7 @@ func PlanFor(limit int64) Plan {
 		PieceQueue:      max(limit/64, 8<<20),
 		Repair:          max(limit/128, 4<<20),
 		PieceIndexCache: max(limit/64, 8<<20),
+		IdleBuffers:     max(limit/64, 8<<20),
 		GatewayBodies:   limit / 8,
 		HeapFloor:       limit / 128 * 5,
 		Connections:     min(limit/2/connectionBytes, 16384),
