@@ -57,6 +57,11 @@ type File interface {
 	Uncache(off, length int64)
 	// NoReadAhead makes each read fetch only the pages that it asks for.
 	NoReadAhead()
+	// BypassCache advises that reads go straight to the device. They may then fail unless they are of whole pages,
+	// into memory that begins a page.
+	BypassCache()
+	// MissesCache reports whether a page is known not to be in the page cache. It may begin to fetch the page.
+	MissesCache(off int64) bool
 	Truncate(size int64) error
 	Size() (int64, error)
 	// SizeInPlace is Size by the file's name. It fails with fs.ErrNotExist if the name no longer leads to the file,

@@ -242,4 +242,6 @@ func (f memFile) Sync() error {
 func (f memFile) Renew(_, _ int64) error { return nil }
 func (f memFile) Uncache(_, _ int64)     {}
 func (f memFile) NoReadAhead()           {}
+func (f memFile) BypassCache()           {}
+func (f memFile) MissesCache(int64) bool { return true }
 func (f memFile) Close() error           { return nil }

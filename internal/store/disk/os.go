@@ -97,9 +97,9 @@ func (d osDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	// A read that follows a write would otherwise change the inode. Only speed depends on it.
-	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_NOATIME)
-	return osFile{f, identity, d.isBtrfs, d.synced}, nil
+	file := osFile{f, identity, d.isBtrfs, d.synced}
+	file.addFlag(unix.O_NOATIME) // a read that follows a write would otherwise change the inode
+	return file, nil
 }
 
 func (d osDir) Space() (free, total int64, err error) {
@@ -204,6 +204,19 @@ func CheckHoles(dir string) error {
 
 func (f osFile) Uncache(off, length int64) { f.advise(off, length, unix.FADV_DONTNEED) }
 func (f osFile) NoReadAhead()              { f.advise(0, 0, unix.FADV_RANDOM) }
+
+func (f osFile) BypassCache() { f.addFlag(unix.O_DIRECT) }
+
+func (f osFile) MissesCache(off int64) bool {
+	_, err := unix.Preadv2(int(f.Fd()), [][]byte{{0}}, off, unix.RWF_NOWAIT)
+	return errors.Is(err, unix.EAGAIN)
+}
+
+func (f osFile) addFlag(flag int) {
+	if flags, err := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0); err == nil {
+		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags|flag) // nothing but speed depends on it
+	}
+}
 
 func (f osFile) advise(off, length int64, advice int) {
 	_ = unix.Fadvise(int(f.Fd()), off, length, advice) // nothing but speed depends on it

@@ -1,6 +1,7 @@
 package pieces
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -64,7 +66,8 @@ func (c *benchCaller) overwrite(reads int) (err error) {
 	drop := c.store.Drop(old.ID)
 	*old, err = c.put()
 	for range reads {
-		_, readErr := c.store.Get(c.live[rand.IntN(len(c.live))].ID)
+		p, readErr := c.store.Get(c.live[rand.IntN(len(c.live))].ID)
+		p.Data.Release()
 		err = errors.Join(err, readErr)
 	}
 	return errors.Join(err, drop.Wait())
@@ -166,4 +169,56 @@ func BenchmarkRetire(b *testing.B) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	b.ReportMetric(float64(c.stored)/1e6/b.Elapsed().Seconds(), "MB/s")
+}
+
+// BenchmarkPutsBesideColdReads measures how puts and the reads of shards hold each other up.
+// Each shard leaves the page cache after its read.
+func BenchmarkPutsBesideColdReads(b *testing.B) {
+	const shards, readers = 2000, 16
+	s := openReal(b, Tuning{}, 24*time.Hour, b.TempDir())
+	shard := func(n int) record.BlobID { return record.NewBlobID(2, 1, uint64(n)).Piece(1) }
+	data := piece(1, 1, 60_000).Data
+	env.Each(s.options.Runtime, rand.Perm(shards), 32, func(n int) {
+		if err := s.Put(Piece{ID: shard(n), Sums: record.SumBlob(shard(n), data.Bytes()), Data: data}); err != nil {
+			b.Error(err)
+		}
+	})
+	file := s.volumes[0].data.files[0]
+	file.Uncache(0, 0)
+	cpuBefore, _ := cost(b)
+	var putting time.Duration
+	var reads atomic.Int64
+	var running sync.WaitGroup
+	ctx, stop := context.WithCancel(b.Context())
+	for range readers {
+		running.Go(func() {
+			for ; ctx.Err() == nil; reads.Add(1) {
+				c, err := s.read(reading{id: shard(rand.IntN(shards)), length: data.Len(), forClient: true})
+				if err != nil {
+					b.Error(err)
+					return
+				}
+				file.Uncache(c.Extents[0].Start.bytes(), c.Extents[0].Pages.bytes())
+				discard(c)
+			}
+		})
+	}
+	for n := shards; b.Loop(); {
+		batch, ids := make([]Piece, 16), make([]record.BlobID, 16)
+		for i := range batch {
+			batch[i], ids[i] = Piece{ID: shard(n), Sums: record.SumBlob(shard(n), data.Bytes()), Data: data}, shard(n)
+			n++
+		}
+		began := time.Now()
+		must(b, errors.Join(s.PutAll(batch)...))
+		putting += time.Since(began)
+		s.Drop(ids...)
+		time.Sleep(20 * time.Millisecond)
+	}
+	stop()
+	running.Wait()
+	cpu, _ := cost(b)
+	b.ReportMetric(float64((cpu-cpuBefore).Microseconds())/float64(reads.Load()), "cpu-µs/read")
+	b.ReportMetric(putting.Seconds()*1e3/float64(b.N), "ms/batch")
+	b.ReportMetric(float64(reads.Load())/b.Elapsed().Seconds(), "reads/s")
 }

@@ -192,7 +192,7 @@ func (v *volume) audit() error {
 	for _, e := range free {
 		add(e)
 		file, sizeErr := v.data.written(int(e.Start / v.data.FilePages))
-		b, err := v.data.read([]extent{e}, 0, min(e.Pages, max(file.end(), e.Start)-e.Start))
+		b, err := v.data.read(extent{e.Start, min(e.Pages, max(file.end(), e.Start)-e.Start)})
 		if err := errors.Join(sizeErr, err); err != nil || bytes.Count(b, []byte{0}) != len(b) {
 			faults = errors.Join(faults, err, fmt.Errorf("%+v is free and not erased", e))
 		}

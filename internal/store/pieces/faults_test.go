@@ -21,6 +21,10 @@ type faults struct {
 	badPage     page  // cannot be read, unless it is 0
 	sizeLimit   int64 // no write goes beyond it, unless it is 0
 	indexErr    error
+	// directReads counts those that pass the page cache by, which fail with directErr. If hits is set, all is cached.
+	directReads int
+	directErr   error
+	hits        bool
 }
 
 // wrap puts the faults on the first disk.
@@ -51,16 +55,26 @@ type faultyDir struct {
 
 func (d faultyDir) Open(name string) (disk.File, error) {
 	f, err := d.FS.Open(name)
-	return faultyFile{f, d.faults}, err
+	return &faultyFile{File: f, faults: d.faults}, err
 }
 
 type faultyFile struct {
 	disk.File
 	faults *faults
+	direct bool
 }
 
-func (f faultyFile) ReadAt(b []byte, off int64) (int, error) {
+func (f *faultyFile) BypassCache()           { f.direct = true }
+func (f *faultyFile) MissesCache(int64) bool { return !f.faults.hits }
+
+func (f *faultyFile) ReadAt(b []byte, off int64) (int, error) {
 	f.faults.reads++
+	if f.direct {
+		f.faults.directReads++
+		if err := f.faults.directErr; err != nil {
+			return 0, err
+		}
+	}
 	if d := f.faults.readTime; d > 0 {
 		env.Sleep(f.faults.rig.process, d)
 	}
@@ -70,7 +84,7 @@ func (f faultyFile) ReadAt(b []byte, off int64) (int, error) {
 	return f.File.ReadAt(b, off)
 }
 
-func (f faultyFile) WriteAt(off int64, buffers ...[]byte) error {
+func (f *faultyFile) WriteAt(off int64, buffers ...[]byte) error {
 	if limit := f.faults.sizeLimit; limit > 0 && off >= limit {
 		return disk.ErrNoSpace
 	}

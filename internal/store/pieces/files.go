@@ -25,10 +25,30 @@ type dataFiles struct {
 
 type dataFile struct {
 	disk.File
+	// direct is the same file, for reads that pass the page cache by. Nothing is written that way.
+	direct disk.File
 	// dirty is set after a change, and cleared before a sync.
 	dirty atomic.Bool
 	// least is a size that the file has had. Nothing here ever makes it shorter.
 	least atomic.Int64
+}
+
+// path is the way that a read takes to the device.
+type path bool
+
+const (
+	cached path = false
+	direct path = true
+)
+
+// read goes through the cache after all if the file system does not take the direct read, as for its alignment.
+func (f *dataFile) read(b []byte, offset int64, by path) (int, error) {
+	if by == direct {
+		if n, err := f.direct.ReadAt(b, offset); err == nil || errors.Is(err, disk.ErrIO) {
+			return n, err
+		}
+	}
+	return f.ReadAt(b, offset)
 }
 
 // write looks at the size before it goes to the end, since that would hide a cut.
@@ -62,8 +82,14 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 		if err != nil {
 			return err
 		}
+		second, err := dir.Open(dataName(n))
+		if err != nil {
+			return errors.Join(err, f.Close())
+		}
 		f.NoReadAhead()
-		d.files = append(d.files, &dataFile{File: f})
+		second.NoReadAhead()
+		second.BypassCache()
+		d.files = append(d.files, &dataFile{File: f, direct: second})
 		d.files[n].dirty.Store(true) // the last run may have left writes in the page cache
 		size, err := f.Size()
 		if err != nil {
@@ -76,6 +102,9 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 func (d *dataFiles) close() (err error) {
 	for _, f := range d.files {
 		err = errors.Join(err, f.Close())
+		if f.direct != nil { // Preload reads nothing
+			err = errors.Join(err, f.direct.Close())
+		}
 	}
 	return err
 }
@@ -98,10 +127,10 @@ func (d *dataFiles) locate(p page) (*dataFile, int64) {
 	return d.files[p/d.FilePages], (p % d.FilePages).bytes()
 }
 
-// read returns count pages of what the extents hold, after skipping some.
-func (d *dataFiles) read(extents []extent, skip, count page) ([]byte, error) {
-	b := make([]byte, count.bytes())
-	return b, d.fill(b, pagesOf(extents, skip, skip+count))
+// read returns what the extents hold.
+func (d *dataFiles) read(extents ...extent) ([]byte, error) {
+	b := make([]byte, totalPages(extents).bytes())
+	return b, d.fill(b, extents, cached)
 }
 
 // pagesOf returns where the pages from one number up to another lie, of those that the extents hold.
@@ -117,11 +146,11 @@ func pagesOf(extents []extent, from, to page) (part []extent) {
 }
 
 // fill reads the extents into b. What lies beyond a file's end reads as zeros.
-func (d *dataFiles) fill(b []byte, extents []extent) error {
+func (d *dataFiles) fill(b []byte, extents []extent, by path) error {
 	for _, e := range extents {
 		f, offset := d.locate(e.Start)
 		part := b[:e.Pages.bytes()]
-		n, err := f.ReadAt(part, offset)
+		n, err := f.read(part, offset, by)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -133,7 +162,7 @@ func (d *dataFiles) fill(b []byte, extents []extent) error {
 
 // readAround reads an extent, with zeros in place of the pages that the device cannot read.
 func (d *dataFiles) readAround(e extent) ([]byte, error) {
-	b, err := d.read([]extent{e}, 0, e.Pages)
+	b, err := d.read(e)
 	if !errors.Is(err, disk.ErrIO) {
 		return b, err
 	}

@@ -28,7 +28,7 @@ func (d *dataFiles) writeFrame(f frame) error {
 // the pieces of a frame that is overlooked would be erased.
 func (d *dataFiles) readLog() ([]frame, error) {
 	all := extent{logStart, d.LogPages}
-	ring, failure := d.read([]extent{all}, 0, all.Pages)
+	ring, failure := d.read(all)
 	if failure == nil {
 		return d.framesIn(ring), nil
 	}
@@ -48,7 +48,7 @@ func (d *dataFiles) readLog() ([]frame, error) {
 // lacksFrame reports whether a frame's page can be read, and holds something else.
 func (d *dataFiles) lacksFrame(number uint64) bool {
 	at := d.framePage(number)
-	b, err := d.read([]extent{{at, 1}}, 0, 1)
+	b, err := d.read(extent{at, 1})
 	var f frame
 	return err == nil && (unseal(frameMagic, d.Salt, at, b, &f) == 0 || f.Number < number)
 }
@@ -66,7 +66,7 @@ func (d *dataFiles) framesIn(ring []byte) (frames []frame) {
 
 // rewrite writes pages again as they read, so that the next sync covers them.
 func (d *dataFiles) rewrite(extents ...extent) error {
-	b, err := d.read(extents, 0, totalPages(extents))
+	b, err := d.read(extents...)
 	if err != nil {
 		return err
 	}

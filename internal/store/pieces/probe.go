@@ -60,7 +60,7 @@ func (v *volume) checkFiles(applied uint64) error {
 // The error has the next start rebuild the index, which would otherwise go on claiming the pieces.
 func (v *volume) checkFrame(number uint64) error {
 	at := v.data.framePage(number)
-	b, err := v.data.read([]extent{{at, 1}}, 0, 1)
+	b, err := v.data.read(extent{at, 1})
 	if err != nil {
 		return nil //nolint:nilerr // one bad page says little about the rest
 	}

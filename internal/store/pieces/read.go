@@ -22,33 +22,45 @@ func (s *Store) Read(id record.BlobID, offset, length int) (Blocks, error) {
 	if offset < 0 || length <= 0 {
 		return Blocks{}, fmt.Errorf("%w: %d bytes from %d", ErrInvalid, length, offset)
 	}
-	c, err := s.read(id, offset, length, serveInPlace)
+	c, err := s.read(reading{id: id, offset: offset, length: length, forClient: true})
 	return c.blocks, err
 }
 
 // Get returns a whole piece, checked, as Put took it. The caller releases its Data.
 func (s *Store) Get(id record.BlobID) (Piece, error) {
-	c, err := s.read(id, 0, record.MaxBlobSize, serve)
+	c, err := s.read(allOf(id))
 	s.noteGet(id, err)
 	return c.piece(), err
 }
 
 // Stat reads a piece's header.
 func (s *Store) Stat(id record.BlobID) (Info, error) {
-	c, err := s.read(id, 0, 0, serve)
+	c, err := s.read(reading{id: id})
 	return Info{ID: c.ID, Key: c.Key, Size: c.Size}, err
 }
 
-// readServer is serve or serveInPlace.
-type readServer func(*volume, func() (content, error)) (content, error)
+// reading asks for a piece's header, and for the blocks of a range unless length is 0.
+type reading struct {
+	id             record.BlobID
+	offset, length int
+	forClient      bool // and not for background work
+}
+
+func allOf(id record.BlobID) reading { return reading{id: id, length: record.MaxBlobSize} }
 
 // read serves what is left of a lost group too, since a piece never changes.
-func (s *Store) read(id record.BlobID, offset, length int, run readServer) (content, error) {
-	return steadily(s, id.Group(), func(all parts, lost error) (content, error) {
-		return search(all, lost, func(v *volume) (content, error) {
-			return run(v, func() (content, error) { return v.read(id, offset, length) })
-		})
+func (s *Store) read(r reading) (content, error) {
+	return steadily(s, r.id.Group(), func(all parts, lost error) (content, error) {
+		return search(all, lost, func(v *volume) (content, error) { return v.serveRead(r) })
 	})
+}
+
+func (v *volume) serveRead(r reading) (content, error) {
+	read := func() (content, error) { return v.read(r) }
+	if r.forClient {
+		return serveInPlace(v, read)
+	}
+	return serve(v, read)
 }
 
 // Has reports whether a piece is held. It reads only the index.
@@ -105,17 +117,18 @@ func (c content) piece() Piece {
 }
 
 func (v *volume) get(id record.BlobID) (Piece, error) {
-	c, err := serve(v, func() (content, error) { return v.read(id, 0, record.MaxBlobSize) })
+	c, err := v.serveRead(allOf(id))
 	return c.piece(), err
 }
 
 // read discards a piece that it finds damaged.
-func (v *volume) read(id record.BlobID, offset, length int) (content, error) {
+func (v *volume) read(r reading) (content, error) {
+	id := r.id
 	row, err := v.find(id)
 	if err != nil {
 		return content{}, err
 	}
-	c, err := v.data.readPiece(id, row, offset, length)
+	c, err := v.data.readPiece(r, row, v.pathFor(r, row))
 	v.noteRead(id, err)
 	if errors.Is(err, ErrCorrupt) {
 		if cause := v.data.check(); cause != nil { // it is not this piece alone
@@ -151,8 +164,9 @@ func (v *volume) find(id record.BlobID) (row pieceRow, _ error) {
 	return row, v.checked(err)
 }
 
-// readPiece reads and checks the header, and the blocks of a range unless length is 0. The caller releases those.
-func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int) (c content, _ error) {
+// readPiece checks what it reads. The caller releases the blocks.
+func (d *dataFiles) readPiece(r reading, row pieceRow, by path) (c content, _ error) {
+	id, offset, length := r.id, r.offset, r.length
 	if offset >= row.Size {
 		return c, fmt.Errorf("%w: offset %d in a blob of %d bytes", ErrInvalid, offset, row.Size)
 	}
@@ -167,7 +181,7 @@ func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int
 	}
 	pages := d.buffers.Get(int(totalPages(wanted).bytes()))
 	defer pages.Release()
-	if err := d.fill(pages.Bytes(), wanted); errors.Is(err, disk.ErrIO) {
+	if err := d.fill(pages.Bytes(), wanted, by); errors.Is(err, disk.ErrIO) {
 		return c, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	} else if err != nil {
 		return c, err
@@ -189,7 +203,7 @@ func (d *dataFiles) readPiece(id record.BlobID, row pieceRow, offset, length int
 
 // checkPiece reads a whole piece, and keeps nothing of it.
 func (d *dataFiles) checkPiece(id record.BlobID, row pieceRow) error {
-	c, err := d.readPiece(id, row, 0, row.Size)
+	c, err := d.readPiece(allOf(id), row, cached)
 	discard(c)
 	return err
 }

@@ -72,7 +72,7 @@ func (v *volume) emptyIndex(state stateRow) (err error) {
 
 // adopt adds the sound pieces that begin within some pages. It fails if it cannot read one: what it passes over is erased.
 func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
-	b, err := v.data.read([]extent{within}, 0, within.Pages)
+	b, err := v.data.read(within)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
 				continue
 			}
 			row := *h.row(size)
-			c, err := v.data.readPiece(h.ID, row, 0, h.Size)
+			c, err := v.data.readPiece(allOf(h.ID), row, cached)
 			if errors.Is(err, ErrCorrupt) {
 				continue // it was dropped and partly overwritten, or has rotted
 			}

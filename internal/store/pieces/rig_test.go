@@ -156,7 +156,8 @@ func piece(g record.GroupID, n uint64, size int) Piece {
 func openReal(t testing.TB, tuning Tuning, within time.Duration, dirs ...string) *Store {
 	t.Helper()
 	s, err := Open(Options{
-		Runtime: env.Real(0), Disks: Dirs(dirs...), Log: slog.New(slog.DiscardHandler), Tuning: tuning,
+		Runtime: env.RealWith(0, buffer.NewPool(32<<20)),
+		Disks:   Dirs(dirs...), Log: slog.New(slog.DiscardHandler), Tuning: tuning,
 		EraseWithin: func() time.Duration { return within },
 	})
 	must(t, err)

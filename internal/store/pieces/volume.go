@@ -37,6 +37,7 @@ type volume struct {
 	closeErr                                                          error // set before closed opens
 
 	hasBallast atomic.Bool
+	misses     missRates
 
 	// mapping is held while the index's used pages change, and while they are read into space. So the two agree. It comes before mu.
 	mapping sync.Mutex
