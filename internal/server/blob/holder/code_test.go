@@ -62,12 +62,13 @@ func TestARestartNeitherMakesACopyYoungNorListsOldShards(t *testing.T) {
 
 func TestCodingWaitsForAHolderThatIsDownAndReportsItsBacklog(t *testing.T) {
 	r := newWideRig(t, 3, 3)
-	r.save(4 * codedAtOnce)
+	r.save(4 * smallPage)
 	r.kill(r.holder(5))
 	r.codeAfter(time.Second)
 	r.wait(time.Minute)
 	r.checkWhole()
-	if p := r.coder().holder.Stats(); p.DueBytes < 3*codedAtOnce*codedSize || r.count(to(r.holder(4), putShards)) > config.Copies*codedAtOnce {
+	p := r.coder().holder.Stats()
+	if p.DueBytes < 3*smallPage*codedSize || r.count(to(r.holder(4), putShards)) > config.Copies*smallPage {
 		t.Errorf("%+v, after %d shards to one holder", p, r.count(to(r.holder(4), putShards)))
 	}
 	r.boot(r.holder(5))
@@ -166,7 +167,7 @@ func TestAWrongShardDoesNotCountAndIsReplaced(t *testing.T) {
 }
 
 func TestARebuildGetsPastAWrongShardAndHasItReplaced(t *testing.T) {
-	r := newWideRig(t, 3, 3)
+	r := newWideRig(t, 3, 3, singly)
 	r.saveCoded(smallPage)
 	for _, b := range r.blobs {
 		r.plantAs(b, 0, spoiled(r.shards(b)[0].Data.Bytes()))
@@ -389,7 +390,7 @@ func TestAFailedRebuildIsNeverSkipped(t *testing.T) {
 	r.saveCoded(3 * smallPage)
 	r.net.Meddle = func(p *world.Packet) {
 		if fetches(p) && p.Reply != nil {
-			*p.Reply = wire.Reply{Status: wire.NotReady}
+			*p.Reply = wire.Reply{Status: wire.NotReady, Payload: p.Reply.Payload}
 		}
 	}
 	r.destroy(3)
@@ -630,7 +631,7 @@ func TestCodedBlobsOutliveRandomFaults(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			t.Log("seed", seed)
-			r := seededWideRig(t, seed, 3+2*int(seed%2), 3+int(seed%2))
+			r := seededWideRig(t, seed, 3+2*int(seed%2), 3+int(seed%2), varied)
 			r.codeAfter(time.Duration(1+seed%5) * 200 * ms)
 			for range 4 {
 				r.storm()
