@@ -8,6 +8,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Why the look-back pull alone is not enough](why-the-pull-is-not-enough.md)
 - [Two protocol choices, measured: consulting both windows, and renewing at every restart](waiting-and-renewing.md)
 - [No file's order rests on a date](late-writes-without-dates.md)
+- [A trail that proved too much](a-trail-that-proved-too-much.md)
 - [A write's decisions are one pure function](a-writes-decisions-as-one-function.md)
 - [Other keys' writes shared a file's second](a-second-shared-with-other-keys.md)
 - [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
@@ -123,7 +124,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The routing client](routing-client.md)
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
-- [A gateway for stock clients: a design, not yet built](a-gateway-for-stock-clients.md)
+- [A gateway for stock clients](a-gateway-for-stock-clients.md)
 
 ## Speed and overload
 
@@ -133,6 +134,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [What an operation on 300 KB costs, against what it must](what-an-operation-costs.md)
 - [Getting the handover out of the tail](the-tail-of-a-storm.md)
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
+- [Why coding stalled](why-coding-stalled.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)

@@ -10,7 +10,7 @@ func holderMutants() []scriptedMutant {
 	in := func(file, from, to string) []edit { return one(dir+"/"+file, from, to) }
 	const lateSync, lostDisk = "TestACopyThatIsSyncedAfterItsEpochIsNotAcknowledged", "TestALostDiskBeginsAnEpoch"
 	const lateDisk, salvaged = "TestADiskThatGoesWhileItsServerIsDownIsAFaultUntilItReturns", "TestAPieceOfASalvagedGroupStaysUntilEveryHolderHasIt"
-	return append(slices.Concat(codingMutants(), waitMutants()), []scriptedMutant{
+	return append(slices.Concat(codingMutants(), waitMutants(), pieceStoreMutants()), []scriptedMutant{
 		{"check-before-sync", dir, lateSync, "copies: ", in("answer.go", "_, err := h.under(id, epoch); err != nil", "false")},
 		{"ack-old-epoch", dir, lateSync, "copies: ", in("answer.go", "case g.Epoch > epoch:", "case false:")},
 		{"show-unknown-epoch", dir, "TestAMemberThatIsBehindAnswersNoComparison", "copies: ", in("answer.go", " || g.Epoch < epoch:", ":")},
@@ -23,15 +23,17 @@ func holderMutants() []scriptedMutant {
 		{"show-unsynced", dir, "TestAMemberShowsACopyOnlyOnceItIsSynced", "unsynced: ",
 			one("store/pieces/commit.go", "v.data.sync(v.rt)", "func() error { v.rt.Go(func() { _ = v.data.sync(v.rt) }); return nil }()")},
 		{"finish-before-making", dir, "TestOnlySyncedCopiesFinishAnEpoch", "copies: ",
-			in("follow.go", "err = h.fetchAll(c, copies)", "h.Runtime.Go(func() { _ = h.fetchAll(c, copies) })")},
+			in("follow.go", "return h.restoreListed(c, lacking)",
+				"h.Runtime.Go(func() { _ = h.restoreListed(c, lacking) })\nreturn nil")},
 		{"compare-previous-only", dir, "TestTheOnlyCopiesMayBeTwoEpochsBack", "copies: ",
 			in("group.go", "range c.Members() {", "range slices.Concat(c.Holders, c.Former[max(len(c.Former)-3, 0):]) {")},
 		{"compare-without-one", dir, "TestTheOnlyCopyMayBeOnTheMemberThatDoesNotAnswer", "copies: ", slices.Concat(
 			in("group.go", "\tif slices.ContainsFunc(g.sources,", "unread := 0\nif slices.ContainsFunc(g.sources,"),
 			in("group.go", "{ return s.read < s.needed }", "{ if s.read < s.needed { unread++ }; return unread > 1 }"))},
-		{"failed-fetch-skips", dir, "TestAFailedFetchIsNeverSkipped", "copies: ", in("fetch.go", "if failure != nil {", "if false {")},
+		{"failed-fetch-skips", dir, "TestAFailedFetchIsNeverSkipped", "copies: ",
+			in("repair.go", "return o, cmp.Or(failures...)", "return o, nil")},
 		{"absent-piece-has-not-moved", dir, "TestAPieceThatMovesBetweenAnswersIsFound", "copies: ",
-			in("fetch.go", "h.needAllAgain(c.source.group)", "")},
+			in("follow.go", "h.needAllAgain(c.source.group)", "")},
 		{"void-cursor-goes-on", dir, "TestACursorIsVoidOnceItsMemberHasGoneBack", "copies: ",
 			in("answer.go", "page, err = h.Pieces.Since(id, record.Position{}, limit)",
 				"head, _ := h.Pieces.Head(id)\npage, err = h.Pieces.Since(id, record.Position{Run: head.Run, Seq: min(after.Seq, head.Seq)}, limit)")},
@@ -42,7 +44,7 @@ func holderMutants() []scriptedMutant {
 			in("group.go", "h.Pieces.DropGroup(id)", "h.Runtime.Go(func() { h.Tasks.Sleep(3 * time.Second); h.Pieces.DropGroup(id) })")},
 
 		{"loss-while-stopped-unnoticed", dir, lateDisk, "faults: ", in("loss.go", "h.stock.Wiped = wiped", "h.stock.Wiped, h.stock.Shelves = wiped, nil")},
-		{"first-piece-unlisted", dir, lateDisk, "faults: ", in("answer.go", "return h.awaitListed(p.ID.Group())", "return nil")},
+		{"first-piece-unlisted", dir, lateDisk, "faults: ", in("answer.go", "h.awaitListed(id)", "error(nil)")},
 		{"healed-by-a-restart", dir, lateDisk, "faults: ", in("loss.go", "l.Awaited, isBack)", "l.Awaited, func(record.Position) bool { return true })")},
 		{"healed-beside-another-fault", dir, lateDisk, "faults: ", in("loss.go", " && len(c.Faults()) == 1", "")},
 		{"older-disk-continues", dir, "TestADiskThatComesBackOlderOrWithoutItsStandInIsStillAFault", "faults: ",
@@ -55,7 +57,8 @@ func holderMutants() []scriptedMutant {
 			in("loss.go", " || !slices.Contains(c.Wiped, h.Peers.Self))", ")")},
 		{"drop-a-salvaged-group", dir, salvaged, "copies: ", in("group.go", "err != nil || info.Pieces > 0", "err != nil || info.Pieces < 0")},
 		{"offer-to-one-holder", dir, salvaged, "copies: ", in("surplus.go", "range holdersOf(c, id.Kind()) {", "range holdersOf(c, id.Kind())[:1] {")},
-		{"drop-what-one-holder-shows", dir, salvaged, "copies: ", in("surplus.go", "b.atAll(holdersOf(c, kind), kind)", "b.all().Has(kind)")},
+		{"drop-what-one-holder-shows", dir, salvaged, "copies: ",
+			in("plan.go", "s.atAll(holdersOf(s.group, kind), kind)", "s.all().Has(kind)")},
 		{"drop-what-nobody-can-judge", dir, "TestAReturningMemberBringsBackNoDeadBlobAndKeepsWhatNobodyCanJudge", "copies: ",
 			in("surplus.go", "s.Pieces.Drop(dead...)", "s.Pieces.Drop(doubtful...)")},
 		{"healed-for-a-past-slot", dir, "TestAHolderIsNotHealedForASlotThatHasLeftIt", "faults: ", in("loss.go", " && refilled && ", " && (refilled || true) && ")},

@@ -41,7 +41,7 @@ func (s *sim) isCodable(g *config.Group, b record.Blob) bool {
 // None may keep a copy, unless coding has stopped in the group.
 func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, offset int64) error {
 	data := content(value, offset, int(b.Size))
-	want, err := s.codecs.For(g.Code).Encode(b.ID, record.SumBlob(b.ID, data), data)
+	want, err := s.codecs.For(g.Code).Encode(nil, b.ID, record.SumBlob(b.ID, data), data)
 	if err != nil {
 		return err
 	}
@@ -51,11 +51,12 @@ func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, o
 		if st := n.pieces; st != nil {
 			n.process.Do(time.Minute, func() {
 				p, _ := st.Get(b.ID.Shard(slot)) // a failure gives no bytes
-				got = p.Data
+				got = bytes.Clone(p.Data.Bytes())
+				p.Data.Release()
 			})
 		}
 		switch {
-		case !bytes.Equal(got, want[slot].Data):
+		case !bytes.Equal(got, want[slot].Data.Bytes()):
 			return fmt.Errorf("%s cannot read %s of %+v", n.name, blobText(b.ID.Shard(slot)), *g)
 		case s.config.Codes(g) && s.hasPiece(n, b.ID):
 			return fmt.Errorf("%s keeps a copy of %s, which is coded", n.name, blobText(b.ID))
@@ -67,7 +68,8 @@ func (s *sim) wholeStripe(g *config.Group, b record.Blob, value history.Value, o
 // shardsIn returns the shards of a blob that a store can read. It may block.
 func shardsIn(st *pieces.Store, g *config.Group, blob record.BlobID) (shards config.Slots) {
 	for slot := range g.Code.K + g.Code.M {
-		if _, err := st.Get(blob.Shard(slot)); err == nil {
+		if p, err := st.Get(blob.Shard(slot)); err == nil {
+			p.Data.Release()
 			shards |= 1 << slot
 		}
 	}

@@ -1,6 +1,7 @@
 package pieces
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -9,11 +10,13 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -49,13 +52,13 @@ type benchCaller struct {
 }
 
 func (c *benchCaller) put() (Info, error) {
-	p := Piece{ID: record.NewBlobID(c.group, 1, rand.Uint64()), Data: c.data[:150_000+rand.IntN(300_000)]}
-	p.Key.Name, p.Sums = "projects/0123456789abcdef/page.fig", record.SumBlob(p.ID, p.Data)
+	p := Piece{ID: record.NewBlobID(c.group, 1, rand.Uint64()), Data: buffer.Of(c.data[:150_000+rand.IntN(300_000)])}
+	p.Key.Name, p.Sums = "projects/0123456789abcdef/page.fig", record.SumBlob(p.ID, p.Data.Bytes())
 	began := time.Now()
 	err := c.store.Put(p)
 	c.waits = append(c.waits, time.Since(began))
-	c.stored += int64(len(p.Data))
-	return Info{ID: p.ID, Size: len(p.Data)}, err
+	c.stored += int64(p.Data.Len())
+	return Info{ID: p.ID, Size: p.Data.Len()}, err
 }
 
 func (c *benchCaller) overwrite(reads int) (err error) {
@@ -63,7 +66,8 @@ func (c *benchCaller) overwrite(reads int) (err error) {
 	drop := c.store.Drop(old.ID)
 	*old, err = c.put()
 	for range reads {
-		_, readErr := c.store.Get(c.live[rand.IntN(len(c.live))].ID)
+		p, readErr := c.store.Get(c.live[rand.IntN(len(c.live))].ID)
+		p.Data.Release()
 		err = errors.Join(err, readErr)
 	}
 	return errors.Join(err, drop.Wait())
@@ -74,7 +78,7 @@ func benchmarkOverwrite(b *testing.B, count, reads int) {
 	s := openReal(b, Tuning{}, 24*time.Hour, dir)
 	callers := make([]*benchCaller, count)
 	for i := range callers {
-		callers[i] = &benchCaller{store: s, group: record.GroupID(i), data: piece(1, 1, 450_000).Data}
+		callers[i] = &benchCaller{store: s, group: record.GroupID(i), data: piece(1, 1, 450_000).Data.Bytes()}
 	}
 	repeat := func(times int, step func(*benchCaller) error) {
 		var wg sync.WaitGroup
@@ -151,7 +155,7 @@ func BenchmarkOpen(b *testing.B) {
 func BenchmarkRetire(b *testing.B) {
 	dirs := []string{b.TempDir(), b.TempDir()}
 	s := openReal(b, Tuning{}, 24*time.Hour, dirs[1])
-	c := &benchCaller{store: s, data: piece(1, 1, 450_000).Data}
+	c := &benchCaller{store: s, data: piece(1, 1, 450_000).Data.Bytes()}
 	for n := range b.N {
 		c.group = record.GroupID(n % 8)
 		_, err := c.put()
@@ -165,4 +169,56 @@ func BenchmarkRetire(b *testing.B) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	b.ReportMetric(float64(c.stored)/1e6/b.Elapsed().Seconds(), "MB/s")
+}
+
+// BenchmarkPutsBesideColdReads measures how puts and the reads of shards hold each other up.
+// Each shard leaves the page cache after its read.
+func BenchmarkPutsBesideColdReads(b *testing.B) {
+	const shards, readers = 2000, 16
+	s := openReal(b, Tuning{}, 24*time.Hour, b.TempDir())
+	shard := func(n int) record.BlobID { return record.NewBlobID(2, 1, uint64(n)).Piece(1) }
+	data := piece(1, 1, 60_000).Data
+	env.Each(s.options.Runtime, rand.Perm(shards), 32, func(n int) {
+		if err := s.Put(Piece{ID: shard(n), Sums: record.SumBlob(shard(n), data.Bytes()), Data: data}); err != nil {
+			b.Error(err)
+		}
+	})
+	file := s.volumes[0].data.files[0]
+	file.Uncache(0, 0)
+	cpuBefore, _ := cost(b)
+	var putting time.Duration
+	var reads atomic.Int64
+	var running sync.WaitGroup
+	ctx, stop := context.WithCancel(b.Context())
+	for range readers {
+		running.Go(func() {
+			for ; ctx.Err() == nil; reads.Add(1) {
+				c, err := s.read(reading{id: shard(rand.IntN(shards)), length: data.Len(), forClient: true})
+				if err != nil {
+					b.Error(err)
+					return
+				}
+				file.Uncache(c.Extents[0].Start.bytes(), c.Extents[0].Pages.bytes())
+				discard(c)
+			}
+		})
+	}
+	for n := shards; b.Loop(); {
+		batch, ids := make([]Piece, 16), make([]record.BlobID, 16)
+		for i := range batch {
+			batch[i], ids[i] = Piece{ID: shard(n), Sums: record.SumBlob(shard(n), data.Bytes()), Data: data}, shard(n)
+			n++
+		}
+		began := time.Now()
+		must(b, errors.Join(s.PutAll(batch)...))
+		putting += time.Since(began)
+		s.Drop(ids...)
+		time.Sleep(20 * time.Millisecond)
+	}
+	stop()
+	running.Wait()
+	cpu, _ := cost(b)
+	b.ReportMetric(float64((cpu-cpuBefore).Microseconds())/float64(reads.Load()), "cpu-µs/read")
+	b.ReportMetric(putting.Seconds()*1e3/float64(b.N), "ms/batch")
+	b.ReportMetric(float64(reads.Load())/b.Elapsed().Seconds(), "reads/s")
 }

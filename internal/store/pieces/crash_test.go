@@ -34,8 +34,8 @@ func (m groupModel) compare(s *Store, g record.GroupID) error {
 	var infos, listed []Info
 	var size int64
 	for _, p := range m.pieces {
-		ids, infos = append(ids, p.ID), append(infos, Info{p.ID, p.Key, len(p.Data)})
-		size += int64(len(p.Data))
+		ids, infos = append(ids, p.ID), append(infos, Info{p.ID, p.Key, p.Data.Len()})
+		size += int64(p.Data.Len())
 	}
 	slices.SortFunc(infos, func(a, b Info) int { return a.ID.Compare(b.ID) })
 	page := Arrivals{More: true}
@@ -192,7 +192,7 @@ func (v *volume) audit() error {
 	for _, e := range free {
 		add(e)
 		file, sizeErr := v.data.written(int(e.Start / v.data.FilePages))
-		b, err := v.data.read([]extent{e}, 0, min(e.Pages, max(file.end(), e.Start)-e.Start))
+		b, err := v.data.read(extent{e.Start, min(e.Pages, max(file.end(), e.Start)-e.Start)})
 		if err := errors.Join(sizeErr, err); err != nil || bytes.Count(b, []byte{0}) != len(b) {
 			faults = errors.Join(faults, err, fmt.Errorf("%+v is free and not erased", e))
 		}

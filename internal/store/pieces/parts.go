@@ -128,6 +128,7 @@ func steadily[T any](s *Store, id record.GroupID, read func(all parts, lost erro
 		if after, lost = s.partsOf(id); slices.Equal(before, after) {
 			return result, err
 		}
+		discard(result)
 		before = after
 	}
 	return none, fmt.Errorf("%w: the group keeps changing disks", ErrBusy)
@@ -241,7 +242,7 @@ func (s *Store) overflow(g *group, full *volume, p Piece) bool {
 	if all[len(all)-1].volume != full {
 		return true
 	}
-	to := s.roomiestBut(full, pagesFor(len(p.Data)+pageSize).bytes())
+	to := s.roomiestBut(full, pagesFor(p.Data.Len()+pageSize).bytes())
 	if to == nil {
 		return false
 	}

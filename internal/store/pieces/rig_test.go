@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -114,7 +115,8 @@ func (r *rig) fails(want error, f func() error) {
 func (r *rig) getFails(want error, p Piece) {
 	r.t.Helper()
 	r.fails(want, func() error {
-		_, err := r.Get(p.ID)
+		got, err := r.Get(p.ID)
+		got.Data.Release()
 		return err
 	})
 }
@@ -132,7 +134,8 @@ func holds(s *Store, pieces ...Piece) error {
 		if err != nil {
 			return fmt.Errorf("piece %x: %w", want.ID, err)
 		}
-		if got.Key != want.Key || !bytes.Equal(got.Data, want.Data) || got.Sums.Check(want.ID, got.Data) != nil {
+		defer got.Data.Release()
+		if got.Key != want.Key || !bytes.Equal(got.Data.Bytes(), want.Data.Bytes()) || got.Sums.Check(want.ID, got.Data.Bytes()) != nil {
 			return fmt.Errorf("piece %x has changed", want.ID)
 		}
 	}
@@ -141,19 +144,20 @@ func holds(s *Store, pieces ...Piece) error {
 
 // piece returns the nth piece of a group, with bytes and a name that no other has.
 func piece(g record.GroupID, n uint64, size int) Piece {
-	p := Piece{ID: record.NewBlobID(g, record.Era(n%3), n), Data: make([]byte, size)}
+	p := Piece{ID: record.NewBlobID(g, record.Era(n%3), n), Data: buffer.Of(make([]byte, size))}
 	p.Key = record.Key{Bucket: record.BucketID(n), Name: fmt.Sprintf("the name of %x", p.ID)}
 	var seed [32]byte
 	copy(seed[:], p.ID[:])
-	_, _ = rand.NewChaCha8(seed).Read(p.Data)
-	p.Sums = record.SumBlob(p.ID, p.Data)
+	_, _ = rand.NewChaCha8(seed).Read(p.Data.Bytes())
+	p.Sums = record.SumBlob(p.ID, p.Data.Bytes())
 	return p
 }
 
 func openReal(t testing.TB, tuning Tuning, within time.Duration, dirs ...string) *Store {
 	t.Helper()
 	s, err := Open(Options{
-		Runtime: env.Real(0), Disks: Dirs(dirs...), Log: slog.New(slog.DiscardHandler), Tuning: tuning,
+		Runtime: env.RealWith(0, buffer.NewPool(32<<20)),
+		Disks:   Dirs(dirs...), Log: slog.New(slog.DiscardHandler), Tuning: tuning,
 		EraseWithin: func() time.Duration { return within },
 	})
 	must(t, err)

@@ -6,7 +6,6 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -69,7 +68,7 @@ func TestAGivenUpMemberHandsBackTheLastCopy(t *testing.T) {
 func TestGivenUpMembersHandBackTheShardsThatAStripeNeeds(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	x := r.saveCoded(1)
-	if !r.diskOf(r.holder(0)).RotIn(r.shards(x)[0].Data[:32]) {
+	if !r.diskOf(r.holder(0)).RotIn(r.shards(x)[0].Data.Bytes()[:32]) {
 		t.Fatal("there is no shard to damage")
 	}
 	away := r.giveUp(3, 4, 5)
@@ -116,7 +115,7 @@ func TestALivePieceOfADeletedGroupIsKeptAndReported(t *testing.T) {
 	r, a, b, c := newRig(t)
 	x, first := r.put(a, b, c), []record.GroupID{1}
 	r.giveUp(1)
-	r.change(config.Delta{Format: format.Newest, SealGroups: first})
+	r.change(config.Delta{SealGroups: first})
 	r.awaitComplete()
 	r.change(config.Delta{DeleteGroups: first})
 	r.boot(b)
