@@ -4,6 +4,10 @@ Each assumption was read against the source of the pinned version: etcd 3.7.4, P
 
 ## Wrong
 
+**Pebble changes its manifest safely on any file system.** It creates the manifest and a marker that names it, and removes the old marker, with one sync of the directory after all three.
+A power cut could keep the marker alone, and the index would then not open. `TestCrashAtEverySyncWithPebble` met that once on a loaded machine, since Pebble's own goroutines are not on its seed.
+The directory is now synced after each of the two creations. `TestAnIndexOpensAfterAPowerCutAsItsManifestChanges` failed before. No real file system was seen to do it.
+
 **Pebble's `Flush` returns a flush's error.** It does not. `DB.flush` tells a listener and schedules the flush again, without backing
 off, and `Flush` waits for one that succeeds. With a disk that fails the index's writes, a server would have spun and logged until its
 memtables filled, and then stalled every write while its heartbeat went on. The store promises to end the process instead.

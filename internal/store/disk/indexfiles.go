@@ -49,8 +49,25 @@ func (f *indexFiles) allowRemovals() (err error) {
 	return err
 }
 
+// Create orders the steps by which Pebble changes its manifest. Pebble creates that, creates a marker that names it,
+// and removes the old marker, all before it syncs the directory.
 func (f *indexFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return withDescriptor(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	file, err := withDescriptor(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	if err != nil || !strings.Contains(f.PathBase(name), "MANIFEST-") {
+		return file, err
+	}
+	if err := syncIndexDir(f, f.PathDir(name)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func syncIndexDir(files vfs.FS, path string) error {
+	dir, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (f *indexFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

@@ -56,11 +56,7 @@ func writeStamp(files vfs.FS, dir string) error {
 	if err := errors.Join(stamp.Sync(), stamp.Close()); err != nil {
 		return err
 	}
-	parent, err := files.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return syncIndexDir(files, dir)
 }
 
 // withoutStamps hides the stamps from this program's Pebble.
