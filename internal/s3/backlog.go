@@ -73,6 +73,14 @@ func (b *backlog) Write(p []byte) (int, error) {
 	return sent + n, err
 }
 
+// TryWriteParts implements cork.PartsWriter.
+func (b *backlog) TryWriteParts(parts [][]byte) int {
+	if b.spooled.Len() > 0 {
+		return 0
+	}
+	return cork.TryWriteParts(b.socket, parts)
+}
+
 // sendBy writes to the socket until the deadline. It always allows a short wait, since the deadline may have passed while this
 // goroutine was not scheduled.
 func (b *backlog) sendBy(deadline time.Time, p []byte) (int, error) {

@@ -58,14 +58,20 @@ func (q *request) sendBody(body blob.Stream, length int64, memory *share) (int64
 }
 
 func (o *outflow) Write(p []byte) (int, error) {
+	n, err := o.WriteParts([][]byte{p})
+	return int(n), err
+}
+
+// WriteParts implements blob.PartsWriter. Without TLS, a header and a blob leave in one system call, uncopied.
+func (o *outflow) WriteParts(parts [][]byte) (int64, error) {
 	hold := holdFor
 	if o.trial > 0 || o.q.downloads.quick.waiters.Load() > 0 {
 		hold = holdContended
 	}
 	o.backlog.deadline = time.Now().Add(hold)
-	n, err := o.q.w.Write(p)
-	o.q.trace.Sent += int64(n)
-	o.left -= int64(n)
+	n, err := o.socket.WriteThrough(o.q.w, parts)
+	o.q.trace.Sent += n
+	o.left -= n
 	return n, err
 }
 

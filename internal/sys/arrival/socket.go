@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/sys/cork"
 )
 
 // kernelTick is the most by which the kernel overstates a socket's silence.
@@ -71,6 +73,12 @@ func (c *datedConn) Read(p []byte) (int, error) {
 func (c *datedConn) Write(p []byte) (int, error) {
 	c.came.Store(nil)
 	return c.tcpConn.Write(p)
+}
+
+// TryWriteParts implements cork.PartsWriter, if the connection within does.
+func (c *datedConn) TryWriteParts(parts [][]byte) int {
+	c.came.Store(nil)
+	return cork.TryWriteParts(c.tcpConn, parts)
 }
 
 type datingListener struct{ net.Listener }

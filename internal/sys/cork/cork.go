@@ -3,7 +3,7 @@
 package cork
 
 import (
-	"bufio"
+	"cmp"
 	"io"
 	"net"
 	"sync"
@@ -15,7 +15,7 @@ type Buffers struct{ free sync.Pool }
 
 // NewBuffers returns buffers of one size.
 func NewBuffers(size int) *Buffers {
-	return &Buffers{sync.Pool{New: func() any { return bufio.NewWriterSize(nil, size) }}}
+	return &Buffers{sync.Pool{New: func() any { return &gatherer{copies: make([]byte, 0, size)} }}}
 }
 
 // Conn is a connection that can be corked. It belongs under TLS.
@@ -24,7 +24,7 @@ type Conn struct {
 	buffers *Buffers
 
 	mu     sync.Mutex // TLS also writes alerts, from the reading goroutine
-	corked *bufio.Writer
+	corked *gatherer
 }
 
 // Wrap returns c, not corked.
@@ -34,7 +34,7 @@ func (c *Conn) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.corked != nil {
-		return c.corked.Write(b)
+		return c.corked.write(b)
 	}
 	return c.Conn.Write(b)
 }
@@ -44,18 +44,40 @@ func (c *Conn) Cork() { c.CorkInto(c.Conn) }
 
 // CorkInto is Cork with a writer of the caller's in front of the connection.
 func (c *Conn) CorkInto(w io.Writer) {
-	buffer := c.buffers.free.Get().(*bufio.Writer)
-	buffer.Reset(w)
+	g := c.buffers.free.Get().(*gatherer)
+	g.to, g.failure = w, nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.corked = buffer
+	c.corked = g
+}
+
+// WriteThrough writes parts to above, which is a layer that writes to the corked connection in turn.
+// What that layer hands down unchanged is not copied, and leaves together with all else that has been gathered.
+func (c *Conn) WriteThrough(above io.Writer, parts [][]byte) (written int64, err error) {
+	for i := 0; i < len(parts) && err == nil; i++ {
+		c.lend(parts[i])
+		var n int
+		n, err = above.Write(parts[i])
+		written += int64(n)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked.lent = nil
+	return written, cmp.Or(err, c.corked.flush())
+}
+
+func (c *Conn) lend(part []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked.lent = part
 }
 
 // Uncork follows each Cork.
 func (c *Conn) Uncork() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	err := c.corked.Flush()
+	err := c.corked.flush()
+	c.corked.to = nil
 	c.buffers.free.Put(c.corked)
 	c.corked = nil
 	return err

@@ -1,8 +1,11 @@
 package cork
 
 import (
+	"bufio"
+	"errors"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -35,5 +38,39 @@ func TestWritesGatherWhileCorked(t *testing.T) {
 	write("z")
 	if want := []string{"a", "headbody", "more", "z"}; !slices.Equal(under.writes, want) {
 		t.Fatalf("got %q, want %q", under.writes, want)
+	}
+}
+
+// socket takes at most room bytes from one call of TryWriteParts.
+type socket struct {
+	recorder
+	room int
+}
+
+func (s *socket) TryWriteParts(parts [][]byte) int {
+	all := slices.Concat(parts...)
+	n, _ := s.Write(all[:min(len(all), s.room)])
+	return n
+}
+
+func TestLentPartsLeaveInOrderWhateverTheSocketTakes(t *testing.T) {
+	const want = "head:the first shard|x|the second shard"
+	for room := range len(want) + 1 {
+		under := &socket{room: room}
+		c := NewBuffers(16).Wrap(under)
+		above := bufio.NewWriterSize(c, 6)
+		parts := [][]byte{[]byte("the first shard|"), []byte("x|"), {}, []byte("the second shard")}
+		c.Cork()
+		_, _ = above.WriteString("head:")
+		n, err := c.WriteThrough(above, parts)
+		for _, part := range parts {
+			clear(part) // the loan has ended
+		}
+		if err := errors.Join(err, above.Flush(), c.Uncork()); err != nil || int(n) != len(want)-len("head:") {
+			t.Fatalf("wrote %d: %v", n, err)
+		}
+		if strings.Join(under.writes, "") != want || room == len(want) && len(under.writes) != 1 {
+			t.Errorf("with room for %d bytes, the writes were %q", room, under.writes)
+		}
 	}
 }
