@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"baton.example/baton/internal/sys/cork"
+	"baton.example/baton/internal/sys/nonblock"
 )
 
 // kernelTick is the most by which the kernel overstates a socket's silence.
@@ -75,10 +75,10 @@ func (c *datedConn) Write(p []byte) (int, error) {
 	return c.tcpConn.Write(p)
 }
 
-// TryWriteParts implements cork.PartsWriter, if the connection within does.
+// TryWriteParts implements cork.PartsWriter.
 func (c *datedConn) TryWriteParts(parts [][]byte) int {
 	c.came.Store(nil)
-	return cork.TryWriteParts(c.tcpConn, parts)
+	return nonblock.TryWriteParts(c.raw, parts)
 }
 
 type datingListener struct{ net.Listener }
