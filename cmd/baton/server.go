@@ -75,7 +75,7 @@ func serverCommand() *cobra.Command {
 	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket on every server, besides localhost and the advertised hosts")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.Var(&f.cache, "cache",
-		"the most memory for the files that are read most (default: 1/8 of the process's first 8GiB, and half of the rest)")
+		"the most memory for the files that are read most (default: 1/8 of the process's first 8GiB, and 1/3 of the rest)")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	f.register(cmd)
 	f.leave.register(cmd)

@@ -42,7 +42,7 @@ func lesser(cgroup, machine memlimit.Provider) memlimit.Provider {
 // The other half is for connections, the config, and garbage.
 type Plan struct {
 	ChunkCache int64 // the files that are read most
-	SpareCache int64 // more of those files, while the machine can spare it
+	SpareCache int64 // more of those files, while the machine can spare it; the page cache needs room too
 	IndexCache int64 // Pebble's blocks and memtables
 	RowCache   int64 // the rows of recently used keys; the end of the change log takes a quarter as much again
 	LaneQueue  int64 // file bytes on their way to each of the store's logs
@@ -72,7 +72,7 @@ func PlanFor(limit int64) Plan {
 	limit = min(max(limit, Least), Ample)
 	return Plan{
 		ChunkCache:      limit / 8,
-		SpareCache:      spare / 2,
+		SpareCache:      spare / 3,
 		IndexCache:      max(limit/32, 8<<20),
 		RowCache:        limit / 128,
 		LaneQueue:       max(limit/128, 8<<20),

@@ -27,11 +27,11 @@ func TestTheCacheTakesOnlyMemoryThatTheMachineCanSpare(t *testing.T) {
 	const gib = 1 << 30
 	for name, c := range map[string]struct{ limit, held, available, want int64 }{
 		"a small limit":             {8, 1, 60, 1},
-		"an idle machine":           {48, 1, 56, 11},
-		"up to the plan":            {48, 20, 40, 21},
-		"other servers have grown":  {48, 10, 12, 10},
-		"the machine is short":      {48, 10, 4, 9},
-		"never below the first GiB": {48, 2, 0, 1},
+		"an idle machine":           {68, 1, 56, 11},
+		"up to the plan":            {68, 20, 40, 21},
+		"other servers have grown":  {68, 10, 12, 10},
+		"the machine is short":      {68, 10, 4, 9},
+		"never below the first GiB": {68, 2, 0, 1},
 	} {
 		got := PlanFor(c.limit*gib).CacheBound(c.held*gib, Machine{Total: 64 * gib, Available: c.available * gib})
 		if got != c.want*gib {
