@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"baton.example/baton/internal/s3/spool"
@@ -18,6 +19,7 @@ import (
 type intake struct {
 	from    io.Reader
 	buffer  *bufio.Reader // nil until awaitStart, which makes from read through it
+	readers *sync.Pool    // lends buffer
 	ctx     context.Context
 	bucket  string
 	budgets budgets
@@ -28,8 +30,15 @@ type intake struct {
 	slow    bool        // the previous chunk, or the current one so far, took longer than prompt
 }
 
+func newBodyReaders() *sync.Pool {
+	return &sync.Pool{New: func() any { return bufio.NewReaderSize(nil, freeBytes) }}
+}
+
 func (q *request) newIntake(from io.Reader) intake {
-	return intake{from: from, ctx: q.r.Context(), bucket: q.bucket, budgets: q.uploads, prompt: q.limits.prompt, spooled: q.Spool.Queue()}
+	return intake{
+		from: from, readers: q.bodyReaders, ctx: q.r.Context(), bucket: q.bucket,
+		budgets: q.uploads, prompt: q.limits.prompt, spooled: q.Spool.Queue(),
+	}
 }
 
 // TryNext reads a chunk straight into memory, unless the client is slow or the quick budget is used up.
@@ -102,7 +111,8 @@ func (in *intake) awaitStart() error {
 	if in.buffer != nil {
 		return nil
 	}
-	in.buffer = bufio.NewReaderSize(in.from, freeBytes)
+	in.buffer = in.readers.Get().(*bufio.Reader)
+	in.buffer.Reset(in.from)
 	in.from = in.buffer
 	began := time.Now()
 	_, err := in.buffer.Peek(freeBytes)
@@ -144,4 +154,9 @@ func (in *intake) assemble(pool *buffer.Pool, size int64) (buffer.Buffer, error)
 func (in *intake) close() {
 	in.memory.release()
 	in.spooled.Reset()
+	if in.buffer != nil {
+		in.buffer.Reset(nil)
+		in.readers.Put(in.buffer)
+		in.buffer, in.from = nil, nil
+	}
 }
