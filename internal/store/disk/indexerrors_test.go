@@ -69,6 +69,9 @@ func failingAt(sound *vfs.MemFS, n int32, errno syscall.Errno, counts func(error
 
 // pebbleSurvives leaves out the writes of a manifest, after whose failure Pebble must not go on, and panics.
 func pebbleSurvives(op errorfs.Op) bool {
+	if op.Path == "index/" { // the sync of its name, as indexFiles.Create spells the directory
+		return false
+	}
 	ofManifest := strings.Contains(op.Path, "MANIFEST") || op.Kind == errorfs.OpFileSync
 	return op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind != errorfs.OpFileClose && !ofManifest
 }

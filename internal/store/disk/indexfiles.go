@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -56,7 +57,8 @@ func (f *indexFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || !strings.Contains(f.PathBase(name), "MANIFEST-") {
 		return file, err
 	}
-	if err := syncIndexDir(f, f.PathDir(name)); err != nil {
+	dir, _ := filepath.Split(name)
+	if err := syncIndexDir(f, dir); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
