@@ -49,3 +49,13 @@ The deal also counted the same room many times. Each blob reported what it lacke
 
 Each run stored 30 to 32 files. The test keeps only the first column, since the others cost 14 s of CPU. We did not find the cause of the one slow refusal. Probably a blob is named for a moment while one owner has freed some garbage and the other two still count it.
 The change adds about 30 lines, and deletes none.
+
+## The order is needed even when there is enough for all
+
+`TestOverwritesNeverFailForRoom` passed on its own seed, and failed on 7 of 60 others, before the rule above and on 8 after it. The controller gave the order only when garbage was short. With plenty, the writers that woke first used up each release, and one write starved for 8 s and got a wrong 507.
+
+The controller now always gives the order. That left 14 of 150 seeds failing with the controller down. There a blob's age stands in for its place: a new blob leaves 1 MiB, and one that has waited 4 s leaves nothing. Both cases then passed on all 150 seeds. The price is that, with no controller, a write into a holder's last MiB waits up to 4 s.
+
+One wrong step: with the order always kept, the last room could stay unused, since the blob at the head was refused before it heard of its place. So once no garbage is left, a last try leaves nothing.
+
+On 150 seeds of the trickle, three had one refusal of about 280 that took 2.0 to 2.3 s.

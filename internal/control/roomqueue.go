@@ -28,12 +28,10 @@ func (q *roomQueue) deal() (rationed bool, roomFor []wire.RoomWait) {
 	left := max(q.sum/int64(len(config.Owners{})), q.largest) // every owner of a key counts its garbage
 	slices.SortStableFunc(q.waits, func(a, b wire.RoomWait) int { return cmp.Compare(a.Since, b.Since) })
 	for _, w := range q.waits {
-		if w.Bytes <= left+w.Room {
+		if q.uncounted || w.Bytes <= left+w.Room {
 			left, roomFor = left-w.Bytes, append(roomFor, w)
 		}
 	}
-	if q.uncounted || len(roomFor) == len(q.waits) || len(roomFor) > mostNamed {
-		return false, nil
-	}
-	return true, roomFor
+	rationed = len(roomFor) < len(q.waits) && len(roomFor) <= mostNamed
+	return rationed, roomFor[:min(len(roomFor), mostNamed)]
 }

@@ -50,3 +50,14 @@ func TestTheRoomThatIsThereIsDealtOnlyOnce(t *testing.T) {
 		t.Errorf("14 bytes are to suffice for %v, rationed: %t", roomFor, rationed)
 	}
 }
+
+func TestTheOrderIsGivenAlsoWhenTheGarbageSufficesForAll(t *testing.T) {
+	older, younger := wire.RoomWait{Since: 1, Bytes: 10}, wire.RoomWait{Since: 2, Bytes: 10}
+	for _, garbage := range []int64{100, 0} { // 0 is too much to count
+		var q roomQueue
+		q.add(wire.Usage{Releasing: true, Garbage: garbage}, []wire.RoomWait{younger, older})
+		if rationed, roomFor := q.deal(); rationed || !slices.Equal(roomFor, []wire.RoomWait{older, younger}) {
+			t.Errorf("garbage of %d is for %v, rationed: %t", garbage, roomFor, rationed)
+		}
+	}
+}

@@ -13,7 +13,7 @@ func waitMutants() []scriptedMutant {
 		{"garbage-is-not-awaited", "server/blob", "TestAWriteWaitsForGarbageThoughTheLastWaitedInVain",
 			"before the garbage is released", one(room, "if hope {", "if hope && false {")},
 		{"room-goes-to-whoever-asks", "check/sim", "TestRefusalsArePromptBesideATrickleOfDeletes",
-			"refusals were slow", one(room, "ahead += other.Bytes", "ahead += 0")},
+			"refusals were slow", one(room, "ahead += other.Bytes + padding", "ahead += 0")},
 		{"doubt-ends-with-the-bucket", "check/sim", "TestAWriteThatWasSeenBeforeItsBucketWentStaysInDoubt",
 			"a write that was read", one("server/coord/write.go", "case err != nil && w.exposure == inDoubt:",
 				"case err != nil && w.exposure == inDoubt && !errors.Is(err, ErrNoSuchBucket):")},

@@ -143,7 +143,8 @@ type ReportReply struct {
 	Roomy bool `msg:",omitempty"`
 	// Releasing says that some server has such garbage, so a write that finds no room should wait.
 	Releasing bool `msg:",omitempty"`
-	// Rationed says that the garbage suffices only for some RoomWaits, and RoomFor has those, oldest first.
+	// RoomFor has the oldest RoomWaits for which the garbage suffices, in order.
+	// Rationed says that it suffices for no other.
 	Rationed bool       `msg:",omitempty"`
 	RoomFor  []RoomWait `msg:",omitempty"`
 	// RollCall is the number of the last roll call to this server, and Down are the servers that it need not compare with.

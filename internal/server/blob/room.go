@@ -79,20 +79,38 @@ func (w *roomWatch) lastWord(since config.Time) (at time.Duration, hope bool) {
 	return at, advice != nil && advice.Releasing && (!advice.Rationed || slices.ContainsFunc(advice.RoomFor, named))
 }
 
-// promised returns the room that a blob must leave on a holder, for the blobs that the controller has put before it.
+// promised returns the room that a blob must leave on a holder, for the blobs that have waited longer.
 // Without that, freed room would go to whoever asks first, and the oldest blob would wait in vain.
 // It is at most one blob's worth, so the queue holds up nobody whose holders are not full.
-func (w *roomWatch) promised(since config.Time, now time.Duration) int {
-	advice := w.advice.Load()
-	if advice == nil || now-time.Duration(w.garbageAt.Load()) > wire.HoldHeard {
-		return 0
+func (s *staging) promised() int {
+	now, advice := s.Runtime.Elapsed(), s.room.advice.Load()
+	heard := time.Duration(max(s.room.garbageAt.Load(), s.room.noGarbageAt.Load()))
+	switch {
+	case s.lastTry && s.room.quiet():
+		return 0 // no more room will come, and the blobs before this one have had their last try
+	case advice != nil && now-heard <= wire.HoldHeard:
+		return roomBefore(s.wait.Since, advice.RoomFor)
+	case s.fullSince == 0:
+		return roomBeforeAge(0)
 	}
+	return roomBeforeAge(now - s.fullSince)
+}
+
+// roomBeforeAge keeps the order while the controller is silent: the longer a blob has waited, the less it leaves.
+func roomBeforeAge(waited time.Duration) int {
+	const span = roomPatience / 2
+	return int(record.MaxBlobSize * max(span-waited, 0) / span)
+}
+
+// roomBefore returns what the queue needs up to the blob that has waited since a time, or all of it.
+func roomBefore(since config.Time, queue []wire.RoomWait) int {
+	const padding = 4 << 10 // about what a piece takes beyond its bytes
 	var ahead int64
-	for _, other := range advice.RoomFor {
+	for _, other := range queue {
 		if other.Since == since {
 			break
 		}
-		ahead += other.Bytes
+		ahead += other.Bytes + padding
 	}
 	return int(min(ahead, record.MaxBlobSize))
 }

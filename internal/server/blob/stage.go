@@ -108,7 +108,7 @@ func (s *staging) enter(g *config.Group) {
 
 // sendMissing sends the body only where there may be room, and nowhere unless that is enough to make it durable.
 func (s *staging) sendMissing() {
-	needed := s.data.Len() + s.room.promised(s.wait.Since, s.Runtime.Elapsed())
+	needed := s.data.Len() + s.promised()
 	for slot, id := range s.group.Holders[:config.Copies] {
 		switch {
 		case s.copies[slot] != unsent && s.copies[slot] != refusedAsFull:
