@@ -38,8 +38,7 @@ type workplace struct {
 	home             string
 }
 
-// run runs a program to its end.
-func (w *workplace) run(name string, args ...string) error {
+func (w *workplace) command(name string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(w.ctx, name, args...)
 	cmd.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + w.home, "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true",
@@ -56,7 +55,12 @@ func (w *workplace) run(name string, args ...string) error {
 		}
 		cmd.Env = append(cmd.Env, variable[filepath.Base(name)]+"="+ca)
 	}
-	if out, err := cmd.CombinedOutput(); err != nil {
+	return cmd
+}
+
+// run runs a program to its end.
+func (w *workplace) run(name string, args ...string) error {
+	if out, err := w.command(name, args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s %v: %w\n%s", name, args, err, out[max(0, len(out)-2000):])
 	}
 	return nil

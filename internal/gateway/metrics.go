@@ -16,11 +16,14 @@ func newStreamed() prometheus.Counter {
 	return prometheus.NewCounter(prometheus.CounterOpts{Name: "baton_gateway_streamed_total", Help: help})
 }
 
+// Held returns how many bytes of the budget are in use.
+func (g *Gateway) Held() int64 { return g.memory.inUse() }
+
 // Metrics returns the gateway's metrics.
 func (g *Gateway) Metrics() []prometheus.Collector {
 	held := prometheus.GaugeOpts{Name: "baton_gateway_held_bytes", Help: "Bytes of bodies in memory."}
 	metrics := []prometheus.Collector{
-		g.answers, g.streamed, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.memory.inUse()) }),
+		g.answers, g.streamed, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.Held()) }),
 	}
 	count := func(name, help string, of func(client.Stats) uint64) {
 		opts := prometheus.CounterOpts{Name: "baton_gateway_" + name + "_total", Help: help}

@@ -2,7 +2,10 @@ package routing
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"maps"
@@ -17,19 +20,30 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/gateway"
+	frontend "baton.example/baton/internal/s3"
 )
 
-// stock returns an SDK that never retries, behind a gateway whose own key may do anything.
-func (c *cluster) stock(memory int64) (sdk *s3.Client, url string) {
+// startGateway starts a gateway whose own key may do anything.
+func (c *cluster) startGateway(memory int64) (_ *gateway.Gateway, url string) {
 	g := gateway.New(gateway.Options{Client: c.client, Memory: memory, Log: slog.New(slog.DiscardHandler)})
 	server := httptest.NewUnstartedServer(nil)
-	server.Config = g.Server()
+	server.Config, server.Listener = g.Server(), frontend.Corkable(server.Listener)
 	server.Start()
 	c.Cleanup(server.Close)
+	return g, server.URL
+}
+
+// stock returns an SDK that never retries, behind a new gateway.
+func (c *cluster) stock(memory int64) (sdk *s3.Client, url string) {
+	_, url = c.startGateway(memory)
 	return s3.New(s3.Options{
-		BaseEndpoint: &server.URL, Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
+		BaseEndpoint: &url, Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
 		Credentials: credentials.NewStaticCredentialsProvider("access", "secret", ""),
-	}), server.URL
+	}), url
+}
+
+func crc32Of(content string) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(content))))
 }
 
 func (c *cluster) putThroughGateway(memory int64, content string) error {
@@ -117,6 +131,7 @@ func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
 				if test.want == "" {
 					_ = c.put("k", strings.NewReader(strings.ToUpper(content)))
 				}
+				c.skip(time.Hour) // so the signature has expired
 				maps.Copy(w.Header(), whole.Header())
 				w.WriteHeader(whole.Code)
 				_, _ = w.Write(whole.Body.Next(whole.Body.Len() / 2))
