@@ -18,7 +18,10 @@ import (
 	"baton.example/baton/internal/ops/local"
 )
 
-var gatewayLaps = flag.Int("gateway-laps", 1, "how often TestStockClientsNoticeNoFaultBehindAGateway has each fault")
+var (
+	gatewayLaps = flag.Int("gateway-laps", 1, "how often TestStockClientsNoticeNoFaultBehindAGateway has each fault")
+	gatewayTLS  = flag.Bool("gateway-tls", true, "whether that test uses TLS, over which the SDKs send chunks")
+)
 
 // looper is a stock client that works in rounds.
 type looper struct {
@@ -69,16 +72,9 @@ func (l *looper) runCLI(w *workplace) error {
 // The AWS CLI, boto3 and the JavaScript SDK never retry, and an owner of their bucket suffers one fault after another.
 // Each fault lasts until every client has made a whole round, so none has waited for the victim.
 func TestStockClientsNoticeNoFaultBehindAGateway(t *testing.T) {
-	t.Parallel()
-	for name, secure := range map[string]bool{"http": false, "https": true} {
-		t.Run(name, func(t *testing.T) { testFaultsBehindAGateway(t, secure) })
-	}
-}
-
-func testFaultsBehindAGateway(t *testing.T, secure bool) {
 	share(t)
 	links := &network{t: t}
-	c := startCluster(t, local.Options{Servers: 5, Skew: forgetful().Skew, TLS: secure, Adjust: links.adopt})
+	c := startCluster(t, local.Options{Servers: 5, Skew: forgetful().Skew, TLS: *gatewayTLS, Adjust: links.adopt})
 	w := c.workplace("studio")
 	ctx, stop := context.WithCancel(t.Context())
 	w.ctx, w.c, w.endpoint = ctx, c.team("studio", "--write", w.bucket), c.Process(c.addGateway()).Endpoint

@@ -29,10 +29,10 @@ const (
 )
 
 func behindHAProxy(t *testing.T, endpoints ...string) string {
-	url, stop, err := storm.StartHAProxy(t.Context(), haproxyConfig, t.TempDir(), endpoints)
+	proxy, err := storm.StartHAProxy(t.Context(), haproxyConfig, t.TempDir(), endpoints)
 	must(t, err)
-	t.Cleanup(stop)
-	return url
+	t.Cleanup(proxy.Stop)
+	return proxy.URL
 }
 
 func TestHAProxyTakesTheShippedFile(t *testing.T) {

@@ -62,13 +62,13 @@ type Load struct {
 	counters counters
 	rivals   rivals
 
-	running         context.Context
-	stop            context.CancelFunc
-	stopAt          atomic.Int64 // a time.Duration since began
-	main, side      sync.WaitGroup
-	servers, client *cpuMeter
-	unsent          int
-	maxLag          time.Duration
+	running                  context.Context
+	stop                     context.CancelFunc
+	stopAt                   atomic.Int64 // a time.Duration since began
+	main, side               sync.WaitGroup
+	servers, proxies, client *cpuMeter
+	unsent                   int
+	maxLag                   time.Duration
 
 	done, failed, slowest atomic.Int64
 
@@ -79,6 +79,7 @@ type Load struct {
 // Start begins a load at a valid pace. It runs until Stop; ending ctx cuts its requests short.
 func (b *Bench) Start(ctx context.Context, pace Pace) *Load {
 	l := &Load{bench: b, ctx: ctx, pace: pace, servers: newCPUMeter(b.connection.pids)}
+	l.proxies = newCPUMeter(func() []int { return b.connection.proxies })
 	l.client = newCPUMeter(func() []int { return []int{os.Getpid()} })
 	l.running, l.stop = context.WithCancel(ctx)
 	l.stopAt.Store(1<<63 - 1)
@@ -172,6 +173,7 @@ func (l *Load) Stop() *Result {
 	if done := float64(l.done.Load()); done > 0 {
 		r.Rate = done / r.Seconds
 		r.ServerCPU = float64(l.servers.sample().Microseconds()) / done
+		r.ProxyCPU = float64(l.proxies.sample().Microseconds()) / done
 		r.ClientCPU = float64(l.client.sample().Microseconds()) / done
 	}
 	r.ServerMemory = l.servers.peakMemory

@@ -37,6 +37,9 @@ func (r *Result) String() string {
 		lines = append(lines, fmt.Sprintf("servers: %.0f µs of CPU an operation, or %.0f operations a second for each core; the largest held %d MiB",
 			r.ServerCPU, 1e6/r.ServerCPU, r.ServerMemory>>20))
 	}
+	if r.ProxyCPU > 0 {
+		lines = append(lines, fmt.Sprintf("proxies: %.0f µs of CPU an operation", r.ProxyCPU))
+	}
 	lines = append(lines, fmt.Sprintf("load generator: %.0f µs of CPU an operation, at most %.1f ms late", r.ClientCPU, r.MaxLag), "", WaitsHeading)
 	for c := range classes {
 		if w, ok := r.ByKind[c.String()]; ok {

@@ -50,6 +50,8 @@ type Target struct {
 	Killed func(endpoint string) bool
 	// PIDs, which may be nil, returns the store's processes on this machine.
 	PIDs func() []int
+	// Proxies are the processes of any balancer or gateways before the store.
+	Proxies []int
 }
 
 // DefaultTimeout is long enough to measure a stall instead of hiding it.
@@ -95,6 +97,7 @@ type connection struct {
 	impatient bool
 	killed    func(string) bool
 	pids      func() []int
+	proxies   []int
 	keyring   *sigv4.Keyring
 	routing   *client.Client
 }
@@ -110,6 +113,7 @@ func connect(t Target) (*connection, error) {
 	if c.timeout == 0 {
 		c.timeout = DefaultTimeout
 	}
+	c.proxies = t.Proxies
 	if c.pids == nil {
 		c.pids = func() []int { return nil }
 	}

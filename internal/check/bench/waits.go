@@ -118,6 +118,7 @@ type Result struct {
 
 	// CPU time for each successful call. The servers' is 0 if their processes are not known.
 	ServerCPU float64 `json:"server_cpu_us_per_op"`
+	ProxyCPU  float64 `json:"proxy_cpu_us_per_op,omitempty"`
 	ClientCPU float64 `json:"client_cpu_us_per_op"`
 	// ServerMemory is the most that any one of the store's processes held.
 	ServerMemory int `json:"server_peak_rss_bytes"`

@@ -9,18 +9,18 @@ import (
 
 const maxGateways = 64
 
-// startGateways runs this program as some gateways, and returns their endpoints. They stop with the cluster.
-func startGateways(ctx context.Context, cluster *local.Running, count int) (endpoints []string, _ error) {
+// startGateways runs this program as some gateways. They stop with the cluster.
+func startGateways(ctx context.Context, cluster *local.Running, count int) (urls []string, pids []int, _ error) {
 	program, err := os.Executable()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for range count {
 		name, err := cluster.AddGateway(ctx, program, cluster.File)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		endpoints = append(endpoints, cluster.Process(name).Endpoint)
+		urls, pids = append(urls, cluster.Process(name).Endpoint), append(pids, cluster.PID(name))
 	}
-	return endpoints, nil
+	return urls, pids, nil
 }

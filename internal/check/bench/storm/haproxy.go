@@ -19,16 +19,23 @@ import (
 	"baton.example/baton/internal/ops/local"
 )
 
+// HAProxy is a running haproxy.
+type HAProxy struct {
+	URL  string
+	PID  int
+	Stop func()
+}
+
 // StartHAProxy runs haproxy on loopback, without TLS, in front of some endpoints. Its configuration is that of a file
 // such as deploy/haproxy.cfg, with other addresses. It keeps that and its log in dir. Scripts are taken from beside the file.
-func StartHAProxy(ctx context.Context, file, dir string, endpoints []string) (url string, stop func(), _ error) {
+func StartHAProxy(ctx context.Context, file, dir string, endpoints []string) (*HAProxy, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
 	port, release, err := local.FreePorts(1)
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
 	defer release() // the port is then in use
 	address := fmt.Sprint("127.0.0.1:", port)
@@ -42,23 +49,23 @@ func StartHAProxy(ctx context.Context, file, dir string, endpoints []string) (ur
 	config := filepath.Join(dir, "haproxy.cfg")
 	log, err := os.Create(filepath.Join(dir, "haproxy.log"))
 	if err := errors.Join(err, os.WriteFile(config, text, 0o600)); err != nil {
-		return "", nil, err
+		return nil, err
 	}
 	defer log.Close()
 	if out, err := exec.Command("haproxy", "-c", "-f", config).CombinedOutput(); err != nil {
-		return "", nil, fmt.Errorf("checking %s: %w: %s", file, err, out)
+		return nil, fmt.Errorf("checking %s: %w: %s", file, err, out)
 	}
 	haproxy := exec.Command("haproxy", "-db", "-f", config)
 	haproxy.Stdout, haproxy.Stderr, haproxy.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := haproxy.Start(); err != nil {
-		return "", nil, err
+		return nil, err
 	}
-	stop = func() { _ = haproxy.Process.Kill(); _ = haproxy.Wait() }
+	stop := func() { _ = haproxy.Process.Kill(); _ = haproxy.Wait() }
 	if err := awaitPort(ctx, address); err != nil {
 		stop()
-		return "", nil, fmt.Errorf("haproxy is not listening: %w", err)
+		return nil, fmt.Errorf("haproxy is not listening: %w", err)
 	}
-	return "http://" + address, stop, nil
+	return &HAProxy{URL: "http://" + address, PID: haproxy.Process.Pid, Stop: stop}, nil
 }
 
 func awaitPort(ctx context.Context, address string) error {

@@ -113,14 +113,14 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	defer hangUp()
 	target := Target(cluster, o.Client)
 	if o.Balancer != "" {
-		url, stop, err := StartHAProxy(ctx, o.Balancer, filepath.Dir(cluster.File), target.Endpoints)
+		proxy, err := StartHAProxy(ctx, o.Balancer, filepath.Dir(cluster.File), target.Endpoints)
 		if err != nil {
 			return nil, err
 		}
-		defer stop()
-		target.Endpoints, target.Direct = []string{url}, false
+		defer proxy.Stop()
+		target.Endpoints, target.Proxies, target.Direct = []string{proxy.URL}, []int{proxy.PID}, false
 	} else if o.Gateways > 0 {
-		if target.Endpoints, err = startGateways(ctx, cluster, o.Gateways); err != nil {
+		if target.Endpoints, target.Proxies, err = startGateways(ctx, cluster, o.Gateways); err != nil {
 			return nil, err
 		}
 		target.Direct = false
