@@ -74,11 +74,8 @@ func New(o Options) (*Client, error) {
 	background, cancel := context.WithCancel(context.Background())
 	stop := cancel
 	if o.Transport == nil {
-		// A machine that has rebooted passes the probe, but resets its old connections only when it gets a packet on them. Keep-alives
-		// send that packet.
-		keepAlive := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second}
 		transport := &http.Transport{
-			DialContext: (&net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}).DialContext, TLSHandshakeTimeout: 5 * time.Second,
+			DialContext: Dialer().DialContext, TLSHandshakeTimeout: 5 * time.Second,
 			MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second,
 			DisableCompression: true, TLSClientConfig: o.TLS,
 		}
@@ -94,6 +91,14 @@ func New(o Options) (*Client, error) {
 		servers: servers, background: background, stop: stop,
 		routes: routeCache{tables: map[string]*table{}, fetching: map[string]bool{}}, hedging: hedging{off: o.NoHedges},
 	}, nil
+}
+
+// Dialer returns the dialer of the default Transport.
+func Dialer() *net.Dialer {
+	// A machine that has rebooted passes the probe, but resets its old connections only when it gets a packet on them.
+	// Keep-alives send that packet.
+	keepAlive := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second}
+	return &net.Dialer{Timeout: 2 * time.Second, KeepAliveConfig: keepAlive}
 }
 
 // Close ends background work and closes idle connections. Requests in flight go on.

@@ -65,7 +65,8 @@ func routingClient(ctx context.Context, file string, log *slog.Logger) (*client.
 		return nil, err
 	}
 	routing, err := client.New(client.Options{
-		Endpoints: store.Endpoints(), AccessKey: store.AccessKey, SecretKey: store.SecretKey, TLS: trust,
+		Endpoints: store.Endpoints(), AccessKey: store.AccessKey, SecretKey: store.SecretKey,
+		Transport: gateway.NewTransport(trust),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)

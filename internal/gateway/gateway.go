@@ -32,6 +32,7 @@ const (
 
 // Options configure a Gateway. All but Domains are required.
 type Options struct {
+	// Client must have a Transport of this package.
 	Client *client.Client
 	// Domains are those under which a host names a bucket.
 	Domains []string
@@ -92,9 +93,6 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		x.bucket, x.key = "", "" // the gateway is ready if some server tells it so
-	case x.key != "" && lacksLength(r):
-		x.refuse(http.StatusLengthRequired, "MissingContentLength", "The request needs Content-Length.")
-		return
 	case r.ContentLength == 0 && strings.EqualFold(r.Header.Get("Expect"), "100-continue"):
 		x.allowWrite()
 		w.WriteHeader(http.StatusContinue) // net/http skips this, and botocore then misreads the next response

@@ -24,28 +24,11 @@ func locate(host, path string, domains []string) (bucket, key string) {
 	return bucket, key
 }
 
-// lacksLength reports whether a request to a key is an upload with no length. A server refuses that, but net/http would
-// pass it on with a length of 0, and the file would be overwritten with nothing.
-func lacksLength(r *http.Request) bool {
-	if r.Method != http.MethodPut || r.ContentLength != 0 || r.Header["Content-Length"] != nil {
-		return false
-	}
-	query := r.URL.Query()
-	return r.Header["X-Amz-Copy-Source"] == nil && !query.Has("x-amz-copy-source") && !query.Has("acl")
-}
-
 // outgoing returns the request to pass on, without its body. The two share their header.
 func outgoing(r *http.Request) *http.Request {
 	out := r.WithContext(r.Context())
-	out.RequestURI, out.Close, out.Trailer = "", false, nil
-	if out.Header["User-Agent"] == nil {
-		out.Header.Set("User-Agent", "") // or net/http would add its own
-	}
 	if out.Header[forwardedProtoHeader] == nil {
 		out.Header.Set(forwardedProtoHeader, schemeOf(r))
-	}
-	if r.ContentLength == 0 && r.Header["Content-Length"] != nil {
-		out.TransferEncoding = []string{"identity"} // net/http then sends the length, which may be signed
 	}
 	return out
 }

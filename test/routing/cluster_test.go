@@ -23,6 +23,7 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/s3test"
 	frontend "baton.example/baton/internal/s3"
+	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server/access"
 )
 
@@ -50,6 +51,7 @@ type cluster struct {
 	backend *s3test.Backend
 	old     atomic.Bool // see startOld
 	servers []*httptest.Server
+	options client.Options
 	client  *client.Client
 	sdk     *s3.Client
 
@@ -92,10 +94,13 @@ func startOn(t *testing.T, options client.Options, listen func() net.Listener) *
 	}
 	c.backend = s3test.NewBackend(endpoints...)
 	c.must(c.backend.CreateBucket(access.Caller{}, bucket))
+	spooled, err := spool.Open(t.TempDir())
+	c.must(err)
+	t.Cleanup(func() { _ = spooled.Close() })
 	for i, s := range c.servers {
 		s.Config = frontend.NewServer(frontend.Options{
 			Backend: c.backend, Credentials: sigv4.Credentials{AccessKey: "access", SecretKey: "secret"},
-			ReservationKey: []byte("key"), Now: c.now, Log: slog.New(slog.DiscardHandler),
+			ReservationKey: []byte("key"), Now: c.now, Log: slog.New(slog.DiscardHandler), Spool: spooled,
 		})
 		s.Config.Handler = c.intercept(i+1, s.Config.Handler)
 		s.Start()
@@ -107,7 +112,7 @@ func startOn(t *testing.T, options client.Options, listen func() net.Listener) *
 		defer c.mu.Unlock()
 		return time.Now().Add(c.skipped + c.skew)
 	}
-	var err error
+	c.options = options
 	c.client, err = client.New(options)
 	c.must(err)
 	t.Cleanup(c.client.Close)

@@ -19,14 +19,27 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/gateway"
 	frontend "baton.example/baton/internal/s3"
 )
 
-// startGateway starts a gateway whose own key may do anything.
+// newGateway returns a gateway whose own key may do anything. Its client has the options of the cluster's.
+func (c *cluster) newGateway(memory int64) *gateway.Gateway {
+	options := c.options
+	options.Transport = gateway.NewTransport(nil)
+	routing, err := client.New(options)
+	c.must(err)
+	c.Cleanup(routing.Close)
+	_, err = s3.New(s3.Options{}, routing.Configure).HeadBucket(c.Context(), &s3.HeadBucketInput{Bucket: new(bucket)})
+	c.must(err)
+	c.eventually("routes are fetched", func() bool { return routing.Stats().Fetches > 0 })
+	return gateway.New(gateway.Options{Client: routing, Memory: memory, Log: slog.New(slog.DiscardHandler)})
+}
+
 func (c *cluster) startGateway(memory int64) (_ *gateway.Gateway, url string) {
-	g := gateway.New(gateway.Options{Client: c.client, Memory: memory, Log: slog.New(slog.DiscardHandler)})
+	g := c.newGateway(memory)
 	server := httptest.NewUnstartedServer(nil)
 	server.Config, server.Listener = g.Server(), frontend.Corkable(server.Listener)
 	server.Start()
@@ -154,7 +167,7 @@ func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
 // A gateway that wakes from a pause may handle a request before net/http has noticed that its client is gone.
 func TestAGatewayDropsAWriteWhoseClientHasHungUp(t *testing.T) {
 	c := startWithoutHedges(t)
-	g := gateway.New(gateway.Options{Client: c.client, Memory: gateway.MaxKept, Log: slog.New(slog.DiscardHandler)})
+	g := c.newGateway(gateway.MaxKept)
 	call, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	handled := make(chan error)

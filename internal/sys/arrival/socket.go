@@ -1,11 +1,11 @@
 package arrival
 
 import (
-	"errors"
 	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,10 +13,15 @@ import (
 // kernelTick is the most by which the kernel overstates a socket's silence.
 const kernelTick = 10 * time.Millisecond
 
+// These system calls never block, so they are made without telling Go's scheduler, as in package nonblock.
+
 // silenceOf returns how long ago the last byte came to a socket.
 func silenceOf(fd uintptr) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
 		return 0
 	}
 	return max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
@@ -24,12 +29,14 @@ func silenceOf(fd uintptr) time.Duration {
 
 // isReady reports whether a socket has an event, or is broken: POLLHUP and POLLERR are always reported.
 func isReady(fd uintptr, event int16) bool {
-	fds := [1]unix.PollFd{{Fd: int32(fd), Events: event}}
-	ready, err := unix.Poll(fds[:], 0)
-	for errors.Is(err, unix.EINTR) {
-		ready, err = unix.Poll(fds[:], 0)
+	polled, noWait := unix.PollFd{Fd: int32(fd), Events: event}, unix.Timespec{}
+	for {
+		ready, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
+			uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+		if errno != unix.EINTR {
+			return errno != 0 || ready > 0
+		}
 	}
-	return err != nil || ready > 0
 }
 
 // tcpConn is what the front end needs of a client's connection.

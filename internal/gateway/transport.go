@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/client"
+	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/cork"
+	"baton.example/baton/internal/sys/nonblock"
+)
+
+const (
+	handshakeWait = 5 * time.Second
+	// A link is closed after one to two idleLinkFor without a request. Servers keep theirs for longer.
+	idleLinkFor  = 30 * time.Second
+	maxIdleLinks = 1024 // to each server
+	// sendBytes is how much of a body goes to a server in one write. corkBytes also takes its framing.
+	sendBytes = 64 << 10
+	corkBytes = sendBytes + 2<<10
+)
+
+// Transport carries a gateway's attempts to the servers, over HTTP/1.1.
+//
+// http.Transport hands each request to two more goroutines and back, and waking their threads cost more than copying
+// a file's bytes. This one works in its caller's goroutine. It never sends a request twice.
+type Transport struct {
+	tls     *tls.Config
+	corks   *cork.Buffers
+	buffers *buffer.Pool
+
+	mu   sync.Mutex
+	idle map[string][]*link // by host, with the latest last
+	// sweep is pending while any link is idle.
+	sweep *time.Timer
+}
+
+// NewTransport returns a transport that trusts what a config does. That may be nil.
+func NewTransport(trust *tls.Config) *Transport {
+	return &Transport{
+		tls: cmp.Or(trust, new(tls.Config)), idle: map[string][]*link{},
+		corks: cork.NewBuffers(corkBytes), buffers: buffer.NewPool(64 * sendBytes),
+	}
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if err := context.Cause(r.Context()); err != nil {
+		return nil, err
+	}
+	for l := t.take(r.URL.Host); l != nil; l = t.take(r.URL.Host) {
+		if l.usable() {
+			return l.exchange(r)
+		}
+		l.close()
+	}
+	l, err := t.dial(r.Context(), r.URL)
+	if err != nil {
+		return nil, err
+	}
+	return l.exchange(r)
+}
+
+func (t *Transport) dial(ctx context.Context, to *url.URL) (*link, error) {
+	socket, err := client.Dialer().DialContext(ctx, "tcp", net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
+	if err != nil {
+		return nil, err
+	}
+	corked := t.corks.Wrap(nonblock.Wrap(socket))
+	l := &link{transport: t, host: to.Host, socket: corked, conn: corked}
+	if to.Scheme == "https" {
+		config := t.tls.Clone()
+		config.ServerName = to.Hostname()
+		secure := tls.Client(corked, config)
+		ctx, cancel := context.WithTimeout(ctx, handshakeWait)
+		defer cancel()
+		if err := secure.HandshakeContext(ctx); err != nil {
+			l.close()
+			return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: socket.RemoteAddr(), Err: err} // nothing has been sent
+		}
+		l.conn = secure
+	}
+	l.reader = bufio.NewReader(l.conn)
+	return l, nil
+}
+
+// take returns the link to a host that was used last, or nil.
+func (t *Transport) take(host string) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	links := t.idle[host]
+	if len(links) == 0 {
+		return nil
+	}
+	last := links[len(links)-1]
+	t.idle[host] = slices.Delete(links, len(links)-1, len(links))
+	return last
+}
+
+func (t *Transport) putBack(l *link) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.idle[l.host]) == maxIdleLinks {
+		l.close()
+		return
+	}
+	l.idleSince, t.idle[l.host] = time.Now(), append(t.idle[l.host], l)
+	if t.sweep == nil {
+		t.sweep = time.AfterFunc(idleLinkFor, t.closeOldLinks)
+	}
+}
+
+func (t *Transport) closeOldLinks() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for host, links := range t.idle {
+		old := 0
+		for ; old < len(links) && time.Since(links[old].idleSince) >= idleLinkFor; old++ {
+			links[old].close()
+		}
+		if t.idle[host] = slices.Delete(links, 0, old); old == len(links) {
+			delete(t.idle, host)
+		}
+	}
+	if len(t.idle) == 0 {
+		t.sweep = nil
+	} else {
+		t.sweep.Reset(idleLinkFor)
+	}
+}
