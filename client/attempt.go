@@ -21,11 +21,14 @@ type attempt struct {
 	started int64 // an instant of the pool
 	cancel  context.CancelCauseFunc
 	upload  *upload // nil without a body
-	sender  Sender  // as in its call
+	call    *call
+	// moved is the instant at which its server last sent some of a long copy's answer.
+	moved atomic.Int64
 
 	// These are set before the attempt is sent to its call's results.
 	response *http.Response
 	err      error
+	held     bool // the response's body is in memory
 	// collected means that the call has received it, and may read response and err.
 	collected  bool
 	dropped    bool  // the call has ended it early
@@ -70,8 +73,17 @@ func (a *attempt) leave() {
 
 func (a *attempt) age() time.Duration { return time.Duration(a.server.pool.instant() - a.started) }
 
-// send returns the attempt through results, which must have room.
-func (a *attempt) send(r *http.Request, results chan<- *attempt) {
+// idle returns how long the attempt has waited for its server, with no byte sent or received.
+func (a *attempt) idle() time.Duration {
+	idle := time.Duration(a.server.pool.instant() - max(a.started, a.moved.Load()))
+	if a.upload != nil {
+		return min(idle, a.upload.idle())
+	}
+	return idle
+}
+
+// send returns the attempt through its call's results, which must have room.
+func (a *attempt) send(r *http.Request) {
 	target := *r.URL
 	target.Scheme, target.Host = a.server.url.Scheme, a.server.url.Host
 	r.URL = &target
@@ -82,10 +94,13 @@ func (a *attempt) send(r *http.Request, results chan<- *attempt) {
 	a.server.inFlight.Add(1)
 	a.response, a.err = a.server.pool.transport.RoundTrip(r) //nolint:bodyclose // the call closes it, or hands it to its caller
 	if a.err == nil && awaitsOutcome(r, a.response) {
-		a.err = readOutcome(a.response, a.sender)
+		a.err = readOutcome(a.response, heartbeat{a})
+	} else if a.err == nil && a.call.mayHold(a.response) {
+		a.held = true
+		a.response.Body, a.err = a.call.client.buffers.hold(a.response.Body, int(a.response.ContentLength))
 	}
 	a.server.inFlight.Add(-1)
-	results <- a
+	a.call.results <- a
 }
 
 // unsent reports whether a collected attempt certainly reached no server, and read none of its body.
@@ -133,6 +148,17 @@ type upload struct {
 
 	handing  sync.Mutex // held while bytes that have been read are counted as sent
 	withheld bool
+	handed   time.Time // when bytes were last counted so
+}
+
+// idle returns how long ago the server last took bytes. It is zero while the caller's reader is awaited.
+func (u *upload) idle() time.Duration {
+	if u.reading.Load() {
+		return 0
+	}
+	u.handing.Lock()
+	defer u.handing.Unlock()
+	return time.Since(u.handed)
 }
 
 // withholdRest makes sure that the body is never sent whole. It returns false if it is too late for that.
@@ -154,13 +180,14 @@ func (u *upload) Read(p []byte) (int, error) {
 	start := time.Now()
 	n, err := u.source.Read(p)
 	u.waited.Add(int64(time.Since(start)))
-	u.reading.Store(false)
+	defer u.reading.Store(false)
 	u.handing.Lock()
 	defer u.handing.Unlock()
 	if u.withheld || u.stopped.Load() {
 		return 0, context.Canceled // these bytes are not sent, so the server never gets the whole body
 	}
 	u.read.Add(int64(n))
+	u.handed = time.Now()
 	if err != nil && !errors.Is(err, io.EOF) {
 		u.failed.Store(true)
 	}

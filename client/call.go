@@ -41,10 +41,11 @@ type call struct {
 	// repeatable means that any number of servers may receive the request.
 	repeatable bool
 	// retried means that the SDK can safely send it again, even if this call cannot.
-	retried bool
-	copied  int64     // the size of a copy's source
-	tail    *tail     // nil unless one follows the body
-	dated   time.Time // when a write with no reservation got its date
+	retried   bool
+	downloads bool      // it is the GET of a file
+	copied    int64     // the size of a copy's source
+	tail      *tail     // nil unless one follows the body
+	dated     time.Time // when a write with no reservation got its date
 
 	attempts []*attempt
 	pending  int
@@ -70,7 +71,12 @@ func (k *call) run() (*http.Response, error) {
 		return nil, k.winner.err
 	}
 	response := k.winner.response
-	response.Body = &responseBody{ReadCloser: response.Body, call: k}
+	body := &responseBody{ReadCloser: response.Body, call: k}
+	if held, ok := response.Body.(*heldBody); ok {
+		response.Body = heldResponseBody{body, held}
+	} else {
+		response.Body = body
+	}
 	k.client.followStamp(k.bucket, response, k.winner.server)
 	return response, nil
 }
@@ -157,12 +163,12 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 			latest = a
 		}
 	}
-	switch gone := latest.server.gone(); {
+	switch gone := latest.server.gone(latest.idle()); {
 	case gone && !k.repeatable && k.retried && k.client.servers.knowsOtherThan(latest.server):
 		latest.leave()
 	case gone && k.repeatable && k.pending < len(k.attempts) && latest.age() > lastHopeWait && !k.mayLaunch():
 		latest.leave() // the other servers may have recovered since they failed
-	case gone && k.sender != nil && min(latest.server.silence(), latest.age()) > maxSilence:
+	case gone && k.sender != nil && latest.idle() > maxSilence:
 		latest.leave() // a stock client may have no timeout
 	case !k.repeatable || len(k.attempts) == maxAttempts:
 	case gone:
@@ -171,7 +177,7 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 			latest.dropIfIncomplete()
 		}
 	case k.slowUpload(latest, delay):
-		if !latest.streaming() && latest.server.suspect.Load() && k.client.hedging.afford() && k.launch() {
+		if !latest.streaming() && latest.server.doubted(latest.idle()) && k.client.hedging.afford() && k.launch() {
 			k.client.hedges.Add(1)
 			latest.dropIfIncomplete()
 		}
@@ -182,7 +188,7 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 		k.client.hedges.Add(1)
 		return delay << (len(k.attempts) - 1)
 	}
-	return quietSpan
+	return latest.server.nextLook()
 }
 
 // slowUpload reports whether an attempt is slow because of its own size, so that its duration says nothing about its server.
@@ -217,7 +223,7 @@ func (k *call) size() int64 { return extension.AnnouncedBytes(k.request) }
 
 // untried returns the best server that has had no attempt, or nil.
 func (k *call) untried() *server {
-	return k.client.servers.choose(k.owners, func(s *server) bool {
+	return k.client.servers.chooseFor(k.key, k.owners, func(s *server) bool {
 		return s == k.excluded || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
 	})
 }
@@ -229,7 +235,7 @@ func (k *call) launch() bool {
 	if len(k.attempts) == maxAttempts {
 		return false
 	}
-	a := &attempt{server: k.first, sender: k.sender, started: k.client.servers.instant()}
+	a := &attempt{call: k, server: k.first, started: k.client.servers.instant()}
 	if a.server == nil || len(k.attempts) > 0 {
 		a.server = k.untried()
 	}
@@ -253,7 +259,7 @@ func (k *call) launch() bool {
 	if k.tail != nil {
 		k.tail.follow(r, a.upload)
 	}
-	go a.send(r, k.results)
+	go a.send(r)
 	return true
 }
 
@@ -314,6 +320,12 @@ type responseBody struct {
 	io.ReadCloser
 	call   *call
 	closed sync.Once
+}
+
+// heldResponseBody is a responseBody that is in memory.
+type heldResponseBody struct {
+	*responseBody
+	io.WriterTo
 }
 
 func (b *responseBody) Close() error {

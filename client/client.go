@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +59,7 @@ type Client struct {
 
 	requests, routed, hedges, failovers, resumes, fetches, throttled atomic.Uint64
 
-	buffers sync.Pool // of *[]byte, for small downloads
+	buffers bufferPools // for small downloads
 }
 
 // New returns a client. It contacts no server.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -45,22 +46,27 @@ func (h *hedging) afford() bool {
 	return true
 }
 
-// latency tracks how long one kind of request takes, as TCP does for round trips. A lost update does no harm.
-type latency struct{ mean, deviation atomic.Int64 }
+// latency follows the time that one request in lateOneIn of some kind exceeds. A longer request raises that estimate by a
+// step, and a shorter one lowers it by a part of a step. So a stall moves it no more than a request that is barely late.
+// A lost update does no harm.
+type latency struct{ late atomic.Int64 }
+
+const (
+	lateOneIn = 50
+	// A step is this fraction of the estimate.
+	stepDivisor = 10
+)
 
 func (l *latency) observe(took time.Duration) {
-	sample, mean, deviation := int64(min(took, maxHedgeDelay)), l.mean.Load(), l.deviation.Load()
-	if mean == 0 {
-		mean, deviation = sample, sample/2
+	late := l.hedgeDelay()
+	if step := late / stepDivisor; took > late {
+		late += step
+	} else {
+		late -= step / lateOneIn
 	}
-	l.mean.Store(mean + (sample-mean)/32)
-	l.deviation.Store(deviation + (max(sample-mean, mean-sample)-deviation)/32)
+	l.late.Store(int64(min(max(late, minHedgeDelay), maxHedgeDelay)))
 }
 
 func (l *latency) hedgeDelay() time.Duration {
-	mean := l.mean.Load()
-	if mean == 0 {
-		return firstHedgeDelay
-	}
-	return min(max(time.Duration(mean+4*l.deviation.Load()), minHedgeDelay), maxHedgeDelay)
+	return cmp.Or(time.Duration(l.late.Load()), firstHedgeDelay)
 }

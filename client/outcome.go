@@ -25,12 +25,8 @@ func awaitsOutcome(r *http.Request, response *http.Response) bool {
 }
 
 // readOutcome waits for the document that ends an early 200, and gives the response the status that it would have had.
-func readOutcome(response *http.Response, sender Sender) error {
-	document := io.LimitReader(response.Body, maxOutcome)
-	if sender != nil {
-		document = io.TeeReader(document, heartbeat{sender, response.Header})
-	}
-	body, err := io.ReadAll(document)
+func readOutcome(response *http.Response, progress io.Writer) error {
+	body, err := io.ReadAll(io.TeeReader(io.LimitReader(response.Body, maxOutcome), progress))
 	_ = response.Body.Close()
 	var outcome struct {
 		XMLName xml.Name
@@ -57,14 +53,14 @@ func readOutcome(response *http.Response, sender Sender) error {
 	return nil
 }
 
-// heartbeat tells a sender of each piece of an early 200.
-type heartbeat struct {
-	sender Sender
-	header http.Header
-}
+// heartbeat takes each piece of an attempt's early 200 as a sign of progress.
+type heartbeat struct{ *attempt }
 
 func (h heartbeat) Write(p []byte) (int, error) {
-	h.sender.KeepWaiting(h.header)
+	h.moved.Store(h.server.pool.instant())
+	if h.call.sender != nil {
+		h.call.sender.KeepWaiting(h.response.Header)
+	}
 	return len(p), nil
 }
 

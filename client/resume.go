@@ -35,8 +35,6 @@ type download struct {
 	// resumes counts those since the download last made good progress, at the offset progressed.
 	resumes    int
 	progressed int64
-	// restartable means that the caller has seen nothing yet, so leaving a server risks nothing.
-	restartable bool
 
 	source   atomic.Pointer[responseBody]
 	watchdog *time.Timer
@@ -52,23 +50,22 @@ type download struct {
 	replaced  bool // no other server has this content
 }
 
-// makeResumable returns nil if the response has no body that can be resumed.
-func (k *call) makeResumable(response *http.Response) *download {
+// makeResumable leaves alone a response whose body cannot be resumed.
+func (k *call) makeResumable(response *http.Response) {
 	d := &download{origin: k, etag: response.Header.Get("Etag"), ticket: response.Header[extension.TicketHeader]}
 	if d.etag == "" || response.ContentLength <= 0 {
-		return nil
+		return
 	}
 	if response.StatusCode == http.StatusPartialContent {
 		if _, err := fmt.Sscanf(response.Header.Get("Content-Range"), "bytes %d-", &d.next); err != nil {
-			return nil
+			return
 		}
 	} else if response.StatusCode != http.StatusOK {
-		return nil
+		return
 	}
 	d.end, d.progressed = d.next+response.ContentLength, d.next
 	d.source.Store(response.Body.(*responseBody))
 	response.Body = d
-	return d
 }
 
 func (d *download) Read(p []byte) (int, error) {
@@ -115,9 +112,10 @@ func (d *download) onNoAnswer() {
 	if d.quiet.IsZero() {
 		d.quiet = now
 	}
+	idle := now.Sub(d.quiet) + quietSpan
 	// If no other server is known, keep waiting for this one.
-	gone := from.server.gone() && c.servers.knowsOtherThan(from.server)
-	if d.restartable && (gone || d.replaced) || gone && now.Sub(d.quiet) >= maxSilence {
+	gone := from.server.gone(idle) && c.servers.knowsOtherThan(from.server)
+	if gone && idle > maxSilence {
 		from.cancel(errSilent)
 		return
 	}
@@ -126,12 +124,12 @@ func (d *download) onNoAnswer() {
 	case gone:
 		d.asking = true
 		go d.hedge(from, d.next)
-	case from.server.suspect.Load() && d.spares == 0 && c.hedging.afford():
+	case (from.server.doubted(idle) || idle > quietSpan+c.hedging.reads.hedgeDelay()) && d.spares == 0 && c.hedging.afford():
 		d.asking = true
 		c.hedges.Add(1)
 		go d.hedge(from, d.next)
 	}
-	d.watchdog.Reset(quietSpan)
+	d.watchdog.Reset(from.server.nextLook())
 }
 
 // hedge leaves a server only once another has begun to send the rest. If the file has been replaced, none can,

@@ -18,6 +18,8 @@ import (
 
 const (
 	maxServers = 4096
+	// favouritesLead is how many more requests a key's favourite owner may have in flight than the least busy one.
+	favouritesLead = 2
 	// quietSpan is how long a server that owes an answer may say nothing to anyone before it is probed.
 	quietSpan = 50 * time.Millisecond
 	// A server is suspect once its probe has taken quietSpan, and then slowerThanWitness times as long as another server's.
@@ -76,6 +78,20 @@ func (p *pool) add(endpoint string) (*server, error) {
 	s := &server{pool: p, url: u, number: len(p.all)}
 	p.byHost[u.Host], p.all = s, append(p.all, s)
 	return s, nil
+}
+
+// chooseFor is choose for a call to a key. Each key has a favourite among its owners, so that one cache holds the file
+// instead of three. A hot key spills over to the others.
+func (p *pool) chooseFor(key string, owners []*server, ruledOut func(*server) bool) *server {
+	best := p.choose(owners, ruledOut)
+	if key == "" || len(owners) == 0 {
+		return best
+	}
+	favourite := owners[extension.KeyHash(key)%uint64(len(owners))]
+	if !ruledOut(favourite) && favourite.healthy() && favourite.inFlight.Load() <= best.inFlight.Load()+favouritesLead {
+		return favourite
+	}
+	return best
 }
 
 // choose returns the best server that is not ruled out: a healthy owner, else any healthy server,
@@ -167,17 +183,31 @@ func (s *server) penalize() {
 	}
 }
 
-// gone tells a dead, paused or cut-off server from a busy one, without blocking. Whoever waits on the server asks repeatedly.
-func (s *server) gone() bool {
-	if s.silence() > quietSpan {
+// gone tells a dead, paused or cut-off server from a busy one, without blocking. Whoever waits on the server asks repeatedly,
+// and says for how long it has been idle. Answers to others excuse only a short wait: the server may reach only some of its peers.
+func (s *server) gone(idle time.Duration) bool {
+	if s.since(&s.probed) > quietSpan && max(s.since(&s.heard), idle) >= quietSpan {
 		s.probe()
 	}
 	return s.silent.Load()
 }
 
-// silence returns how long ago the server last gave a good answer, to a request or a probe.
-func (s *server) silence() time.Duration {
-	return time.Duration(s.pool.instant() - max(s.heard.Load(), s.probed.Load()))
+// doubted reports whether a transfer that has been idle for some time is worth a second server. It is if this one's probe
+// is late, or if other calls have found the server wanting.
+func (s *server) doubted(idle time.Duration) bool {
+	return s.suspect.Load() || idle >= quietSpan && s.avoidUntil.Load() != 0
+}
+
+// nextLook returns when one who waits on the server should ask again.
+func (s *server) nextLook() time.Duration {
+	if s.probing.Load() {
+		return minHedgeDelay
+	}
+	return quietSpan
+}
+
+func (s *server) since(instant *atomic.Int64) time.Duration {
+	return time.Duration(s.pool.instant() - instant.Load())
 }
 
 func (s *server) probe() {

@@ -28,3 +28,30 @@ func TestSwampedOwnersHaveFewStandIns(t *testing.T) {
 		t.Fatalf("the calls went to %d servers", len(chosen))
 	}
 }
+
+func TestAKeyStaysWithOneOwnerUnlessThatIsBusyOrSick(t *testing.T) {
+	p, err := newPool(t.Context(), nil, []string{"http://a:9000", "http://b:9000", "http://c:9000"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	choose := func(key string) *server { return p.chooseFor(key, p.all, func(*server) bool { return false }) }
+	favourite, used := choose("k"), map[*server]bool{}
+	for i := range 100 {
+		used[choose(fmt.Sprint(i))] = true
+		if choose("k") != favourite {
+			t.Fatal("the key changes servers for no reason")
+		}
+	}
+	if len(used) != len(p.all) {
+		t.Errorf("the keys use %d servers", len(used))
+	}
+	favourite.inFlight.Store(favouritesLead + 1)
+	if choose("k") == favourite {
+		t.Error("it stays with a busy server")
+	}
+	favourite.inFlight.Store(0)
+	favourite.suspect.Store(true)
+	if choose("k") == favourite {
+		t.Error("it stays with a sick server")
+	}
+}

@@ -4,56 +4,51 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/bits"
 	"net/http"
 	"sync"
 
 	"baton.example/baton/client/shared/extension"
 )
 
-// smallDownload is the size up to which a body is read whole before the caller sees its response.
-// Until then the GET can start again, which is the only way on if its server goes and the file has been replaced.
-const smallDownload = 1 << 20
+// smallDownload is the size up to which an attempt reads a file's body whole, as part of its answer. Such a GET is
+// hedged and failed over until its last byte, and so ends whole even if its server goes and its file is replaced.
+const (
+	smallDownloadBits = 20
+	smallDownload     = 1 << smallDownloadBits
+)
 
-// get runs a GET of a file. After maxResumes fresh starts, it treats a small body like a large one.
+// get runs a GET of a file.
 func (k *call) get() (*http.Response, error) {
 	if k.sender != nil {
 		k.request.Header.Set(extension.TicketHeader, extension.TicketWanted)
 	}
-	for restarts := 0; ; restarts++ {
-		again := *k
-		response, err := k.run()
-		if err != nil {
-			return nil, err
-		}
-		d := k.makeResumable(response)
-		if d == nil || response.ContentLength > smallDownload || hasBody(k.request) || restarts == maxResumes {
-			return response, nil
-		}
-		if k.sender != nil && !k.sender.Hold(response.ContentLength) {
-			return response, nil
-		}
-		d.restartable = true
-		response.Body, err = k.client.hold(d, int(response.ContentLength))
-		if err == nil {
-			return response, nil
-		}
-		if !errors.Is(err, errReplaced) {
-			return nil, err
-		}
-		k.client.failovers.Add(1)
-		again.excluded = k.winner.server
-		k = &again
+	k.downloads = true
+	response, err := k.run()
+	if err == nil && !k.winner.held {
+		k.makeResumable(response)
 	}
+	return response, err
 }
 
+// mayHold reports whether an attempt is to read a response's body into memory. Any goroutine may call it.
+func (k *call) mayHold(response *http.Response) bool {
+	small := 0 < response.ContentLength && response.ContentLength <= smallDownload
+	return k.downloads && small && response.StatusCode < 300 && (k.sender == nil || k.sender.Hold(response.ContentLength))
+}
+
+// bufferPools has a pool of *[]byte for each power of two.
+type bufferPools [smallDownloadBits + 1]sync.Pool
+
 // hold reads a body into memory, and closes it.
-func (c *Client) hold(body io.ReadCloser, size int) (io.ReadCloser, error) {
+func (p *bufferPools) hold(body io.ReadCloser, size int) (io.ReadCloser, error) {
 	defer func() { _ = body.Close() }()
-	buffer, _ := c.buffers.Get().(*[]byte)
-	if buffer == nil || cap(*buffer) < size {
-		buffer = new(make([]byte, size))
+	power := bits.Len(uint(size - 1))
+	buffer, _ := p[power].Get().(*[]byte)
+	if buffer == nil {
+		buffer = new(make([]byte, 1<<power))
 	}
-	held, content := &heldBody{pool: &c.buffers, buffer: buffer}, (*buffer)[:size]
+	held, content := &heldBody{pool: &p[power], buffer: buffer}, (*buffer)[:size]
 	if _, err := io.ReadFull(body, content); err != nil {
 		return nil, errors.Join(err, held.Close())
 	}

@@ -55,7 +55,10 @@ func (b *body) lead(n int64) ([]byte, error) {
 	b.mu.Lock()
 	b.granted = max(b.granted, n)
 	b.mu.Unlock()
-	return io.ReadAll(io.LimitReader(&reader{body: b}, n))
+	if _, err := io.Copy(io.Discard, io.LimitReader(&reader{body: b}, n)); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(&reader{body: b}, n)) // only now, so that a slow stranger holds no second copy
 }
 
 // open is a GetBody.

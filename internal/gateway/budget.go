@@ -25,14 +25,16 @@ func (b *budget) inUse() int64 {
 type share struct {
 	budget *budget
 	bucket string
-	bytes  int64 // guarded by the budget
+	// These are guarded by the budget. An attempt that has lost may ask for more after its request has ended.
+	bytes    int64
+	released bool
 }
 
 func (s *share) take(bytes int64) bool {
 	b := s.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.byBucket[s.bucket]+bytes > b.limit-b.used-bytes {
+	if s.released || b.byBucket[s.bucket]+bytes > b.limit-b.used-bytes {
 		return false
 	}
 	s.add(bytes)
@@ -43,6 +45,7 @@ func (s *share) release() {
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
 	s.add(-s.bytes)
+	s.released = true
 }
 
 func (s *share) add(bytes int64) {

@@ -37,8 +37,16 @@ type exchange struct {
 func (x *exchange) Target() (bucket, key string) { return x.bucket, x.key }
 func (x *exchange) Waited() time.Duration        { return x.arrival.Waited() }
 func (x *exchange) HungUp() bool                 { return arrival.HungUp(x.conn) }
-func (x *exchange) Lead() ([]byte, error)        { return x.body.lead(extension.LeadBytes) }
 func (x *exchange) Hold(bytes int64) bool        { return x.share.take(bytes) }
+
+func (x *exchange) Lead() ([]byte, error) {
+	defer x.closeAfter(idleWait).Stop()
+	return x.body.lead(extension.LeadBytes)
+}
+
+func (x *exchange) closeAfter(wait time.Duration) *time.Timer {
+	return time.AfterFunc(wait, func() { _ = arrival.Socket(x.conn).Close() })
+}
 
 func (x *exchange) KeepBody() func() (io.ReadCloser, error) {
 	x.known = true
@@ -103,8 +111,7 @@ func (x *exchange) dropRest() {
 	if x.known {
 		wait = lingerFor
 	}
-	giveUp := time.AfterFunc(wait, func() { _ = arrival.Socket(x.conn).Close() })
-	defer giveUp.Stop()
+	defer x.closeAfter(wait).Stop()
 	x.body.close()
 	x.share.release()
 	_, _ = io.Copy(io.Discard, x.r.Body)

@@ -50,9 +50,10 @@ type trip struct {
 	// halves counts the request and the response, until each has ended in good order. The link is then used again.
 	halves atomic.Int32
 
-	body  io.Reader
-	ended atomic.Bool // the response has
-	last  bool        // the link takes no further request
+	body    io.Reader
+	ended   atomic.Bool // the response has
+	last    bool        // the link takes no further request
+	arrived bool        // all of the body is in the link's buffer
 }
 
 func (l *link) exchange(r *http.Request) (*http.Response, error) {
@@ -73,6 +74,7 @@ func (l *link) exchange(r *http.Request) (*http.Response, error) {
 		return nil, t.end(err)
 	}
 	t.body, t.last = response.Body, response.Close
+	t.arrived = 0 <= response.ContentLength && response.ContentLength <= int64(l.reader.Buffered())
 	if response.Body == http.NoBody {
 		_ = t.end(io.EOF)
 	} else {
@@ -122,12 +124,16 @@ func (t *trip) sendBody(r *http.Request, wanted <-chan bool) {
 		case <-time.After(continueWait):
 		}
 	}
-	if send && t.link.copyBody(r) == nil {
-		t.endHalf()
-		return
+	if !send {
+		return // the link is closed when the request's context ends
 	}
-	// The server may have answered, so the link stays open until the request's context ends.
-	_ = t.link.socket.CloseWrite()
+	err := t.link.copyBody(r)
+	switch failed, _ := errors.AsType[*net.OpError](err); {
+	case err == nil:
+		t.endHalf()
+	case failed == nil || failed.Op != "write": // a server that takes no more may have answered
+		t.link.close()
+	}
 }
 
 func (l *link) copyBody(r *http.Request) error {
@@ -173,6 +179,9 @@ func (t *trip) Read(p []byte) (int, error) {
 }
 
 func (t *trip) Close() error {
+	if t.arrived && !t.ended.Load() {
+		_, _ = io.Copy(io.Discard, t) // which saves the link
+	}
 	_ = t.end(http.ErrBodyReadAfterClose)
 	return nil
 }

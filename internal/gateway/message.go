@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 )
 
 // locate returns the bucket and key that a request names. A server judges that for itself, so a mistake here costs
@@ -27,6 +28,12 @@ func locate(host, path string, domains []string) (bucket, key string) {
 // outgoing returns the request to pass on, without its body. The two share their header.
 func outgoing(r *http.Request) *http.Request {
 	out := r.WithContext(r.Context())
+	if r.Close {
+		// That is between the client and the gateway. Forward reports a bad query.
+		if query, _ := sigv4.ParseQuery(r.URL.RawQuery); !sigv4.Covers(r.Header, query, "connection") {
+			out.Header.Del("Connection")
+		}
+	}
 	if out.Header[forwardedProtoHeader] == nil {
 		out.Header.Set(forwardedProtoHeader, schemeOf(r))
 	}

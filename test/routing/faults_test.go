@@ -26,14 +26,16 @@ func TestNoCallFailsWhileEveryOwnerIsDead(t *testing.T) {
 
 func TestAPausedServerIsAvoidedUntilItWakes(t *testing.T) {
 	inFakeTime(t, func(c *cluster) {
+		c.holds("k", "old")
+		favourite := c.arrived(http.MethodGet)[0].id
 		c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
-			if id == 1 {
+			if id == favourite {
 				c.pause()
 			}
 			front.ServeHTTP(w, r)
 		})
 		onFirst := func() int {
-			return len(slices.DeleteFunc(c.arrived(http.MethodGet), func(a arrival) bool { return a.id != 1 }))
+			return len(slices.DeleteFunc(c.arrived(http.MethodGet), func(a arrival) bool { return a.id != favourite }))
 		}
 		for range 200 {
 			c.holds("k", "old")
