@@ -104,6 +104,8 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 		k.repeatable = replayable(k.request)
 		k.adoptDate(response, server)
 	case response.Header[extension.ReservationHeader] == nil:
+	case !state.sendersOwn && !replayable(k.request) && !k.mayHaveTail(response):
+		// Any conditional write during the upload would end its reservation. With a date it outlasts those.
 	case state.sendersOwn || extension.InTime(k.sender.Waited()):
 		k.adoptReservation(state, reserving, response, server)
 	}

@@ -21,6 +21,11 @@ const (
 	tailPatience = 5 * time.Second
 )
 
+// mayHaveTail is for a write that has got a reservation in a response.
+func (k *call) mayHaveTail(response *http.Response) bool {
+	return k.request.Method == http.MethodPut && k.request.ContentLength > 0 && response.Header[extension.TailHeader] != nil
+}
+
 // tail reads as the bytes that follow a body.
 type tail struct {
 	reserving  reserving

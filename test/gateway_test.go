@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/server/coord"
@@ -125,5 +126,36 @@ func TestAnSDKsRetryThroughAGatewayKnowsItsOwnConditionalWrite(t *testing.T) {
 		if status, answer := send(r); status != try.want {
 			t.Errorf("%+v got %d: %s", try, status, answer)
 		}
+	}
+}
+
+func TestALargePutThroughAGatewayOutlastsAnAutosave(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	gateway := c.addGateway()
+	must(t, c.user(gateway).createBucket("ink"))
+	must(t, c.user("s1").put("ink", "k", nil))
+	save := func() {
+		r := c.signed("s1", http.MethodPut, "ink/k", strings.NewReader("draft"))
+		r.Header.Set("If-Match", "*")
+		if status, answer := send(r); status != http.StatusOK {
+			t.Fatalf("a save got %d: %s", status, answer)
+		}
+	}
+	save()
+	const size = 20 << 20
+	finish := c.stalledPut(gateway, "ink/k", size)
+	save()
+	if answer := finish(); answer != "" {
+		t.Errorf("the upload got %s", answer)
+	}
+	must(t, c.user("s2").expect("ink", "k", make([]byte, size)))
+
+	reserve := c.signed("s1", http.MethodPut, "ink/k", nil)
+	reserve.Method, reserve.URL.RawQuery = http.MethodPost, extension.ReserveParam
+	reserve.Header.Set(extension.SignedAsHeader, fmt.Sprint("method=PUT&content-length=", size))
+	save()
+	if status, answer := send(reserve); status != http.StatusNotImplemented {
+		t.Errorf("a reservation that the next save would end got %d: %s", status, answer)
 	}
 }

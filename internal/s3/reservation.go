@@ -79,7 +79,10 @@ func (q *request) reserve() error {
 	if q.r.Header[extension.ReservationHeader] != nil {
 		return q.confirmToken()
 	}
-	scope := q.tokenScope()
+	if q.abandoned() {
+		return coord.ErrAbandoned // conditional writes would wait for its ballot
+	}
+	scope, size := q.tokenScope(), q.clientsBytes()
 	var t token
 	var err error
 	if t.Reservation, err = q.reserveWrite(); err != nil {
@@ -90,8 +93,11 @@ func (q *request) reserve() error {
 		if err != nil {
 			return err
 		}
-		t.Source = file.Origin
+		t.Source, size = file.Origin, file.Size
 		q.set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
+	}
+	if !t.Swap && q.wouldStarve(size) {
+		return notImplemented("the reservation of a large write beside conditional ones")
 	}
 	fields, err := binary.Append(nil, binary.BigEndian, t)
 	if err != nil {

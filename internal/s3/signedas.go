@@ -1,14 +1,18 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -48,6 +52,25 @@ func (q *request) clientsMethod() string {
 		return method
 	}
 	return q.r.Method
+}
+
+// clientsBytes returns the size of the write for which a gateway reserves, or 0.
+func (q *request) clientsBytes() int64 {
+	size, _ := strconv.ParseInt(cmp.Or(q.signedAs().Get("content-length"), q.header("X-Amz-Decoded-Content-Length")), 10, 64)
+	return size
+}
+
+// autosaveEvery is how long after a conditional write its key is expected to get another.
+const autosaveEvery = time.Minute
+
+// wouldStarve reports whether a gateway's write is large, and its key is being saved with conditions. Each such save
+// would end the reservation. With none, the write has a pulse, and outlasts them (rule L5).
+func (q *request) wouldStarve(size int64) bool {
+	if size <= record.MaxBlobSize || q.r.Header[extension.SignedAsHeader] == nil || q.query.Has(uploadIDParam) {
+		return false
+	}
+	present, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key})
+	return err == nil && len(present.Lineage) > 0 && !present.Blind && q.Now().Sub(modified(&present.Record)) < autosaveEvery
 }
 
 // finalIfCondition marks a gateway's reservation whose condition has failed, so that it serves as the write's answer.

@@ -22,6 +22,8 @@ const (
 	// for its promise and its commit, and other owners may be slower than this one.
 	turnWait  = 250 * time.Millisecond
 	turnSyncs = 4
+	// twinWait takes the place of turnWait for another attempt at the same write, which its client has found slow.
+	twinWait = 100 * time.Millisecond
 	// keptEnds is how many of its last ends, and of its last write-backs, a route remembers.
 	keptEnds = 32
 	// ceilingLead is how far the ceiling is raised past a counter. Counters are dates, so it is raised about that often.
@@ -132,12 +134,15 @@ func (p *proposals) spill() {
 }
 
 // ahead returns something that a round must wait for, which is another attempt's lower proposal, or nil.
-// heard is when any such proposal was last heard of.
+// heard is when the last of their turns counts as begun.
 func (p *proposals) ahead(subject uint64, ballot record.Ballot) (over *env.Latch, heard time.Duration) {
 	for _, other := range p.open {
 		// A reservation is announced with no attempt's number, and belongs to all of them.
 		own := other.ballot.Write == ballot.Write && (other.ballot.Attempt == ballot.Attempt || other.ballot.Attempt == 0)
 		if other.subject == subject && !own && ballot.Above(other.ballot) && !other.over.IsOpen() {
+			if other.ballot.Write == ballot.Write {
+				other.heard -= turnWait - twinWait
+			}
 			over, heard = cmp.Or(over, other.over), max(heard, other.heard)
 		}
 	}
@@ -261,6 +266,12 @@ func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot) {
 	subject := xxhash.Sum64String(k.Name) // never that of a part's proposal, which the part's own record does not stand for
 	o.withProposals(route, func(p *proposals) {
 		p.ended.add(endOf(v))
+		for _, q := range p.open {
+			// A reservation that was hedged leaves a second ballot, under which nothing is committed.
+			if q.subject == subject && q.ballot.Write == v.Write && q.ballot.Attempt == 0 {
+				q.over.Open()
+			}
+		}
 		p.drop(func(q proposal) bool {
 			return q.subject == subject && !q.ballot.Above(v) && (q.ballot.Write == v.Write || q.over.IsOpen())
 		})

@@ -203,3 +203,24 @@ func TestACommitThatItsWriteBackHasOvertakenIsAcknowledged(t *testing.T) {
 	r.want(writeBack(55), wire.BelowPromise)
 	r.want(r.commit(u, "a", 55), wire.BelowPromise)
 }
+
+func TestWhatAHedgeLeavesBehindHoldsUpNoRoundForLong(t *testing.T) {
+	r := newRig(t)
+	u := r.under("a")
+	r.do(func() { r.process.NewSignal().Wait(turnWait) })
+	ask := func(intent wire.Intent, counter uint64, write record.WriteID, attempt uint32) time.Duration {
+		q, began := queryOf(u, "a", intent, counter), r.world.Elapsed()
+		q.Ballot.Write, q.Ballot.Attempt = write, attempt
+		r.do(func() { r.Query(q) })
+		return r.world.Elapsed() - began
+	}
+	ask(wire.Propose, 50, 50, 0)
+	ask(wire.Propose, 51, 50, 0)
+	r.want(r.commitProposal(u, "a", 50), wire.OK)
+	if took := ask(wire.Turn, 60, 60, 1); took > turnWait/10 {
+		t.Errorf("a round waits %v for the second reservation of a write that has ended", took)
+	}
+	if took := ask(wire.Turn, 61, 60, 2); took < twinWait || took > turnWait*3/4 {
+		t.Errorf("a write's second attempt waits %v for its first", took)
+	}
+}
