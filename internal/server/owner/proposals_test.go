@@ -217,10 +217,10 @@ func TestWhatAHedgeLeavesBehindHoldsUpNoRoundForLong(t *testing.T) {
 	ask(wire.Propose, 50, 50, 0)
 	ask(wire.Propose, 51, 50, 0)
 	r.want(r.commitProposal(u, "a", 50), wire.OK)
-	if took := ask(wire.Turn, 60, 60, 1); took > turnWait/10 {
+	if took := ask(wire.Turn, 60, 7, 1); took > turnWait/10 {
 		t.Errorf("a round waits %v for the second reservation of a write that has ended", took)
 	}
-	if took := ask(wire.Turn, 61, 60, 2); took < twinWait || took > turnWait*3/4 {
+	if took := ask(wire.Turn, 61, 7, 2); took < twinWait || took > turnWait*3/4 {
 		t.Errorf("a write's second attempt waits %v for its first", took)
 	}
 }
