@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/sys/nonblock"
 )
 
 // kernelTick is the most by which the kernel overstates a socket's silence.
@@ -78,6 +80,12 @@ func (c *datedConn) Read(p []byte) (int, error) {
 func (c *datedConn) Write(p []byte) (int, error) {
 	c.came.Store(nil)
 	return c.tcpConn.Write(p)
+}
+
+// TryWriteParts implements cork.PartsWriter.
+func (c *datedConn) TryWriteParts(parts [][]byte) int {
+	c.came.Store(nil)
+	return nonblock.TryWriteParts(c.raw, parts)
 }
 
 type datingListener struct{ net.Listener }
