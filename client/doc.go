@@ -12,21 +12,20 @@
 //
 // # Routing and failures
 //
-// The client fetches each bucket's routes in the background, and picks the owner with the fewest of its requests in
-// flight. A wrong choice costs one more hop, and never a wrong answer. On a few servers it gains no throughput. Its gain
-// is that it leaves a failed server.
+// The client fetches each bucket's routes in the background, and sends a key's calls to one of its owners, unless
+// another is clearly less busy. A wrong choice costs one more hop, and never a wrong answer.
 //
 //   - A connection error, a 500, or a 503 other than SlowDown: It tries another server at once, up to five in all. It
 //     avoids the first for 0.1 to 3.2 s, and then until a probe succeeds.
 //   - 503 SlowDown: It sends the bucket 1.15 times what has lately been accepted, and answers other calls with SlowDown
 //     itself, until a second passes without one.
-//   - An answer is later than usual, by 10 ms to 1 s: It hedges: it sends the request to a second server too. It does so
+//   - An answer is among the slowest 2%, and has taken 10 ms to 1 s: It hedges: it sends the request to a second server too. It does so
 //     for at most one request in ten, and never with NoHedges. A slow upload, a Complete, and an upload or copy of over 1
 //     MiB are not late by themselves.
-//   - A server says nothing for 50 ms: It probes /-/ready. If the probe takes 50 ms and then four times as long as another
+//   - A call makes no progress for 50 ms: It probes /-/ready. If the probe takes 50 ms and then four times as long as another
 //     server's, it hedges that server's uploads and downloads, whatever their size. If it fails or takes 1 s, they all
 //     move.
-//   - A download breaks off: It asks another server for the rest, up to three times. If the file has been replaced
+//   - A download of over 1 MiB breaks off: It asks another server for the rest, up to three times. If the file has been replaced
 //     meanwhile, the read fails.
 //
 // # When a reservation expires

@@ -51,12 +51,15 @@ func (l *looper) runScript(w *workplace, interpreter, file string) error {
 	}
 }
 
+// cliSettings has one thread, since Python's ssl module now and then garbles the handshakes that two begin at once.
+const cliSettings = "[default]\nmax_attempts = 1\ns3 =\n  max_concurrent_requests = 1\n"
+
 // runCLI has the AWS CLI upload a file in parts, copy it and download it, again and again.
 func (l *looper) runCLI(w *workplace) error {
 	body, at := content(1, 17<<20), "s3://"+w.bucket
 	in, out, settings := filepath.Join(w.home, "in"), filepath.Join(w.home, "out"), filepath.Join(w.home, ".aws")
 	err := errors.Join(os.WriteFile(in, body, 0o600), os.Mkdir(settings, 0o700),
-		os.WriteFile(filepath.Join(settings, "config"), []byte("[default]\nmax_attempts = 1\n"), 0o600))
+		os.WriteFile(filepath.Join(settings, "config"), []byte(cliSettings), 0o600))
 	for step := 0; err == nil; step++ {
 		places := []string{in, at + "/cli/a", at + "/cli/b", out}[step%3:]
 		if err = w.run("aws", "s3", "cp", places[0], places[1]); err == nil && places[1] == out {
