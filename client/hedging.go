@@ -59,7 +59,8 @@ const (
 
 func (l *latency) observe(took time.Duration) {
 	late := l.hedgeDelay()
-	if step := late / stepDivisor; took > late {
+	step := late / stepDivisor
+	if took > late {
 		late += step
 	} else {
 		late -= step / lateOneIn

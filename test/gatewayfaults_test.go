@@ -94,7 +94,8 @@ func TestStockClientsNoticeNoFaultBehindAGateway(t *testing.T) {
 		loopers = append(loopers, l)
 		working.Go(func() {
 			defer l.ended.Store(true)
-			if err := run(l); ctx.Err() == nil {
+			err := run(l)
+			if ctx.Err() == nil {
 				t.Errorf("%s: %v", name, err)
 			}
 			c.logf("%s made %d rounds; its longest waits in ms: %v", name, l.rounds.Load(), l.longest)

@@ -25,20 +25,18 @@ const (
 )
 
 // Write writes the answer's body. It fails if the client stops taking it.
-func (x *exchange) Write(p []byte) (written int, err error) {
-	if corked, ok := arrival.Socket(x.conn).(*cork.Conn); ok {
-		corked.Cork()
-		defer func() { err = errors.Join(err, corked.Uncork()) }()
-	}
+func (x *exchange) Write(p []byte) (written int, _ error) {
+	socket := arrival.Socket(x.conn).(*cork.Conn)
+	socket.Cork()
 	for step := range slices.Chunk(p, writeStep) {
 		x.allowWrite()
-		n, err := x.w.Write(step)
-		written += n
+		n, err := socket.WriteThrough(x.w, [][]byte{step})
+		written += int(n)
 		if err != nil {
-			return written, err
+			return written, errors.Join(err, socket.Uncork())
 		}
 	}
-	return written, nil
+	return written, socket.Uncork()
 }
 
 // allowWrite is short with a stranger, whose answers are small. It could otherwise hold its connection by not reading.

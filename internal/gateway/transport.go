@@ -126,7 +126,8 @@ func (t *Transport) closeOldLinks() {
 		for ; old < len(links) && time.Since(links[old].idleSince) >= idleLinkFor; old++ {
 			links[old].close()
 		}
-		if t.idle[host] = slices.Delete(links, 0, old); old == len(links) {
+		t.idle[host] = slices.Delete(links, 0, old)
+		if old == len(links) {
 			delete(t.idle, host)
 		}
 	}

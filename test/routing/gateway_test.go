@@ -172,7 +172,7 @@ func TestAGatewayDropsAWriteWhoseClientHasHungUp(t *testing.T) {
 	defer giveUp()
 	handled := make(chan error)
 	server := httptest.NewUnstartedServer(nil)
-	server.Config = g.Server()
+	server.Config, server.Listener = g.Server(), frontend.Corkable(server.Listener)
 	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		giveUp()
 		<-r.Context().Done()

@@ -214,9 +214,9 @@ func TestWhatAHedgeLeavesBehindHoldsUpNoRoundForLong(t *testing.T) {
 		r.do(func() { r.Query(q) })
 		return r.world.Elapsed() - began
 	}
-	ask(wire.Propose, 50, 50, 0)
-	ask(wire.Propose, 51, 50, 0)
-	r.want(r.commitProposal(u, "a", 50), wire.OK)
+	ask(wire.Propose, 40, 40, 0)
+	ask(wire.Propose, 41, 40, 0)
+	r.want(r.commitProposal(u, "a", 40), wire.OK)
 	if took := ask(wire.Turn, 60, 7, 1); took > turnWait/10 {
 		t.Errorf("a round waits %v for the second reservation of a write that has ended", took)
 	}
