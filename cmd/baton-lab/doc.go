@@ -27,6 +27,7 @@
 // disks of 256, 384 and 640 MiB in memory, which needs user namespaces.
 //
 // baton-lab stand-ins times how soon the routes of a dead server or zone can bear another fault.
+// baton-lab records times the copying of a large route, splits, and repair among many quiet routes.
 //
 // The fault cut parts the victim from the other processes, and not from clients. The fault slow makes its syncs take 100
 // times as long, and hang lets none end. In a build with -tags inject, INJECT_DISK_MB_S=100 caps what each process writes.

@@ -24,7 +24,7 @@ func main() {
 	}
 	root.AddCommand(
 		untilSignal(compare.Command()), untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
-		untilSignal(standInsCommand()),
+		untilSignal(standInsCommand()), untilSignal(recordsCommand()),
 		untilSignal(codingCommand()), untilSignal(codedReadsCommand()), scale.Command(), slow.Command(), uploads.Command())
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "baton-lab:", err)

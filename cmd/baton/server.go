@@ -198,6 +198,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, held.Close()) }()
 	watch.WatchDisk(allDisks{st, held})
+	watch.WatchRecords(st.FileCount)
 	f.watchdog = disk.Watch(f.dirs[0], log)
 	defer f.watchdog.Close()
 	requests := watch.Requests()

@@ -19,6 +19,12 @@ func (m *Monitor) WatchDisk(d Disk) {
 	m.watchScrubbing(d.Scrubbing)
 }
 
+// WatchRecords adds how many files a server has the records of.
+func (m *Monitor) WatchRecords(files func() int64) {
+	m.gauge("baton_records_files", "Files whose records are on this server. It shows how a move is getting on.",
+		func() float64 { return float64(files()) })
+}
+
 // WatchConfig adds the version of the config that a server works from.
 func (m *Monitor) WatchConfig(current func() *config.Config) {
 	m.gauge("baton_config_version", "The newest config that this server has.", func() float64 { return float64(current().Version) })

@@ -55,6 +55,13 @@ func (s *Store) Size(b record.BucketID) (files, bytes int64) {
 	return r.Files, r.Bytes
 }
 
+// FileCount is the first result of Size, for all buckets together.
+func (s *Store) FileCount() int64 {
+	s.sizes.mu.Lock()
+	defer s.sizes.mu.Unlock()
+	return s.sizes.files
+}
+
 // RecordBytes returns about what a bucket's live records take on disk, with their inline bodies and without their blobs.
 func (s *Store) RecordBytes(b record.BucketID) int64 { return s.sizes.of(b).Records }
 
