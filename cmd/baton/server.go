@@ -29,6 +29,7 @@ import (
 	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/nonblock"
+	"baton.example/baton/internal/sys/pace"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -206,7 +207,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
-		Busy: new(monitor.Busy).Share, Domains: domains, SecretDigest: self.Secret,
+		Busy: new(monitor.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		Unsupported: exitWith(log),
 	})

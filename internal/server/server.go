@@ -59,6 +59,8 @@ type Options struct {
 	Traffic func() *wire.Traffic
 	// Busy, if set, returns the share of its cores that the process has wanted since the last call.
 	Busy func() float64
+	// Spare, if set, lets background work use idle cores. See pace.Pacer.Adapt.
+	Spare func() float64
 
 	// ScanPage is how many keys one page of a scan holds. Zero is the default.
 	ScanPage int
@@ -196,6 +198,9 @@ func (s *Server) Boot() error {
 	r.reclaim.Start()
 	r.audit.Start()
 	s.tasks.Go(s.keepLabelled)
+	if s.Spare != nil {
+		s.tasks.Go(func() { s.Store.Pacer.Adapt(s.tasks, s.Spare) })
+	}
 	s.tasks.Go(func() { s.report(r, reporter) })
 	return nil
 }

@@ -28,7 +28,7 @@ const (
 )
 
 // Pause returns how long a background task should pause after computing for a time. While the server has requests,
-// all such tasks together get one part in cpuShare of a core.
+// all such tasks together get one part in cpuShare of a core, or more if cores are idle.
 func (p *Pacer) Pause(u Urgency, worked time.Duration) time.Duration {
 	now := p.rt.Elapsed()
 	p.mu.Lock()
@@ -36,13 +36,10 @@ func (p *Pacer) Pause(u Urgency, worked time.Duration) time.Duration {
 	if !p.busy(now) {
 		return 0
 	}
-	spend := func(until *time.Duration) time.Duration {
-		*until = min(max(*until, now-worked)+cpuShare*worked, now+loopRest)
-		return max(*until-now, 0)
-	}
-	rest := spend(&p.choresUntil)
+	p.notePaced()
+	rest := p.chores.spend(now, worked, cpuShare, loopRest)
 	if u == Pull {
-		rest = spend(&p.pullsUntil)
+		rest = p.pulls.spend(now, worked, cpuShare, loopRest)
 	}
 	return rest
 }

@@ -2,6 +2,8 @@
 //
 // A busy server bounds how much of it is under way, and not its rate. The work waits in the same queues as the requests,
 // so it slows down as they lengthen, takes what they leave, and never stops. It delays a request by no more than that bound.
+//
+// Each bound is a floor. While long work wants more and cores are idle, Adapt raises it.
 package pace
 
 import (
@@ -35,14 +37,20 @@ type Pacer struct {
 	requests int
 	// busyUntil is this server's own, and heardUntil that of a server which it copies from.
 	busyUntil, heardUntil time.Duration
-	// The allowances, of Rest and of Pause, are spent until these times.
-	restUntil, choresUntil, pullsUntil time.Duration
-	turns                              turns
+	// rests is the allowance of Rest, and the other two are those of Pause.
+	rests, chores, pulls allowance
+	turns                turns
+	// notePaced is called when work is held to an allowance.
+	notePaced func()
 }
 
 // New returns a pacer that holds nothing back.
 func New(rt env.Runtime) *Pacer {
-	return &Pacer{rt: rt, turns: turns{most: defaultTurns, ofPeer: map[uint64]load{}}}
+	floor := allowance{boost: 1}
+	return &Pacer{
+		rt: rt, rests: floor, chores: floor, pulls: floor, notePaced: func() {},
+		turns: turns{most: defaultTurns, boost: 1, ofPeer: map[uint64]load{}},
+	}
 }
 
 // CountRequest is told of each step of a request.
@@ -94,6 +102,6 @@ func (p *Pacer) Rest(worked time.Duration) time.Duration {
 	if !p.holdsBack(now) {
 		return 0
 	}
-	p.restUntil = min(max(p.restUntil, now-worked)+restShare*worked, now+longestRest)
-	return p.restUntil - now
+	p.notePaced()
+	return p.rests.spend(now, worked, restShare, longestRest)
 }

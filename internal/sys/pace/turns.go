@@ -74,6 +74,12 @@ type turns struct {
 	ofPeer  map[uint64]load
 	// waiting has at most one entry for each task.
 	waiting [classes][]waiter
+
+	boost boost // of busyBytes
+	// In this period: whether work has waited for the allowance, and how long the turns took that have ended.
+	crowded bool
+	took    time.Duration
+	ended   int
 }
 
 // LimitTurns sets how many turns may be under way, however small they are and however quiet the server is.
@@ -93,7 +99,16 @@ func (p *Pacer) Turn(w Work) (done func()) {
 		t.waiting[w.Class] = slices.Insert(queue, place, waiter{w, admitted})
 	})
 	admitted.Wait(env.Forever)
-	return func() { p.changeTurns(func(t *turns) { t.count(-1, w) }) }
+	began := p.rt.Elapsed()
+	return func() {
+		took := p.rt.Elapsed() - began
+		p.changeTurns(func(t *turns) {
+			t.count(-1, w)
+			if t.crowded {
+				t.took, t.ended = t.took+took, t.ended+1
+			}
+		})
+	}
 }
 
 func (p *Pacer) changeTurns(change func(*turns)) {
@@ -117,9 +132,9 @@ func (t *turns) count(turns int, w Work) {
 func (p *Pacer) admit(now time.Duration) {
 	t, full, outranked := &p.turns, false, false
 	for class := range classes {
-		allowed := load{t.most, busyBytes}
-		if class == LastCopy || !p.holdsBack(now) {
-			allowed.bytes = int64(t.most) * (turnBytes + turnOverhead)
+		allowed := load{t.most, int64(t.most) * (turnBytes + turnOverhead)}
+		if class != LastCopy && p.holdsBack(now) {
+			allowed.bytes = max(min(int64(busyBytes*t.boost), allowed.bytes), busyBytes)
 		}
 		if outranked {
 			allowed.turns = max(allowed.turns/2, 1)
@@ -144,6 +159,10 @@ func (p *Pacer) admit(now time.Duration) {
 			t.count(1, w.Work)
 			t.served[class] = now
 			w.admitted.Notify()
+		}
+		if len(t.waiting[class]) > 0 && p.holdsBack(now) {
+			t.crowded = true
+			p.notePaced()
 		}
 		outranked = outranked || t.served[class] > 0 && now-t.served[class] < starving
 	}
