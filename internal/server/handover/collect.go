@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/owner"
+	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -26,14 +28,17 @@ var errYield = errors.New("a pull comes first")
 
 // catchUp returns once this server has synced all that the digests show, or something higher,
 // for each route whose verdict is still good and whose entries a full disk has not turned away.
+//
+// It takes on one batch at a time. A route's other sources show the same keys, and so bring the next meanwhile.
 func (h *Handover) catchUp(p *page, digests []record.Digest) error {
-	wanted, err := h.lacking(p, digests)
-	if err != nil {
-		return err
-	}
-	mine, theirs, others, release := h.inFlight.take(wanted)
-	err = h.collectAll(p, mine)
-	release()
+	var theirs []record.Digest
+	var others []*env.Latch
+	err := h.eachLacking(p, digests, func(wanted []record.Digest) error {
+		mine, taken, takers, release := h.inFlight.take(wanted)
+		defer release()
+		theirs, others = append(theirs, taken...), append(others, takers...)
+		return h.collectAll(p, mine)
+	})
 	if err != nil {
 		return err
 	}
@@ -43,44 +48,68 @@ func (h *Handover) catchUp(p *page, digests []record.Digest) error {
 			other.Wait(h.Runtime, left)
 		}
 	}
-	if wanted, err = h.lacking(p, theirs); err != nil {
+	return h.eachLacking(p, theirs, func(wanted []record.Digest) error { return h.collectAll(p, wanted) })
+}
+
+// eachLacking hands on, in batches, the digests whose entries this server must collect.
+func (h *Handover) eachLacking(p *page, digests []record.Digest, collect func([]record.Digest) error) error {
+	var wanted []record.Digest
+	var failed error
+	urgency := pace.Urgency(p.request.Pull)
+	loop := h.Peers.Pacer.Begin(urgency)
+	err := h.Owner.LocalDigests(keysOf(digests), func(i int, mine record.Digest) bool {
+		var lacks bool
+		lacks, failed = h.lacks(p, mine, digests[i])
+		if lacks {
+			wanted = append(wanted, digests[i])
+		}
+		loop.Step()
+		if len(wanted) == collectKeys {
+			failed, wanted = collect(wanted), wanted[:0]
+			loop = h.Peers.Pacer.Begin(urgency)
+		}
+		return failed == nil
+	})
+	if err := cmp.Or(err, failed); err != nil || len(wanted) == 0 {
 		return err
 	}
-	return h.collectAll(p, wanted)
+	return collect(wanted)
 }
 
-// lacking returns the digests that show something higher than this server has.
-func (h *Handover) lacking(p *page, digests []record.Digest) (wanted []record.Digest, err error) {
-	for _, d := range pace.Paced(h.Peers.Pacer, pace.Urgency(p.request.Pull), digests) {
-		if p.overtaken() {
-			return nil, errYield
-		}
-		i, ok := p.place(d.Key)
-		if !ok {
-			continue
-		}
-		mine, err := h.Owner.LocalEntry(d.Key, false)
-		if err != nil {
-			return nil, err
-		}
-		switch {
-		case p.mayHaveMissed(h.self, i, &mine.Record, d):
-			wanted = append(wanted, d)
-		case !d.Ballot.Above(mine.Record.Ballot) && !d.Promise.Above(mine.Promise):
-		case p.links[i].assignment.onlyTracks(h.self, p.source.id):
-			p.verdicts[i].Status = wire.NotReady // until a fellow owner has supplied it, or a floor has dropped it
-		default:
-			wanted = append(wanted, d)
-		}
+func keysOf(digests []record.Digest) []record.Key {
+	keys := make([]record.Key, len(digests))
+	for i, d := range digests {
+		keys[i] = d.Key
 	}
-	return wanted, nil
+	return keys
 }
 
-// mayHaveMissed reports whether a pull shows a record that a write has replaced before it reached this new owner.
-// The old owners never see that write, so unless the record is merged here, nobody notes its blobs (rule B4).
-func (p *page) mayHaveMissed(self config.ServerID, i int, mine *record.Record, d record.Digest) bool {
+// lacks reports whether the source's digest shows something that this server must collect.
+func (h *Handover) lacks(p *page, mine, d record.Digest) (bool, error) {
+	i, ok := p.place(d.Key)
+	switch {
+	case p.overtaken():
+		return false, errYield
+	case !ok:
+		return false, nil
+	case d.Ballot.Above(mine.Ballot) || d.Promise.Above(mine.Promise):
+		if !p.links[i].assignment.onlyTracks(h.self, p.source.id) {
+			return true, nil
+		}
+		p.verdicts[i].Status = wire.NotReady // until a fellow owner has supplied it, or a floor has dropped it
+	case p.mayHaveMissed(h.self, i, mine, d):
+		stored, err := h.Owner.LocalEntry(d.Key, false)
+		return err == nil && stored.Record.Stamp >= p.links[i].assignment.under.Window, err
+	}
+	return false, nil
+}
+
+// mayHaveMissed reports whether a pull shows this new owner an earlier window's record that it has since replaced.
+// If a write under the new window did that, the old owners never see the write. So unless the record is merged here,
+// nobody notes its blobs (rule B4).
+func (p *page) mayHaveMissed(self config.ServerID, i int, mine, d record.Digest) bool {
 	a := p.links[i].assignment
-	if !p.request.Pull || mine.Stamp < a.under.Window || d.Ballot.IsZero() || d.Ballot.Window >= a.under.Window {
+	if !p.request.Pull || d.Ballot.IsZero() || d.Ballot.Window >= a.under.Window {
 		return false
 	}
 	return mine.Ballot.Above(d.Ballot) && !a.windows[0].Owners.Has(self)
@@ -88,11 +117,7 @@ func (p *page) mayHaveMissed(self config.ServerID, i int, mine *record.Record, d
 
 // collectAll collects the entries a batch at a time. Unless it is a pull, it may rest between batches.
 func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
-	keys := make([]record.Key, len(wanted))
-	for i, d := range wanted {
-		keys[i] = d.Key
-	}
-	for len(keys) > 0 {
+	for keys := keysOf(wanted); len(keys) > 0; {
 		began := h.Runtime.Elapsed()
 		if keys, err = h.collect(p, keys); err != nil {
 			return err
@@ -103,7 +128,7 @@ func (h *Handover) collectAll(p *page, wanted []record.Digest) (err error) {
 		if rest := h.rest(p, h.Runtime.Elapsed()-began); rest > 0 {
 			p.source.wake.Wait(rest)
 		}
-		if len(keys) > 0 && (h.Tasks.Stopped() || p.overtaken()) {
+		if h.Tasks.Stopped() || len(keys) > 0 && p.overtaken() {
 			return errYield
 		}
 	}

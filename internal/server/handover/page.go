@@ -111,8 +111,9 @@ func (p *page) discardUncounted() {
 
 // place returns where in the page a key's route is, if its answer still stands.
 func (p *page) place(k record.Key) (int, bool) {
+	hash := record.Hash(k.Name)
 	for _, i := range p.byBucket[k.Bucket] {
-		if p.spans[i].Has(k) {
+		if p.spans[i].HasHash(hash) {
 			return i, p.verdicts[i].Status == wire.OK
 		}
 	}

@@ -28,7 +28,12 @@ func (o *Owner) LocalEntry(k record.Key, inline bool) (record.Entry, error) {
 	return o.Store.Get(k, inline)
 }
 
-// LocalEntries yields a bucket's entries from a key on, without inline bodies. No yield in this file may block.
+// LocalDigests yields the digest of each key's synced entry in turn. It alone lets yield block.
+func (o *Owner) LocalDigests(keys []record.Key, yield func(i int, d record.Digest) bool) error {
+	return o.Store.DigestEach(keys, yield)
+}
+
+// LocalEntries yields a bucket's entries from a key on, without inline bodies.
 func (o *Owner) LocalEntries(from record.Key, yield func(*record.Entry) bool) error {
 	return o.Store.Entries(from, yield)
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -133,31 +134,64 @@ func (s *scan) add(d record.Digest) {
 // readByName carries on the routes that are being read whole. One that is behind in the log catches up there first,
 // since it must begin again if the log is trimmed past its cursor.
 func (s *scan) readByName(head record.Position) error {
-	examined, limit := 0, len(s.reply.Digests)+s.page
-	full := func() bool { return len(s.reply.Digests) >= limit || examined >= s.page*examinedPerKey }
+	var buckets []record.BucketID
+	routes := map[record.BucketID][]int{}
 	for i, span := range s.spans {
-		v := &s.reply.Routes[i]
-		if v.Status != wire.OK || !v.Cursor.Partial || v.Cursor.Log.Seq < head.Seq || full() {
+		if v := &s.reply.Routes[i]; v.Status != wire.OK || !v.Cursor.Partial || v.Cursor.Log.Seq < head.Seq {
 			continue
 		}
-		rest := wire.Cursor{Log: v.Cursor.Log}
-		err := s.owner.Store.Entries(record.Key{Bucket: span.Bucket, Name: v.Cursor.Rest}, func(e *record.Entry) bool {
-			if full() {
-				rest.Partial, rest.Rest = true, e.Key.Name
-				return false
-			}
-			examined++
-			if span.Has(e.Key) {
-				s.add(record.Digest{Key: e.Key, Ballot: e.Record.Ballot, Promise: e.Promise})
-			}
-			return true
-		})
-		if err != nil {
+		if routes[span.Bucket] == nil {
+			buckets = append(buckets, span.Bucket)
+		}
+		routes[span.Bucket] = append(routes[span.Bucket], i)
+	}
+	left := budget{keys: s.page, rows: s.page * examinedPerKey}
+	for _, bucket := range buckets {
+		if left.isSpent() {
+			break
+		}
+		if err := s.readBucket(bucket, routes[bucket], &left); err != nil {
 			return err
 		}
-		v.Cursor = rest
 	}
 	return nil
+}
+
+// budget is how many more keys a page may show, and how many more rows it may read for that.
+type budget struct{ keys, rows int }
+
+func (b *budget) isSpent() bool { return b.keys <= 0 || b.rows <= 0 }
+
+// readBucket reads on in some routes of one bucket, given by their places in the scan. Their keys are mingled in the
+// index, so one pass serves them all. It begins with the route that is furthest behind, and the others join on the way.
+func (s *scan) readBucket(bucket record.BucketID, routes []int, left *budget) error {
+	rest := func(i int) string { return s.reply.Routes[i].Cursor.Rest }
+	from := rest(routes[0])
+	for _, i := range routes {
+		from = min(from, rest(i))
+	}
+	var unread *string // the first name that is left for another page
+	err := s.owner.Store.Digests(record.Key{Bucket: bucket, Name: from}, func(d record.Digest) bool {
+		if left.isSpent() {
+			unread = new(d.Key.Name)
+			return false
+		}
+		left.rows--
+		hash := record.Hash(d.Key.Name)
+		if slices.ContainsFunc(routes, func(i int) bool { return s.spans[i].HasHash(hash) && d.Key.Name >= rest(i) }) {
+			s.reply.Digests = append(s.reply.Digests, d) // the log has shown only names before the route's Rest
+			left.keys--
+		}
+		return true
+	})
+	for _, i := range routes {
+		if c := &s.reply.Routes[i].Cursor; unread == nil {
+			*c = wire.Cursor{Log: c.Log}
+		} else {
+			c.Rest = max(c.Rest, *unread)
+		}
+	}
+	return err
 }
 
 // readLog reads the change log once for all the routes. One that is being read whole needs it for the names that it has passed.
@@ -212,18 +246,23 @@ func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 	if err != nil {
 		return Failure(err)
 	}
-	var entries []record.Entry
-	for size := 0; len(entries) < len(req.Keys) && size < o.Page*bytesPerKey; {
-		e, err := o.Store.Get(req.Keys[len(entries)], true)
+	entries, size := make([]record.Entry, 0, min(len(req.Keys), o.Page)), 0
+	var failed error
+	err = o.Store.GetEach(req.Keys, func(e record.Entry, err error) bool {
 		inDoubt := errors.Is(err, records.ErrUnreadable) && len(req.Routes) == 0 && len(req.Keys) == 1
 		if inDoubt || err != nil && !LacksOnlyBody(&e, err) {
-			return Failure(err)
+			failed = err
+			return false
 		}
 		s.passOnIfClaimed(&e)
 		entries, size = append(entries, e), size+e.Msgsize()
 		if e.Record.LacksInline() {
 			size += int(e.Record.Size)
 		}
+		return size < o.Page*bytesPerKey
+	})
+	if err := cmp.Or(err, failed); err != nil {
+		return Failure(err)
 	}
 	if len(req.Routes) > 0 && slices.ContainsFunc(entries, lacksBody) {
 		o.BorrowBodies(entries)

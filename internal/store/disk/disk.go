@@ -68,6 +68,8 @@ type File interface {
 type Rows interface {
 	// Get calls use with the key's value, if it has one.
 	Get(key []byte, use func(value []byte)) error
+	// GetSorted is Get for several keys, at one moment. It is quick if they are in order and close together.
+	GetSorted(keys [][]byte, use func(i int, value []byte)) error
 	// Range quickly pins the rows in [from, to) as they are now. Its result must be called once.
 	Range(from, to []byte) Range
 }

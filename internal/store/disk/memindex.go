@@ -36,6 +36,15 @@ func (r memRows) Get(key []byte, use func([]byte)) error {
 	return nil
 }
 
+func (r memRows) GetSorted(keys [][]byte, use func(int, []byte)) error {
+	for i, key := range keys {
+		if row, ok := r.tree.Get(&memRow{key: key}); ok {
+			use(i, row.value)
+		}
+	}
+	return nil
+}
+
 func (r memRows) Range(from, to []byte) Range {
 	return func(yield func(key, value []byte) bool) error {
 		r.tree.Ascend(&memRow{key: from}, func(row *memRow) bool {
@@ -62,6 +71,14 @@ func (x memIndex) Get(key []byte, use func([]byte)) error {
 		return err
 	}
 	return rows.Get(key, use)
+}
+
+func (x memIndex) GetSorted(keys [][]byte, use func(int, []byte)) error {
+	rows, err := x.rows()
+	if err != nil {
+		return err
+	}
+	return rows.GetSorted(keys, use)
 }
 
 func (x memIndex) Range(from, to []byte) Range {

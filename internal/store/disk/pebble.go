@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -90,6 +91,10 @@ func (p *pebbleIndex) Get(key []byte, use func([]byte)) error {
 	return p.whileOpen(func() error { return pebbleRows{p.db}.Get(key, use) })
 }
 
+func (p *pebbleIndex) GetSorted(keys [][]byte, use func(int, []byte)) error {
+	return p.whileOpen(func() error { return pebbleRows{p.db}.GetSorted(keys, use) })
+}
+
 func (p *pebbleIndex) Range(from, to []byte) Range {
 	if !p.open.TryRLock() {
 		return failedRange(fs.ErrClosed)
@@ -144,6 +149,26 @@ func (r pebbleRows) Get(key []byte, use func([]byte)) error {
 	}
 	use(value)
 	return closer.Close()
+}
+
+// GetSorted seeks by prefix, which is the whole key. Such a seek goes on from the last one, uses the filters, and never
+// steps through deleted rows.
+func (r pebbleRows) GetSorted(keys [][]byte, use func(int, []byte)) error {
+	it, err := r.reader.NewIter(nil)
+	if err != nil {
+		return classify(err)
+	}
+	for i := 0; i < len(keys) && err == nil; i++ {
+		if !it.SeekPrefixGE(keys[i]) {
+			err = it.Error() // which the next seek would clear
+			continue
+		}
+		var value []byte
+		if value, err = it.ValueAndErr(); err == nil {
+			use(i, value)
+		}
+	}
+	return classify(cmp.Or(err, it.Close()))
 }
 
 func (r pebbleRows) Range(from, to []byte) Range {

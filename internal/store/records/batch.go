@@ -137,6 +137,7 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 			t.set(valueKey(v.Name), v.Data)
 		}
 	}
+	t.noteAbsent(op.Entries)
 	for i := range op.Entries {
 		e := &op.Entries[i]
 		old := t.entry(e.Key)

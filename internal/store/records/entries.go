@@ -18,10 +18,18 @@ func (r *entryRow) lostBody() bool { return r.Record.LacksInline() && r.Body.Len
 // Get returns a key's entry, which is zero but for its Key if there is none.
 // If the inline body is asked for and is damaged or lost, it returns the rest of the entry with ErrCorrupt.
 func (s *Store) Get(k record.Key, withBody bool) (record.Entry, error) {
+	r, err := s.entryRow(k)
+	if err != nil || !withBody {
+		return r.entry(k), err
+	}
+	return s.withBody(k, r)
+}
+
+// withBody returns a row's entry with its inline body. It reads the row again if the body has moved since.
+func (s *Store) withBody(k record.Key, r *entryRow) (_ record.Entry, err error) {
 	for {
-		r, err := s.entryRow(k)
 		e := r.entry(k)
-		if err != nil || !withBody || !e.Record.LacksInline() {
+		if err != nil || !e.Record.LacksInline() {
 			return e, err
 		}
 		if r.lostBody() {
@@ -30,6 +38,7 @@ func (s *Store) Get(k record.Key, withBody bool) (record.Entry, error) {
 		if e.Record.Inline, err = s.readBody(body{k, r.Body, inline{}}); !errors.Is(err, errMoved) {
 			return e, err
 		}
+		r, err = s.entryRow(k)
 	}
 }
 
@@ -59,7 +68,7 @@ func (s *Store) Entries(from record.Key, yield func(*record.Entry) bool) error {
 // entry returns a key's row, or a zero one. It deletes a range-deleted row first, so that nothing is built on one.
 func (t *txn) entry(k record.Key) *entryRow {
 	r := new(entryRow)
-	if t.get(entries.key(k), r) && t.view.hides(k, r.Seq) {
+	if !t.absent[k] && t.get(entries.key(k), r) && t.view.hides(k, r.Seq) {
 		if t.view.bucketDeleted(k.Bucket) {
 			t.noteDisplaced(k, &r.Record, &record.Record{})
 		}
@@ -96,6 +105,7 @@ func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) 
 // replace is the only writer of entry rows. It keeps up everything that is derived from them.
 // now is the seq from which a key lacks its body.
 func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
+	delete(t.absent, k)
 	if next.isZero() {
 		t.delete(entries.key(k))
 	} else {

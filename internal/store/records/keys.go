@@ -55,6 +55,14 @@ func (t table) key(k record.Key) []byte {
 	return append(append(b, strings.ReplaceAll(k.Name, "\x00", escapedZero)...), endOfName...)
 }
 
+func (t table) keys(keys []record.Key) [][]byte {
+	all := make([][]byte, len(keys))
+	for i, k := range keys {
+		all[i] = t.key(k)
+	}
+	return all
+}
+
 func valueKey(name string) []byte { return append(values.start(), name...) }
 
 // bucketEnd returns the least key above those of a bucket.

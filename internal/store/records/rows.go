@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool codecgen -file rows.go -unexported
 //msgp:vartuple journalOp valueOp forgetOp moveOp stateRow entryRow place changeRow markRow tombstoneRow
-//msgp:vartuple missingRow segmentRow rangeDeleteRow sizeRow
+//msgp:vartuple missingRow segmentRow rangeDeleteRow sizeRow digestRow recordBallot
 //msgp:shim seglog.Pos as:uint64 using:uint64/seglog.Pos
 
 // format is the version of everything in this file and in keys.go.
@@ -140,3 +140,12 @@ type segmentRow struct {
 	// Swept says that each frame is blank, or holds one body and nothing else. Those that are dead are in deadBodies.
 	Swept bool
 }
+
+// digestRow reads the start of an entryRow, and recordBallot that of a record. They skip the rest without allocating.
+type digestRow struct {
+	Record  recordBallot
+	Promise record.Ballot
+	Seq     record.Seq
+}
+
+type recordBallot struct{ Ballot record.Ballot }

@@ -57,6 +57,100 @@ func (z *changeRow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *digestRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Record.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record", "Ballot")
+		return
+	}
+	o, err = z.Promise.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Promise")
+		return
+	}
+	o, err = z.Seq.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *digestRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Record.Ballot.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Record", "Ballot")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Promise.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Promise")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Seq.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seq")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *digestRow) Msgsize() (s int) {
+	s = 1 + 1 + z.Record.Ballot.Msgsize() + z.Promise.Msgsize() + z.Seq.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *entryRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -969,6 +1063,54 @@ func (z *rangeDeleteRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *rangeDeleteRow) Msgsize() (s int) {
 	s = 1 + z.Span.Msgsize() + z.Seq.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *recordBallot) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *recordBallot) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *recordBallot) Msgsize() (s int) {
+	s = 1 + z.Ballot.Msgsize()
 	return
 }
 

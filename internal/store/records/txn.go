@@ -18,6 +18,8 @@ type txn struct {
 	view *view
 	// ownView says that view is a copy that has not been published.
 	ownView bool
+	// absent has some keys that are known to have no entry row.
+	absent map[record.Key]bool
 }
 
 // scratch is memory that transactions reuse.

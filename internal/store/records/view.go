@@ -28,8 +28,12 @@ type rangeDelete struct {
 // hides reports whether a row of k that was written at seq has been range-deleted since.
 func (v *view) hides(k record.Key, seq record.Seq) bool {
 	list, _ := v.rangeDeletes.Get(k.Bucket)
+	if len(list) == 0 {
+		return false
+	}
+	hash := record.Hash(k.Name)
 	for i := range list {
-		if seq <= list[i].Seq && list[i].Span.Has(k) {
+		if seq <= list[i].Seq && list[i].Span.HasHash(hash) {
 			return true
 		}
 	}
