@@ -19,10 +19,26 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return slices.Concat(backupMutants(), standInMutants(), lateMutants(), dateMutants(), piecesMutants(), identityMutants(), resumeMutants(), planeMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), quotaMutants(), []scriptedMutant{
+	return slices.Concat(backupMutants(), standInMutants(), lateMutants(), dateMutants(), piecesMutants(), identityMutants(), resumeMutants(), planeMutants(), repairMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), quotaMutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},
+		{"list-past-a-skipped-folder", "check/sim", "TestAFolderIsListedThoughOneOwnerSkippedItsOnlyFile",
+			"has 0 folders",
+			one("server/coord/list.go", "} else if c.lastHeard {", "} else if false {")},
+		{"read-ignores-promise", "check/sim", "TestAReadShowsNoValueThatARoundMayStillPassOver",
+			"got <nil>",
+			one("server/coord/query.go", "return t.promise.Above(t.winner.Ballot)", "return false")},
+		{"complete-outlives-its-upload", "check/sim", "TestACompleteThatStallsMakesNoFileOfAnAbortedUpload",
+			"has made the file|bytes: ",
+			one("server/upload/complete.go", "return m.stillHolds(held)", "return nil")},
+		{"swap-replaces-any-value", "check/sim", "TestASecondAttemptAtAReservedSwapBringsNoFileBack",
+			"the error <nil>",
+			one("server/coord/reservation.go", "w.first, w.counter = r.Base,",
+				"w.first, w.counter = record.Ballot{Window: 1 << 30},")},
+		{"scan-ahead-of-the-floor", "check/sim", "TestAPlannedOwnerThatIsBehindGivesAnotherNoDeletedFile",
+			"keeps a file",
+			one("server/owner/admit.go", "how < pull && u.Floor > v.route.Floor()", "false")},
 		{"round-skips-its-turn", "check/sim", "TestWithNoStallAConditionalWriteLearnsItsOutcome", "hides the outcome",
 			one("server/coord/round.go", "t, err := o.query(question{intent: wire.Turn,",
 				"if true { return new(findings), nil }; t, err := o.query(question{intent: wire.Turn,")},

@@ -25,7 +25,7 @@ func benchmarkCalls(b *testing.B, callers int, req *wire.Request, reply *wire.Re
 	must(r.call(req, patience))
 	// A server has a large live heap, so it collects garbage far less often than a bare benchmark would.
 	heap := make([]byte, 128<<20)
-	b.SetBytes(int64(len(req.Payload)))
+	b.SetBytes(int64(req.Payload.Len()))
 	b.ReportAllocs()
 	b.ResetTimer()
 	began := cpuTime()
@@ -59,4 +59,14 @@ func BenchmarkStage(b *testing.B) {
 	for _, kb := range []int{4, 300, 4096} {
 		b.Run(fmt.Sprint("KiB=", kb), func(b *testing.B) { benchmarkCalls(b, 8, stage(make([]byte, kb<<10)), &wire.Reply{}) })
 	}
+}
+
+// BenchmarkHandshake dials, makes one call and hangs up. cpu-µs/op covers the client and the server.
+func BenchmarkHandshake(b *testing.B) {
+	r, began := newRig(b, echo), cpuTime()
+	for b.Loop() {
+		must(r.call(ping(), patience))
+		r.client.sweep(never)
+	}
+	b.ReportMetric(float64((cpuTime()-began).Microseconds())/float64(b.N), "cpu-µs/op")
 }

@@ -83,7 +83,10 @@ func (h *Handover) advance(a *assignment, e event) {
 	case ended:
 		h.assignments.Delete(route)
 		for _, server := range a.sources {
-			h.source(server).links.Delete(route)
+			s := h.source(server)
+			l, _ := s.links.Delete(route)
+			s.awake.Delete(route)
+			h.moveCursor(s, l)
 		}
 		if e == heardEnough {
 			h.Owner.Pulled(a.under)

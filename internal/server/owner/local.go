@@ -65,5 +65,16 @@ func (o *Owner) LogEnd() record.Seq { return o.Store.Head().Seq }
 // LastChange returns a place in the change log after which no entry has changed.
 func (o *Owner) LastChange() record.Seq { return o.Store.Changed() }
 
+// ChangedKeys yields the key of each change after a place in the log, and returns the end of the log.
+// It reports false if it has not yielded them all.
+func (o *Owner) ChangedKeys(after record.Seq, yield func(record.Key) bool) (end record.Seq, all bool) {
+	end, all = o.LogEnd(), true
+	err := o.Store.Changes(after, end, func(_ record.Seq, d record.Digest) bool {
+		all = yield(d.Key)
+		return all
+	})
+	return end, all && err == nil
+}
+
 // Full reports whether the disk has reached its reserve.
 func (o *Owner) Full() bool { return o.Store.Full() }

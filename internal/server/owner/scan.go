@@ -228,6 +228,26 @@ func (s *scan) readLog(head record.Position) error {
 	return err
 }
 
+// Touched lists the buckets with changes after a place in the present run of the log.
+// It returns nil for any other place, and if that takes more than a page's work.
+func (o *Owner) Touched(since record.Position) *wire.Touched {
+	if head := o.Store.Head(); since.Run != head.Run || since.Seq > head.Seq {
+		return nil
+	}
+	var buckets []record.BucketID
+	end, all := o.ChangedKeys(since.Seq, func(k record.Key) bool {
+		buckets = append(buckets, k.Bucket)
+		return len(buckets) < o.Page*examinedPerKey
+	})
+	if !all {
+		return nil
+	}
+	touched := &wire.Touched{UpTo: end, Changes: len(buckets)}
+	slices.Sort(buckets)
+	touched.Buckets = slices.Compact(buckets)
+	return touched
+}
+
 func (s *scan) fail(k record.Key) {
 	for i, span := range s.spans {
 		if span.Has(k) {
