@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -151,15 +152,16 @@ func (r pebbleRows) Get(key []byte, use func([]byte)) error {
 	return closer.Close()
 }
 
-// GetSorted seeks by prefix, which is the whole key. Such a seek goes on from the last one, uses the filters, and never
-// steps through deleted rows.
+// GetSorted has each seek go on from the last. A limit just past its key keeps it from stepping through deleted rows.
 func (r pebbleRows) GetSorted(keys [][]byte, use func(int, []byte)) error {
 	it, err := r.reader.NewIter(nil)
 	if err != nil {
 		return classify(err)
 	}
+	var limit []byte
 	for i := 0; i < len(keys) && err == nil; i++ {
-		if !it.SeekPrefixGE(keys[i]) {
+		limit = append(append(limit[:0], keys[i]...), 0)
+		if it.SeekGEWithLimit(keys[i], limit) != pebble.IterValid || !bytes.Equal(it.Key(), keys[i]) {
 			err = it.Error() // which the next seek would clear
 			continue
 		}
