@@ -18,8 +18,8 @@ const (
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(40)
-	var zb0001Mask uint64 /* 40 bits */
+	zb0001Len := uint32(43)
+	var zb0001Mask uint64 /* 43 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -141,21 +141,33 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Lags == nil {
+	if z.Sizes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Presence == nil {
+	if z.Pieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Audit == nil {
+	if z.Stored == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Disk == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
+	}
+	if z.Presence == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -531,26 +543,54 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "Lags"
-			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0010 := range z.Lags {
-				o, err = z.Lags[za0010].MarshalMsg(o)
+			// string "Sizes"
+			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+			for za0010 := range z.Sizes {
+				o = msgp.AppendInt(o, z.Sizes[za0010])
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "Pieces"
+			o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
+			for za0011 := range z.Pieces {
+				o, err = z.Pieces[za0011].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0010)
+					err = msgp.WrapError(err, "Pieces", za0011)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "Stored"
+			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
+			for za0012 := range z.Stored {
+				o = msgp.AppendUint8(o, uint8(z.Stored[za0012]))
+			}
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "Lags"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
+			for za0013 := range z.Lags {
+				o, err = z.Lags[za0013].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0013)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
-			for za0011 := range z.Presence {
-				o = msgp.AppendUint8(o, uint8(z.Presence[za0011]))
+			for za0014 := range z.Presence {
+				o = msgp.AppendUint8(o, uint8(z.Presence[za0014]))
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -563,7 +603,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -1280,54 +1320,127 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Lags":
+		case "Sizes":
 			var zb0019 uint32
 			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lags")
+				err = msgp.WrapError(err, "Sizes")
 				return
 			}
 			if zb0019 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lags) >= int(zb0019) {
-				z.Lags = (z.Lags)[:zb0019]
+			if cap(z.Sizes) >= int(zb0019) {
+				z.Sizes = (z.Sizes)[:zb0019]
 			} else {
-				z.Lags = make([]GroupLag, zb0019)
+				z.Sizes = make([]int, zb0019)
 			}
-			for za0010 := range z.Lags {
-				bts, err = z.Lags[za0010].UnmarshalMsg(bts)
+			for za0010 := range z.Sizes {
+				z.Sizes[za0010], bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0010)
+					err = msgp.WrapError(err, "Sizes", za0010)
 					return
 				}
 			}
-		case "Presence":
+		case "Pieces":
 			var zb0020 uint32
 			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Presence")
+				err = msgp.WrapError(err, "Pieces")
 				return
 			}
 			if zb0020 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Presence) >= int(zb0020) {
-				z.Presence = (z.Presence)[:zb0020]
+			if cap(z.Pieces) >= int(zb0020) {
+				z.Pieces = (z.Pieces)[:zb0020]
 			} else {
-				z.Presence = make([]Presence, zb0020)
+				z.Pieces = make([]PieceHead, zb0020)
 			}
-			for za0011 := range z.Presence {
+			for za0011 := range z.Pieces {
+				bts, err = z.Pieces[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pieces", za0011)
+					return
+				}
+			}
+		case "Stored":
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stored")
+				return
+			}
+			if zb0021 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Stored) >= int(zb0021) {
+				z.Stored = (z.Stored)[:zb0021]
+			} else {
+				z.Stored = make([]Status, zb0021)
+			}
+			for za0012 := range z.Stored {
 				{
-					var zb0021 uint8
-					zb0021, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0022 uint8
+					zb0022, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Presence", za0011)
+						err = msgp.WrapError(err, "Stored", za0012)
 						return
 					}
-					z.Presence[za0011] = Presence(zb0021)
+					z.Stored[za0012] = Status(zb0022)
+				}
+			}
+		case "Lags":
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
+			if zb0023 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lags) >= int(zb0023) {
+				z.Lags = (z.Lags)[:zb0023]
+			} else {
+				z.Lags = make([]GroupLag, zb0023)
+			}
+			for za0013 := range z.Lags {
+				bts, err = z.Lags[za0013].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0013)
+					return
+				}
+			}
+		case "Presence":
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Presence")
+				return
+			}
+			if zb0024 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Presence) >= int(zb0024) {
+				z.Presence = (z.Presence)[:zb0024]
+			} else {
+				z.Presence = make([]Presence, zb0024)
+			}
+			for za0014 := range z.Presence {
+				{
+					var zb0025 uint8
+					zb0025, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Presence", za0014)
+						return
+					}
+					z.Presence[za0014] = Presence(zb0025)
 				}
 			}
 		case "Audit":
@@ -1484,9 +1597,13 @@ func (z *Reply) Msgsize() (s int) {
 	for za0009 := range z.Shown {
 		s += z.Shown[za0009].Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize
-	for za0010 := range z.Lags {
-		s += z.Lags[za0010].Msgsize()
+	s += 6 + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + 7 + msgp.ArrayHeaderSize
+	for za0011 := range z.Pieces {
+		s += z.Pieces[za0011].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Stored) * (msgp.Uint8Size)) + 5 + msgp.ArrayHeaderSize
+	for za0013 := range z.Lags {
+		s += z.Lags[za0013].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + 6
 	if z.Audit == nil {
@@ -1507,8 +1624,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(49)
+	var zb0001Mask uint64 /* 49 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -1646,45 +1763,57 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.FetchOld == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.DropOld == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Watch == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Witness == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Register == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Report == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Bucket == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Latest == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Admin == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.PassOnFor == 0 {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
+	}
+	if z.Latest == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2282,6 +2411,45 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "PutShards"
+			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+			if z.PutShards == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.PutShards.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PutShards")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "FetchPieces"
+			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
+			if z.FetchPieces == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.FetchPieces.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FetchPieces")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "MakeShards"
+			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+			if z.MakeShards == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.MakeShards.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MakeShards")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2294,7 +2462,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2310,7 +2478,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2323,7 +2491,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2339,7 +2507,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2362,7 +2530,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2375,7 +2543,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2388,7 +2556,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2399,7 +2567,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2414,7 +2582,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -3702,6 +3870,57 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "PutShards":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PutShards = nil
+			} else {
+				if z.PutShards == nil {
+					z.PutShards = new(PutShards)
+				}
+				bts, err = z.PutShards.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutShards")
+					return
+				}
+			}
+		case "FetchPieces":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FetchPieces = nil
+			} else {
+				if z.FetchPieces == nil {
+					z.FetchPieces = new(FetchPieces)
+				}
+				bts, err = z.FetchPieces.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FetchPieces")
+					return
+				}
+			}
+		case "MakeShards":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.MakeShards = nil
+			} else {
+				if z.MakeShards == nil {
+					z.MakeShards = new(MakeShards)
+				}
+				bts, err = z.MakeShards.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MakeShards")
+					return
+				}
+			}
 		case "FetchOld":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4248,6 +4467,24 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + z.ShardRoom.Group.Msgsize() + 5 + msgp.IntSize
+	}
+	s += 10
+	if z.PutShards == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PutShards.Msgsize()
+	}
+	s += 12
+	if z.FetchPieces == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FetchPieces.Msgsize()
+	}
+	s += 11
+	if z.MakeShards == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MakeShards.Msgsize()
 	}
 	s += 9
 	if z.FetchOld == nil {
