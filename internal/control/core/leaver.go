@@ -29,7 +29,7 @@ func (t *Term) callVacated(s *config.Server, health place.Health) {
 		return
 	}
 	state.vacancyAt = t.Config.Version
-	vacant := s.Leaves != 0 && len(state.Routes) == 0 && !isInAnyGroup(t.Config, s.ID)
+	vacant := s.Leaves != 0 && len(state.Routes) == 0 && !t.Config.IsMember(s.ID)
 	t.rolls.mu.Lock()
 	defer t.rolls.mu.Unlock()
 	_, called := t.rolls.vacated[s.ID]
@@ -38,13 +38,4 @@ func (t *Term) callVacated(s *config.Server, health place.Health) {
 	} else if !called {
 		t.rolls.vacated[s.ID] = t.newRollCall()
 	}
-}
-
-func isInAnyGroup(c *config.Config, id config.ServerID) bool {
-	for g := range c.Groups() {
-		if g.HasMember(id) {
-			return true
-		}
-	}
-	return false
 }
