@@ -144,7 +144,8 @@ func (r *recordsLab) copyRoute(ctx context.Context) error {
 		}
 		_, _ = fmt.Fprintf(r.out, "beside %.0f calls a second, %.0f records a second; ",
 			rate, copied/until.Sub(from).Seconds())
-		switch during := result.Between(from, until); i {
+		during := result.Between(from, until)
+		switch i {
 		case 0:
 			calm := result.Between(calmFrom, from)
 			_, _ = fmt.Fprintf(r.out, "p99 and p99.9 calm %.1f %.1f ms, during %.1f %.1f ms\n",

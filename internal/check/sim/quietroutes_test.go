@@ -26,7 +26,7 @@ func TestRepairFollowsTheChanges(t *testing.T) {
 		case p.Reply != nil:
 		case p.Request.Commit != nil:
 			p.Reset = p.To == deaf.name
-		case p.Request.Ping != nil && !(route.Names(p.Request.From.Server) && route.Names(p.Request.To)):
+		case p.Request.Ping != nil && (!route.Names(p.Request.From.Server) || !route.Names(p.Request.To)):
 			strangersPings[[2]string{p.From, p.To}]++
 		case p.Request.Scan != nil:
 			scans++

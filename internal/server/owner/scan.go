@@ -185,7 +185,8 @@ func (s *scan) readBucket(bucket record.BucketID, routes []int, left *budget) er
 		return true
 	})
 	for _, i := range routes {
-		if c := &s.reply.Routes[i].Cursor; unread == nil {
+		c := &s.reply.Routes[i].Cursor
+		if unread == nil {
 			*c = wire.Cursor{Log: c.Log}
 		} else {
 			c.Rest = max(c.Rest, *unread)

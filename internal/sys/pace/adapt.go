@@ -38,8 +38,8 @@ type allowance struct {
 }
 
 // spend returns how long to rest after working, if the floor is one part in share.
-func (a *allowance) spend(now, worked, share, longest time.Duration) time.Duration {
-	cost, began := time.Duration(boost(share*worked)/a.boost), now-worked
+func (a *allowance) spend(now, worked time.Duration, share boost, longest time.Duration) time.Duration {
+	cost, began := time.Duration(boost(worked)*share/a.boost), now-worked
 	if a.boost > 1 {
 		began -= oversleep
 	}
