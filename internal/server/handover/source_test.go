@@ -16,7 +16,8 @@ func TestEveryRouteHasItsTurnAtABusySource(t *testing.T) {
 	for _, kind := range []state{following, pulling} {
 		h, s := &Handover{Options: Options{Runtime: w.NewProcess("s1")}}, &source{}
 		for id := config.RouteID(1); id <= routes; id++ {
-			s.links.Set(id, &link{assignment: &assignment{terms: terms{under: wire.Under{Route: id}}, state: kind}, lookedBack: true})
+			a := &assignment{terms: terms{under: wire.Under{Route: id}}, state: kind}
+			s.setDue(&link{assignment: a, lookedBack: true}, 0)
 		}
 		scanned := map[*link]bool{}
 		for range pages {
