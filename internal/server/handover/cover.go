@@ -64,8 +64,7 @@ func (h *Handover) reached(route config.RouteID, end wire.Sender) bool {
 func (h *Handover) hurry(route config.RouteID, server config.ServerID) {
 	s := h.source(server)
 	if l, ok := s.links.Get(route); ok && l.due == env.Forever {
-		l.due = 0
-		s.wake.Notify()
+		h.wakeLink(s, l)
 	}
 }
 

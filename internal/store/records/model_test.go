@@ -90,7 +90,10 @@ func (m reference) compare(s *Store, keys []record.Key) error {
 				k, shown.Record.Ballot, shown.Promise, e.Record.Ballot, e.Promise))
 		}
 	}
-	var err error
+	err := m.compareSorted(s, slices.SortedFunc(slices.Values(keys), record.Key.Compare))
+	if err != nil {
+		return err
+	}
 	for bucket := range record.BucketID(3) {
 		err = errors.Join(err, s.Entries(record.Key{Bucket: bucket}, func(e *record.Entry) bool {
 			got = append(got, e.Key)
@@ -119,4 +122,30 @@ func (m reference) compare(s *Store, keys []record.Key) error {
 		return fmt.Errorf("the log's %d changes are not the last of the %d made", len(logged), len(m.changes))
 	}
 	return err
+}
+
+// compareSorted checks the reads of many keys at once.
+func (m reference) compareSorted(s *Store, keys []record.Key) error {
+	var got []record.Entry
+	var digests []record.Digest
+	err := errors.Join(
+		s.GetEach(keys, func(e record.Entry, err error) bool {
+			got = append(got, e)
+			return err == nil
+		}),
+		s.DigestEach(keys, func(_ int, d record.Digest) bool {
+			digests = append(digests, d)
+			return true
+		}))
+	if err != nil || len(got) != len(keys) || len(digests) != len(keys) {
+		return errors.Join(err, fmt.Errorf("%d keys have %d entries and %d digests", len(keys), len(got), len(digests)))
+	}
+	for i, k := range keys {
+		e := m.entries[k]
+		e.Key = k
+		if !sameEntry(got[i], e) || digests[i] != (record.Digest{Key: k, Ballot: e.Record.Ballot, Promise: e.Promise}) {
+			return fmt.Errorf("in a run, %v has %v and the digest %v, want %v", k, got[i].Record.Ballot, digests[i], e.Record.Ballot)
+		}
+	}
+	return nil
 }
