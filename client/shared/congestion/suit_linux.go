@@ -1,3 +1,5 @@
+//go:build !386
+
 package congestion
 
 import (
@@ -5,8 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
+	"unsafe"
 )
 
 // nearby covers the round trip between the zones of a region.
@@ -24,16 +25,27 @@ func Suit(conn net.Conn) {
 }
 
 func suit(fd int, within time.Duration) {
-	name, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-	if err != nil || !strings.HasPrefix(name, "bbr") {
+	if !strings.HasPrefix(algorithm(fd), "bbr") {
 		return
 	}
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || time.Duration(info.Rtt)*time.Microsecond >= within {
+	if rtt := option[syscall.TCPInfo](fd, syscall.TCP_INFO).Rtt; time.Duration(rtt)*time.Microsecond >= within {
 		return
 	}
 	// Any user may choose Reno, but Cubic only if it is in net.ipv4.tcp_allowed_congestion_control.
-	if unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	if syscall.SetsockoptString(fd, syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "cubic") != nil {
+		_ = syscall.SetsockoptString(fd, syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "reno")
 	}
+}
+
+func algorithm(fd int) string {
+	name := option[[16]byte](fd, syscall.TCP_CONGESTION)
+	return strings.TrimRight(string(name[:]), "\x00")
+}
+
+// option returns one of TCP's options, or zero. The Go client does without golang.org/x/sys.
+func option[T [16]byte | syscall.TCPInfo](fd int, name uintptr) (value T) {
+	size := uint32(unsafe.Sizeof(value))
+	_, _, _ = syscall.Syscall6(syscall.SYS_GETSOCKOPT, uintptr(fd), syscall.IPPROTO_TCP, name,
+		uintptr(unsafe.Pointer(&value)), uintptr(unsafe.Pointer(&size)), 0)
+	return value
 }

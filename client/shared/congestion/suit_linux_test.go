@@ -1,11 +1,12 @@
+//go:build !386
+
 package congestion
 
 import (
 	"net"
+	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 func TestOnlyANearbyConnectionLosesBBR(t *testing.T) {
@@ -23,9 +24,9 @@ func TestOnlyANearbyConnectionLosesBBR(t *testing.T) {
 		raw, _ := conn.(*net.TCPConn).SyscallConn()
 		name := ""
 		_ = raw.Control(func(fd uintptr) {
-			if err = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err == nil {
+			if err = syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "bbr"); err == nil {
 				suit(int(fd), within)
-				name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+				name = algorithm(int(fd))
 			}
 		})
 		if err != nil {
