@@ -119,15 +119,15 @@ func TestOnlyAServerThatIsWorseOffThanItsPeersStepsAside(t *testing.T) {
 		{"cut off", "s1", 500 * ms, cut("s1", all)},
 		{"cut off from half", "s1", time.Second, cut("s1", "s2 s4 s6")},
 		{"it reaches only its zone", "s1", time.Second, cut("s1", "s2 s3 s5 s6")},
-		{"it reaches two zones", "", 5 * time.Second, cut("s1", "s2 s5")},
+		{"it reaches two zones", "", time.Second, cut("s1", "s2 s5")},
 		{"a zone that the controller hears", "s1 s4", 5 * time.Second, cut("s1 s4", "s2 s3 s5 s6")},
-		{"a zone that may be the last", "", 5 * time.Second, cut("s1 s4", "c s2 s3 s5 s6")},
+		{"a zone that may be the last", "", time.Second, cut("s1 s4", "c s2 s3 s5 s6")},
 		{"a slow link", "s1", 700 * ms, delay("s1", all)},
-		{"a far zone", "", 5 * time.Second, delay("s1 s4", "c s2 s3 s5 s6")},
-		{"all links are slow", "", 5 * time.Second, delay(all, all)},
-		{"two zones are dead", "", 5 * time.Second, func(s *sim, tick int) {
+		{"a far zone", "", time.Second, delay("s1 s4", "c s2 s3 s5 s6")},
+		{"all links are slow", "", time.Second, delay(all, all)},
+		{"two zones are dead", "", time.Second, func(s *sim, _ int) {
 			for _, i := range []int{1, 2, 4, 5} {
-				if tick == 0 {
+				if !s.nodes[i].process.Dead() {
 					s.kill(s.nodes[i])
 				}
 			}
@@ -153,7 +153,13 @@ func TestOnlyAServerThatIsWorseOffThanItsPeersStepsAside(t *testing.T) {
 			}
 			calm := func(int) {}
 			expect("", "before the fault", time.Second, calm)
-			expect(test.aside, "in the fault", test.within, func(tick int) { test.fault(s, tick) })
+			fault := func(tick int) { test.fault(s, tick) }
+			// Of servers that are equally badly off, one may find that out before the others.
+			if got := s.whoStepsAside(test.within, buckets, fault); len(got) > len("s1") && got != test.aside {
+				t.Fatalf("stuck: as the fault begins, %s step aside", got)
+			}
+			expect(test.aside, "soon after the fault", 60*ms, fault)
+			expect(test.aside, "in the fault", 4*time.Second, fault)
 			s.net.Meddle = nil
 			s.Run(2 * time.Second) // with no client
 			expect("", "after the fault", time.Second, calm)
