@@ -8,8 +8,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
-	"unsafe"
 )
 
 // mostBytes bounds one system call, since the garbage collector cannot stop the world during it.
@@ -30,48 +30,60 @@ type Meter interface {
 	Count(read []byte)
 }
 
-type conn struct {
+// Conn is a TCP connection. It also has SyscallConn and CloseWrite.
+type Conn struct {
 	tcp
-	raw   syscall.RawConn
-	meter Meter // or nil
+	raw              syscall.RawConn
+	meter            Meter // or nil
+	reading, writing transfer
 }
 
-// Wrap takes a TCP connection. What it returns also has SyscallConn and CloseWrite.
-func Wrap(c net.Conn) net.Conn {
-	if raceDetector {
-		return c
-	}
-	socket := c.(tcp)
-	raw, _ := socket.SyscallConn() // it fails only for a nil connection
-	meter, _ := raw.(Meter)
-	return &conn{socket, raw, meter}
+// Wrap takes a TCP connection.
+func Wrap(c net.Conn) *Conn {
+	w := &Conn{tcp: c.(tcp)}
+	w.raw, _ = w.SyscallConn() // it fails only for a nil connection
+	w.meter, _ = w.raw.(Meter)
+	w.reading.call, w.reading.poll, w.reading.attempt = read, w.raw.Read, w.reading.step
+	w.writing.call, w.writing.poll, w.writing.attempt = write, w.raw.Write, w.writing.step
+	return w
 }
 
-// transfer is a read or a write in progress.
+// transfer is one direction of a connection. It is reused, so that a system call allocates nothing.
 type transfer struct {
-	trap  uintptr
-	left  []byte
-	errno syscall.Errno
+	call    func(fd uintptr, b []byte) (int, syscall.Errno)
+	poll    func(attempt func(fd uintptr) (done bool)) error
+	attempt func(fd uintptr) (done bool)
+
+	mu      sync.Mutex
+	bytes   []byte
+	patient bool
+	moved   int
+	errno   syscall.Errno
 }
 
-// step makes one system call, and reports false if the socket is not ready.
-func (t *transfer) step(fd uintptr) bool {
+// run makes one system call that moves some of b. If it is patient, it first waits for the socket to be ready.
+func (t *transfer) run(b []byte, patient bool) (moved int, _ syscall.Errno, wait error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.bytes, t.patient = b[:min(len(b), mostBytes)], patient
+	wait = t.poll(t.attempt)
+	t.bytes = nil
+	if wait != nil || t.errno != 0 {
+		return 0, t.errno, wait
+	}
+	return t.moved, 0, nil
+}
+
+func (t *transfer) step(fd uintptr) (done bool) {
 	for {
-		n, _, errno := syscall.RawSyscall(t.trap, fd, uintptr(unsafe.Pointer(&t.left[0])), uintptr(min(len(t.left), mostBytes)))
-		switch errno {
-		case syscall.EINTR:
-			continue
-		case syscall.EAGAIN:
-			return false
-		case 0:
-			t.left = t.left[n:]
+		t.moved, t.errno = t.call(fd, t.bytes)
+		if t.errno != syscall.EINTR {
+			return t.errno != syscall.EAGAIN || !t.patient
 		}
-		t.errno = errno
-		return true
 	}
 }
 
-func (c *conn) Read(b []byte) (n int, _ error) {
+func (c *Conn) Read(b []byte) (n int, _ error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
@@ -79,28 +91,36 @@ func (c *conn) Read(b []byte) (n int, _ error) {
 		b = b[:c.meter.Allow(len(b))]
 		defer func() { c.meter.Count(b[:n]) }()
 	}
-	t := &transfer{trap: syscall.SYS_READ, left: b}
-	if err := c.raw.Read(t.step); err != nil || t.errno != 0 {
-		return 0, c.failure("read", err, t.errno)
+	n, errno, err := c.reading.run(b, true)
+	if err != nil || errno != 0 {
+		return 0, c.failure("read", err, errno)
 	}
-	if len(t.left) == len(b) {
+	if n == 0 {
 		return 0, io.EOF
 	}
-	return len(b) - len(t.left), nil
+	return n, nil
 }
 
-func (c *conn) Write(b []byte) (int, error) {
-	t := &transfer{trap: syscall.SYS_WRITE, left: b}
-	for len(t.left) > 0 {
-		if err := c.raw.Write(t.step); err != nil || t.errno != 0 {
-			return len(b) - len(t.left), c.failure("write", err, t.errno)
+func (c *Conn) Write(b []byte) (written int, _ error) {
+	for written < len(b) {
+		n, errno, err := c.writing.run(b[written:], true)
+		if err != nil || errno != 0 {
+			return written, c.failure("write", err, errno)
 		}
+		written += n
 	}
-	return len(b), nil
+	return written, nil
+}
+
+// TryWrite writes as much of b as the kernel takes at once, while no Write is in progress. b is not empty.
+// A socket that has failed takes nothing, and the next Write reports that.
+func (c *Conn) TryWrite(b []byte) int {
+	n, _, _ := c.writing.run(b, false)
+	return n
 }
 
 // failure returns the error that package net would, for a failed wait or else a failed system call.
-func (c *conn) failure(op string, wait error, errno syscall.Errno) error {
+func (c *Conn) failure(op string, wait error, errno syscall.Errno) error {
 	if raw, ok := wait.(*net.OpError); ok { //nolint:errorlint // RawConn returns exactly this
 		raw.Op = op
 		return raw
