@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"baton.example/baton/internal/sys/blocking"
 	"baton.example/baton/internal/sys/inject"
 	"baton.example/baton/internal/sys/inodes"
 )
@@ -255,7 +256,7 @@ func (f osFile) Sync() error {
 	if err != nil {
 		return err
 	}
-	return call("sync", f.File, unix.Fdatasync)
+	return call("sync", f.File, blocking.Fdatasync)
 }
 
 // call makes a system call on f, again if a signal interrupts it.
