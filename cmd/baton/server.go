@@ -171,7 +171,9 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 
 	rt := env.RealWith(f.clockOffset, newBuffers(f.plan.IdleBuffers))
-	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls, Connections: f.connections.Peers}
+	peerLimits := rpc.Limits{
+		QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls, Connections: f.connections.Peers, Pool: rt.Buffers(),
+	}
 	network := peerLimits.NewClient(key.TLS())
 	defer network.Close()
 	self := identity.Self{Name: f.name, Secret: key.Digest()}

@@ -9,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/buffer"
 )
 
@@ -140,7 +141,9 @@ func (c *call) arrive(cargo buffer.Buffer) {
 	req.SetCargo(l.process.buffers.Copy(cargo.Bytes()))
 	l.serving = append(l.serving, c)
 	l.process.Go(func() {
+		began := l.process.Elapsed()
 		reply := l.handler(req)
+		assert.True(!req.Kind().Prompt() || l.process.Elapsed() == began, "the handler of a prompt kind never waits")
 		req.Payload.Release()
 		i := slices.Index(l.serving, c)
 		l.serving = slices.Delete(l.serving, i, i+1)

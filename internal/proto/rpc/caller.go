@@ -17,7 +17,7 @@ const (
 // caller is a client's connection, as the server sees it.
 type caller struct {
 	link           *link
-	outbox         *outbox
+	outbox         outbox
 	queueBytes     int64
 	watch          watch
 	greeted, ended atomic.Bool
@@ -27,8 +27,10 @@ type caller struct {
 	greeting, stalled int
 }
 
+// reply takes over a reply, and queues it. The caller flushes.
 func (c *caller) reply(id callID, reply *wire.Reply) {
-	err := c.send(outgoing{id: id, message: reply, payload: reply.Cargo().Bytes()}, c.queueBytes)
+	defer reply.Release()
+	err := c.push(outgoing{id: id, message: reply, payload: reply.Cargo()}, c.queueBytes)
 	if err == nil {
 		return
 	}
@@ -37,12 +39,12 @@ func (c *caller) reply(id callID, reply *wire.Reply) {
 	if !errors.Is(err, ErrBusy) {
 		notice.message = wire.Fail(err)
 	}
-	if c.send(notice, noticeBytes) != nil {
+	if c.push(notice, noticeBytes) != nil {
 		c.link.close()
 	}
 }
 
-func (c *caller) send(f outgoing, limit int64) error {
+func (c *caller) push(f outgoing, limit int64) error {
 	if err := f.measure(); err != nil {
 		return err
 	}
@@ -52,7 +54,6 @@ func (c *caller) send(f outgoing, limit int64) error {
 // check runs at each tick until the connection is idle, and reports whether it is still in use.
 // A client that may be waiting hears that the server is alive.
 func (c *caller) check() bool {
-	socket := c.link.socket
 	if c.ended.Load() {
 		return false
 	}
@@ -66,7 +67,7 @@ func (c *caller) check() bool {
 	// A reply is queued before its request counts as answered, so one of these two shows it.
 	owes := c.unanswered.Load() > 0
 	queued := c.outbox.bytes.Load() > 0
-	read, wrote := socket.didRead.Swap(false), socket.didWrite.Swap(false)
+	read, wrote := c.link.didRead.Swap(false), c.link.didWrite.Swap(false)
 	if queued && !wrote {
 		c.stalled++
 		if c.stalled >= stalledTicks {
@@ -76,7 +77,8 @@ func (c *caller) check() bool {
 	}
 	c.stalled = 0
 	if !wrote && (read || owes) {
-		_ = c.send(outgoing{id: heartbeatID}, c.queueBytes) // a full queue is sending anyway
+		_ = c.push(outgoing{id: heartbeatID}, c.queueBytes) // a full queue is sending anyway
+		c.outbox.flushNow(promptBytes)
 	}
 	return owes || queued
 }

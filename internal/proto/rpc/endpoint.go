@@ -3,21 +3,28 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"sync"
+
+	"baton.example/baton/internal/sys/assert"
 )
 
 // endpoint is what all the connections of one Client or Server share.
 type endpoint struct {
-	config     *tls.Config
-	limits     Limits
-	open       context.Context
-	close      context.CancelFunc
-	buffers    *bufferPool
-	handshakes turnstile
-	watchlist  watchlist
+	config       *tls.Config
+	limits       Limits
+	open         context.Context
+	close        context.CancelFunc
+	writeBuffers sync.Pool // of *writeBuffer
+	tlsBuffers   *tlsBuffers
+	handshakes   turnstile
+	watchlist    watchlist
 }
 
 func newEndpoint(config *tls.Config, limits Limits) *endpoint {
-	e := &endpoint{config: config, limits: limits, buffers: newBufferPool(), handshakes: newTurnstile()}
+	assert.True(limits.Connections > 0, "a client or server may have a connection")
+	e := &endpoint{config: config.Clone(), limits: limits, tlsBuffers: newTLSBuffers(), handshakes: newTurnstile()}
+	e.config.NextProtos = []string{sealedProtocol}
+	e.writeBuffers.New = func() any { return &writeBuffer{} }
 	e.open, e.close = context.WithCancel(context.Background())
 	return e
 }

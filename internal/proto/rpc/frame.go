@@ -1,12 +1,3 @@
-// Package rpc carries wire messages over mutual TLS.
-//
-// Each end of a connection starts with the bytes "baton", then the oldest and the newest format.Level that it
-// speaks, each a uint32. Frames follow:
-//
-//	call id: uint64 | message length: uint32 | payload length: uint32 | msgp message | payload
-//
-// Numbers are big-endian. A reply repeats its request's id, and replies come in any order. A server also sends
-// frames with no message: with id 0 to show that it is alive, and with a call's id to say that it dropped the reply.
 package rpc
 
 import (
@@ -18,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -26,74 +19,62 @@ const (
 	maxPartBytes = 128 << 20
 	// A length up to trustedBytes is allocated at once. Beyond it, memory grows as the bytes arrive.
 	trustedBytes = 8 << 20
+	// A connection has room of its own for a message of up to smallBytes, which nearly all are.
+	smallBytes = 512
 )
 
 type callID uint64
 
 const heartbeatID callID = 0
 
-// frame is a received frame. Its buffers are never reused, because decoded messages point into them.
-type frame struct {
-	id               callID
-	message, payload []byte
+// outgoing is a frame to be sent. It is encoded only when its turn comes, straight into the write buffer.
+type outgoing struct {
+	id      callID
+	message msgp.MarshalSizer // may be nil
+	payload buffer.Buffer
+	ended   *atomic.Bool // if it is set by then, the frame is not sent; may be nil
+	bytes   int64        // at least what it takes on the wire
 }
 
-// appendFrame appends all of a frame but its payload. message may be nil.
-func appendFrame(b []byte, id callID, message msgp.Marshaler, payloadBytes int) (_ []byte, err error) {
-	start := len(b)
-	b = append(b, make([]byte, headerBytes)...)
-	if message != nil {
-		if b, err = message.MarshalMsg(b); err != nil {
-			return nil, err
-		}
+// measure sets bytes, or says that the frame is too large.
+func (f *outgoing) measure() error {
+	messageBytes := 0
+	if f.message != nil {
+		messageBytes = f.message.Msgsize()
 	}
-	binary.BigEndian.PutUint64(b[start:], uint64(id))
-	binary.BigEndian.PutUint32(b[start+8:], uint32(len(b)-start-headerBytes))
-	binary.BigEndian.PutUint32(b[start+12:], uint32(payloadBytes))
-	return b, nil
-}
-
-type frameReader struct {
-	from   io.Reader
-	header [headerBytes]byte
-	// arriving is the length of the message that is being read.
-	arriving atomic.Int64
-}
-
-func (r *frameReader) next() (f frame, err error) {
-	if _, err = io.ReadFull(r.from, r.header[:]); err != nil {
-		return f, err
+	if n := max(messageBytes, f.payload.Len()); n > maxPartBytes {
+		return tooLarge(n)
 	}
-	f.id = callID(binary.BigEndian.Uint64(r.header[:]))
-	messageBytes, payloadBytes := binary.BigEndian.Uint32(r.header[8:]), binary.BigEndian.Uint32(r.header[12:])
-	if n := max(messageBytes, payloadBytes); n > maxPartBytes {
-		return f, tooLarge(int(n))
-	}
-	r.arriving.Store(int64(messageBytes))
-	defer r.arriving.Store(0)
-	if f.message, err = r.read(int(messageBytes)); err != nil {
-		return f, err
-	}
-	f.payload, err = r.read(int(payloadBytes))
-	return f, err
-}
-
-func (r *frameReader) read(n int) ([]byte, error) {
-	if n == 0 {
-		return nil, nil
-	}
-	b := make([]byte, min(n, trustedBytes))
-	_, err := io.ReadFull(r.from, b)
-	for have := len(b); err == nil && have < n; have = len(b) {
-		more := min(have, n-have)
-		b = slices.Grow(b, more)[:have+more]
-		_, err = io.ReadFull(r.from, b[have:])
-	}
-	return b, err
+	f.bytes = int64(entryBytes + messageBytes + f.payload.Len())
+	return nil
 }
 
 func tooLarge(n int) error {
 	return fmt.Errorf("%d bytes are more than the %d that a frame can carry", n, maxPartBytes)
+}
+
+// appendHead appends all of the frame but its payload.
+func (f *outgoing) appendHead(b []byte, s *sealer) (_ []byte, err error) {
+	header := len(b)
+	b = append(b, make([]byte, s.sealedLen(headerBytes))...)
+	message := len(b)
+	if f.message != nil {
+		if b, err = f.message.MarshalMsg(b); err != nil {
+			return nil, err
+		}
+	}
+	binary.BigEndian.PutUint64(b[header:], uint64(f.id))
+	binary.BigEndian.PutUint32(b[header+8:], uint32(len(b)-message))
+	binary.BigEndian.PutUint32(b[header+12:], uint32(f.payload.Len()))
+	s.seal(b[:header], b[header:][:headerBytes])
+	return s.seal(b[:message], b[message:]), nil
+}
+
+// frame is a received frame. Its message is good until the next is read. Its payload is given to the receiver.
+type frame struct {
+	id      callID
+	message []byte
+	payload buffer.Buffer
 }
 
 func (f frame) decode(into msgp.Unmarshaler) error {
@@ -109,4 +90,91 @@ func (f frame) decode(into msgp.Unmarshaler) error {
 		return fmt.Errorf("malformed message: %w", err)
 	}
 	return nil
+}
+
+// frameReader yields a frame only once all of it has opened. It must not be used after an error.
+type frameReader struct {
+	from   io.Reader
+	sealer *sealer
+	pool   *buffer.Pool
+	// arriving is the length of a large message that is being read.
+	arriving atomic.Int64
+
+	small [smallBytes]byte
+	large buffer.Buffer // has the latest message, unless that was small
+}
+
+func (r *frameReader) next() (f frame, err error) {
+	r.release()
+	header := r.small[:r.sealer.sealedLen(headerBytes)]
+	if err = r.fill(header); err != nil {
+		return frame{}, err
+	}
+	f.id = callID(binary.BigEndian.Uint64(header))
+	messageBytes, payloadBytes := binary.BigEndian.Uint32(header[8:]), binary.BigEndian.Uint32(header[12:])
+	if n := max(messageBytes, payloadBytes); n > maxPartBytes {
+		return frame{}, tooLarge(int(n))
+	}
+	if f.message, err = r.readMessage(int(messageBytes)); err != nil {
+		return frame{}, err
+	}
+	if f.payload, err = r.readPart(int(payloadBytes)); err != nil {
+		return frame{}, err
+	}
+	return f, nil
+}
+
+// release gives up the latest message.
+func (r *frameReader) release() {
+	r.large.Release()
+	r.large = buffer.Buffer{}
+}
+
+func (r *frameReader) fill(sealed []byte) error {
+	if _, err := io.ReadFull(r.from, sealed); err != nil {
+		return err
+	}
+	return r.sealer.open(sealed)
+}
+
+func (r *frameReader) readMessage(n int) (_ []byte, err error) {
+	if n == 0 {
+		return nil, nil
+	}
+	if sealed := r.sealer.sealedLen(n); sealed <= smallBytes {
+		return r.small[:n], r.fill(r.small[:sealed])
+	}
+	r.arriving.Store(int64(n))
+	defer r.arriving.Store(0)
+	r.large, err = r.readPart(n)
+	return r.large.Bytes(), err
+}
+
+func (r *frameReader) readPart(n int) (buffer.Buffer, error) {
+	if n == 0 {
+		return buffer.Buffer{}, nil
+	}
+	if n > trustedBytes {
+		return r.readHuge(n)
+	}
+	b := r.pool.Get(r.sealer.sealedLen(n))
+	if err := r.fill(b.Bytes()); err != nil {
+		b.Release()
+		return buffer.Buffer{}, err
+	}
+	return b.Slice(0, n), nil
+}
+
+func (r *frameReader) readHuge(n int) (buffer.Buffer, error) {
+	b, sealed := make([]byte, trustedBytes), r.sealer.sealedLen(n)
+	_, err := io.ReadFull(r.from, b)
+	for have := len(b); err == nil && have < sealed; have = len(b) {
+		more := min(have, sealed-have)
+		b = slices.Grow(b, more)[:have+more]
+		_, err = io.ReadFull(r.from, b[have:])
+	}
+	if err != nil {
+		return buffer.Buffer{}, err
+	}
+	return buffer.Of(b[:n]), r.sealer.open(b)
 }

@@ -10,7 +10,14 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
+
+// encode returns a whole frame.
+func encode(s *sealer, id callID, message msgp.MarshalSizer, payload []byte) []byte {
+	f := outgoing{id: id, message: message, payload: buffer.Of(payload)}
+	return s.seal(must(f.appendHead(nil, s)), payload)
+}
 
 func rawFrame(messageBytes, payloadBytes uint32, rest ...byte) []byte {
 	b := binary.BigEndian.AppendUint64(nil, 1)
@@ -43,12 +50,12 @@ func TestFalseLengthsAllocateLittle(t *testing.T) {
 
 func TestMalformedRequestFailsAlone(t *testing.T) {
 	l := newRig(t, echo).rawLink()
-	frames := frameReader{from: l.stream}
+	frames := &l.frames
 	for _, c := range []struct {
-		input []byte
+		input msgp.MarshalSizer
 		want  wire.Status
-	}{{rawFrame(2, 0, 0xc1, 0xc1), wire.Failed}, {must(appendFrame(nil, 1, ping(), 0)), wire.OK}} {
-		must(l.stream.Write(c.input))
+	}{{msgp.Raw{0xc1, 0xc1}, wire.Failed}, {ping(), wire.OK}} {
+		must(l.Write(encode(l.sealer, 1, c.input, nil)))
 		f := must(frames.next())
 		for f.id == heartbeatID {
 			f = must(frames.next())
@@ -63,7 +70,7 @@ func TestMalformedRequestFailsAlone(t *testing.T) {
 // FuzzFrames checks that no input panics, and that whatever decodes encodes to something stable.
 func FuzzFrames(f *testing.F) {
 	key := record.Key{Bucket: 1, Name: "k"}
-	for _, m := range []msgp.Marshaler{
+	for _, m := range []msgp.MarshalSizer{
 		nil, ping(),
 		&wire.Request{Commit: &wire.Commit{Key: key}, Query: &wire.Query{Key: key}, PutCopy: &wire.PutCopy{}},
 		&wire.Request{Scan: &wire.Scan{Routes: make([]wire.ScanRoute, 2)}, Collect: &wire.Collect{Keys: []record.Key{key}}},
@@ -71,7 +78,7 @@ func FuzzFrames(f *testing.F) {
 		&wire.Reply{Entries: make([]record.Entry, 2), Scan: &wire.ScanReply{Digests: make([]record.Digest, 1)}},
 		&wire.Reply{Watch: &wire.WatchReply{Deltas: [][]byte{{1}}, Snapshot: []byte{2}}},
 	} {
-		f.Add(append(must(appendFrame(nil, 7, m, 3)), "abc"...))
+		f.Add(encode(nil, 7, m, []byte("abc")))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frames := frameReader{from: bytes.NewReader(input)}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
@@ -36,35 +37,88 @@ type handshakeError struct{ error }
 
 func (e handshakeError) Unwrap() error { return e.error }
 
-// greet authenticates the peer and checks that they have a format in common. It has no deadline: the ticks end it.
-func (l *link) greet(side func(net.Conn, *tls.Config) *tls.Conn) error {
-	// No frame can probe the peer's machine yet, so the kernel does.
-	l.keepAlive(time.Second, 3)
-	defer l.keepAlive(time.Minute, 3)
+// side is an end of a connection.
+type side bool
 
-	paced := &pacedConn{Conn: l.socket, turns: l.endpoint.handshakes}
-	l.stream = side(paced, l.endpoint.config)
-	err := l.stream.Handshake()
-	paced.stop()
-	if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); foreign {
-		return errors.New("it belongs to a cluster with another secret")
-	} else if err != nil {
-		return fmt.Errorf("TLS handshake: %w", err)
-	}
-	greeting := hello(format.Spoken())
-	if _, err := l.stream.Write(greeting); err != nil {
+const clientSide, serverSide side = false, true
+
+// readAheadBytes lets one system call fetch several small frames, or a small file's record.
+// It is also the most of a payload that is copied before it is opened.
+const readAheadBytes = 8 << 10
+
+// greet authenticates the peer, checks that they have a format in common, and readies the link for frames.
+// It has no deadline: the ticks end it.
+func (l *link) greet(as side) error {
+	// No frame can probe the peer's machine yet, so the kernel does.
+	l.keepAlive(time.Second)
+	defer l.keepAlive(time.Minute)
+
+	stream, err := l.authenticate(as)
+	if err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(l.stream, greeting); err != nil {
+	if err := exchangeHellos(stream, as); err != nil {
 		return err
 	}
-	l.frames.from = l.stream
-	return checkHello(greeting)
+	l.frames.pool = l.endpoint.limits.Pool
+	state := stream.ConnectionState()
+	if state.NegotiatedProtocol != sealedProtocol {
+		l.stream, l.frames.from, stream.socket.buffers = stream, stream, l.endpoint.tlsBuffers
+		return nil
+	}
+	sent, received := fromClient, fromServer
+	if as == serverSide {
+		sent, received = fromServer, fromClient
+	}
+	if l.sealer, err = exportSealer(&state, sent); err != nil {
+		return err
+	}
+	l.frames.from = bufio.NewReaderSize(l, readAheadBytes)
+	l.frames.sealer, err = exportSealer(&state, received)
+	return err
 }
 
-func (l *link) keepAlive(every time.Duration, probes int) {
+func (l *link) authenticate(as side) (*tlsStream, error) {
+	paced := &pacedConn{Conn: l, turns: l.endpoint.handshakes}
+	defer paced.stop()
+	socket := &tlsSocket{Conn: l.endpoint.tlsBuffers.writing.Wrap(paced)}
+	begin := tls.Client
+	if as == serverSide {
+		begin = tls.Server
+	}
+	stream := &tlsStream{begin(socket, l.endpoint.config), socket}
+	err := stream.Handshake()
+	if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); foreign {
+		return nil, errors.New("it belongs to a cluster with another secret")
+	} else if err != nil {
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	return stream, nil
+}
+
+// exchangeHellos has the server speak second. A client sends no frame before it has the server's hello, and a server
+// none before it has a client's frame. So TLS, which reads ahead, never swallows the start of a sealed frame.
+func exchangeHellos(stream io.ReadWriter, as side) (err error) {
+	ours := hello(format.Spoken())
+	theirs := make([]byte, len(ours))
+	if as == clientSide {
+		_, err = stream.Write(ours)
+	}
+	if err == nil {
+		_, err = io.ReadFull(stream, theirs)
+	}
+	if err == nil && as == serverSide {
+		_, err = stream.Write(ours)
+	}
+	if err != nil {
+		return err
+	}
+	return checkHello(theirs)
+}
+
+func (l *link) keepAlive(every time.Duration) {
 	// It fails only on a closed socket, and then the next read does.
-	_ = l.conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: every, Interval: every, Count: probes})
+	_ = l.tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: every, Interval: every, Count: 3})
 }
 
 // turnstile bounds how many handshakes compute at once, so that a wave of them leaves most cores to the calls.

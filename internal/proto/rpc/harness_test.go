@@ -23,6 +23,7 @@ type rig struct {
 	client  *Client
 	server  *Server
 	address string
+	pool    *buffer.Pool
 }
 
 func must[T any](v T, err error) T {
@@ -34,12 +35,49 @@ func must[T any](v T, err error) T {
 
 func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
 
-func newRig(tb testing.TB, handler wire.Handler) *rig {
-	l, config := listen(), secret.Generate().TLS()
-	r := &rig{tb: tb, config: config, client: NewClient(config), server: Serve(l, config, handler), address: l.Addr().String()}
+// pairing says which ends are of format 4, and so offer no protocol.
+type pairing struct {
+	name                 string
+	oldClient, oldServer bool
+}
+
+func pairings() []pairing {
+	return []pairing{{name: "sealed"}, {name: "old client", oldClient: true}, {name: "old server", oldServer: true}}
+}
+
+func newRig(tb testing.TB, handler wire.Handler) *rig { return pairing{}.rig(tb, handler) }
+
+// rig fails a test that leaks a buffer, or uses one that it has released.
+func (p pairing) rig(tb testing.TB, handler wire.Handler) *rig {
+	l, limits := listen(), defaultLimits()
+	limits.Pool = buffer.NewChecked()
+	if _, timed := tb.(*testing.B); timed {
+		limits.Pool = buffer.NewPool(64 << 20)
+	}
+	r := &rig{tb: tb, config: secret.Generate().TLS(), address: l.Addr().String(), pool: limits.Pool}
+	serverConfig := r.config.Clone()
+	if p.oldServer {
+		serverConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return r.config, nil }
+	}
+	r.client, r.server = limits.NewClient(r.config), limits.Serve(l, serverConfig, handler)
+	if p.oldClient {
+		r.client.config.NextProtos = nil
+	}
+	if _, timed := tb.(*testing.B); !timed {
+		tb.Cleanup(r.expectNoLeak)
+	}
 	tb.Cleanup(r.client.Close)
 	tb.Cleanup(r.server.Close)
 	return r
+}
+
+func (r *rig) expectNoLeak() {
+	defer func() {
+		if r.tb.Failed() {
+			r.tb.Log(r.pool.Leaks())
+		}
+	}()
+	r.eventually("every buffer is released", func() bool { return r.pool.Leaks() == nil })
 }
 
 func echo(req *wire.Request) *wire.Reply {

@@ -1,5 +1,7 @@
 package rpc
 
+import "baton.example/baton/internal/sys/buffer"
+
 // Limits bound the memory and the descriptors of a Client or a Server.
 type Limits struct {
 	// QueueBytes bounds what waits for one connection. An empty queue takes any frame.
@@ -8,6 +10,8 @@ type Limits struct {
 	HandledBytes int64
 	// Connections bounds those that a Server accepts. A Client that has more closes idle ones at its next tick.
 	Connections int
+	// Pool has the memory into which payloads are read. It may be nil.
+	Pool *buffer.Pool
 }
 
 // The limits of a process that has plenty of memory, or few large frames.

@@ -2,59 +2,52 @@ package rpc
 
 import (
 	"errors"
-	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/tinylib/msgp/msgp"
 )
 
 const (
-	// entryBytes is charged for each frame on top of its contents.
+	// entryBytes is charged for each frame on top of its contents. It covers the header and the tags.
 	entryBytes = 128
 	// keptFrames is the longest queue whose memory is kept for reuse.
-	keptFrames = 1024
+	keptFrames = 256
+	// Frames are gathered into one write until it has transferBytes, so that they are still in the processor's cache.
+	transferBytes = 256 << 10
+	// keptBytes is the largest write buffer that is kept for reuse.
+	keptBytes = 2 << 20
 )
 
 // ErrBusy is the error of a call that was dropped because its connection has too much waiting.
 var ErrBusy = errors.New("too much is waiting for this peer")
 
-// outgoing is a frame to be sent. It is encoded only when its turn comes, straight into the write buffer.
-type outgoing struct {
-	id      callID
-	message msgp.MarshalSizer // may be nil
-	payload []byte
-	ended   *atomic.Bool // if it is set by then, the frame is not sent; may be nil
-	bytes   int64
-}
-
-// outbox is the queue of one connection. Any goroutine may push, and one drains.
+// outbox is the queue of one connection. Any goroutine may push, and then flushes in one of two ways.
+// An idle outbox has no goroutine and no write buffer.
 type outbox struct {
-	bytes atomic.Int64 // queued or being written
-	wake  chan struct{}
+	bytes  atomic.Int64 // queued or being written
+	failed func(error)  // is told of a write that failed
 
-	mu     sync.Mutex
-	frames []outgoing
-	closed bool
+	mu      sync.Mutex
+	link    *link // nil until the handshake is over
+	frames  []outgoing
+	writing bool // some goroutine is the writer, and will look at frames again before it stops
+	closed  bool
+
+	// Only the writer uses these.
+	batch  []outgoing
+	sealed *writeBuffer // nil unless some bytes have yet to be written
 }
 
-func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
-
-// measure sets bytes, or says that the frame is too large.
-func (f *outgoing) measure() error {
-	messageBytes := 0
-	if f.message != nil {
-		messageBytes = f.message.Msgsize()
-	}
-	if n := max(messageBytes, len(f.payload)); n > maxPartBytes {
-		return tooLarge(n)
-	}
-	f.bytes = int64(entryBytes + messageBytes + len(f.payload))
-	return nil
+// writeBuffer has frames that are sealed. They have used up their nonces, so they are written or the connection ends.
+type writeBuffer struct {
+	frames  []byte
+	written int
+	charged int64 // what the frames count in outbox.bytes
 }
 
-// push queues a measured frame unless that would take the queue past limit. A closed outbox discards it.
+// push queues a measured frame, under a reference of its own to the payload, unless that would take the queue past
+// limit. A closed outbox discards it.
 func (o *outbox) push(f outgoing, limit int64) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -65,83 +58,168 @@ func (o *outbox) push(f outgoing, limit int64) error {
 		return ErrBusy
 	}
 	o.bytes.Add(f.bytes)
+	f.payload = f.payload.Share()
 	o.frames = append(o.frames, f)
-	if len(o.frames) == 1 {
-		// This send cannot block: drain receives the previous signal before it empties the queue.
-		o.wake <- struct{}{}
-	}
 	return nil
+}
+
+// open lets the frames out.
+func (o *outbox) open(l *link) {
+	o.mu.Lock()
+	o.link = l
+	o.mu.Unlock()
+	o.flushSoon()
 }
 
 func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.closed {
-		o.closed, o.frames = true, nil
-		close(o.wake)
+	for _, f := range o.frames {
+		f.payload.Release()
+	}
+	o.closed, o.frames = true, nil
+}
+
+// flushSoon has another goroutine write the frames. It is for a busy connection, whose frames can share a write.
+func (o *outbox) flushSoon() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.needsWriter() {
+		o.writing = true
+		go o.drain()
 	}
 }
 
-// drain writes the frames to l until the outbox is closed or a write fails.
-func (o *outbox) drain(l *link) error {
-	var batch []outgoing
-	for range o.wake {
+func (o *outbox) needsWriter() bool { return !o.writing && o.link != nil && len(o.frames) > 0 }
+
+// flushNow writes the frames on the caller's goroutine, which saves waking another, if they have at most limit bytes.
+// It never blocks: what the kernel does not take at once is left to another goroutine.
+func (o *outbox) flushNow(limit int64) {
+	o.mu.Lock()
+	if !o.needsWriter() {
+		o.mu.Unlock()
+		return
+	}
+	o.writing = true
+	if o.link.stream != nil || o.bytes.Load() > limit {
+		o.mu.Unlock()
+		go o.drain()
+		return
+	}
+	o.batch, o.frames = o.frames, o.batch
+	o.mu.Unlock()
+
+	if err := o.eachInBatch(o.seal); err != nil {
+		o.failed(err)
+		return
+	}
+	if b := o.sealed; b != nil {
+		b.written = o.link.tryWrite(b.frames)
+		if b.written < len(b.frames) {
+			go o.drain()
+			return
+		}
+		o.recycle()
+	}
+	if o.takeBatch() {
+		go o.drain()
+	}
+}
+
+// drain is the writer until no frame is left. After a failure it stays the writer, so that nothing more is sent.
+func (o *outbox) drain() {
+	if o.sealed == nil && len(o.batch) == 0 {
 		// Goroutines that are ready to run often have frames for this peer, and can then share the write.
 		runtime.Gosched()
-		o.mu.Lock()
-		batch, o.frames = o.frames, batch[:0]
-		o.mu.Unlock()
+	}
+	for more := true; more; more = o.takeBatch() {
+		err := o.eachInBatch(o.send)
+		if err == nil {
+			err = o.write(nil)
+		}
+		if err != nil {
+			o.failed(err)
+			return
+		}
+	}
+}
 
-		if err := o.write(l, batch); err != nil {
-			return err
+// takeBatch moves the queue to the batch. If the queue is empty it reports false, and the caller is no longer the writer.
+func (o *outbox) takeBatch() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.batch, o.frames = o.frames, o.batch
+	o.writing = len(o.batch) > 0
+	return o.writing
+}
+
+// eachInBatch passes on the frames that are still wanted, until one fails. It leaves the batch released and empty.
+func (o *outbox) eachInBatch(pass func(*outgoing) error) (err error) {
+	for i := range o.batch {
+		f := &o.batch[i]
+		if err == nil && (f.ended == nil || !f.ended.Load()) {
+			err = pass(f)
+		} else {
+			o.bytes.Add(-f.bytes)
 		}
-		if cap(batch) > keptFrames {
-			batch = nil
-		}
+		f.payload.Release()
+		*f = outgoing{}
+	}
+	o.batch = o.batch[:0]
+	if cap(o.batch) > keptFrames {
+		o.batch = nil
+	}
+	return err
+}
+
+// seal adds a frame to the write buffer. The cipher is what moves the payload there: others may be reading its
+// buffer, which therefore cannot be sealed in place. Inside TLS the payload is left for write.
+func (o *outbox) seal(f *outgoing) (err error) {
+	if o.sealed == nil {
+		o.sealed = o.link.endpoint.writeBuffers.Get().(*writeBuffer)
+	}
+	b, sealer := o.sealed, o.link.sealer
+	b.charged += f.bytes
+	b.frames, err = f.appendHead(slices.Grow(b.frames, int(f.bytes)), sealer)
+	if err == nil && sealer != nil {
+		b.frames = sealer.seal(b.frames, f.payload.Bytes())
+	}
+	return err
+}
+
+// send is seal for a writer that may block, and so can keep the write buffer small.
+func (o *outbox) send(f *outgoing) error {
+	switch err := o.seal(f); {
+	case err != nil:
+		return err
+	case o.link.stream != nil && f.payload.Len() > 0:
+		return o.write(f.payload.Bytes())
+	case len(o.sealed.frames) >= transferBytes:
+		return o.write(nil)
 	}
 	return nil
 }
 
-func (o *outbox) write(l *link, batch []outgoing) error {
-	e := l.socket.pool.plain.get(func() *encoder { return &encoder{} })
-	l.socket.Cork()
-	for i, f := range batch {
-		batch[i] = outgoing{}
-		if f.ended == nil || !f.ended.Load() {
-			if err := e.add(l.stream, f); err != nil {
-				return err
-			}
-		}
-		o.bytes.Add(-f.bytes)
-	}
-	if err := e.flush(l.stream); err != nil {
-		return err
-	}
-	if cap(e.pending) <= transferBytes {
-		l.socket.pool.plain.put(e)
-	}
-	return l.socket.Uncork()
-}
-
-// encoder gathers small frames into few TLS records. A payload goes to TLS straight from its owner's buffer.
-type encoder struct{ pending []byte }
-
-func (e *encoder) add(w io.Writer, f outgoing) (err error) {
-	if e.pending, err = appendFrame(e.pending, f.id, f.message, len(f.payload)); err != nil {
-		return err
-	}
-	if len(f.payload) == 0 && len(e.pending) < transferBytes/4 {
+// write empties the write buffer. Inside TLS, the last frame's payload follows it.
+func (o *outbox) write(payload []byte) (err error) {
+	switch b := o.sealed; {
+	case b == nil:
 		return nil
+	case o.link.stream != nil:
+		err = o.link.stream.write(b.frames, payload)
+	default:
+		_, err = o.link.Write(b.frames[b.written:])
 	}
-	if err = e.flush(w); err != nil {
-		return err
-	}
-	_, err = w.Write(f.payload)
+	o.recycle()
 	return err
 }
 
-func (e *encoder) flush(w io.Writer) error {
-	_, err := w.Write(e.pending)
-	e.pending = e.pending[:0]
-	return err
+func (o *outbox) recycle() {
+	b := o.sealed
+	o.sealed = nil
+	o.bytes.Add(-b.charged)
+	if cap(b.frames) <= keptBytes {
+		*b = writeBuffer{frames: b.frames[:0]}
+		o.link.endpoint.writeBuffers.Put(b)
+	}
 }

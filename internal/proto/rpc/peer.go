@@ -11,6 +11,9 @@ const (
 	// A connection is crowded while it has over crowdBytes of bulk calls and their answers in flight.
 	// At 10 Gbit/s that delays a small call by about as long as a handshake would.
 	crowdBytes = 512 << 10
+	// A caller writes its own frame to a connection with up to quietCalls, where none is likely to share the write.
+	// It seals at most promptBytes, so that the three copies of a larger blob are sealed side by side.
+	quietCalls, promptBytes = 2, 64 << 10
 	// expressFor is how long small calls keep to a connection of their own after the main one was crowded.
 	expressFor = time.Minute
 
@@ -36,22 +39,31 @@ type peer struct {
 
 // send queues a call. If it returns nil, a session will call done exactly once.
 func (p *peer) send(req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) error {
-	f := outgoing{message: req, payload: req.Cargo().Share().Bytes()}
+	f := outgoing{message: req, payload: req.Cargo()}
 	if err := f.measure(); err != nil {
 		return err
 	}
-	now, bulk := p.client.now(), req.Kind().Bulk()
-	c := &call{kind: req.Kind(), deadline: now + min(timeout, never-now), done: done}
-	if bulk {
+	now, kind := p.client.now(), req.Kind()
+	c := &call{kind: kind, deadline: now + min(timeout, never-now), done: done}
+	if kind.Bulk() {
 		c.bulkBytes = f.bytes + req.FetchedBytes()
 	}
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	s, err := p.pick(bulk, now)
-	if err != nil {
-		return err
+	s, err := p.pick(kind.Bulk(), now)
+	if err == nil {
+		err = s.add(c, f, now)
 	}
-	return s.add(c, f, now)
+	busy := err == nil && len(s.calls.byID) > quietCalls
+	p.mu.Unlock()
+	switch {
+	case err != nil:
+		return err
+	case busy:
+		s.outbox.flushSoon()
+	default:
+		s.outbox.flushNow(promptBytes)
+	}
+	return nil
 }
 
 // pick returns the session that a call should join, or why the peer is not worth trying now.

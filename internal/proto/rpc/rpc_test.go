@@ -23,7 +23,13 @@ import (
 )
 
 func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
-	r, seed := newRig(t, echo), rand.Uint64()
+	for _, ends := range pairings() {
+		t.Run(ends.name, func(t *testing.T) { testConcurrentCalls(t, ends.rig(t, echo)) })
+	}
+}
+
+func testConcurrentCalls(t *testing.T, r *rig) {
+	seed := rand.Uint64()
 	t.Log("seed", seed)
 	var callers sync.WaitGroup
 	for caller := range uint64(32) {
@@ -44,6 +50,7 @@ func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 				if replies[i].From != req.From || !bytes.Equal(replies[i].Cargo().Bytes(), req.Payload.Bytes()) {
 					t.Errorf("caller %d, call %d: got another's answer", caller, i)
 				}
+				replies[i].Release()
 			}
 		})
 	}
@@ -174,13 +181,14 @@ func TestPausedClientCostsBoundedMemory(t *testing.T) {
 	l := r.rawLink()
 	const calls = 200
 	for id := range callID(calls) {
-		must(l.stream.Write(must(appendFrame(nil, id+1, ping(), 0))))
+		must(l.Write(encode(l.sealer, id+1, ping(), nil)))
 	}
 	r.eventually("all are handled", func() bool { return handled.Load() == calls && r.server.handledBytes.Load() == 0 })
-	delivered, frames := 0, frameReader{from: l.stream}
+	delivered, frames := 0, &l.frames
 	for answered := 0; answered < calls; {
 		if f := must(frames.next()); f.id != heartbeatID {
-			answered, delivered = answered+1, delivered+len(f.payload)
+			answered, delivered = answered+1, delivered+f.payload.Len()
+			f.payload.Release()
 		}
 	}
 	if delivered == 0 || delivered > 2*queueBytes { // the kernel holds some too
@@ -189,14 +197,19 @@ func TestPausedClientCostsBoundedMemory(t *testing.T) {
 }
 
 func (r *rig) rawLink() *link {
-	l := newLink(must(net.Dial("tcp", r.address)).(*net.TCPConn), r.client.endpoint)
+	l := newLink(must(net.Dial("tcp", r.address)), r.client.endpoint)
 	r.tb.Cleanup(l.close)
-	return must(l, l.greet(tls.Client))
+	return must(l, l.greet(clientSide))
 }
 
 func TestHandlersAreBounded(t *testing.T) {
 	release := make(chan struct{})
-	r := newRig(t, func(*wire.Request) *wire.Reply { <-release; return &wire.Reply{} })
+	r := newRig(t, func(req *wire.Request) *wire.Reply {
+		if !req.Kind().Prompt() {
+			<-release
+		}
+		return &wire.Reply{}
+	})
 	const extra = 10
 	outcomes := make(chan outcome, maxHandlers+extra)
 	for range maxHandlers + extra {
@@ -210,6 +223,9 @@ func TestHandlersAreBounded(t *testing.T) {
 		}
 	}
 	expect(extra, wire.NotReady)
+	if reply := must(r.call(&wire.Request{AskTime: &wire.AskTime{}}, patience)); reply.Status != wire.OK {
+		t.Errorf("a prompt request needs no worker, and got status %d", reply.Status)
+	}
 	close(release)
 	expect(maxHandlers, wire.OK)
 }
@@ -258,7 +274,7 @@ func TestFormatRangesMustMeet(t *testing.T) {
 			must(conn.Write(hello(theirs)))
 			must(io.ReadFull(conn, hello(theirs)))
 			if f, err := (&frameReader{from: conn}).next(); err == nil {
-				must(conn.Write(must(appendFrame(nil, f.id, &wire.Reply{}, 0))))
+				must(conn.Write(encode(nil, f.id, &wire.Reply{}, nil)))
 			}
 			_, _ = io.Copy(io.Discard, conn)
 		}()

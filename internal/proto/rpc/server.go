@@ -5,12 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -25,7 +23,6 @@ type Server struct {
 	*endpoint
 	listener     net.Listener
 	handler      wire.Handler
-	callers      sync.Map // *caller to struct{}
 	workers      workers
 	handledBytes atomic.Int64
 }
@@ -48,9 +45,6 @@ func (l Limits) Serve(listener net.Listener, config *tls.Config, handler wire.Ha
 func (s *Server) Close() {
 	s.close()
 	_ = s.listener.Close()
-	for c := range s.callers.Range {
-		c.(*caller).link.close()
-	}
 	s.workers.stop()
 }
 
@@ -63,7 +57,7 @@ func (s *Server) accept() {
 		switch {
 		case err == nil:
 			go func() {
-				s.serve(newLink(conn.(*net.TCPConn), s.endpoint))
+				s.serve(newLink(conn, s.endpoint))
 				<-accepted
 			}()
 		case errors.Is(err, net.ErrClosed):
@@ -79,34 +73,47 @@ func (s *Server) accept() {
 func (s *Server) serve(l *link) {
 	defer l.close()
 	defer context.AfterFunc(s.open, l.close)()
-	c := &caller{link: l, outbox: newOutbox(), queueBytes: s.limits.QueueBytes}
+	c := &caller{link: l, queueBytes: s.limits.QueueBytes}
 	defer c.outbox.close()
 	defer c.ended.Store(true)
-	c.watch.check = c.check
+	c.watch.check, c.outbox.failed = c.check, func(error) { l.close() }
 	s.watchlist.add(&c.watch)
-	if l.greet(tls.Server) != nil {
+	if l.greet(serverSide) != nil {
 		return
 	}
-	l.socket.didRead.Store(false)
-	l.socket.onRead = func() { s.watchlist.add(&c.watch) }
+	l.didRead.Store(false) // or a heartbeat could follow the hello, before the client has left TLS
+	l.beforeRead = func() { s.watchlist.add(&c.watch) }
 	c.greeted.Store(true)
-	s.callers.Store(c, struct{}{})
-	defer s.callers.Delete(c)
-	go func() {
-		_ = c.outbox.drain(l)
-		l.close()
-	}()
+	c.outbox.open(l)
+	defer l.frames.release()
 	for {
 		f, err := l.frames.next()
 		if err != nil || s.open.Err() != nil {
+			f.payload.Release()
 			return
 		}
-		j := job{c, f}
-		c.unanswered.Add(1)
-		s.watchlist.add(&c.watch)
-		if !s.charge(j.bytes()) || !s.workers.start(j) {
-			s.finish(j, tooBusy())
-		}
+		s.begin(c, f)
+	}
+}
+
+// begin starts work on a request. It runs on the goroutine that reads the connection, and does not block.
+func (s *Server) begin(c *caller, f frame) {
+	j := job{caller: c, id: f.id, request: &wire.Request{}}
+	c.unanswered.Add(1)
+	if err := f.decode(j.request); err != nil {
+		f.payload.Release()
+		s.finish(j, wire.Fail(err))
+		return
+	}
+	j.bytes = int64(len(f.message)+f.payload.Len()) + j.request.FetchedBytes()
+	j.request.SetCargo(f.payload)
+	switch {
+	case !s.charge(j.bytes):
+		s.finish(j, tooBusy())
+	case j.request.Kind().Prompt():
+		s.answer(j)
+	case !s.workers.start(j):
+		s.finish(j, tooBusy())
 	}
 }
 
@@ -119,31 +126,25 @@ func tooBusy() *wire.Reply {
 
 // job is a request on its way to a handler.
 type job struct {
-	caller *caller
-	frame  frame
+	caller  *caller
+	id      callID
+	request *wire.Request
+	bytes   int64 // that it was charged
 }
 
-func (j job) bytes() int64 { return int64(len(j.frame.message) + len(j.frame.payload)) }
-
-func (s *Server) answer(j job) {
-	req := &wire.Request{}
-	if err := j.frame.decode(req); err != nil {
-		s.finish(j, wire.Fail(err))
-		return
-	}
-	req.SetCargo(buffer.Of(j.frame.payload))
-	if fetched := req.FetchedBytes(); fetched > 0 {
-		defer s.handledBytes.Add(-fetched)
-		if !s.charge(fetched) {
-			s.finish(j, tooBusy())
-			return
-		}
-	}
-	s.finish(j, s.handler(req))
-}
+func (s *Server) answer(j job) { s.finish(j, s.handler(j.request)) }
 
 func (s *Server) finish(j job, reply *wire.Reply) {
-	j.caller.reply(j.frame.id, reply)
-	j.caller.unanswered.Add(-1)
-	s.handledBytes.Add(-j.bytes())
+	c := j.caller
+	j.request.Payload.Release()
+	if s.open.Err() != nil {
+		c.outbox.close() // the connection may not have closed yet
+	}
+	c.reply(j.id, reply)
+	s.handledBytes.Add(-j.bytes)
+	if c.unanswered.Add(-1) > 0 {
+		c.outbox.flushSoon() // the other replies may share the write
+	} else {
+		c.outbox.flushNow(keptBytes / 2)
+	}
 }

@@ -2,14 +2,12 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
-	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -39,7 +37,7 @@ type session struct {
 	peer    *peer
 	began   time.Duration
 	suspect bool // the session before it ended in silence
-	outbox  *outbox
+	outbox  outbox
 	cancel  context.CancelFunc
 	watch   watch
 
@@ -68,10 +66,10 @@ type ending struct {
 func startSession(p *peer, now time.Duration, suspect bool) *session {
 	ctx, cancel := context.WithCancel(p.client.open)
 	s := &session{
-		peer: p, began: now, used: now, suspect: suspect, outbox: newOutbox(), cancel: cancel,
+		peer: p, began: now, used: now, suspect: suspect, cancel: cancel,
 		calls: calls{byID: map[callID]*call{}}, armed: never,
 	}
-	s.timer, s.watch.check = time.AfterFunc(never, s.expire), s.check
+	s.timer, s.watch.check, s.outbox.failed = time.AfterFunc(never, s.expire), s.check, s.end
 	p.client.sessions.Add(1)
 	p.client.watchlist.add(&s.watch)
 	go func() { s.end(s.run(ctx)) }()
@@ -84,16 +82,17 @@ func (s *session) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l := newLink(conn.(*net.TCPConn), s.peer.client.endpoint)
+	l := newLink(conn, s.peer.client.endpoint)
 	context.AfterFunc(ctx, l.close)
-	if err := l.greet(tls.Client); err != nil {
+	if err := l.greet(clientSide); err != nil {
 		return handshakeError{err}
 	}
 	s.peer.mu.Lock()
 	s.link = l
 	s.heard()
 	s.peer.mu.Unlock()
-	go func() { s.end(s.outbox.drain(l)) }()
+	s.outbox.open(l)
+	defer l.frames.release()
 	for {
 		f, err := l.frames.next()
 		if err != nil {
@@ -143,18 +142,19 @@ func (s *session) deliver(f frame) {
 	}
 	s.peer.mu.Unlock()
 	if c == nil {
+		f.payload.Release()
 		return
 	}
-	if f.message == nil {
-		c.done(nil, ErrBusy)
-		return
+	reply, err := &wire.Reply{}, ErrBusy
+	if f.message != nil {
+		err = f.decode(reply)
 	}
-	reply := &wire.Reply{}
-	if err := f.decode(reply); err != nil {
+	if err != nil {
+		f.payload.Release()
 		c.done(nil, err)
 		return
 	}
-	reply.SetCargo(c.kind, buffer.Of(f.payload))
+	reply.SetCargo(c.kind, f.payload)
 	c.done(reply, nil)
 }
 
@@ -180,7 +180,7 @@ func (s *session) expire() {
 func (s *session) check() bool {
 	s.peer.mu.Lock()
 	l := s.link
-	if l != nil && (l.socket.didRead.Swap(false) || !s.owed()) {
+	if l != nil && (l.didRead.Swap(false) || !s.owed()) {
 		s.heard()
 	} else {
 		s.silence++
@@ -214,6 +214,7 @@ func (s *session) owed() bool { return s.link == nil || s.mute || s.unheard || l
 func (s *session) probe() {
 	f := outgoing{id: heartbeatID, message: &wire.Request{}, bytes: entryBytes}
 	_ = s.outbox.push(f, s.peer.client.limits.QueueBytes) // a full queue is sending anyway
+	s.outbox.flushSoon()
 }
 
 // endIfUnusedSince closes an idle connection. Calls are added under the same lock, so none is lost.

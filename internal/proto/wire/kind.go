@@ -63,7 +63,9 @@ const (
 type traits struct {
 	name string
 	// bulk means that the request or its answer can be large, so that it must not queue in front of small calls.
-	bulk    bool
+	bulk bool
+	// prompt means that the handler never waits for a disk, a peer or a config. The simulator checks that.
+	prompt  bool
 	errand  Errand
 	payload payloadPlace
 	// fetches, if set, returns the most file bytes that a server reads for the answer.
@@ -83,7 +85,7 @@ var kinds = [kindCount]traits{
 	KindQuery:      {name: "Query", errand: ReadingRecords},
 	KindCommit:     {name: "Commit", errand: WritingRecords},
 	KindList:       {name: "List"},
-	KindWithdraw:   {name: "Withdraw"},
+	KindWithdraw:   {name: "Withdraw", prompt: true},
 	KindPutCopy:    {name: "PutCopy", bulk: true, errand: WritingBytes, payload: inRequest},
 	KindGetCopy:    {name: "GetCopy", bulk: true, errand: ReadingBytes, payload: inReply, fetches: rangeOfBlob},
 	KindDrop:       {name: "Drop", errand: Reclaiming},
@@ -97,14 +99,14 @@ var kinds = [kindCount]traits{
 	KindChanges:    {name: "Changes"},
 	KindOldHold:    {name: "OldHold"},
 	KindCover:      {name: "Cover", bulk: true},
-	KindAskTime:    {name: "AskTime"},
+	KindAskTime:    {name: "AskTime", prompt: true},
 	KindAudit:      {name: "Audit", bulk: true},
 	KindInspect:    {name: "Inspect", bulk: true, errand: Reclaiming},
 	KindDownloads:  {name: "Downloads"},
 	KindNotes:      {name: "Notes", bulk: true},
 	KindCompare:    {name: "Compare", bulk: true},
 	KindFetchPiece: {name: "FetchPiece", bulk: true, errand: Coding, payload: inReply, fetches: wholeBlob},
-	KindArrived:    {name: "Arrived"},
+	KindArrived:    {name: "Arrived", prompt: true},
 	KindHasPieces:  {name: "HasPieces"},
 	KindCatchUp:    {name: "CatchUp"},
 	KindCensus:     {name: "Census", bulk: true},
@@ -139,6 +141,9 @@ func (k Kind) String() string { return kinds[k].name }
 
 // Bulk reports whether the kind takes the lane for large messages.
 func (k Kind) Bulk() bool { return kinds[k].bulk }
+
+// Prompt reports whether the handler cannot block, and so may run on the goroutine that reads the connection.
+func (k Kind) Prompt() bool { return kinds[k].prompt }
 
 // Errand returns what an answer to the kind shows a server to be fit for.
 func (k Kind) Errand() Errand { return kinds[k].errand }

@@ -20,7 +20,7 @@ import (
 //msgp:vartuple Sender
 //msgp:replace pace.Throttle with:uint8
 
-// Handler answers a request. It runs as a task of its own and may block.
+// Handler answers a request. It runs as a task of its own and may block, unless the kind is Prompt.
 // It borrows the request's Payload until it returns, and gives the reply's Payload to its caller.
 type Handler func(*Request) *Reply
 

@@ -13,6 +13,9 @@ const Enabled = false
 // Conn wraps a connection between two processes of the cluster.
 func Conn(c net.Conn) net.Conn { return c }
 
+// LinksFaulty reports whether writes must go through Conn.
+func LinksFaulty() bool { return false }
+
 // Sync precedes a sync of the file at a path, and done follows it.
 func Sync(string) (done func(), _ error) { return func() {}, nil }
 

@@ -83,6 +83,12 @@ func (f *faults) readLinks() {
 // Conn wraps a connection between two processes of the cluster.
 func Conn(c net.Conn) net.Conn { return conn{c, process(), c.RemoteAddr().String()} }
 
+// LinksFaulty reports whether writes must go through Conn.
+func LinksFaulty() bool {
+	links := process().links.Load()
+	return process().cut.Load() || links.Slow || len(links.Unreachable) > 0
+}
+
 // conn holds bytes back until the cut heals, as a broken link under TCP does.
 type conn struct {
 	net.Conn
