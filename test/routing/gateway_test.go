@@ -2,7 +2,10 @@ package routing
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"maps"
@@ -10,26 +13,51 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/gateway"
+	frontend "baton.example/baton/internal/s3"
 )
 
-// stock returns an SDK that never retries, behind a gateway whose own key may do anything.
-func (c *cluster) stock(memory int64) (sdk *s3.Client, url string) {
-	g := gateway.New(gateway.Options{Client: c.client, Memory: memory, Log: slog.New(slog.DiscardHandler)})
+// newGateway returns a gateway whose own key may do anything. Its client has the options of the cluster's.
+func (c *cluster) newGateway(memory int64) *gateway.Gateway {
+	options := c.options
+	options.Transport = gateway.NewTransport(nil)
+	routing, err := client.New(options)
+	c.must(err)
+	c.Cleanup(routing.Close)
+	_, err = s3.New(s3.Options{}, routing.Configure).HeadBucket(c.Context(), &s3.HeadBucketInput{Bucket: new(bucket)})
+	c.must(err)
+	c.eventually("routes are fetched", func() bool { return routing.Stats().Fetches > 0 })
+	return gateway.New(gateway.Options{Client: routing, Memory: memory, Log: slog.New(slog.DiscardHandler)})
+}
+
+func (c *cluster) startGateway(memory int64) (_ *gateway.Gateway, url string) {
+	g := c.newGateway(memory)
 	server := httptest.NewUnstartedServer(nil)
-	server.Config = g.Server()
+	server.Config, server.Listener = g.Server(), frontend.Corkable(server.Listener)
 	server.Start()
 	c.Cleanup(server.Close)
+	return g, server.URL
+}
+
+// stock returns an SDK that never retries, behind a new gateway.
+func (c *cluster) stock(memory int64) (sdk *s3.Client, url string) {
+	_, url = c.startGateway(memory)
 	return s3.New(s3.Options{
-		BaseEndpoint: &server.URL, Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
+		BaseEndpoint: &url, Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
 		Credentials: credentials.NewStaticCredentialsProvider("access", "secret", ""),
-	}), server.URL
+	}), url
+}
+
+func crc32Of(content string) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(content))))
 }
 
 func (c *cluster) putThroughGateway(memory int64, content string) error {
@@ -117,6 +145,7 @@ func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
 				if test.want == "" {
 					_ = c.put("k", strings.NewReader(strings.ToUpper(content)))
 				}
+				c.skip(time.Hour) // so the signature has expired
 				maps.Copy(w.Header(), whole.Header())
 				w.WriteHeader(whole.Code)
 				_, _ = w.Write(whole.Body.Next(whole.Body.Len() / 2))
@@ -138,12 +167,12 @@ func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
 // A gateway that wakes from a pause may handle a request before net/http has noticed that its client is gone.
 func TestAGatewayDropsAWriteWhoseClientHasHungUp(t *testing.T) {
 	c := startWithoutHedges(t)
-	g := gateway.New(gateway.Options{Client: c.client, Memory: gateway.MaxKept, Log: slog.New(slog.DiscardHandler)})
+	g := c.newGateway(gateway.MaxKept)
 	call, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	handled := make(chan error)
 	server := httptest.NewUnstartedServer(nil)
-	server.Config = g.Server()
+	server.Config, server.Listener = g.Server(), frontend.Corkable(server.Listener)
 	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		giveUp()
 		<-r.Context().Done()

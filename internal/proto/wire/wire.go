@@ -180,6 +180,7 @@ type Reply struct {
 	List    *ListReply    `msg:",omitempty"`
 	Watch   *WatchReply   `msg:",omitempty"`
 	Witness *Sender       `msg:",omitempty"`
+	Touched *Touched      `msg:",omitempty"`
 	Report  *ReportReply  `msg:",omitempty"`
 	Locate  *LocateReply  `msg:",omitempty"`
 	Held    []Held        `msg:",omitempty"`
