@@ -73,7 +73,7 @@ func TestAFailedReadLooksLikePackageNets(t *testing.T) {
 		os.ErrDeadlineExceeded: func(near, _ net.Conn) error { return near.SetReadDeadline(time.Now().Add(time.Millisecond)) },
 		net.ErrClosed:          func(near, _ net.Conn) error { return near.Close() },
 		syscall.ECONNRESET: func(_, far net.Conn) error {
-			return errors.Join(far.(*conn).tcp.(*net.TCPConn).SetLinger(0), far.Close())
+			return errors.Join(far.(*Conn).tcp.(*net.TCPConn).SetLinger(0), far.Close())
 		},
 	} {
 		near, far := pair(t)
