@@ -129,7 +129,7 @@ type keyState struct {
 	forgotRevoked bool      `msg:"ForgotRevoked,omitempty"` // some may be missing from revoked
 }
 
-type keyTable struct{ table[uint64, Key, *Key] }
+type keyTable struct{ sparseTable[Key, *Key] }
 
 func (k *Key) tableKey() uint64 { return k.ID.Token }
 

@@ -2,7 +2,6 @@ package config
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 
 	"github.com/tidwall/btree"
@@ -34,49 +33,6 @@ func (t *tree[K, V]) Values() []V         { return t.items.Values() }
 // From yields the values in order of key, from the given one on.
 func (t *tree[K, V]) From(key K) iter.Seq[V] {
 	return func(yield func(V) bool) { t.items.Ascend(key, func(_ K, v V) bool { return yield(v) }) }
-}
-
-// row is a pointer to a T that a table can hold.
-type row[K, T any] interface {
-	*T
-	msgp.MarshalSizer
-	msgp.Unmarshaler
-	tableKey() K
-}
-
-// table is a tree that is encoded as the list of its rows.
-type table[K cmp.Ordered, T any, R row[K, T]] struct{ tree[K, R] }
-
-func (t *table[K, T, R]) Msgsize() int {
-	size := msgp.ArrayHeaderSize
-	for _, r := range t.items.Scan {
-		size += r.Msgsize()
-	}
-	return size
-}
-
-func (t *table[K, T, R]) MarshalMsg(b []byte) (_ []byte, err error) {
-	b = msgp.AppendArrayHeader(b, uint32(t.Len()))
-	for _, r := range t.items.Scan {
-		if b, err = r.MarshalMsg(b); err != nil {
-			break
-		}
-	}
-	return b, err
-}
-
-func (t *table[K, T, R]) UnmarshalMsg(b []byte) ([]byte, error) {
-	count, b, err := msgp.ReadArrayHeaderBytes(b)
-	for range count {
-		r := R(new(T))
-		if b, err = r.UnmarshalMsg(b); err != nil {
-			break
-		}
-		if _, replaced := t.items.Set(r.tableKey(), r); replaced {
-			return b, fmt.Errorf("the id %v is used twice", r.tableKey())
-		}
-	}
-	return b, err
 }
 
 // numberSet is a set that is encoded as a list.

@@ -78,7 +78,7 @@ func (o *Owner) Backups() (backups []wire.Backup) {
 	for _, id := range o.Held() {
 		o.mu.Lock()
 		v := o.applyConfig(id)
-		if h, held := o.held.Get(id); held && o.predatesLoss(v, h) {
+		if h := o.held.Get(id); h != nil && o.predatesLoss(v, h) {
 			left = true
 			// What a disk in doubt still uses is no backup: its server is one of the route's survivors.
 			isBackup := v.aside || v.route.Windows[0].FixedAt <= v.config.Server(o.Self).Lost

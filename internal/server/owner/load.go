@@ -28,8 +28,8 @@ func (o *Owner) Loads(period time.Duration, all bool, busy func() float64) []wir
 func (o *Owner) load(id config.RouteID, period time.Duration, strainEach float64) (load wire.RouteLoad, news bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	h, ok := o.held.Get(id)
-	if !ok {
+	h := o.held.Get(id)
+	if h == nil {
 		return load, false
 	}
 	// The store counts by bucket. Hashes are uniform, so a route has its share of the hashes held here.

@@ -18,7 +18,7 @@ type Milestones struct {
 func (o *Owner) Milestones(id config.RouteID) Milestones {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	h, _ := o.held.Get(id)
+	h := o.held.Get(id)
 	return h.milestones()
 }
 
@@ -45,7 +45,7 @@ func (o *Owner) Prepare(u wire.Under, pulling bool) *Ticket {
 func (o *Owner) Cursor(id config.RouteID, source config.ServerID) wire.Cursor {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if h, ok := o.held.Get(id); ok {
+	if h := o.held.Get(id); h != nil {
 		return h.cursor(source)
 	}
 	return wire.Cursor{}
@@ -117,7 +117,7 @@ func (o *Owner) PassOver(id config.RouteID, source config.ServerID, from, to rec
 	assert.That(from.Run == to.Run && from.Seq <= to.Seq, "a cursor passes from %d to %d in one run", from.Seq, to.Seq)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if h, ok := o.held.Get(id); ok && h.cursor(source) == (wire.Cursor{Log: from}) {
+	if h := o.held.Get(id); h != nil && h.cursor(source) == (wire.Cursor{Log: from}) {
 		h.setCursor(source, wire.Cursor{Log: to})
 		h.cursorsMoved = true
 	}
@@ -127,7 +127,7 @@ func (o *Owner) PassOver(id config.RouteID, source config.ServerID, from, to rec
 func (o *Owner) SaveCursors() {
 	for _, id := range pace.Paced(o.Store.Pacer, pace.Chore, o.Held()) {
 		o.mu.Lock()
-		if h, ok := o.held.Get(id); ok && h.cursorsMoved {
+		if h := o.held.Get(id); h != nil && h.cursorsMoved {
 			// Nothing waits for this write, so it must not become h.saved and hold up queries.
 			o.Store.Submit(records.Batch{Values: []records.Value{h.value()}})
 			h.cursorsMoved = false

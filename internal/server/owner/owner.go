@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/idmap"
 )
 
 // Options are the parts of a booted server that an Owner needs.
@@ -47,7 +48,7 @@ type Owner struct {
 	Options
 
 	mu         sync.Mutex
-	held       btree.Map[config.RouteID, *holding]
+	held       idmap.Map[config.RouteID, holding]
 	buckets    map[record.BucketID][]*holding // the same holdings
 	unreported btree.Set[config.RouteID]
 	ceiling    uint64 // as last told to RaiseCeiling
@@ -139,17 +140,16 @@ func (o *Owner) apply(c *config.Config, id config.RouteID) view {
 
 // applySplits returns a route's holding, or nil, once any split that made or ended the route has been applied.
 func (o *Owner) applySplits(v view, id config.RouteID) *holding {
-	h, held := o.held.Get(id)
+	h := o.held.Get(id)
 	switch {
-	case held && v.route == nil:
+	case h != nil && v.route == nil:
 		o.inherit(v.config, h.Span.Bucket)
-	case !held && v.route != nil && !v.route.Span.Whole():
+	case h == nil && v.route != nil && !v.route.Span.Whole():
 		o.inherit(v.config, v.route.Span.Bucket)
 	default:
 		return h
 	}
-	h, _ = o.held.Get(id)
-	return h
+	return o.held.Get(id)
 }
 
 // hold makes sure that a route has a state on disk before any of its records.

@@ -298,7 +298,7 @@ func (o *Owner) accepted(c *wire.Commit, refused bool) (accepted bool) {
 func (o *Owner) withProposals(route config.RouteID, change func(*proposals)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if h, ok := o.held.Get(route); ok {
+	if h := o.held.Get(route); h != nil {
 		change(&h.proposals)
 	}
 }
