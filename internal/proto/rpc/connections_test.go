@@ -85,6 +85,20 @@ func TestClosingIdleConnectionsFailsNoCall(t *testing.T) {
 	all.Wait()
 }
 
+func TestCallInTheMidstOfASweepKeepsItsConnection(t *testing.T) {
+	r := newRig(t, echo)
+	tap := r.tap()
+	must(r.call(ping(), patience))
+	idle, outcomes := r.client.peer(r.address).appendIdle(nil)[0], make(chan outcome, 1)
+	tap.held.Lock()
+	r.send(ping(), patience, outcomes)
+	idle.session.endIfUnusedSince(idle.lastID)
+	tap.held.Unlock()
+	if got := <-outcomes; got.err != nil {
+		t.Error(got.err)
+	}
+}
+
 func TestClientOverItsLimitClosesTheLeastRecentlyUsed(t *testing.T) {
 	r, limits := newRig(t, echo), defaultLimits()
 	limits.Connections = 2

@@ -69,7 +69,7 @@ func TestProposalsAreBoundedAndNoneIsLost(t *testing.T) {
 	for i := range uint64(keys) {
 		r.propose(u, fmt.Sprint(i), 1+i)
 	}
-	held, _ := r.held.Get(u.Route)
+	held := r.held.Get(u.Route)
 	if n := len(held.proposals.open); n > maxProposals {
 		t.Fatalf("%d proposals are kept", n)
 	}
