@@ -90,7 +90,8 @@ func (s *sim) whoStepsAside(span time.Duration, buckets int, tick func(int)) str
 	aside := map[string]bool{}
 	for i := range int(span / (10 * ms)) {
 		n := s.nodes[i%len(s.nodes)]
-		if call := getOf(fmt.Sprint("b", s.Rand.IntN(buckets)), "absent"); n.coord != nil && !n.process.Dead() {
+		call := getOf(fmt.Sprint("b", s.IntN(buckets)), "absent")
+		if n.coord != nil && !n.process.Dead() {
 			n.process.Go(func() { _ = call(n.coord) })
 			if n.coord.Records.Peers.Aside() {
 				aside[n.name] = true
@@ -133,7 +134,8 @@ func TestOnlyAServerThatIsWorseOffThanItsPeersStepsAside(t *testing.T) {
 			}
 		}},
 		{"starved", "s1", 1500 * ms, func(s *sim, tick int) {
-			if s.nodes[0].process.Pause(); tick%10 == 9 {
+			s.nodes[0].process.Pause()
+			if tick%10 == 9 {
 				s.nodes[0].process.Resume()
 			}
 		}},

@@ -164,7 +164,8 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 		return nil, context.Cause(ctx)
 	}
 	s.figures.Span = s.figures.Load.Around(s.figures.Boundary)
-	if at := s.figures.Boundary; o.Explain {
+	if o.Explain {
+		at := s.figures.Boundary
 		s.figures.Explanation = s.figures.Load.Explain(at, at.Add(-bench.SpanBefore), at.Add(bench.SpanAfter))
 	}
 	s.figures.History, err = b.Verify(ctx, history.PromisedRefusal, o.Progress)
