@@ -21,9 +21,9 @@ func ForgotAFloor(store *records.Store, cfg *config.Config, self *config.Server)
 		if r.Floor() == 1 || !r.Windows[0].Counts(self.ID, self.Lost) {
 			continue
 		}
-		// The state may be that of a route which has been split since.
+		// The state may be that of a route which has been split since, or of a part that an interim owner has split off.
 		finished := func(s state) bool {
-			return s.Span.From <= r.Span.From && r.Span.To <= s.Span.To && s.Finished >= r.Floor()
+			return s.Span.From <= r.Span.To && r.Span.From <= s.Span.To && s.Finished >= r.Floor()
 		}
 		if !slices.ContainsFunc(byBucket[r.Span.Bucket], finished) {
 			return true, err
