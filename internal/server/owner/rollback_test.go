@@ -36,12 +36,13 @@ func TestACursorIsVoidOnceARolledBackLogHasGrownPastIt(t *testing.T) {
 // An interim owner follows the config while the disk check goes by an earlier one.
 func TestADiskThatIsAheadOfTheConfigByASplitHasForgottenNoFloor(t *testing.T) {
 	r := newRig(t)
+	r.want(r.commit(r.under("a"), "a", 1), wire.OK)
 	u := r.fix(config.Owners{1, 2, 3})
 	r.do(func() { r.Finished(u) })
 	r.complete(u)
 	checked := r.config
 	r.change(config.Delta{Split: []config.RouteID{1}})
-	r.want(r.commit(r.under("a"), "a", 1), wire.OK)
+	r.want(r.commit(r.under("a"), "a", 2), wire.OK)
 	if forgot, err := ForgotAFloor(r.Store, checked, checked.Server(self)); forgot || err != nil {
 		t.Errorf("the disk counts as lost: %t, %v", forgot, err)
 	}
