@@ -162,6 +162,7 @@ func (n *Network) recode(from msgp.Marshaler, into msgp.Unmarshaler) {
 	if err == nil {
 		_, err = into.UnmarshalMsg(encoded)
 	}
+	clear(encoded) // a frame's memory is reused, so no message may point into it
 	if err != nil {
 		n.w.Fail(fmt.Errorf("a %T does not survive the codec: %w", from, err))
 	}

@@ -1,0 +1,81 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/internal/ops/local"
+)
+
+// The bounds are for three servers together, and about half above what a call takes. With -v the test prints that.
+// One payload that misses the pool, on any server, takes a call of 300 KB far past its bound.
+func TestTheAllocationsOfEachCall(t *testing.T) {
+	share(t)
+	const bucket, rounds, calls = "counted", 4, 100
+	c := startCluster(t, local.Options{Servers: 3})
+	u, small, large := c.user("s1"), content(1, 4<<10), content(2, 300_000)
+	must(t, u.createBucket(bucket))
+	createSmall := func(key string) error {
+		_, err := u.sdk.PutObject(u.ctx, &s3.PutObjectInput{
+			Bucket: aws.String(bucket), Key: &key, Body: bytes.NewReader(small), IfNoneMatch: aws.String("*"),
+		})
+		return err
+	}
+	for _, step := range []struct {
+		name string
+		most allocations
+		call func(key string) error
+	}{
+		{"conditional PUT of 4 KiB", allocations{800, 105_000}, createSmall},
+		{"PUT of 4 KiB", allocations{450, 75_000}, func(key string) error { return u.put(bucket, key, small) }},
+		{"GET of 4 KiB", allocations{170, 28_000}, func(key string) error { return u.expect(bucket, key, small) }},
+		{"DELETE", allocations{450, 56_000}, func(key string) error { return u.delete(bucket, key) }},
+		{"PUT of 300 KB", allocations{1150, 150_000}, func(key string) error { return u.put(bucket, key, large) }},
+		{"GET of 300 KB", allocations{230, 28_000}, func(key string) error { return u.expect(bucket, key, large) }},
+	} {
+		// Work in the background only adds, so the least of several rounds is the calls' own.
+		least := allocations{math.MaxInt, math.MaxInt}
+		for round := range rounds {
+			earlier, before := c.allocations(), c.allocations()
+			for i := range calls {
+				must(t, step.call(fmt.Sprint(round, "/", i)))
+			}
+			after := c.allocations()
+			// Reading the metrics allocates too.
+			least.objects = min(least.objects, (after.objects-2*before.objects+earlier.objects)/calls)
+			least.bytes = min(least.bytes, (after.bytes-2*before.bytes+earlier.bytes)/calls)
+		}
+		t.Logf("a %s allocates %+v", step.name, least)
+		if least.objects > step.most.objects || least.bytes > step.most.bytes {
+			t.Errorf("that is more than %+v", step.most)
+		}
+	}
+}
+
+type allocations struct{ objects, bytes int }
+
+// allocations returns what all the servers have allocated since they started.
+func (c *cluster) allocations() (sum allocations) {
+	for _, p := range c.Servers {
+		_, page := fetch(p.Monitor + "/metrics")
+		counter := func(name string) int {
+			match := regexp.MustCompile(`(?m)^` + name + ` (\S+)`).FindStringSubmatch(page)
+			if match == nil {
+				c.t.Fatalf("%s shows no %s", p.Name, name)
+			}
+			value, err := strconv.ParseFloat(match[1], 64)
+			must(c.t, err)
+			return int(value)
+		}
+		sum.objects += counter("go_memstats_mallocs_total")
+		sum.bytes += counter("go_memstats_alloc_bytes_total")
+	}
+	return sum
+}
