@@ -70,6 +70,8 @@ type call struct {
 // isPart reports whether the call is for a range of a data shard. A whole one includes its trailer.
 func (c *call) isPart() bool { return c.kind != record.Copy && c.to < c.size }
 
+func (c *call) failed() bool { return c.answer.Err != nil || c.answer.Reply.Status != wire.OK }
+
 // beginReading sends the first calls.
 func (c *Client) beginReading(cfg *config.Config, g *config.Group, e Extent) *reading {
 	r := &reading{Client: c, Extent: e, group: g, codec: c.codecOf(g, e.Blob), answers: env.NewMailbox[*call](c.Runtime), problem: wire.ErrTimeout}
@@ -204,6 +206,9 @@ func (r *reading) abandon() {
 // wait returns the extent's bytes.
 func (r *reading) wait() (buffer.List, error) {
 	defer r.abandon()
+	if len(r.calls) > 1 {
+		r.answers.Gather(len(r.calls), (*call).failed, r.calls[0].sent+r.Peers.FetchHedge()-r.Runtime.Elapsed())
+	}
 	for len(r.calls) > 0 {
 		// Calls are in the order in which they were sent. One to this server has no timeout of its own.
 		until := r.calls[len(r.calls)-1].sent + peers.FetchTimeout

@@ -1,6 +1,7 @@
 package env
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,6 +13,9 @@ type Mailbox[T any] struct {
 	mu      sync.Mutex
 	queue   []T
 	discard func(T) // set by Close
+	// During Gather, only the value that makes wanted of them, or an urgent one, wakes the task.
+	wanted int
+	urgent func(T) bool
 }
 
 // NewMailbox returns an empty mailbox.
@@ -26,8 +30,29 @@ func (m *Mailbox[T]) Put(v T) {
 		return
 	}
 	m.queue = append(m.queue, v)
+	wake := len(m.queue) >= m.wanted || m.urgent(v)
 	m.mu.Unlock()
-	m.signal.Notify()
+	if wake {
+		m.signal.Notify()
+	}
+}
+
+// Gather waits up to timeout until n values, or an urgent one, can be taken. It takes none.
+// It is for a task that can do nothing with fewer, and saves waking that task for each.
+func (m *Mailbox[T]) Gather(n int, urgent func(T) bool, timeout time.Duration) {
+	began := m.rt.Elapsed()
+	for {
+		left := timeout - (m.rt.Elapsed() - began)
+		m.mu.Lock()
+		if left <= 0 || len(m.queue) >= n || slices.ContainsFunc(m.queue, urgent) {
+			m.wanted = 0
+			m.mu.Unlock()
+			return
+		}
+		m.wanted, m.urgent = n, urgent
+		m.mu.Unlock()
+		m.signal.Wait(left)
+	}
 }
 
 // Close is for values that own something, once nobody will take them. It hands discard those that are waiting,
