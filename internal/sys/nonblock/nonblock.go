@@ -10,6 +10,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"baton.example/baton/client/shared/congestion"
 )
 
 // mostBytes bounds one system call, since the garbage collector cannot stop the world during it.
@@ -40,6 +42,7 @@ type Conn struct {
 
 // Wrap takes a TCP connection.
 func Wrap(c net.Conn) *Conn {
+	congestion.Suit(c)
 	w := &Conn{tcp: c.(tcp)}
 	w.raw, _ = w.SyscallConn() // it fails only for a nil connection
 	w.meter, _ = w.raw.(Meter)
