@@ -45,11 +45,15 @@ type Target struct {
 	Direct bool
 	// Impatient makes a SlowDown from the routing client fail its call, which would otherwise be tried again.
 	Impatient bool
+	// Explain has the servers say where each call's time went, for Result.Explain.
+	Explain bool
 	// Killed, which may be nil, reports whether an endpoint's server has been killed on purpose and is not yet back.
 	// A plain call may lose up to four more attempts to such servers: no store can help a client that meets one kill after another.
 	Killed func(endpoint string) bool
 	// PIDs, which may be nil, returns the store's processes on this machine.
 	PIDs func() []int
+	// Proxies are the processes of any balancer or gateways before the store.
+	Proxies []int
 }
 
 // DefaultTimeout is long enough to measure a stall instead of hiding it.
@@ -93,8 +97,10 @@ type connection struct {
 	timeout   time.Duration
 	direct    bool
 	impatient bool
+	explain   bool
 	killed    func(string) bool
 	pids      func() []int
+	proxies   []int
 	keyring   *sigv4.Keyring
 	routing   *client.Client
 }
@@ -106,10 +112,14 @@ func connect(t Target) (*connection, error) {
 	if err := t.Client.Validate(); err != nil {
 		return nil, err
 	}
-	c := &connection{client: t.Client, timeout: t.Timeout, direct: t.Direct, impatient: t.Impatient, killed: t.Killed, pids: t.PIDs}
+	c := &connection{
+		client: t.Client, timeout: t.Timeout, direct: t.Direct, impatient: t.Impatient, explain: t.Explain,
+		killed: t.Killed, pids: t.PIDs,
+	}
 	if c.timeout == 0 {
 		c.timeout = DefaultTimeout
 	}
+	c.proxies = t.Proxies
 	if c.pids == nil {
 		c.pids = func() []int { return nil }
 	}

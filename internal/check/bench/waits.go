@@ -34,6 +34,7 @@ func (c class) String() string {
 // sample is one call. Its wait runs from when it was due until its last attempt ended.
 type sample struct {
 	due, wait time.Duration
+	size      int32 // of a GET's or a PUT's body
 	class     class
 	failed    bool
 }
@@ -118,11 +119,13 @@ type Result struct {
 
 	// CPU time for each successful call. The servers' is 0 if their processes are not known.
 	ServerCPU float64 `json:"server_cpu_us_per_op"`
+	ProxyCPU  float64 `json:"proxy_cpu_us_per_op,omitempty"`
 	ClientCPU float64 `json:"client_cpu_us_per_op"`
 	// ServerMemory is the most that any one of the store's processes held.
 	ServerMemory int `json:"server_peak_rss_bytes"`
 
-	samples []sample // by due time, which counts from Began
+	samples []sample   // by due time, which counts from Began
+	slow    []slowCall // the GETs and PUTs that took notedFrom, if the Target has Explain
 }
 
 func (r *Result) summarize() {

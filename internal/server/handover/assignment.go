@@ -13,6 +13,7 @@ import (
 // it, and answers to the old one are discarded: they were asked for under other assumptions.
 type assignment struct {
 	terms
+	bucket record.BucketID
 	// windows are those from which two owners must be heard, as they were known before anyone was asked.
 	windows []config.Window
 	sources []config.ServerID
@@ -60,7 +61,7 @@ func (h *Handover) assign(id config.RouteID) {
 	w := r.Current(h.Peers.Now(), opened)
 	h.Peers.Opened(w)
 	a := &assignment{
-		terms:  terms{under: wire.NewUnder(r, w)},
+		terms: terms{under: wire.NewUnder(r, w)}, bucket: r.Span.Bucket,
 		opened: w.Num, owners: w.Owners, loan: w.Loan, sources: h.partners(r, w), turn: math.MaxUint64,
 	}
 	if len(a.sources) == 0 {
@@ -126,8 +127,9 @@ func (h *Handover) replace(id config.RouteID, old, a *assignment) {
 		}
 		h.assignments.Set(id, a)
 		for _, server := range a.sources {
-			s := h.source(server)
-			s.links.Set(id, &link{assignment: a, due: h.firstDue(a, s)})
+			s, l := h.source(server), &link{assignment: a, bucket: a.bucket}
+			s.links.Set(id, l)
+			s.setDue(l, h.firstDue(a, s))
 			if a.state == pulling {
 				s.pullWaits.Store(true)
 			}

@@ -37,6 +37,7 @@ type source struct {
 	id     config.ServerID
 	wake   env.Signal
 	links  btree.Map[config.RouteID, *link]
+	awake  btree.Map[config.RouteID, *link] // those of the links that are not asleep
 	pinger pinger
 	// resume is the route at which the next page begins, so that every link has its turn when more are due than a page holds.
 	resume config.RouteID
@@ -48,9 +49,13 @@ type source struct {
 // link is one assignment's interest in one source.
 type link struct {
 	assignment *assignment
-	// due is when to scan next. It is Forever once the link has reached what was then the end of the source's log.
-	due     time.Duration
-	reached record.Position
+	bucket     record.BucketID
+	// due is when to scan next. It is Forever while the link is asleep: it has reached what was then the end of the
+	// source's log.
+	due time.Duration
+	// scanned is where the link last put the route's cursor. The source's log has no change in the bucket from there
+	// up to reached.
+	scanned, reached record.Position
 	// lookedBack is set once a pull has asked for the look-back span.
 	lookedBack bool
 	// diskFull is true while there is no room for the source's entries. The link keeps reading its log, so that deletes
@@ -60,11 +65,40 @@ type link struct {
 	readAhead wire.Cursor
 }
 
+// setDue ignores a link whose assignment has ended. The caller holds the lock.
+func (s *source) setDue(l *link, due time.Duration) {
+	l.due = due
+	switch a := l.assignment; {
+	case a.state == ended:
+	case due == env.Forever:
+		s.awake.Delete(a.under.Route)
+	default:
+		s.awake.Set(a.under.Route, l)
+	}
+}
+
+// wakeLink makes a link that is asleep due at once. The caller holds the lock.
+func (h *Handover) wakeLink(s *source, l *link) {
+	h.moveCursor(s, l)
+	s.setDue(l, 0)
+	s.wake.Notify()
+}
+
+// moveCursor brings a route's cursor up to what pings have shown. The caller holds the lock.
+func (h *Handover) moveCursor(s *source, l *link) {
+	if l.scanned != l.reached {
+		h.Owner.PassOver(l.assignment.under.Route, s.id, l.scanned, l.reached)
+		l.scanned = l.reached
+	}
+}
+
 // source returns the server's source, starting its task on first use. The caller holds the lock.
 func (h *Handover) source(id config.ServerID) *source {
 	s, ok := h.sources.Get(id)
 	if !ok {
 		s = &source{id: id, wake: h.Tasks.NewSignal(), phase: time.Duration(h.Runtime.Uint64() % uint64(precopyGap))}
+		s.pinger.mine = h.Owner.LogEnd()
+		s.pinger.changing.Store(true)
 		h.sources.Set(id, s)
 		h.Tasks.Go(func() { h.follow(s) })
 	}
@@ -116,13 +150,13 @@ func (h *Handover) doWithout(p *page) {
 	}
 }
 
-// eachInTurn visits every link, from resume on and round again. The caller holds the lock.
+// eachInTurn visits the links that are awake, from resume on and round again. The caller holds the lock.
 func (s *source) eachInTurn(visit func(*link)) {
-	s.links.Ascend(s.resume, func(_ config.RouteID, l *link) bool {
+	s.awake.Ascend(s.resume, func(_ config.RouteID, l *link) bool {
 		visit(l)
 		return true
 	})
-	s.links.Scan(func(id config.RouteID, l *link) bool {
+	s.awake.Scan(func(id config.RouteID, l *link) bool {
 		if id < s.resume {
 			visit(l)
 		}

@@ -154,6 +154,7 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 		}
 	}
 	carried := op.CarriedBodies
+	t.noteAbsent(op.Entries)
 	for i := range op.Entries {
 		e, rowBody := &op.Entries[i], place{}
 		if e.Record.Carried() != nil {

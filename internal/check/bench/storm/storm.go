@@ -38,6 +38,8 @@ type Options struct {
 	SecondMove bool
 	// AwaitCoding holds the load back until the files that were written beforehand are coded.
 	AwaitCoding bool
+	// Explain adds why the slowest calls were slow.
+	Explain bool
 
 	// Fleet is set if the cluster is a lived-in one. The storm fills it up first, and checks its old files too.
 	Fleet *LivedIn
@@ -112,15 +114,16 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 	}
 	defer hangUp()
 	target := Target(cluster, o.Client)
+	target.Explain = o.Explain
 	if o.Balancer != "" {
-		url, stop, err := StartHAProxy(ctx, o.Balancer, filepath.Dir(cluster.File), target.Endpoints)
+		proxy, err := StartHAProxy(ctx, o.Balancer, filepath.Dir(cluster.File), target.Endpoints)
 		if err != nil {
 			return nil, err
 		}
-		defer stop()
-		target.Endpoints, target.Direct = []string{url}, false
+		defer proxy.Stop()
+		target.Endpoints, target.Proxies, target.Direct = []string{proxy.URL}, []int{proxy.PID}, false
 	} else if o.Gateways > 0 {
-		if target.Endpoints, err = startGateways(ctx, cluster, o.Gateways); err != nil {
+		if target.Endpoints, target.Proxies, err = startGateways(ctx, cluster, o.Gateways); err != nil {
 			return nil, err
 		}
 		target.Direct = false
@@ -161,6 +164,10 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 		return nil, context.Cause(ctx)
 	}
 	s.figures.Span = s.figures.Load.Around(s.figures.Boundary)
+	if o.Explain {
+		at := s.figures.Boundary
+		s.figures.Explanation = s.figures.Load.Explain(at, at.Add(-bench.SpanBefore), at.Add(bench.SpanAfter))
+	}
 	s.figures.History, err = b.Verify(ctx, history.PromisedRefusal, o.Progress)
 	if o.Fleet != nil {
 		err = errors.Join(err, o.Fleet.Verify(ctx, o.Progress))
