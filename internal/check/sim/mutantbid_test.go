@@ -19,7 +19,7 @@ func bidMutants() []scriptedMutant {
 		{"bid-leaves-its-promise", sim, "TestABidThatOnlyAnOwnerBehindGrantsLeavesNoPromise", "left: true",
 			one("server/coord/pass.go", "w.stray = ballot", "")},
 		{"bid-on-a-busy-key", sim, "TestAKeyWithRivalsTakesNoBidsForAWhile", "round trips",
-			one("server/owner/bid.go", " || o.shuns(q)", "")},
+			one("server/owner/bid.go", " + shunFor", "")},
 		{"repair-skips-its-turn", sim, lost, "the rival ends|the swap ends",
 			one("server/owner/proposals.go", "e.Promise.Above(e.Record.Ballot); {", "false; {")},
 	}

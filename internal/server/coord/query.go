@@ -17,6 +17,8 @@ type findings struct {
 	holders []config.Voter // those that showed the winner
 	// promisers are those that have granted a bid.
 	promisers []config.Voter
+	// unheard counts the requests that have had no answer that counts.
+	unheard int
 	// age is the longest for which any of the holders has had the winner, and the query's floor.
 	age time.Duration
 	// proposed is the highest counter that the owners have heard other writes announce.
@@ -159,12 +161,14 @@ func (o *op) query(q question) (*findings, error) {
 	}
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
+		t.unheard++
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
 		return wire.Request{Query: &wire.Query{
 			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
 			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten, Bid: q.bid,
 		}}
 	}, func(voter config.Voter, r *wire.Reply) {
+		t.unheard--
 		same := func(v config.Voter) bool { return v.Server == voter.Server }
 		t.holders, t.promisers = slices.DeleteFunc(t.holders, same), slices.DeleteFunc(t.promisers, same)
 		if r.Promised {

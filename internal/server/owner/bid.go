@@ -12,7 +12,10 @@ import (
 // answerBid follows the look that a bid has had in its turn. It makes the promise that the coordinator would ask for
 // next, or else gives the turn up.
 func (o *Owner) answerBid(q *wire.Query, look *wire.Reply) *wire.Reply {
-	if !grants(q, look) || o.shuns(q) || o.hasEnded(q) {
+	if !o.hasTurn(q) {
+		return look
+	}
+	if !grants(q, look) {
 		o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Ballot})
 		return look
 	}
@@ -40,10 +43,12 @@ func grants(q *wire.Query, look *wire.Reply) bool {
 // outbid reports whether a query is a bid that has failed to count past an earlier announcement.
 func outbid(q *wire.Query, proposed uint64) bool { return q.Bid != nil && proposed >= q.Ballot.Counter }
 
-// hasEnded reports whether the commit or the withdrawal of a query's ballot has overtaken it.
-func (o *Owner) hasEnded(q *wire.Query) (ended bool) {
-	o.withProposals(q.Under.Route, func(p *proposals) { ended = slices.Contains(p.ended, endOf(q.Ballot)) })
-	return ended
+// hasTurn is false for a bid that was shunned, has stalled, or was overtaken by its commit or its withdrawal.
+func (o *Owner) hasTurn(q *wire.Query) (has bool) {
+	o.withProposals(q.Under.Route, func(p *proposals) {
+		has = slices.ContainsFunc(p.open, func(own proposal) bool { return own.ballot == q.Ballot && !own.over.IsOpen() })
+	})
+	return has
 }
 
 // A bid can leave a promise on the one owner that has not heard of a lower round. That costs a round to clear, and

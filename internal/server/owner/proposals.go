@@ -187,6 +187,8 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	highest := a.held.proposals.highest(subject, func(v record.Ballot) bool { return v == q.Ballot })
 	if !q.Ballot.IsZero() {
 		o.noteRivals(&a.held.proposals, subject, q.Ballot.Write)
+	}
+	if !q.Ballot.IsZero() && !o.shuns(q) {
 		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, o.Runtime.Elapsed())
 	}
 	if q.Ballot.Counter > o.ceiling && o.RaiseCeiling != nil {
