@@ -25,6 +25,7 @@ import (
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -75,7 +76,7 @@ func serverCommand() *cobra.Command {
 	flags.StringSliceVar(&f.domains, "domain", nil, "a `NAME` under which BUCKET.NAME addresses a bucket on every server, besides localhost and the advertised hosts")
 	flags.Float64Var(&f.weight, "weight", 1, "its share of the data, relative to the other servers'")
 	flags.Var(&f.cache, "cache",
-		"the most memory for the files that are read most (default: 1/8 of the process's first 8GiB, and half of the rest)")
+		"the most memory for the files that are read most (default: 1/8 of the process's first 8GiB, and 1/3 of the rest)")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this server's clock, to try out skew")
 	f.register(cmd)
 	f.leave.register(cmd)
@@ -171,7 +172,9 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 
 	rt := env.RealWith(f.clockOffset, newBuffers(f.plan.IdleBuffers))
-	peerLimits := rpc.Limits{QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls, Connections: f.connections.Peers}
+	peerLimits := rpc.Limits{
+		QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls, Connections: f.connections.Peers, Pool: rt.Buffers(),
+	}
 	network := peerLimits.NewClient(key.TLS())
 	defer network.Close()
 	self := identity.Self{Name: f.name, Secret: key.Digest()}
@@ -191,6 +194,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, held.Close()) }()
 	watch.WatchDisk(allDisks{st, held})
+	watch.WatchRecords(st.FileCount)
 	f.watchdog = disk.Watch(f.dirs[0], log)
 	defer f.watchdog.Close()
 	requests := watch.Requests()
@@ -198,7 +202,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
-		Busy: new(monitor.Busy).Share, Domains: domains, SecretDigest: self.Secret,
+		Busy: new(monitor.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		Unsupported: exitWith(log),
 	})

@@ -132,8 +132,18 @@ type Collect struct {
 
 // Ping asks for the Sender of the reply, and in Changed for the place in its log of the last change to an entry.
 type Ping struct {
-	// Busy says that the sender's own entries have changed since its last ping, so it is worth asking back.
+	// Busy says that the sender's entries have changed since its last ping, in a route that it follows the receiver for.
+	// So it is worth asking back.
 	Busy bool `msg:",omitempty"`
+	// Since asks for Touched too. It is a place in the receiver's log.
+	Since *record.Position `msg:",omitempty"`
+}
+
+// Touched says where entries have changed after a Ping's Since. A server that cannot tell cheaply leaves it out.
+type Touched struct {
+	UpTo    record.Seq        // in the same run of the log
+	Buckets []record.BucketID // in order
+	Changes int
 }
 
 // Locate asks what one server holds of a key, whatever the windows say. With Resolve, the server reads the key

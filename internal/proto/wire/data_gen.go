@@ -617,22 +617,43 @@ func (z *LocateReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Ping) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Ping) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(1)
-	var zb0001Mask uint8 /* 1 bits */
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
 	_ = zb0001Mask
 	if z.Busy == false {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
+	if z.Since == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
-	if (zb0001Mask & 0x1) == 0 { // if not omitted
-		// string "Busy"
-		o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
-		o = msgp.AppendBool(o, z.Busy)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "Busy"
+			o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
+			o = msgp.AppendBool(o, z.Busy)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Since"
+			o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+			if z.Since == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Since.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Since")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -665,6 +686,23 @@ func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Busy")
 				return
 			}
+		case "Since":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Since = nil
+			} else {
+				if z.Since == nil {
+					z.Since = new(record.Position)
+				}
+				bts, err = z.Since.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Since")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -678,8 +716,13 @@ func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Ping) Msgsize() (s int) {
-	s = 1 + 5 + msgp.BoolSize
+func (z *Ping) Msgsize() (s int) {
+	s = 1 + 5 + msgp.BoolSize + 6
+	if z.Since == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Since.Msgsize()
+	}
 	return
 }
 
@@ -1320,6 +1363,112 @@ func (z *ScanVerdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanVerdict) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.Fence.Msgsize() + z.Since.Msgsize() + 1 + z.Cursor.Log.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Cursor.Rest) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Touched) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "UpTo"
+	o = append(o, 0x83, 0xa4, 0x55, 0x70, 0x54, 0x6f)
+	o, err = z.UpTo.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UpTo")
+		return
+	}
+	// string "Buckets"
+	o = append(o, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Buckets)))
+	for za0001 := range z.Buckets {
+		o, err = z.Buckets[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Buckets", za0001)
+			return
+		}
+	}
+	// string "Changes"
+	o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
+	o = msgp.AppendInt(o, z.Changes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Touched) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "UpTo":
+			bts, err = z.UpTo.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpTo")
+				return
+			}
+		case "Buckets":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Buckets")
+				return
+			}
+			if zb0002 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Buckets) >= int(zb0002) {
+				z.Buckets = (z.Buckets)[:zb0002]
+			} else {
+				z.Buckets = make([]record.BucketID, zb0002)
+			}
+			for za0001 := range z.Buckets {
+				bts, err = z.Buckets[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Buckets", za0001)
+					return
+				}
+			}
+		case "Changes":
+			z.Changes, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Changes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Touched) Msgsize() (s int) {
+	s = 1 + 5 + z.UpTo.Msgsize() + 8 + msgp.ArrayHeaderSize
+	for za0001 := range z.Buckets {
+		s += z.Buckets[za0001].Msgsize()
+	}
+	s += 8 + msgp.IntSize
 	return
 }
 

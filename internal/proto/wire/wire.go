@@ -20,7 +20,7 @@ import (
 //msgp:vartuple Sender
 //msgp:replace pace.Throttle with:uint8
 
-// Handler answers a request. It runs as a task of its own and may block.
+// Handler answers a request. It runs as a task of its own and may block, unless the kind is Prompt.
 // It borrows the request's Payload until it returns, and gives the reply's Payload to its caller.
 type Handler func(*Request) *Reply
 
@@ -181,6 +181,7 @@ type Reply struct {
 	List    *ListReply    `msg:",omitempty"`
 	Watch   *WatchReply   `msg:",omitempty"`
 	Witness *Sender       `msg:",omitempty"`
+	Touched *Touched      `msg:",omitempty"`
 	Report  *ReportReply  `msg:",omitempty"`
 	Locate  *LocateReply  `msg:",omitempty"`
 	Held    []Held        `msg:",omitempty"`

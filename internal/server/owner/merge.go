@@ -5,6 +5,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -108,6 +109,18 @@ func (o *Owner) Advance(u wire.Under, source config.ServerID, to wire.Cursor) bo
 		h.cursorsMoved = true
 	}
 	return true
+}
+
+// PassOver moves a route's cursor over a stretch of a source's log that has no change in the route's bucket.
+// A scan from either end shows the same, so no fence applies. A cursor that is not at the stretch's start stays.
+func (o *Owner) PassOver(id config.RouteID, source config.ServerID, from, to record.Position) {
+	assert.That(from.Run == to.Run && from.Seq <= to.Seq, "a cursor passes from %d to %d in one run", from.Seq, to.Seq)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if h, ok := o.held.Get(id); ok && h.cursor(source) == (wire.Cursor{Log: from}) {
+		h.setCursor(source, wire.Cursor{Log: to})
+		h.cursorsMoved = true
+	}
 }
 
 // SaveCursors writes the cursors that have moved, which shortens the scans after a restart.

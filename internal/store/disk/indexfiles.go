@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -49,8 +50,26 @@ func (f *indexFiles) allowRemovals() (err error) {
 	return err
 }
 
+// Create orders the steps by which Pebble changes its manifest. Pebble creates that, creates a marker that names it,
+// and removes the old marker, all before it syncs the directory.
 func (f *indexFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return withDescriptor(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	file, err := withDescriptor(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	if err != nil || !strings.Contains(f.PathBase(name), "MANIFEST-") {
+		return file, err
+	}
+	dir, _ := filepath.Split(name)
+	if err := syncIndexDir(f, dir); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func syncIndexDir(files vfs.FS, path string) error {
+	dir, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (f *indexFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

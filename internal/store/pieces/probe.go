@@ -60,7 +60,7 @@ func (v *volume) checkFiles(applied uint64) error {
 // The error has the next start rebuild the index, which would otherwise go on claiming the pieces.
 func (v *volume) checkFrame(number uint64) error {
 	at := v.data.framePage(number)
-	b, err := v.data.read([]extent{{at, 1}}, 0, 1)
+	b, err := v.data.read(extent{at, 1})
 	if err != nil {
 		return nil //nolint:nilerr // one bad page says little about the rest
 	}
@@ -75,7 +75,7 @@ func (v *volume) checkFrame(number uint64) error {
 // check fails if a file has been removed, replaced, unmounted or cut short.
 func (d *dataFiles) check() (err error) {
 	for _, f := range d.files {
-		err = errors.Join(err, f.InPlace(), f.checkSize())
+		err = errors.Join(err, disk.CheckFile(f, f.least.Load()))
 	}
 	return err
 }
