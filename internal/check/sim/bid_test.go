@@ -169,7 +169,7 @@ func TestABidThatOnlyAnOwnerBehindGrantsLeavesNoPromise(t *testing.T) {
 	behind, slow := s.node(owners[0]), s.node(owners[2])
 	s.do(t, s.n, saveK("older", nil))
 	s.Run(100 * ms)
-	s.net.Meddle = func(p *world.Packet) { p.Reset = commits().to(behind)(p) || repairs()(p) }
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.To == behind.name || repairs()(p) }
 	s.do(t, s.n, saveK("old", nil))
 	s.net.Meddle = func(p *world.Packet) {
 		if p.Reset = repairs()(p); queries().to(slow)(p) {
