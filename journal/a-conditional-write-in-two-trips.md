@@ -42,10 +42,10 @@ At first a bid on such a key was announced and withdrawn all the same, and 64 cl
 
 | Clients on one key | Increments a second without bids | With |
 |---|---|---|
-| 1 | 111, 105, 135 | 110, 116 |
-| 8 | 49, 41, 53 | 46, 55 |
-| 64 | 19, 18, 18 | 20, 25 |
+| 1 | 111, 105, 135 | 110, 116, 120 |
+| 8 | 49, 41, 53 | 46, 55, 49 |
+| 64 | 19, 18, 18 | 20, 25, 26 |
 
-**Cost.** About 190 lines. The bytes of a file of 16 KiB to 1 MiB now leave before its condition is known, so a 412 stores and frees them.
+**Cost.** About 220 lines. The bytes of a file of 16 KiB to 1 MiB now leave before its condition is known, so a 412 stores and frees them.
 In a key's first meeting of writes, a conditional one can still be left in doubt by a stray promise, a boundary and a plain write together.
 Owners of 0.4.0 take a bid for a turn, so during an upgrade the write takes its four trips.

@@ -172,7 +172,8 @@ func TestABidThatOnlyAnOwnerBehindGrantsLeavesNoPromise(t *testing.T) {
 	s.net.Meddle = func(p *world.Packet) { p.Reset = p.To == behind.name || repairs()(p) }
 	s.do(t, s.n, saveK("old", nil))
 	s.net.Meddle = func(p *world.Packet) {
-		if p.Reset = repairs()(p); queries().to(slow)(p) {
+		p.Reset = repairs()(p)
+		if queries().to(slow)(p) {
 			p.Delay += 2 * ms
 		}
 	}
