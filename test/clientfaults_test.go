@@ -6,8 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +20,7 @@ func (c *cluster) workplace(bucket string) *workplace {
 }
 
 // Two of three servers are paused. A copy must say so by its status, since some clients take any 200 for success.
-// The clients that wait for it succeed once the servers are back.
+// The same calls succeed as soon as the servers are back.
 func TestClientsLearnTheOutcomeOfAStuckCopy(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})
@@ -36,17 +36,19 @@ try:
 except botocore.exceptions.ClientError as e:
     outcome = e.response["Error"]["Code"]
 assert [outcome, *map(str, statuses)] == sys.argv[2:], (outcome, statuses)`
-	c.kill(c.controls()...) // with a controller, the two would soon be known to be down, and the call refused
+	aws := []string{"s3api", "copy-object", "--bucket", "films", "--key", "aws", "--copy-source", "films/a b"}
+	c.kill(c.controls()...) // so that s1 has only its own word to go by
 	must(t, errors.Join(c.Pause("s2"), c.Pause("s3")))
 	must(t, w.run("python3", "-c", script, "a b", "ServiceUnavailable", "503"))
+	must(t, w.run("python3", "-c", script, "missing", "ServiceUnavailable", "503"))
+	if err := w.run("aws", aws...); err == nil || !strings.Contains(err.Error(), "ServiceUnavailable") {
+		t.Errorf("the CLI's copy ends with %v", err)
+	}
+	must(t, errors.Join(c.Resume("s2"), c.Resume("s3")))
 	var clients errgroup.Group
 	clients.Go(func() error { return w.run("python3", "-c", script, "a b", `"`, "200") })
 	clients.Go(func() error { return w.run("python3", "-c", script, "missing", "NoSuchKey", "404") })
-	clients.Go(func() error {
-		return w.run("aws", "s3api", "copy-object", "--bucket", "films", "--key", "aws", "--copy-source", "films/a b")
-	})
-	time.Sleep(10 * time.Second)
-	must(t, errors.Join(c.Resume("s2"), c.Resume("s3")))
+	clients.Go(func() error { return w.run("aws", aws...) })
 	must(t, clients.Wait())
 	must(t, errors.Join(u.expect("films", "boto3", body), u.expect("films", "aws", body)))
 }
