@@ -193,7 +193,7 @@ func (q *request) setExpiration(date int64) {
 	for _, r := range q.found.Lifecycle {
 		at := r.Date
 		if r.Days > 0 {
-			at = config.Time(date + int64(r.Days)*int64(q.config.Settings.DayLength()))
+			at = config.TimeOf(time.Unix(0, date).UTC().AddDate(0, 0, int(r.Days)).Add(time.Second))
 		}
 		if at != 0 && !r.Disabled && strings.HasPrefix(q.key, r.Prefix) && (first == 0 || at < first) {
 			first = at
