@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"flag"
 	"time"
 
 	"baton.example/baton/internal/check/bench"
@@ -40,8 +41,11 @@ func (c *cluster) startLoad() *load {
 	return c.startWorkload(collidingWorkload())
 }
 
+var withVersions = flag.Bool("versioning", false, "enable versioning in the buckets of the fault tests' load")
+
 func collidingWorkload() bench.Workload {
 	w := bench.DefaultWorkload()
+	w.Versioning = *withVersions
 	w.Buckets, w.Keys, w.Preload, w.Zipf = loadBuckets, 30, 20, 1
 	w.Size, w.Tail, w.Puts, w.Deletes, w.Heads, w.Lists = 20<<10, 1.2, 0.3, 0.08, 0.05, 0.02
 	return w

@@ -79,7 +79,8 @@ func TestEverySaveIsAVersionAndNoRemovedOneReturns(t *testing.T) {
 	var reader user
 	kept := map[string][]byte{}
 	c.acrossBoundaries(bucket, func(n int, users []user) {
-		if reader = users[0]; n == 0 {
+		reader = users[0]
+		if n == 0 {
 			must(t, reader.enableVersioning(bucket))
 		}
 		for _, err := range race(slices.Concat(users, users), func(i int, u user) error {

@@ -153,7 +153,7 @@ func (q *request) expectation() coord.Expectation {
 // ifVersion narrows a condition to the file that one write has made, unless version is empty.
 func ifVersion(version string, condition func(*record.Record) error) func(*record.Record) error {
 	return func(present *record.Record) error {
-		if version != "" && present.Live && present.Origin.String() != version {
+		if version != "" && present.Live && present.CurrentSince().String() != version {
 			return object.ErrPrecondition
 		}
 		return condition(present)

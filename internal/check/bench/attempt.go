@@ -223,7 +223,8 @@ func (a *attempt) do(r *http.Request, body func() io.ReadCloser) (answer, error)
 	}
 	return answer{
 		status: response.StatusCode, etag: response.Header.Get("ETag"), version: response.Header.Get(versionHeader),
-		timing: response.Header.Get(timingHeader), size: response.ContentLength, body: response.Body,
+		versionID: response.Header.Get(versionIDHeader),
+		timing:    response.Header.Get(timingHeader), size: response.ContentLength, body: response.Body,
 	}, nil
 }
 

@@ -25,13 +25,14 @@ type Bench struct {
 	prefix        string
 	epoch         time.Time // the history's time zero
 
-	history history.History
-	ledger  ledger
-	calls   atomic.Uint64   // numbers the values and the new keys
-	editing []atomic.Uint64 // the numbers of the files that are being edited
-	swaps   atomic.Uint64
-	written atomic.Int64
-	callers atomic.Uint64 // numbers the random streams
+	history  history.History
+	ledger   ledger
+	versions versionLedger
+	calls    atomic.Uint64   // numbers the values and the new keys
+	editing  []atomic.Uint64 // the numbers of the files that are being edited
+	swaps    atomic.Uint64
+	written  atomic.Int64
+	callers  atomic.Uint64 // numbers the random streams
 }
 
 // New sends no request.
@@ -79,7 +80,10 @@ type Progress func(step string, done, total int)
 func (b *Bench) Prepare(ctx context.Context, progress Progress) error {
 	w := &b.workload
 	err := b.each(ctx, "creating buckets", w.Buckets, progress, func(c *caller, i int) error {
-		return c.createBucket(b.bucketNames[i])
+		if err := c.createBucket(b.bucketNames[i]); err != nil || !w.Versioning {
+			return err
+		}
+		return c.enableVersioning(b.bucketNames[i])
 	})
 	if err != nil {
 		return err
@@ -108,11 +112,18 @@ func (b *Bench) Verify(ctx context.Context, maxRefusal time.Duration, progress P
 			return c.listAll(b.bucketNames[i])
 		})
 	}
+	if err == nil && b.checksVersions() {
+		err = b.each(ctx, "listing every version", b.workload.Buckets, progress, func(c *caller, i int) error {
+			return c.listVersions(b.bucketNames[i])
+		})
+	}
 	b.settleLedger()
 	report := b.history.Check(maxRefusal)
 	if err != nil {
 		report.Broken++
 		report.Violations = append(report.Violations, history.Violation{Fault: history.Inconclusive, Key: "the read-back", Why: err.Error()})
+	} else {
+		b.versions.check(&report)
 	}
 	return report, report.Err()
 }

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	versionHeader = "X-Baton-Version"
-	timingHeader  = "Server-Timing"
+	versionHeader   = "X-Baton-Version"
+	versionIDHeader = "X-Amz-Version-Id"
+	timingHeader    = "Server-Timing"
 )
 
 // file is what a read found.
@@ -73,6 +74,9 @@ func (c *caller) write(a *attempt, op history.Op, r request) error {
 	case err == nil:
 		_ = response.body.Close() // the status was the acknowledgement
 		op.Version = response.version
+		if c.checksVersions() {
+			defer c.wroteVersion(a, op.Key, response.versionID)
+		}
 		if op.Kind == history.Put && !c.ledger.claim(op.Value, tagOf(response.etag, r.size)) {
 			c.history.Add(history.Op{Key: op.Key, Kind: history.Head, Value: history.Garbled, Start: op.Start, End: op.End})
 		}

@@ -29,11 +29,11 @@ const (
 
 // answer is as much of a response as the checks need. Closing its body frees the connection.
 type answer struct {
-	status        int
-	etag, version string
-	timing        string
-	size          int64 // -1 if the response does not say
-	body          io.ReadCloser
+	status                   int
+	etag, version, versionID string
+	timing                   string
+	size                     int64 // -1 if the response does not say
+	body                     io.ReadCloser
 }
 
 // endpoint speaks HTTP/1.1 on the caller's own goroutine. The generator shares its cores with the servers that it
@@ -169,6 +169,8 @@ func (c *conn) readHead(method string) (a answer, err error) {
 		switch {
 		case is("ETag"):
 			a.etag = string(value)
+		case is(versionIDHeader):
+			a.versionID = string(value)
 		case is(versionHeader):
 			a.version = string(value)
 		case is(timingHeader):

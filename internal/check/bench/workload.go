@@ -35,6 +35,10 @@ type Workload struct {
 	// ColdGets is the share of GETs that go evenly to ColdFiles files, which are written beforehand and never again.
 	ColdGets  float64
 	ColdFiles int
+	// Versioning enables that in the buckets. With KeepVersions, a lifecycle rule keeps so many noncurrent ones.
+	// Without, clients remove a few, and all the rest must be there in the end.
+	Versioning   bool
+	KeepVersions uint16
 
 	// Tricklers clients each send one upload of TrickleSize bytes after another, taking TrickleFor over each.
 	Tricklers   int
@@ -79,6 +83,8 @@ func (w Workload) Validate() error {
 		return errors.New("the shares of new keys and of the hot key must each be from 0 to 1")
 	case !within(w.ColdGets, 1) || !within(float64(w.ColdFiles), maxChoices):
 		return errors.New("the share of cold GETs must be from 0 to 1, and the cold files from 0 to 10,000,000")
+	case w.KeepVersions > 0 && !w.Versioning:
+		return errors.New("keeping versions needs versioning")
 	case w.ColdGets > 0 && w.ColdFiles == 0:
 		return errors.New("cold GETs need some cold files")
 	case min(w.Tricklers, w.Swappers) < 0 || max(w.Tricklers, w.Swappers) > maxInFlight || w.TrickleFor <= 0:

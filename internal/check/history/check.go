@@ -25,13 +25,13 @@ func (h *History) Check(maxRefusal time.Duration) Report {
 	slices.SortFunc(timelines, func(a, b *timeline) int { return a.key.compare(b.key) })
 	report.Keys = len(timelines)
 	for i := range h.listings {
-		report.add(h.listings[i].spread(timelines))
+		report.Add(h.listings[i].spread(timelines))
 	}
 	for _, t := range timelines {
 		t.check(&report)
 	}
 	if r := report.LongestRefusal; r.Length > maxRefusal {
-		report.add(&Violation{Fault: LongRefusal, Key: r.Key,
+		report.Add(&Violation{Fault: LongRefusal, Key: r.Key,
 			Why: fmt.Sprintf("no answer for %v from %v on, and the limit is %v", r.Length, r.From, maxRefusal)})
 	}
 	return report
@@ -81,7 +81,7 @@ func (t *timeline) check(report *Report) {
 	if v == nil {
 		v = t.checkVersions(byStart)
 	}
-	report.add(v)
+	report.Add(v)
 }
 
 func (t *timeline) violation(fault Fault, why string, evidence ...*event) *Violation {

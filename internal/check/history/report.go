@@ -22,6 +22,7 @@ const (
 	Phantom        Fault = "phantom write"
 	BadListing     Fault = "bad listing"
 	WrongCondition Fault = "wrong condition"
+	WrongVersions  Fault = "wrong versions"
 	LongRefusal    Fault = "long refusal"
 	// Inconclusive means that the checker could not decide. It is never a pass.
 	Inconclusive Fault = "inconclusive"
@@ -63,7 +64,8 @@ type Report struct {
 
 const maxViolations = 10
 
-func (r *Report) add(v *Violation) {
+// Add takes nil for no violation.
+func (r *Report) Add(v *Violation) {
 	if v == nil {
 		return
 	}

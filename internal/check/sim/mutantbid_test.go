@@ -17,7 +17,7 @@ func bidMutants() []scriptedMutant {
 		{"bid-below-an-announcement", "server/owner", "TestWhichBidsAreGranted", "an announcement",
 			one("server/owner/bid.go", "!outbid(q, look.Proposed) && ", "")},
 		{"bid-leaves-its-promise", sim, "TestABidThatOnlyAnOwnerBehindGrantsLeavesNoPromise", "left: true",
-			one("server/coord/pass.go", "w.stray = ballot", "")},
+			one("server/coord/pass.go", "w.stray = q.ballot", "")},
 		{"bid-on-a-busy-key", sim, "TestAKeyWithRivalsTakesNoBidsForAWhile", "round trips",
 			one("server/owner/bid.go", " + shunFor", "")},
 		{"repair-skips-its-turn", sim, lost, "the rival ends|the swap ends",

@@ -39,7 +39,7 @@ func reclaimMutants() []scriptedMutant {
 		script("sweep-trusts-a-restored-disk", returns, piecesLeft, one(sweep, "return cursorWentBack || lostArrivals || lostDrops", "return cursorWentBack || lostArrivals && lostDrops")),
 		script("lag-goes-unreported", "TestALoopThatLagsIsReportedAsLate", "expired upload are left", one("server/erasure.go", "r.reclaim.Late() || ", "")),
 		script("sweep-notes-the-live", "TestTheFirstPassWritesNoNoteOnALivePiece", "has a note",
-			one(verdict, "case q.confirmed != nil && q.confirmed.Names:", "case false:")),
+			one(verdict, "case q.confirmed != nil && q.confirmed.Names, rowNames(q.answers):", "case false:")),
 
 		script("release-unconfirmed", "TestALoneRecordReleasesNoBlob", lost, one(verdict, "votes >= config.Quorum &&", "votes >= 0 &&")),
 		script("release-by-version", "TestAnOldValueUnderAHighVersionReleasesNoBlob", "(synced|bytes): ",

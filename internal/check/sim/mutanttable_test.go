@@ -70,7 +70,7 @@ func requestMutants() []mutant {
 		{"abandoned-write-goes-on", "abandoned", usual, one("server/coord/write.go", "w.Abandoned != nil &&", "false &&")},
 		{"proposals-ignored", safety, usual, one("server/coord/query.go", "t.promise.Counter, t.proposed)", "t.promise.Counter)")},
 		{"release-after-sending", safety, usual, one("server/object/write.go", "c.named = written.Sent", "c.named = err == nil")},
-		{"conditional-taken-as-replaced", safety, usual, one("server/coord/decide.go", "case !s.conditional && len(", "case len(")},
+		{"conditional-taken-as-replaced", safety, usual, one("server/coord/decide.go", "case !s.conditional && !s.versioned()", "case !s.versioned()")},
 		{"swap-speaks-for-hidden-attempts", safety, usual, one("server/coord/decide.go", "s.expire(noRoundBegun)", "s.expire(noRoundBegun || true)")},
 		{"list-past-a-truncated-answer", safety, usual, one("server/coord/survey.go", "r != nil && r.More &&", "r != nil && false &&")},
 		{"list-past-a-file-in-a-gap", safety, usual, one("store/records/changes.go", "t.s.gaps.cut(d.Key)", "")},
@@ -118,7 +118,7 @@ func restartMutants() []mutant {
 func multipartMutants() []mutant {
 	return []mutant{
 		{"abort-ignores-the-claim", safety, usual, one("server/upload/complete.go", "if claimOf(&state).Claimed() {", "if false {")},
-		{"tidy-ignores-the-manifest", safety, usual, one("server/upload/tidy.go", "!file.Manifest.Names(u.ID, p.Part)", "!file.Ballot.IsZero()")},
+		{"tidy-ignores-the-manifest", safety, usual, one("server/upload/tidy.go", "return f.Names(u.ID, p.Part)", "return false")},
 		{"tidy-before-the-upload-ends", safety, usual, one("server/upload/tidy.go", "if state.Live {\n\t\tif !s.Expired(", "if false {\n\t\tif !s.Expired(")},
 		{"internal-names-listed", safety, usual, one("server/owner/list.go", "return record.FirstInternal", `return "\xff\xff"`)},
 		{"uploads-never-tidied", liveness, usual, one("server/reclaim/records.go", "if needed || w.done {", "if needed || true {")},
@@ -134,7 +134,7 @@ func teamMutants() []mutant {
 		{"teams-configs-never-compared", teams, usual, one("server/access/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual,
 			one("proto/record/hold.go", "Weight{Files: 1, Records:", "Weight{Files: 1, Bytes: r.Size, Records:")},
-		{"teams-writes-under-way-ignored", teams, usual, one(quotaVerdict, "if among(h) {", "if false {")},
+		{"teams-writes-under-way-ignored", teams, usual, one(quotaVerdict, "case !among(h):", "case true:")},
 		{"teams-replacement-counts-in-full", teams, usual, one(quotaVerdict, "v.Weight.Records == 0", "true")},
 	}
 }

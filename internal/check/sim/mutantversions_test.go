@@ -19,6 +19,7 @@ func versionMutants() []scriptedMutant {
 		sixteen   = "TestSixteenWritersShareAVersionedKeyThroughHandovers"
 		mayLose   = "TestNoRemovalIsFinishedThatMayYetLose"
 		noCarry   = "TestNoFileIsCarriedThatAPlainSaveMayYetReplace"
+		noLoser   = "TestAWriteThatLostIsNoVersion"
 		keeps     = "TestANoncurrentVersionKeepsItsBytesUntilItIsRemoved"
 		dies      = "TestARemovalWhoseWriterDiesIsHiddenAndThenFinished"
 		wrong     = "the versions are"
@@ -46,7 +47,7 @@ func versionMutants() []scriptedMutant {
 			own := record.Entry{Key: e.Key.Row(e.Record.Origin), Record: e.Record}
 			own.Record.History = &record.History{ID: e.Record.Origin}
 			t.merge(t.entry(own.Key), &own, op.body(i, f), seq); seq++`)},
-		{"v5-keep-displaced", sim, noCarry, wrong, one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `_ = rowBody
+		{"v5-keep-displaced", sim, noLoser, wrong, one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `_ = rowBody
 			own := *e
 			own.Record.History = old.Record.Adding(e.Record.Origin, record.Enabled)
 			seq = t.mergeCarry(&own, old.Body, seq)`)},

@@ -216,7 +216,8 @@ func (s *sim) checkVersionsOf(k *versionedKey) error {
 		}
 	}
 	for _, h := range k.heads {
-		if st := (keyState{from: h.sent, until: before[0].until}); h.History == nil && h.Live {
+		if h.History == nil && h.Live {
+			st := keyState{from: h.sent, until: before[0].until}
 			st.add(h.Origin, keptVersion{h.Meta.Modified, s.valueOf(&h.Record), true})
 			before = append(before, st)
 		}

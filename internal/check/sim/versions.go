@@ -130,7 +130,7 @@ func (s *sim) switchMode(n *node) {
 	}
 	s.versioning.switches = append(s.versioning.switches, call)
 	s.on(n, func(co *session) {
-		err := co.Service.SetVersioning(access.Caller{}, filesBucket, call.mode)
+		err := co.SetVersioning(access.Caller{}, filesBucket, call.mode)
 		s.Logf("%s: set versioning to %d: %v", n.name, call.mode, err)
 		if err == nil {
 			call.end = s.clock()

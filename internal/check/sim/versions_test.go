@@ -287,6 +287,19 @@ func TestNoRemovalIsFinishedThatMayYetLose(t *testing.T) {
 	s.expect("5 2 1")
 }
 
+func TestAWriteThatLostIsNoVersion(t *testing.T) {
+	s := newVersionScene(t)
+	s.save("1")
+	s.block(scans(), commits().notTo(s.a))
+	s.begin(saving("k", "lost", 1, nil))
+	s.kill(s.n)
+	s.block(scans(), queries().to(s.a))
+	s.save("2")
+	s.block()
+	s.Run(aWhile)
+	s.expect("2 1")
+}
+
 func TestAHeadBringsItsRowByRepairToo(t *testing.T) {
 	s := newVersionScene(t)
 	first := s.save("1")[0]
@@ -352,10 +365,13 @@ func TestVersionsAreListedWhileTheirRouteChangesHands(t *testing.T) {
 	s := newVersionScene(t)
 	s.save("1", "2")
 	s.block(scans())
-	s.commandAndRun(t, 2*time.Second, func(c *admin.Client) error {
+	s.commandAndRun(t, 2*aWhile, func(c *admin.Client) error {
 		_, err := c.Move(api.Move{Bucket: "b", Replace: config.Copies, In: time.Second})
 		return err
 	})
+	if r := s.config.Route(1); len(config.OwnersOf(r.Consulted(r.Last().Num))) < 2*config.Copies {
+		t.Fatalf("the route is not between two sets of owners: %s", describeRoute(r))
+	}
 	s.save("3")
 	s.expect("3 2 1")
 }

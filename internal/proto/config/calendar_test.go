@@ -21,7 +21,8 @@ func TestTheCalendarMakesNoFileOlderThanItIs(t *testing.T) {
 		for range 1000 {
 			passed := tick + time.Duration(draw.Int64N(int64(tick)))
 			now, elapsed = now+Time(passed), elapsed+passed
-			if jump := time.Duration(draw.Int64N(int64(4 * span))); draw.Float64() < pJump {
+			jump := time.Duration(draw.Int64N(int64(4 * span)))
+			if draw.Float64() < pJump {
 				now += Time(jump - 2*span)
 			} else if draw.Float64() < pJump {
 				now, elapsed = now+Time(jump), elapsed+jump

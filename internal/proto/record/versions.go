@@ -50,8 +50,8 @@ type History struct {
 	Cut Ballot
 	// Gone has the ids that this head has removed. Their rows stay until the next head buries them.
 	Gone []Ballot
-	// Restored says that the version has been noncurrent, so that it has a row too.
-	Restored bool
+	// Restored is the origin of the head that made the version current again, or zero. Such a version has a row too.
+	Restored Ballot
 
 	// Carried is the row of the version that this head has made noncurrent, and Buried is the last head's Gone.
 	// An owner stores both in one step with the head.
@@ -71,6 +71,10 @@ func (r *Record) VersionID() (none Ballot) {
 	}
 	return none
 }
+
+// CurrentSince returns the ballot under which a file last became current. Clients see it rise with each change of the
+// file, and with no removal of another version.
+func (r *Record) CurrentSince() Ballot { return r.VersionID().Max(r.Head().Restored) }
 
 // HasVersion reports whether the record holds a file or a delete marker.
 func (r *Record) HasVersion() bool { return r.Live || r.IsMarker() }
@@ -116,11 +120,11 @@ func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
 		next.Null = Ballot{}
 	}
 	if slices.Contains(ids, old.ID) {
-		value = Record{}
+		value, next.Restored = Record{}, Ballot{}
 		if heir != nil {
-			value = *heir
+			value, next.Restored = *heir, origin
 		}
-		next.ID, next.Restored = value.VersionID(), heir != nil
+		next.ID = value.VersionID()
 	}
 	value.Ballot, value.Origin, value.History = origin, origin, r.handOver(next, origin)
 	return value

@@ -34,7 +34,11 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.Restored)
+	o, err = z.Restored.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Restored")
+		return
+	}
 	if z.Carried == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -114,7 +118,7 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Restored, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.Restored.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Restored")
 			return
@@ -192,7 +196,7 @@ func (z *History) Msgsize() (s int) {
 	for za0001 := range z.Gone {
 		s += z.Gone[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += z.Restored.Msgsize()
 	if z.Carried == nil {
 		s += msgp.NilSize
 	} else {

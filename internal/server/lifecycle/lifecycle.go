@@ -97,11 +97,13 @@ func policyOf(cfg *config.Config, id record.BucketID) *policy {
 
 func (e *expirer) pass() (err error) {
 	cfg := e.Feed.Current()
-	if err := e.follow(); err != nil || cfg.Calendar == e.acted {
-		return err
+	e.follow(cfg)
+	if cfg.Calendar == e.acted {
+		return nil
 	}
 	e.acted = cfg.Calendar
-	if e.review(cfg); len(e.schedules) == 0 {
+	e.review(cfg)
+	if len(e.schedules) == 0 {
 		return nil
 	}
 	if _, err := e.Files.Latest(); err != nil { // a rule may have been taken back
@@ -131,20 +133,17 @@ func (e *expirer) review(cfg *config.Config) {
 }
 
 // follow brings forward the runs in which keys have changed.
-func (e *expirer) follow() error {
-	from, cfg := e.followed, e.Feed.Current()
-	if e.followed = e.Owner.LogEnd(); len(e.schedules) == 0 {
-		return nil
-	}
-	err := e.Owner.ChangedKeys(from, e.followed, func(k record.Key) {
+func (e *expirer) follow(cfg *config.Config) {
+	var all bool
+	e.followed, all = e.Owner.ChangedKeys(e.followed, func(k record.Key) bool {
 		if s := e.schedules[k.Bucket]; s != nil && !record.Internal(k.Name) {
 			s.hasten(k.Name, after(cfg.Calendar.Counted, policyOf(cfg, k.Bucket).afterChange(k.Name)))
 		}
+		return len(e.schedules) > 0
 	})
-	if err != nil {
+	if !all {
 		e.schedules = nil
 	}
-	return err
 }
 
 // expireDue goes through the runs that are due, and cuts them anew.

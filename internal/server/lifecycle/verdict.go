@@ -108,7 +108,8 @@ func (v *verdict) see(r *record.Record) bool {
 	until, matters := env.Forever, false
 	for _, rule := range v.on {
 		removes := rule.NoncurrentDays+rule.KeepNewer > 0
-		if matters = matters || removes; removes && v.noncurrent >= rule.KeepNewer {
+		matters = matters || removes
+		if removes && v.noncurrent >= rule.KeepNewer {
 			until = min(until, v.untilOld(v.newer, rule.NoncurrentDays))
 		}
 	}

@@ -69,7 +69,8 @@ func (l *versionLister) list(bucket string) error {
 }
 
 func (l *versionLister) add(v Version) {
-	if l.page.More = len(l.page.Versions) == l.Limit; !l.page.More {
+	l.page.More = len(l.page.Versions) == l.Limit
+	if !l.page.More {
 		l.page.Versions = append(l.page.Versions, v)
 	}
 }
@@ -145,7 +146,8 @@ func (l *versionLister) lookAgain() error {
 
 func (l *versionLister) endBefore(name string) error {
 	l.page.Versions = slices.DeleteFunc(l.page.Versions, func(v Version) bool { return v.Name >= name })
-	if l.page.More = true; len(l.page.Versions) == 0 {
+	l.page.More = true
+	if len(l.page.Versions) == 0 {
 		return errHistoryChanged
 	}
 	return nil

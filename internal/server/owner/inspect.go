@@ -46,7 +46,8 @@ func (o *Owner) Inspect(req *wire.Inspect) *wire.Reply {
 			Names: NamesAny(&e.Record, q.Blobs), Held: o.holds.covers(&q, &e.Record, o.Runtime.Elapsed()),
 		}
 		from := admitted[q.Route].route.VersionedFrom
-		if f := &reply.Findings[i]; (from != 0 || e.Record.History != nil) && !record.Internal(q.Key.Name) {
+		f := &reply.Findings[i]
+		if (from != 0 || e.Record.History != nil) && !record.Internal(q.Key.Name) {
 			f.Versioned = true
 			if f.RowNames, err = o.rowNames(q.Key, q.Blobs); err != nil {
 				return Failure(err)

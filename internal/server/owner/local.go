@@ -102,11 +102,3 @@ func (o *Owner) LocalHistory(head *record.Entry, yield func(*record.Record) bool
 		return strings.HasPrefix(row.Key.Name, prefix) && (!kept || yield(&row.Record))
 	})
 }
-
-// ChangedKeys visits the key of each change after one place in the log, and up to another.
-func (o *Owner) ChangedKeys(after, upTo record.Seq, visit func(record.Key)) error {
-	return o.Store.Changes(after, upTo, func(_ record.Seq, d record.Digest) bool {
-		visit(d.Key)
-		return true
-	})
-}

@@ -275,15 +275,13 @@ func (o *Owner) Collect(req *wire.Collect) *wire.Reply {
 			failed = err
 			return false
 		}
-		if err := o.fillCarry(&e, len(req.Routes) > 0); err != nil {
-			return Failure(err)
-		}
+		failed = o.fillCarry(&e, len(req.Routes) > 0)
 		s.passOnIfClaimed(&e)
 		entries, size = append(entries, e), size+e.Msgsize()
 		if e.Record.LacksInline() {
 			size += int(e.Record.Size)
 		}
-		return size < o.Page*bytesPerKey
+		return failed == nil && size < o.Page*bytesPerKey
 	})
 	if err := cmp.Or(err, failed); err != nil {
 		return Failure(err)
