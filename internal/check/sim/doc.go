@@ -18,6 +18,8 @@
 //   - TestCoding: A code-after of seconds, coders that are raced, and in the end m holders that lose all their pieces.
 //     TestTraceCoding.
 //   - TestRetiring: The same, while further disks are drained and replaced. TestTraceRetiring.
+//   - TestVersions: TestSeeds, TestStandIns, TestCoding and TestDisks, with versioning and lifecycle rules.
+//     TestTraceVersions.
 //   - TestLivedIn: A fleet that is 75% full and has doubled, with three unequal disks in each server. TestTraceLivedIn.
 //
 // In every suite, half of the seeds have a cache of blobs, and at least 8% code them (profile.varied).
@@ -51,6 +53,7 @@
 //   - floor, fence: The floor's owners agree on all before it, and no server takes anything from a window that it has
 //     fenced.
 //   - uploads, abandoned: An upload has every acknowledged part, and a write whose client has gone undoes nothing.
+//   - versions: Each answer about versions fits the chain of decided heads at some instant of its call.
 //   - identity: A server that is given a wrong name or a stranger's disk refuses before it opens any.
 //   - restart: An intact disk opens with all that it showed, and a lost one fails the disk check.
 //   - drained, stopped: Nothing needs a server that a drain or a redeploy has cleared.
