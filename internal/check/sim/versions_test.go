@@ -182,7 +182,7 @@ func TestVersionsAreListedInPagesOfAnySize(t *testing.T) {
 
 func TestSixteenWritersShareAVersionedKeyThroughHandovers(t *testing.T) {
 	for _, reserve := range []bool{false, true} {
-		s, saved, writers, saving := newVersionScene(t), 0, 16, true
+		s, saved, expired, writers, saving := newVersionScene(t), 0, 0, 16, true
 		for i := range writers {
 			s.on(s.nodes[i%len(s.nodes)], func(c *session) {
 				defer func() { writers-- }()
@@ -198,6 +198,8 @@ func TestSixteenWritersShareAVersionedKeyThroughHandovers(t *testing.T) {
 						saved++
 					} else if !errors.Is(err, coord.ErrReservationExpired) || errors.Is(err, coord.ErrIndeterminate) {
 						t.Errorf("a save ends with %v", err)
+					} else {
+						expired++
 					}
 				}
 			})
@@ -210,7 +212,9 @@ func TestSixteenWritersShareAVersionedKeyThroughHandovers(t *testing.T) {
 		}
 		saving = false
 		s.awaitOrFail(t, "the last saves", func() bool { return writers == 0 })
-		t.Logf("%d saves", saved)
+		if expired > 16*config.Copies {
+			t.Errorf("%d reservations expired beside %d saves, and only a handover should expire any", expired, saved)
+		}
 		s.expect(strings.TrimSpace(strings.Repeat("- ", max(saved, 1000))))
 	}
 }
