@@ -26,11 +26,12 @@ type coding struct {
 	after, warm, length time.Duration
 	pace                bench.Pace
 	share               float64
-	refill              bool
+	refill, cost        bool
 
 	cluster  *local.Running
 	operator *admin.Client
 	bench    *bench.Bench
+	began    time.Time // when the first file was written
 }
 
 func codingCommand() *cobra.Command {
@@ -52,6 +53,7 @@ func codingCommand() *cobra.Command {
 	f.DurationVar(&c.length, "duration", 15*time.Second, "how long it is measured")
 	f.IntVar(&c.rebuild, "rebuild", 0, "instead, code this many `files`, destroy a server, and time the rebuild")
 	f.Float64Var(&c.share, "share", 0, "the load during a rebuild, as a share of the capacity, which is measured first")
+	f.BoolVar(&c.cost, "cost", false, "in place of a rebuild, print the CPU that coding each of its files takes")
 	f.BoolVar(&c.refill, "refill", false, "in a rebuild, start the server again with no pieces")
 	return cmd
 }
@@ -109,6 +111,7 @@ func (c *coding) runIn(ctx context.Context, o local.Options, w bench.Workload, o
 		return err
 	}
 	defer c.bench.Close()
+	c.began = time.Now()
 	if err := errors.Join(c.bench.Prepare(ctx, nil), c.bench.Grow(ctx, c.rebuild)); err != nil {
 		return err
 	}

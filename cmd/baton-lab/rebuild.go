@@ -17,7 +17,11 @@ import (
 
 // measureRebuild has the files coded, and then destroys the last server, which no client uses.
 func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
-	if err := c.measureBacklog(ctx, out); err != nil {
+	if c.cost {
+		return c.measureBacklog(ctx, out)
+	}
+	bench.Sleep(ctx, c.after+time.Second)
+	if _, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil); err != nil {
 		return err
 	}
 	if c.share > 0 {
@@ -41,10 +45,11 @@ func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
 }
 
 // measureBacklog prints the CPU that the cluster takes to code the files, less what it takes when idle.
-// All of them must have been written within code-after.
+// All of them must have been written well within code-after.
 func (c *coding) measureBacklog(ctx context.Context, out io.Writer) error {
 	// The holders go on hearing of each other's shards for a while, which is a part of the cost.
-	const comparing, idling = 16 * time.Second, 4 * time.Second
+	const comparing, idling = 15 * time.Second, 3 * time.Second
+	written := time.Now()
 	var failures []error
 	read := func(processes []local.Process, name string) float64 {
 		sum, err := sumOf(processes, name)
@@ -55,17 +60,28 @@ func (c *coding) measureBacklog(ctx context.Context, out io.Writer) error {
 	cpu := func() float64 { return read(all, "process_cpu_seconds_total") }
 	coded := func() float64 { return read(c.cluster.Servers, "baton_coded_blobs_total") }
 
-	began, cpuBefore, codedBefore := time.Now(), cpu(), coded()
-	bench.Sleep(ctx, c.after+time.Second)
-	if _, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil); err != nil {
-		return err
+	// span returns the CPU and the time, in seconds, that pass during a wait.
+	span := func(wait func()) (spent, took float64) {
+		began, before := time.Now(), cpu()
+		wait()
+		return cpu() - before, time.Since(began).Seconds()
 	}
-	bench.Sleep(ctx, comparing)
-	took, cpuAfter, blobs := time.Since(began), cpu(), coded()-codedBefore
-	bench.Sleep(ctx, idling)
-	idle := (cpu() - cpuAfter) / idling.Seconds()
-	_, _ = fmt.Fprintf(out, "coded %.0f blobs for %.0f us each, less %.2f idle cores\n",
-		blobs, 1e6*(cpuAfter-cpuBefore-idle*took.Seconds())/blobs, idle)
+	idleCores := func() float64 {
+		spent, took := span(func() { bench.Sleep(ctx, idling) })
+		return spent / took
+	}
+
+	bench.Sleep(ctx, time.Until(c.began.Add(c.after-idling)))
+	idleBefore, early := idleCores(), coded()
+	spent, took := span(func() {
+		bench.Sleep(ctx, time.Until(written.Add(c.after+time.Second)))
+		_, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil)
+		failures = append(failures, err)
+	})
+	spentLater, tookLater := span(func() { bench.Sleep(ctx, comparing) })
+	idleAfter, blobs := idleCores(), coded()-early
+	_, _ = fmt.Fprintf(out, "coded %.0f blobs in %.0f s, for %.0f us each and %.0f later; idle %.2f and %.2f cores\n",
+		blobs, took, 1e6*(spent-idleBefore*took)/blobs, 1e6*(spentLater-idleAfter*tookLater)/blobs, idleBefore, idleAfter)
 	return errors.Join(failures...)
 }
 

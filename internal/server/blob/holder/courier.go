@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -155,22 +156,14 @@ func (k courier) callForPieces(
 	return batch, err
 }
 
-// sendShards takes shards of one slot, and returns nil for each that the slot's holder has under the epoch.
-func (k courier) sendShards(c *config.Group, shards []pieces.Piece) []error {
-	messages := batches(shards, k.perMessage(), sizeOf)
-	outcomes := make([][]error, len(messages))
-	eachIndex(k.Runtime, len(messages), len(messages), func(i int) { outcomes[i] = k.sendBatch(c, messages[i]) })
-	return slices.Concat(outcomes...)
-}
-
-func (k courier) sendBatch(c *config.Group, shards []pieces.Piece) (outcomes []error) {
-	holder := holdersOf(c, shards[0].ID.Kind())[0]
+// sendShards returns nil for each of a batch of shards that a holder has under the epoch.
+func (k courier) sendShards(
+	c *config.Group, holder config.ServerID, shards []wire.PieceHead, payload buffer.Buffer,
+) (outcomes []error) {
 	if !k.speaksBatches() {
-		return []error{k.sendAlone(c, holder, shards[0])}
+		return k.sendEachAlone(c, holder, shards, payload)
 	}
-	heads, payload := pack(k.Runtime.Buffers(), shards)
-	defer payload.Release()
-	put := wire.Request{PutShards: &wire.PutShards{Group: c.ID, Epoch: c.Epoch, Shards: heads}, Payload: payload}
+	put := wire.Request{PutShards: &wire.PutShards{Group: c.ID, Epoch: c.Epoch, Shards: shards}, Payload: payload}
 	reply, err := k.call(holder, put, putTimeout)
 	if err == nil && len(reply.Stored) != len(shards) {
 		err = errors.New("a holder has not answered for every shard")

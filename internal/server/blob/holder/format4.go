@@ -7,6 +7,8 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/assert"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // A program of format 4 knows no message with several pieces. Until the last one has gone, a batch travels as a
@@ -33,4 +35,15 @@ func (k courier) fetchAlone(c *config.Group, o offer) ([]pieces.Piece, error) {
 		return nil, errors.New("a piece came without its key")
 	}
 	return []pieces.Piece{{ID: o.id, Key: *reply.Key, Sums: reply.Sums, Data: reply.Payload}}, nil
+}
+
+func (k courier) sendEachAlone(
+	c *config.Group, holder config.ServerID, heads []wire.PieceHead, payload buffer.Buffer,
+) []error {
+	shards, err := unpack(c.ID, heads, payload)
+	assert.True(err == nil, "a coder's own batch is sound")
+	defer release(shards)
+	outcomes := make([]error, len(shards))
+	eachIndex(k.Runtime, len(shards), len(shards), func(i int) { outcomes[i] = k.sendAlone(c, holder, shards[i]) })
+	return outcomes
 }

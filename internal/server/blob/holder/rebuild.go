@@ -129,7 +129,7 @@ func (r *repairer) recode(s *search, last pieces.Piece) (_ pieces.Piece, err err
 	for number, data := range used {
 		if data != nil && !bytes.Equal(data, shards[number].Data.Bytes()) {
 			// Its holder replaces the wrong shard, and logs that.
-			r.sendShards(s.group, []pieces.Piece{shardPiece(s.blob, whole.Key, shards, number)})
+			_ = r.sendAlone(s.group, s.group.Holders[number], shardPiece(s.blob, whole.Key, shards, number))
 		}
 	}
 	wanted := shardPiece(s.blob, whole.Key, shards, s.kind.Number())

@@ -9,9 +9,9 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -60,17 +60,16 @@ func (h *Holder) sendStripes(c *config.Group, jobs []job) (blobs []record.BlobID
 		return nil, err
 	}
 	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Upkeep, Bytes: int64(len(c.Holders) * size)})()
-	stripes, failure := h.encodeAll(c, jobs)
+	b, failure := h.encodeAll(c, jobs, size)
+	defer b.release()
+	if len(b.jobs) == 0 {
+		return nil, failure
+	}
 	outcomes := make([][]error, len(c.Holders))
 	eachIndex(h.Runtime, len(c.Holders), len(c.Holders), func(slot int) {
-		shards := make([]pieces.Piece, len(stripes))
-		for i, s := range stripes {
-			shards[i] = shardPiece(s.blob, s.key, s.shards, slot)
-		}
-		outcomes[slot] = h.courier.sendShards(c, shards)
-		release(shards)
+		outcomes[slot] = h.courier.sendShards(c, c.Holders[slot], b.heads[slot], b.payloads[slot])
 	})
-	for i, made := range stripes {
+	for i, made := range b.jobs {
 		s, refusal := shown{group: c, blob: made.blob}, error(nil)
 		for slot, holder := range c.Holders {
 			if outcome := outcomes[slot][i]; outcome == nil {
@@ -95,35 +94,75 @@ func (h *Holder) sendStripes(c *config.Group, jobs []job) (blobs []record.BlobID
 	return blobs, failure
 }
 
-// encoded is a copy's stripe, which has been decoded back to the copy's checksums.
-type encoded struct {
-	job
-	key    record.Key
-	shards stripe.Shards
+// stripes are the shards of some copies, laid out as a message for each slot. Each blob's shards have been decoded
+// back to its checksums.
+type stripes struct {
+	jobs     []job
+	heads    [][]wire.PieceHead
+	payloads []buffer.Buffer
 }
 
-// encodeAll returns the stripes of the copies that are still here, and the first failure.
-func (h *Holder) encodeAll(c *config.Group, jobs []job) ([]encoded, error) {
-	stripes, failures := make([]encoded, len(jobs)), make([]error, len(jobs))
-	eachIndex(h.Runtime, len(jobs), readsAtOnce, func(i int) { stripes[i], failures[i] = h.encode(c, jobs[i]) })
-	return slices.DeleteFunc(stripes, func(s encoded) bool { return s.shards == nil }), cmp.Or(failures...)
-}
-
-func (h *Holder) encode(c *config.Group, j job) (encoded, error) {
-	whole, err := h.Pieces.Get(j.blob)
-	if isGone(err) {
-		return encoded{}, nil // if mend brings it back, it arrives again
-	} else if err != nil {
-		return encoded{}, err
+func (b *stripes) release() {
+	for _, payload := range b.payloads {
+		payload.Release()
 	}
-	defer whole.Data.Release()
-	shards, err := h.codecs.For(c.Code).Encode(h.Runtime.Buffers(), j.blob, whole.Sums, whole.Data.Bytes())
+}
+
+// shardsAt returns the same range of every slot's payload.
+func (b *stripes) shardsAt(from, size int) (shards [][]byte) {
+	for _, payload := range b.payloads {
+		shards = append(shards, payload.Bytes()[from:from+size])
+	}
+	return shards
+}
+
+// encodeAll returns the stripes of the copies that are still here, and the first failure. size is the jobs' total for
+// one slot.
+func (h *Holder) encodeAll(c *config.Group, jobs []job, size int) (*stripes, error) {
+	b := &stripes{heads: make([][]wire.PieceHead, len(c.Holders))}
+	for range c.Holders {
+		b.payloads = append(b.payloads, h.Runtime.Buffers().Get(size))
+	}
+	var failure error
+	filled := 0
+	// Only a few copies are in memory at a time, and a batch computes on one core.
+	for some := range slices.Chunk(jobs, readsAtOnce) {
+		copies, failures := make([]pieces.Piece, len(some)), make([]error, len(some))
+		eachIndex(h.Runtime, len(some), len(some), func(i int) { copies[i], failures[i] = h.Pieces.Get(some[i].blob) })
+		for i, j := range some {
+			err := failures[i]
+			if err == nil {
+				err = h.encode(c, b, j, copies[i], filled)
+			}
+			if err == nil {
+				filled += j.shardSize
+			} else if !isGone(err) { // if mend brings a copy back, it arrives again
+				failure = cmp.Or(failure, err)
+			}
+		}
+		release(copies)
+	}
+	for slot, payload := range b.payloads {
+		b.payloads[slot] = payload.Slice(0, filled)
+	}
+	return b, failure
+}
+
+// encode adds a copy's shards to the stripes, at an offset in their payloads.
+func (h *Holder) encode(c *config.Group, b *stripes, j job, whole pieces.Piece, offset int) error {
+	shards := b.shardsAt(offset, j.shardSize)
+	sums, err := h.codecs.For(c.Code).EncodeInto(h.Runtime.Buffers(), j.blob, whole.Sums, whole.Data.Bytes(), shards)
 	if err != nil {
 		h.Log.Error("a blob keeps its copies, since this machine makes wrong shards",
 			"blob", fmt.Sprintf("%x", j.blob[:]), "error", err)
-		return encoded{}, err
+		return err
 	}
-	return encoded{j, whole.Key, shards}, nil
+	b.jobs = append(b.jobs, j)
+	for slot := range b.heads {
+		head := wire.PieceHead{ID: j.blob.Shard(slot), Key: whole.Key, Sums: sums[slot], Size: j.shardSize}
+		b.heads[slot] = append(b.heads[slot], head)
+	}
+	return nil
 }
 
 // dropCopies tells the holders of copies that some blobs are coded. Another that does not hear it codes them again.
