@@ -81,7 +81,12 @@ func codingMutants() []scriptedMutant {
 
 		{"no-surplus", dir, "TestOneCoderCodesEachOldBlobOnce", tidy,
 			in("stripes.go", "h.Pieces.Drop(q.Blobs...).Wait()", "nil")},
-		{"only-the-coder-drops", dir, "TestADeadCopyHoldsUpNoSurplusBehindIt", tidy, in("code.go", "return err == nil && found[0].Held()", "return false && err == nil && found[0].Held()")},
+		{"only-the-coder-drops", dir, "TestADeadCopyHoldsUpNoSurplusBehindIt", tidy,
+			in("code.go", "return coders.CaughtUp || !coders.Shown[blob].Has(record.Copy)", "return false")},
+		{"coder-is-awaited-for-a-dead-copy", dir, "TestADeadCopyThatTheCoderHasTooHoldsUpNoSurplus", tidy,
+			in("code.go", "coders.CaughtUp || ", "")},
+		{"slow-coder-is-replaced", dir, "TestCodingKeepsUpWhileEverySyncIsSlow", "(stuck: |others have sent)",
+			in("code.go", "coders.CaughtUp || ", "true || ")},
 		{"surplus-is-dead", dir, "TestAHolderThatDroppedItsCopyMendsItsShard", whole,
 			in("stripes.go", "return replyTo(h.Pieces.Drop(q.Blobs...).Wait())",
 				"for _, id := range q.Blobs { h.depot.dead.add(id) }\n"+

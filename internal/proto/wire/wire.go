@@ -199,6 +199,7 @@ type Reply struct {
 	Codes    []GroupCode         `msg:",omitempty"` // of the wide groups that a HasPieces asks about
 	Shown    []record.PieceKinds `msg:",omitempty"`
 	Sizes    []int               `msg:",omitempty"` // see Show
+	CaughtUp bool                `msg:",omitempty"` // see Show
 	Pieces   []PieceHead         `msg:",omitempty"`
 	Stored   []Status            `msg:",omitempty"` // answers PutShards
 	Lags     []GroupLag          `msg:",omitempty"`

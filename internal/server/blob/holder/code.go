@@ -1,11 +1,13 @@
 package holder
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/env"
 )
@@ -15,21 +17,24 @@ import (
 // It goes through its copies in their order of arrival, and sends the shards of each that is older than code-after.
 // A holder's answer shows that it has synced the very shard that the coder has decoded. Once all have, the three copies go.
 //
-// The other two go through their copies in the same way, and wait at each until it has gone. If it stays, the coder's Coded message
-// was lost, or the copy came late, or the coder has none. They then do the whole job themselves.
+// The other two go through their copies in the same way, and wait at each until it has gone. If it stays, they ask the
+// coder. They do the whole job themselves only if the coder will not: its Coded message was lost, or it has no copy, or
+// it has gone past the blob. So a coder that is merely slow never has its work done twice.
 
 const (
-	// codersLead is how long the other holders of a copy leave it to the coder, once they have its shard or it is next in line.
+	// codersLead is how long after a copy is due its other holders ask the coder about it.
 	codersLead = 10 * time.Second
 	// codersPause follows a failure.
 	codersPause = 4 * time.Second
 	// firstCodingPage is small, since a coder that keeps up finds few copies that are old enough.
 	firstCodingPage = 16
 	// codedAtOnce is how many batches of one group wait for a turn at a time.
-	codedAtOnce = 4
-	// gatherShare is the part of code-after for which a coder that has caught up lets copies gather, up to codersPause.
+	codedAtOnce = 2
+	// gatherShare is the part of code-after for which copies gather between two passes, up to codersPause.
 	gatherShare = 8
 )
+
+var errCodersTurn = errors.New("the group's coder has yet to come to the copy")
 
 // coder is how far this server has come with a group's copies. Holder.mu guards it.
 type coder struct {
@@ -37,17 +42,13 @@ type coder struct {
 	cursor record.Position
 	// oldest is when the copy at the cursor was stored, or zero if there is none.
 	oldest time.Time
-	// next is the last copy that was first in line and ready to be coded, and nextSince since when.
-	next      record.BlobID
-	nextSince time.Duration
 	// head and pieces are what the group had when the last pass began.
 	head   record.Position
 	pieces int64
 	intake intake
 
-	// worked says that this pass has coded something.
-	running, worked bool
-	restUntil       time.Duration
+	running   bool
+	restUntil time.Duration
 }
 
 // startCoding begins a pass if the group has changed, or a copy has become old enough. The caller holds mu.
@@ -56,7 +57,8 @@ func (h *Holder) startCoding(g *group, info *pieces.GroupInfo) {
 	if !g.config.IsWide() || !g.needs.Has(record.Copy) || g.silent || k.running || h.Runtime.Elapsed() < k.restUntil {
 		return
 	}
-	if k.head != info.Head || k.pieces != info.Pieces || !k.oldest.IsZero() && h.isDue(g.config, k.oldest) && h.mayCode(g.config) {
+	due := !k.oldest.IsZero() && h.isDue(g.config, h.age(k.oldest))
+	if k.head != info.Head || k.pieces != info.Pieces || due && h.mayCode(g.config) {
 		k.head, k.pieces = info.Head, info.Pieces
 		h.runAlone(&k.running, func() { h.codeGroup(g) })
 	}
@@ -86,10 +88,10 @@ func (h *Holder) codeGroup(g *group) {
 	if err != nil {
 		h.Log.Debug("coding is put off", "group", g.id, "error", err)
 		g.coder.head, rest = record.Position{}, codersPause
-	} else if !g.coder.worked || h.isShort(g.config) {
+	} else if h.isShort(g.config) {
 		return
 	}
-	g.coder.worked, g.coder.restUntil = false, h.Runtime.Elapsed()+env.Jitter(h.Runtime, rest)
+	g.coder.restUntil = h.Runtime.Elapsed() + env.Jitter(h.Runtime, rest)
 }
 
 // codePage codes the copies among the next arrivals, up to the first that has to wait. It returns how many arrivals
@@ -119,7 +121,6 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	g.coder.worked = g.coder.worked || len(jobs) > 0
 	if ready < len(page.IDs) {
 		g.coder.head = record.Position{} // the next pass moves the cursor
 		return 0, nil
@@ -138,42 +139,61 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 func (h *Holder) readyJobs(g *group, c *config.Group, ids []record.BlobID) (jobs []job, ready int, _ error) {
 	copies := slices.DeleteFunc(slices.Clone(ids), record.BlobID.IsShard)
 	found, err := h.depot.lookUp(g.id, copies)
-	codec, may := h.codecs.For(c.Code), h.mayCode(c)
+	codec := h.codecs.For(c.Code)
 	for i, held := range found {
-		if !held.Held() || !codec.Gains(held.Size) {
-			continue
+		if held.Held() && codec.Gains(held.Size) {
+			jobs = append(jobs, job{copies[i], held.Stored, held.Size, codec.PieceSize(held.Size)})
 		}
-		id, due := copies[i], may && h.isDue(c, held.Stored)
-		overlooked := len(jobs) == 0 && h.noteFirstInLine(g, id, held.Stored, due) >= codersLead
-		if !due || !overlooked && !h.isMineToCode(c, id) {
-			return jobs, slices.Index(ids, id), nil
-		}
-		jobs = append(jobs, job{id, held.Size, codec.PieceSize(held.Size)})
 	}
-	return jobs, len(ids), err
+	if len(jobs) == 0 {
+		return nil, len(ids), err
+	}
+	h.locked(func() { g.coder.oldest = jobs[0].stored })
+	mine, err := h.countMine(c, jobs)
+	if mine == len(jobs) {
+		return jobs, len(ids), nil
+	}
+	return jobs[:mine], slices.Index(ids, jobs[mine].blob), err
 }
 
-// noteFirstInLine returns how long the copy at the cursor has been ready to be coded.
-func (h *Holder) noteFirstInLine(g *group, blob record.BlobID, stored time.Time, ready bool) time.Duration {
+// countMine returns how many of the first of some copies this server should code now.
+func (h *Holder) countMine(c *config.Group, jobs []job) (mine int, _ error) {
+	coder, lead := c.Holders[c.ID%config.Copies], codersLead
+	if coder == h.Peers.Self {
+		lead = 0
+	}
+	var due []record.BlobID
+	for len(due) < len(jobs) && h.isDue(c, h.age(jobs[len(due)].stored)-lead) {
+		due = append(due, jobs[len(due)].blob)
+	}
+	if len(due) == 0 || !h.mayCode(c) {
+		return 0, nil
+	}
+	if coder == h.Peers.Self {
+		return len(due), nil
+	}
+	reply, err := h.courier.show(c, coder, due)
+	if err != nil {
+		return 0, err
+	}
+	for mine < len(due) && isLeftToOthers(reply, mine) {
+		mine++
+	}
+	if mine == 0 {
+		return 0, errCodersTurn
+	}
+	return mine, nil
+}
+
+// isLeftToOthers reports whether a coder's answer to a Show says that it will not code one of the blobs.
+func isLeftToOthers(coders *wire.Reply, blob int) bool {
+	return coders.CaughtUp || !coders.Shown[blob].Has(record.Copy)
+}
+
+// hasCaughtUp reports whether this server has gone past all of a group's copies that have been due for some seconds.
+func (h *Holder) hasCaughtUp(id record.GroupID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	k, now := &g.coder, h.Runtime.Elapsed()
-	k.oldest = stored
-	if !ready {
-		blob = record.BlobID{}
-	}
-	if k.next != blob {
-		k.next, k.nextSince = blob, now
-	}
-	return now - k.nextSince
-}
-
-// isMineToCode reports whether this server is the group's coder, or has had a shard beside its copy for a while.
-func (h *Holder) isMineToCode(c *config.Group, blob record.BlobID) bool {
-	slot := slices.Index(c.Holders, h.Peers.Self)
-	if slot == int(c.ID%config.Copies) {
-		return true
-	}
-	found, err := h.depot.lookUp(c.ID, []record.BlobID{blob.Shard(slot)})
-	return err == nil && found[0].Held() && h.age(found[0].Stored) >= codersLead
+	g := h.group(id)
+	return g != nil && (g.coder.oldest.IsZero() || !h.isDue(g.config, h.age(g.coder.oldest)-codersLead/2))
 }

@@ -505,6 +505,17 @@ func TestADeadCopyHoldsUpNoSurplusBehindIt(t *testing.T) {
 	r.checkTidy(true)
 }
 
+// Only the last holder has heard that the first blob is dead, so the coder keeps its copy and goes on.
+func TestADeadCopyThatTheCoderHasTooHoldsUpNoSurplus(t *testing.T) {
+	r := newWideRig(t, 3, 3)
+	r.release(r.save(1), r.holder(5))
+	r.save(2 * smallPage)
+	r.block(to(r.holder(0), codedWords))
+	r.codeAfter(time.Second)
+	r.wait(ample)
+	r.checkTidy(true)
+}
+
 func TestAHolderDoesNotFetchBackTheCopyThatItDropped(t *testing.T) {
 	r := newWideRig(t, 3, 3)
 	lift := r.block(announcements)

@@ -49,6 +49,16 @@ func (k courier) call(member config.ServerID, req wire.Request, timeout time.Dur
 	return reply, err
 }
 
+// show asks one member which pieces it has of some blobs.
+func (k courier) show(c *config.Group, member config.ServerID, blobs []record.BlobID) (*wire.Reply, error) {
+	question := &wire.Show{Group: c.ID, Epoch: c.Epoch, Blobs: blobs}
+	reply, err := k.call(member, wire.Request{Show: question}, compareTimeout)
+	if err == nil && len(reply.Shown) != len(blobs) {
+		return nil, errors.New("a member has not answered for every blob")
+	}
+	return reply, err
+}
+
 // survey is what the members of a group have shown of some blobs.
 type survey struct {
 	blobs []shown
@@ -62,13 +72,9 @@ type survey struct {
 // survey asks every member which pieces it has of some blobs. It fails only if this server cannot tell.
 func (k courier) survey(c *config.Group, blobs []record.BlobID) (s survey, _ error) {
 	members := slices.DeleteFunc(c.Members(), func(id config.ServerID) bool { return slices.Contains(c.GivenUp, id) })
-	question := wire.Request{Show: &wire.Show{Group: c.ID, Epoch: c.Epoch, Blobs: blobs}}
 	replies, failures := make([]*wire.Reply, len(members)), make([]error, len(members))
 	eachIndex(k.Runtime, len(members), len(members), func(i int) {
-		replies[i], failures[i] = k.call(members[i], question, compareTimeout)
-		if failures[i] == nil && len(replies[i].Shown) != len(blobs) {
-			failures[i] = errors.New("a member has not answered for every blob")
-		}
+		replies[i], failures[i] = k.show(c, members[i], blobs)
 	})
 	var showings []wire.Showing
 	for i, member := range members {

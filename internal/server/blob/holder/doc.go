@@ -31,8 +31,8 @@
 // A coder that has caught up lets copies gather for up to 4 s. It waits for a holder that is slow, and rests only after
 // a call has failed.
 //
-// Another of the three does the job if a copy is still there 10 s after its shard came, or after its turn. A server checks
-// the library against known answers at every start.
+// Another of the three does the job if a copy is still there 10 s after it was due, and the coder says that it will
+// not. A server checks the library against known answers at every start.
 //
 // # Repair
 //

@@ -41,6 +41,9 @@ func TestCodingKeepsUpWhileEverySyncIsSlow(t *testing.T) {
 	for _, sync := range []time.Duration{400 * ms, 1500 * ms, slowSync} {
 		r := overloadedRig(t, sync)
 		r.within(2*time.Second+10*sync, "coding, with syncs of "+sync.String(), r.hasCodedAll)
+		if n := r.count(putShards) - r.count(from(r.coder(), putShards)); n > 0 {
+			t.Errorf("with syncs of %v, others have sent %d shards beside the coder", sync, n)
+		}
 		if n := r.count(fetches); n > 0 {
 			t.Errorf("with syncs of %v, repair has fetched %d pieces", sync, n)
 		}

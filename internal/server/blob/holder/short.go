@@ -27,8 +27,7 @@ func (h *Holder) isShort(c *config.Group) bool {
 	return slices.ContainsFunc(h.Peers.Fleet().Short, copyHolders.Has)
 }
 
-func (h *Holder) isDue(c *config.Group, stored time.Time) bool {
-	age := h.age(stored)
+func (h *Holder) isDue(c *config.Group, age time.Duration) bool {
 	return age >= h.Peers.Feed.Current().Settings.CodingAge() || age >= earlyAge && h.isShort(c)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -18,9 +19,12 @@ import (
 // This file turns copies into shards, a batch at a time (rules B8 and B9a). A batch costs each holder one message and
 // one sync for its shards, and each holder of copies one more to drop those.
 
+var errHolderAway = errors.New("a holder takes no shards now")
+
 // job is a copy to be coded.
 type job struct {
 	blob            record.BlobID
+	stored          time.Time
 	size, shardSize int
 }
 
@@ -60,6 +64,9 @@ func (h *Holder) sendStripes(c *config.Group, jobs []job) (blobs []record.BlobID
 		return nil, err
 	}
 	defer h.Peers.Pacer.Turn(pace.Work{Class: pace.Upkeep, Bytes: int64(len(c.Holders) * size)})()
+	if !h.mayCode(c) { // the wait may have been long, and repair would have to finish half a stripe
+		return nil, errHolderAway
+	}
 	b, failure := h.encodeAll(c, jobs, size)
 	defer b.release()
 	if len(b.jobs) == 0 {

@@ -39,6 +39,7 @@ func (h *Holder) show(q *wire.Show) *wire.Reply {
 	if err != nil {
 		return replyTo(err)
 	}
+	reply.CaughtUp = h.hasCaughtUp(q.Group)
 	return reply
 }
 
