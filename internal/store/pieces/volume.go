@@ -37,11 +37,15 @@ type volume struct {
 	closeErr                                                          error // set before closed opens
 
 	hasBallast atomic.Bool
+	misses     missRates
 
 	// mapping is held while the index's used pages change, and while they are read into space. So the two agree. It comes before mu.
 	mapping sync.Mutex
 	// refillAt is where the writer next looks for free pages.
 	refillAt page
+	// newcomers is the writer's too, and so are the zeros with which it fills a piece's pages.
+	newcomers newcomers
+	padding   [2 * pageSize]byte
 
 	// mu is never held during a call to the disk or the index, which may hang.
 	mu sync.Mutex
