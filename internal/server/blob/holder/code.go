@@ -29,7 +29,7 @@ const (
 	// firstCodingPage is small, since a coder that keeps up finds few copies that are old enough.
 	firstCodingPage = 16
 	// codedAtOnce is how many batches of one group wait for a turn at a time.
-	codedAtOnce = 2
+	codedAtOnce = 4
 	// gatherShare is the part of code-after for which copies gather between two passes, up to codersPause.
 	gatherShare = 8
 )

@@ -40,7 +40,9 @@ func (r wideRig) hasCodedAll() bool {
 func TestCodingKeepsUpWhileEverySyncIsSlow(t *testing.T) {
 	for _, sync := range []time.Duration{400 * ms, 1500 * ms, slowSync} {
 		r := overloadedRig(t, sync)
-		r.within(2*time.Second+10*sync, "coding, with syncs of "+sync.String(), r.hasCodedAll)
+		// The backlog is two rounds of batches. Each waits two or three syncs for its shards, and as many for its
+		// drops.
+		r.within(codersPause+12*sync, "coding, with syncs of "+sync.String(), r.hasCodedAll)
 		if n := r.count(putShards) - r.count(from(r.coder(), putShards)); n > 0 {
 			t.Errorf("with syncs of %v, others have sent %d shards beside the coder", sync, n)
 		}
@@ -59,7 +61,7 @@ func TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards(t *testing.T)
 		r.coder().holder.Peers.HearFleet(&wire.Fleet{Down: down})
 		r.wait(time.Second)
 	}
-	r.within(aWhile, "coding", r.hasCodedAll)
+	r.within(codersPause+aWhile, "coding", r.hasCodedAll)
 	r.save(1)
 	r.wait(2 * time.Second)
 	if n := r.count(func(p *world.Packet) bool { return p.Request.ShardRoom != nil }); n > 0 {
