@@ -96,15 +96,18 @@ func (c *coding) timeRebuild(ctx context.Context, out io.Writer) (began time.Tim
 	} else {
 		bench.Sleep(ctx, 4*time.Second) // in which the copies that it was about to get are made good
 	}
-	last := make([]float64, len(repairers))
-	// look returns the bytes that have been repaired since the last look, and by how many servers.
+	type progress struct{ stored, decoded float64 }
+	last := make([]progress, len(repairers))
+	// look returns the bytes that have been repaired since the last look, and how many servers have stored or decoded.
 	look := func() (bytes float64, servers int) {
 		for i, p := range repairers {
-			now, failure := counter(p.Monitor, repairBytes)
+			stored, failure := counter(p.Monitor, repairBytes)
+			decoded, _ := counter(p.Monitor, "baton_repair_rebuilt_shards_total") // 0.4.0 decodes only what it stores
 			err = errors.Join(err, failure)
-			if now > last[i] {
-				bytes, servers, last[i] = bytes+now-last[i], servers+1, now
+			if stored > last[i].stored || decoded > last[i].decoded {
+				servers++
 			}
+			bytes, last[i] = bytes+stored-last[i].stored, progress{stored, decoded}
 		}
 		return bytes, servers
 	}
@@ -122,7 +125,7 @@ func (c *coding) timeRebuild(ctx context.Context, out io.Writer) (began time.Tim
 		short = total == 0 || err == nil && status.Groups.Short > 0 && time.Since(began) < refillLimit
 	}
 	took := time.Since(began).Seconds()
-	_, _ = fmt.Fprintf(out, "rebuilt %.0f MB in %.1f s: %.0f MB/s, onto up to %d servers at once\n",
+	_, _ = fmt.Fprintf(out, "rebuilt %.0f MB in %.1f s: %.0f MB/s, by up to %d servers at once\n",
 		total/1e6, took, total/1e6/took, most)
 	return began, err
 }

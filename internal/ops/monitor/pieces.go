@@ -13,6 +13,7 @@ type Pieces struct {
 	FetchedPieces, FetchedBytes int64
 	ShardBytes, DueBytes        int64
 	CodedBlobs, CodedBytes      int64
+	RebuiltShards               int64
 }
 
 // WatchPieces adds the metrics of a server's pieces, of their repair, and of each of its disks.
@@ -29,6 +30,8 @@ func (m *Monitor) WatchPieces(totals func() Pieces, disks func() []wire.DiskStat
 		send(gauge, "baton_groups_unfinished", "Its groups in which it has not finished the latest epoch.", t.Unfinished, nil)
 		send(counter, "baton_repair_pieces_total", "The pieces that repair has fetched.", t.FetchedPieces, nil)
 		send(counter, "baton_repair_bytes_total", "Their size.", t.FetchedBytes, nil)
+		send(counter, "baton_repair_rebuilt_shards_total", "The shards that it has computed, for itself or for others.",
+			t.RebuiltShards, nil)
 		send(gauge, "baton_shards_bytes", "The part of baton_pieces_bytes that is in shards.", t.ShardBytes, nil)
 		send(gauge, "baton_coding_due_bytes", "About how much it has in copies that are older than code-after.", t.DueBytes, nil)
 		send(counter, "baton_coded_blobs_total", "The blobs that it has turned into shards.", t.CodedBlobs, nil)

@@ -14,11 +14,11 @@ import (
 
 var errBadBatch = errors.New("a batch needs up to 64 different pieces of one group, and their bytes")
 
-// batches cuts a list into runs that each fit a message. A run has at least one item, and at most so many.
-func batches[T any](items []T, most int, size func(T) int) (runs [][]T) {
+// batches cuts a list into runs of at most so many items and bytes. A run has at least one item.
+func batches[T any](items []T, most, mostBytes int, size func(T) int) (runs [][]T) {
 	for len(items) > 0 {
 		n, bytes := 1, size(items[0])
-		for n < min(len(items), most) && bytes+size(items[n]) <= wire.BatchBytes {
+		for n < min(len(items), most) && bytes+size(items[n]) <= mostBytes {
 			bytes += size(items[n])
 			n++
 		}

@@ -15,7 +15,7 @@ func delegations(p *world.Packet) bool { return p.Request.MakeShards != nil }
 
 func TestBatchesFitAMessage(t *testing.T) {
 	const half = wire.BatchBytes / 2
-	got := batches([]int{1, 1, 1, 1, half, half, half, 3 * half, 1}, 3, func(size int) int { return size })
+	got := batches([]int{1, 1, 1, 1, half, half, half, 3 * half, 1}, 3, 2*half, func(size int) int { return size })
 	want := [][]int{{1, 1, 1}, {1, half}, {half, half}, {3 * half}, {1}}
 	if !slices.EqualFunc(got, want, slices.Equal) {
 		t.Errorf("got %v", got)

@@ -107,7 +107,8 @@ func (k courier) fetch(c *config.Group, offers []offer) ([]pieces.Piece, error) 
 	}
 	var messages [][]offer
 	for _, member := range slices.Sorted(maps.Keys(byMember)) {
-		messages = append(messages, batches(byMember[member], k.perMessage(), func(o offer) int { return o.size })...)
+		size := func(o offer) int { return o.size }
+		messages = append(messages, batches(byMember[member], k.perMessage(), wire.BatchBytes, size)...)
 	}
 	got, failures := make([][]pieces.Piece, len(messages)), make([]error, len(messages))
 	eachIndex(k.Runtime, len(messages), fetchesAtOnce, func(i int) {

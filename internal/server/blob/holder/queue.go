@@ -9,6 +9,9 @@ import (
 	"baton.example/baton/internal/sys/pace"
 )
 
+// orderBytes is the size of a batch of repair.
+const orderBytes = 1024 << 10
+
 // order is a batch of repair: one kind of piece of some blobs of a group, which are equally urgent.
 type order struct {
 	kind record.PieceKind
@@ -50,7 +53,7 @@ func (q *queue) add(s shown, kind record.PieceKind, next step) {
 // orders returns batches that each fit a message, those with the fewest spare pieces first.
 func (q queue) orders(most int) (orders []order) {
 	for _, o := range q {
-		for _, blobs := range batches(o.blobs, most, func(s shown) int { return s.sizeOf(o.kind) }) {
+		for _, blobs := range batches(o.blobs, most, orderBytes, func(s shown) int { return s.sizeOf(o.kind) }) {
 			orders = append(orders, order{o.kind, o.step, o.spare, blobs})
 		}
 	}

@@ -132,6 +132,7 @@ func (r *repairer) recode(s *search, last pieces.Piece) (_ pieces.Piece, err err
 			_ = r.sendAlone(s.group, s.group.Holders[number], shardPiece(s.blob, whole.Key, shards, number))
 		}
 	}
+	r.rebuiltShards.Add(1)
 	wanted := shardPiece(s.blob, whole.Key, shards, s.kind.Number())
 	wanted.Data = wanted.Data.Share()
 	return wanted, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -37,6 +38,8 @@ type repairer struct {
 	// helping counts the batches that it is rebuilding for others.
 	helping                     int
 	fetchedPieces, fetchedBytes int64
+
+	rebuiltShards atomic.Int64
 }
 
 // outcome says why a repair has not made some pieces.

@@ -84,6 +84,8 @@ type Stats struct {
 	ShardBytes, DueBytes int64
 	// CodedBlobs and CodedBytes are what this server has coded since the start.
 	CodedBlobs, CodedBytes int64
+	// RebuiltShards counts the shards that it has computed for repair, for itself or for another holder.
+	RebuiltShards int64
 }
 
 // Stats does not block.
@@ -92,6 +94,7 @@ func (h *Holder) Stats() Stats {
 	defer h.mu.Unlock()
 	total := Stats{CodedBlobs: h.codedBlobs.Load(), CodedBytes: h.codedBytes.Load()}
 	total.FetchedPieces, total.FetchedBytes = h.repair.fetched()
+	total.RebuiltShards = h.repair.rebuiltShards.Load()
 	for _, g := range h.groups {
 		p := h.progress(g)
 		total.Pieces += p.Pieces

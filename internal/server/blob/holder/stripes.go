@@ -35,7 +35,7 @@ func (h *Holder) codeAll(c *config.Group, jobs []job) error {
 	if len(jobs) > 0 && h.isCareful(c) {
 		most = 1
 	}
-	all := batches(jobs, most, func(j job) int { return j.shardSize })
+	all := batches(jobs, most, wire.BatchBytes, func(j job) int { return j.shardSize })
 	failures := make([]error, len(all))
 	var failed atomic.Bool
 	eachIndex(h.Runtime, len(all), codedAtOnce, func(i int) {

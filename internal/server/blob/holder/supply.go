@@ -82,7 +82,7 @@ func (h *Holder) supply(
 		return replyTo(err)
 	}
 	reply := &wire.Reply{Problem: replyTo(missing).Problem}
-	reply.Pieces, reply.Payload = pack(h.Runtime.Buffers(), batches(batch, wire.BatchPieces, sizeOf)[0])
+	reply.Pieces, reply.Payload = pack(h.Runtime.Buffers(), batches(batch, wire.BatchPieces, wire.BatchBytes, sizeOf)[0])
 	return reply
 }
 
