@@ -32,6 +32,8 @@ func reclaimMutants() []scriptedMutant {
 			one(verdict, "id.Era() >= floor.OpenEra", "false"), one(sweep, "id.Era() >= s.below", "false")),
 		script("sweep-alone", "TestOneHoldersSweepFreesEveryMember", left,
 			one(release, "wire.Drops(cfg, blobs)", "map[config.ServerID]wire.Request{r.Self: {Drop: &wire.Drop{Blobs: blobs}}}")),
+		script("slow-sweep-forgets-a-refusal", "TestTheSlowSweepLeavesANoteIfItsTestIsRefused", left,
+			one(verdict, " || q.verdict != live && q.confirmed != nil", "")),
 		script("sweep-only-once", "TestTheSweepFindsAFileWhoseReleaseWasLost", left, one(sweep, "for len(held) > 0 &&", "for false &&")),
 		script("sweep-forgets-its-place", "TestTheSlowPassGoesOnWhereItStopped", "has asked about",
 			one(sweep, "		s.cursors, s.waitsFor = ", "for id, c := range s.stored { c.SlowEnded = 0; s.stored[id] = c }\ns.cursors, s.waitsFor = ")),

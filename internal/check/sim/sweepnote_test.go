@@ -28,3 +28,29 @@ func TestANoteFindsTheShortTimesInWhichItCanBeTested(t *testing.T) {
 		}
 	}
 }
+
+// The slow pass comes round at a steady rate, and so may find a floor too young every time.
+func TestTheSlowSweepLeavesANoteIfItsTestIsRefused(t *testing.T) {
+	s, sweep := newSweepScript(t)
+	s.put()
+	a, _, _ := s.owners()
+	old := s.shows(a)
+	s.closeEra()
+	sweep()
+	s.put()
+	asked := map[string]bool{}
+	lift := s.block(func(p *world.Packet) bool {
+		if sweeps()(p) {
+			asked[p.From] = true
+		}
+		return sweeps()(p)
+	})
+	if !s.RunUntil(2*s.config.Settings.RenewalPeriod(), func() bool { return len(asked) == config.Copies }) {
+		t.Fatalf("only %v have come round to the blob", asked)
+	}
+	s.wait(sweepTime)
+	s.mustKeep(old)
+	lift()
+	s.wait(2 * sweepTime)
+	s.mustBeGone(old)
+}

@@ -18,7 +18,7 @@
 //     query finds most of them live, and only the rest take B5's test. This frees what failed writes left. It starts again
 //     on a disk that was away or has gone back.
 //   - The slow sweep: Each holder also goes round all its pieces, 100 a second, and keeps its place across restarts. This
-//     frees what lost notes left.
+//     frees what lost notes left. It too leaves a note if only B5's test is missing.
 //   - Holds: A download of several blobs tells the key's owners twice a second, and nothing that it holds is dropped. A
 //     hold lapses after 10 s. Once its bucket is deleted it tells every server, and they wait 2 s to hear of that, and
 //     as long again after a pause. They also ask the blobs' holders, which a download cannot do without.

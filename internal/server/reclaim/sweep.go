@@ -132,7 +132,7 @@ func closedEverywhere(cfg *config.Config) record.Era {
 // firstPage notes each piece that it does not find live, and reports whether the group has more to test at once.
 func (s *sweeper) firstPage(id record.GroupID) (more bool) {
 	began, c := s.Runtime.Elapsed(), s.cursors[id]
-	page, young, err := s.testPage(id, c.First, func(v verdict) bool { return v != live })
+	page, young, err := s.testPage(id, c.First, func(q *inquiry) bool { return q.verdict != live })
 	if err != nil {
 		return false
 	}
@@ -145,10 +145,10 @@ func (s *sweeper) firstPage(id record.GroupID) (more bool) {
 	return page.More
 }
 
-// slowPage notes each piece that it finds dead. What it cannot decide waits until it comes round again.
+// slowPage notes each piece that seems dead. One whose owners cannot tell waits until it comes round again.
 func (s *sweeper) slowPage(id record.GroupID) {
 	c := s.cursors[id]
-	page, _, err := s.testPage(id, c.Slow, func(v verdict) bool { return v == dead })
+	page, _, err := s.testPage(id, c.Slow, (*inquiry).seemsDead)
 	switch {
 	case err != nil:
 		c.SlowEnded = s.Owner.NoteClock()
@@ -164,7 +164,9 @@ func (s *sweeper) slowPage(id record.GroupID) {
 
 // testPage tests the pieces after a position. It ends before the first whose era is too young, and returns that era.
 // Unless it fails, the notes are synced, so a cursor may pass the page.
-func (s *sweeper) testPage(id record.GroupID, after record.Position, noted func(verdict) bool) (_ pieces.Arrivals, young record.Era, _ error) {
+func (s *sweeper) testPage(
+	id record.GroupID, after record.Position, noted func(*inquiry) bool,
+) (_ pieces.Arrivals, young record.Era, _ error) {
 	page, err := s.Pieces.Since(id, after, sweepPage)
 	if errors.Is(err, pieces.ErrVoid) {
 		return pieces.Arrivals{More: true}, 0, nil // start again
@@ -188,7 +190,7 @@ func (s *sweeper) testPage(id record.GroupID, after record.Position, noted func(
 }
 
 // test examines some pieces, and writes a note for each whose verdict calls for one.
-func (s *sweeper) test(ids []record.BlobID, noted func(verdict) bool) error {
+func (s *sweeper) test(ids []record.BlobID, noted func(*inquiry) bool) error {
 	type read struct {
 		id   record.BlobID
 		info pieces.Info
@@ -213,7 +215,7 @@ func (s *sweeper) test(ids []record.BlobID, noted func(verdict) bool) error {
 		if q.verdict == dead {
 			q.State = record.Swept
 		}
-		if noted(q.verdict) {
+		if noted(q) {
 			notes = append(notes, q.Note.Note)
 		}
 	}

@@ -57,6 +57,12 @@ func (q *inquiry) judge(cfg *config.Config, unreadInDeletedBucket func(record.Ke
 	}
 }
 
+// seemsDead reports whether the blobs are dead, or only the sweep's test is missing. That test can be had for just a
+// part of each floor's life, which a pass that comes round at a steady rate may miss every time.
+func (q *inquiry) seemsDead() bool {
+	return q.verdict == dead || q.verdict != live && q.confirmed != nil
+}
+
 // outcome is what becomes of a note that has waited out grace.
 type outcome uint8
 
