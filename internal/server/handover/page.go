@@ -70,7 +70,7 @@ func (h *Handover) prepare(p *page) error {
 		r := p.config.Route(u.Route)
 		if ticket == nil || r == nil {
 			h.mu.Lock()
-			h.setBack(l)
+			h.setBack(p.source, l)
 			h.mu.Unlock()
 			continue
 		}
@@ -111,8 +111,9 @@ func (p *page) discardUncounted() {
 
 // place returns where in the page a key's route is, if its answer still stands.
 func (p *page) place(k record.Key) (int, bool) {
+	hash := record.Hash(k.Name)
 	for _, i := range p.byBucket[k.Bucket] {
-		if p.spans[i].Has(k) {
+		if p.spans[i].HasHash(hash) {
 			return i, p.verdicts[i].Status == wire.OK
 		}
 	}
@@ -128,25 +129,28 @@ func (h *Handover) conclude(p *page) {
 		case v.Status == wire.OK && l.diskFull:
 			l.readAhead, l.lookedBack, a.level.turnedAway = v.Cursor, true, true
 			if v.Done {
-				l.due = h.Runtime.Elapsed() + repairEvery
+				p.source.setDue(l, h.Runtime.Elapsed()+repairEvery)
 			}
 		case v.Status != wire.OK || !h.Owner.Advance(a.under, p.source.id, v.Cursor):
 			a.opened = max(a.opened, v.Fence)
-			h.setBack(l)
+			h.setBack(p.source, l)
 		case a.state == ended || !v.Done:
-			l.lookedBack, l.due = true, h.Runtime.Elapsed()
+			l.lookedBack = true
+			p.source.setDue(l, h.Runtime.Elapsed())
 		case h.hear(a, config.Voter{Server: p.source.id, Since: v.Since}):
-			l.lookedBack, l.due, l.reached = true, env.Forever, v.Cursor.Log
+			l.lookedBack, l.scanned, l.reached = true, v.Cursor.Log, v.Cursor.Log
+			p.source.setDue(l, env.Forever)
 			a.noteLevel(p.source.id, p.began)
 		default:
-			l.lookedBack, l.due = true, h.Runtime.Elapsed()+retryAfter
+			l.lookedBack = true
+			p.source.setDue(l, h.Runtime.Elapsed()+retryAfter)
 		}
 		h.mu.Unlock()
 	}
 }
 
 // setBack tries a refused link again later, and has its assignment looked at meanwhile. The caller holds the lock.
-func (h *Handover) setBack(l *link) {
-	l.due = h.Runtime.Elapsed() + retryAfter
+func (h *Handover) setBack(s *source, l *link) {
+	s.setDue(l, h.Runtime.Elapsed()+retryAfter)
 	h.Changed.Add(l.assignment.under.Route)
 }
