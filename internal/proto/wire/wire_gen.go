@@ -18,8 +18,8 @@ const (
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(43)
-	var zb0001Mask uint64 /* 43 bits */
+	zb0001Len := uint32(44)
+	var zb0001Mask uint64 /* 44 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -77,97 +77,101 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Report == nil {
+	if z.Touched == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Locate == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Held == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Usage == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Counts == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.OldHolds == nil {
+	if z.Counts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Inspect == nil {
+	if z.OldHolds == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Cover == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Time == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Cluster.IsZero() {
+	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Arrivals == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Key == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Has == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Codes == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Shown == nil {
+	if z.Codes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Sizes == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.CaughtUp == false {
+	if z.Sizes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Pieces == nil {
+	if z.CaughtUp == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Stored == nil {
+	if z.Pieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Lags == nil {
+	if z.Stored == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Presence == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Audit == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Disk == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -331,6 +335,19 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Touched"
+			o = append(o, 0xa7, 0x54, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
+			if z.Touched == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Touched.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Touched")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -343,7 +360,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -356,7 +373,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -368,7 +385,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -380,7 +397,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Counts"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
@@ -392,7 +409,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Claimed"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			if z.OldHolds == nil {
@@ -405,7 +422,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -418,7 +435,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -433,7 +450,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -452,7 +469,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -461,7 +478,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -474,7 +491,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -487,7 +504,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -495,7 +512,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0007])
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
@@ -517,7 +534,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Shown"
 			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
@@ -529,7 +546,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Sizes"
 			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
@@ -537,12 +554,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Sizes[za0010])
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "CaughtUp"
 			o = append(o, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 			o = msgp.AppendBool(o, z.CaughtUp)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Pieces"
 			o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
@@ -554,7 +571,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Stored"
 			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
@@ -562,7 +579,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Stored[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -574,7 +591,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
@@ -582,7 +599,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Presence[za0014]))
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -595,7 +612,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -898,6 +915,23 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Witness.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
+					return
+				}
+			}
+		case "Touched":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Touched = nil
+			} else {
+				if z.Touched == nil {
+					z.Touched = new(Touched)
+				}
+				bts, err = z.Touched.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Touched")
 					return
 				}
 			}
@@ -1504,6 +1538,12 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Witness.Msgsize()
 	}
+	s += 8
+	if z.Touched == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Touched.Msgsize()
+	}
 	s += 7
 	if z.Report == nil {
 		s += msgp.NilSize
@@ -1953,19 +1993,40 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0004Len := uint32(1)
-				var zb0004Mask uint8 /* 1 bits */
+				zb0004Len := uint32(2)
+				var zb0004Mask uint8 /* 2 bits */
 				_ = zb0004Mask
 				if z.Ping.Busy == false {
 					zb0004Len--
 					zb0004Mask |= 0x1
 				}
+				if z.Ping.Since == nil {
+					zb0004Len--
+					zb0004Mask |= 0x2
+				}
 				// variable map header, size zb0004Len
 				o = append(o, 0x80|uint8(zb0004Len))
-				if (zb0004Mask & 0x1) == 0 { // if not omitted
-					// string "Busy"
-					o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
-					o = msgp.AppendBool(o, z.Ping.Busy)
+
+				// skip if no fields are to be emitted
+				if zb0004Len != 0 {
+					if (zb0004Mask & 0x1) == 0 { // if not omitted
+						// string "Busy"
+						o = append(o, 0xa4, 0x42, 0x75, 0x73, 0x79)
+						o = msgp.AppendBool(o, z.Ping.Busy)
+					}
+					if (zb0004Mask & 0x2) == 0 { // if not omitted
+						// string "Since"
+						o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
+						if z.Ping.Since == nil {
+							o = msgp.AppendNil(o)
+						} else {
+							o, err = z.Ping.Since.MarshalMsg(o)
+							if err != nil {
+								err = msgp.WrapError(err, "Ping", "Since")
+								return
+							}
+						}
+					}
 				}
 			}
 		}
@@ -2877,6 +2938,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						if err != nil {
 							err = msgp.WrapError(err, "Ping", "Busy")
 							return
+						}
+					case "Since":
+						if msgp.IsNil(bts) {
+							bts, err = msgp.ReadNilBytes(bts)
+							if err != nil {
+								return
+							}
+							z.Ping.Since = nil
+						} else {
+							if z.Ping.Since == nil {
+								z.Ping.Since = new(record.Position)
+							}
+							bts, err = z.Ping.Since.UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Ping", "Since")
+								return
+							}
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -4233,7 +4311,12 @@ func (z *Request) Msgsize() (s int) {
 	if z.Ping == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 5 + msgp.BoolSize
+		s += 1 + 5 + msgp.BoolSize + 6
+		if z.Ping.Since == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Ping.Since.Msgsize()
+		}
 	}
 	s += 7
 	if z.Locate == nil {
