@@ -46,7 +46,7 @@
 //   - Whatever the reason why it lacks a piece, it asks all members what they have of the blob (a survey). It then
 //     fetches the piece, or has it rebuilt from a copy or k shards. If the answers are too few while a member is away,
 //     it lists the piece as lost and goes on.
-//   - Pieces travel in batches of up to 1 MiB. The batches of all groups wait in the pacer's queue, those whose blobs
+//   - Pieces travel in batches of 256 KiB. The batches of all groups wait in the pacer's queue, those whose blobs
 //     can lose least first, and give way to requests.
 //   - The members take turns to rebuild a batch, so a holder receives only its own shards. It decodes for itself if the
 //     member fails or is too busy.

@@ -17,16 +17,19 @@ func overloadedRig(t *testing.T, sync time.Duration) wideRig {
 	r := newWideRig(t, 5, 4, fullSize)
 	r.save(backlog)
 	r.setSyncTime(sync, r.servers...)
-	var serve func()
-	serve = func() {
-		for _, id := range r.group().Holders {
-			h := r.server(id).holder
-			h.Peers.Pacer.CountRequest()
-			h.Pieces.QueueValue(1, nil)
-		}
-		r.After(100*ms, serve)
+	for _, s := range r.servers[:r.codec.Width()] {
+		h := s.holder
+		s.process.Go(func() {
+			for h.Tasks.Sleep(100 * ms) {
+				h.Peers.Pacer.CountRequest()
+			}
+		})
+		s.process.Go(func() {
+			for h.Tasks.Sleep(ms) {
+				_ = h.Pieces.SetValue(1, nil) // it is only to cause a sync
+			}
+		})
 	}
-	serve()
 	r.forgetSent()
 	r.codeAfter(time.Second)
 	return r

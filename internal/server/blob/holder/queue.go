@@ -9,8 +9,9 @@ import (
 	"baton.example/baton/internal/sys/pace"
 )
 
-// orderBytes is the size of a batch of repair.
-const orderBytes = 1024 << 10
+// orderBytes is the size of a batch of repair. Several must fit a busy server's allowance, so that one is read while
+// another is decoded and a third is synced. See journal/one-way-to-repair.md.
+const orderBytes = 256 << 10
 
 // order is a batch of repair: one kind of piece of some blobs of a group, which are equally urgent.
 type order struct {
