@@ -135,7 +135,8 @@ func (a *attempt) end() {
 type upload struct {
 	source io.ReadCloser
 	// borrowed marks the only copy of a body. The call closes it, since another server may yet need it.
-	borrowed bool
+	borrowed  bool
+	forwarded bool
 
 	size int64 // the request's ContentLength
 
@@ -208,6 +209,10 @@ func (u *upload) stop() {
 	if u.stopped.CompareAndSwap(false, true) {
 		_ = u.source.Close()
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	inProgress := &u.mu
+	if u.forwarded {
+		inProgress = &u.handing // a proxy guards its own buffers, and the Read may be waiting for its client
+	}
+	inProgress.Lock()
+	defer inProgress.Unlock()
 }

@@ -102,10 +102,22 @@ func (k *call) race() *attempt {
 			if k.onFailure(a) {
 				timer.Reset(delay)
 			} else if k.pending == 0 {
-				return k.attempts[len(k.attempts)-1] // the last attempt has the real error; earlier ones may just have been cancelled
+				return k.mostTelling()
 			}
 		}
 	}
+}
+
+// mostTelling picks among attempts that have all failed. A server's refusal says more than a dead server's silence.
+// Otherwise the last attempt has the real error, since earlier ones may just have been cancelled.
+func (k *call) mostTelling() *attempt {
+	last := k.attempts[len(k.attempts)-1]
+	for _, a := range slices.Backward(k.attempts) {
+		if last.unsent() && a.err == nil && !a.dropped {
+			return a
+		}
+	}
+	return last
 }
 
 func (k *call) collect(a *attempt) {
@@ -243,7 +255,7 @@ func (k *call) launch() bool {
 		return false
 	}
 	if hasBody(k.request) {
-		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable, size: k.size()}
+		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable, forwarded: k.sender != nil, size: k.size()}
 		if k.repeatable && len(k.attempts) > 0 {
 			var err error
 			if a.upload.source, err = k.request.GetBody(); err != nil {

@@ -51,7 +51,10 @@ func (x *exchange) allowWrite() {
 func (x *exchange) respond(status int) {
 	if x.bodyUnread() {
 		_ = http.NewResponseController(x.w).EnableFullDuplex() // HTTP/1 always can
-		x.w.Header().Set("Connection", "close")
+		// The rest may be long, or never come. Otherwise the connection stays, so that overload causes no handshakes.
+		if x.r.ContentLength < 0 || x.r.ContentLength > MaxKept || x.expectsContinue {
+			x.w.Header().Set("Connection", "close")
+		}
 	}
 	x.answers.WithLabelValues(strconv.Itoa(status)).Inc()
 	x.allowWrite()

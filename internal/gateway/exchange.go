@@ -22,10 +22,11 @@ type exchange struct {
 	r    *http.Request
 	conn net.Conn
 
-	bucket, key string
-	share       share
-	arrival     *arrival.Request // nil unless the request is a write
-	body        *body            // nil if it has none
+	bucket, key     string
+	expectsContinue bool
+	share           share
+	arrival         *arrival.Request // nil unless the request is a write
+	body            *body            // nil if it has none
 	// known says that a server has accepted the signature. Until then the client gets no share of the budget.
 	known bool
 

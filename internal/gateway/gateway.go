@@ -85,6 +85,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	x := &exchange{Gateway: g, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
 	x.bucket, x.key = locate(r.Host, r.URL.Path, g.options.Domains)
+	x.expectsContinue = strings.EqualFold(r.Header.Get("Expect"), "100-continue")
 	switch {
 	case r.URL.Path == extension.ReadyPath && r.URL.RawQuery == "" && r.Header["Authorization"] == nil:
 		if g.stopping.Load() {
@@ -93,7 +94,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		x.bucket, x.key = "", "" // the gateway is ready if some server tells it so
-	case r.ContentLength == 0 && strings.EqualFold(r.Header.Get("Expect"), "100-continue"):
+	case r.ContentLength == 0 && x.expectsContinue:
 		x.allowWrite()
 		w.WriteHeader(http.StatusContinue) // net/http skips this, and botocore then misreads the next response
 	}

@@ -140,3 +140,19 @@ func goOnFromAnotherServer(t *testing.T, size int) {
 		})
 	}
 }
+
+func TestADeadServerHidesNoOtherServersRefusal(t *testing.T) {
+	c := startWithoutHedges(t)
+	_, url := c.stock(0)
+	c.inject(func(id int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		for i, s := range c.servers {
+			if i != id-1 {
+				s.Close()
+			}
+		}
+		http.Error(w, "the reason", http.StatusServiceUnavailable)
+	})
+	if status, body := send(c.signed(http.MethodGet, url+"/"+bucket+"/k", nil)); body != "the reason\n" {
+		t.Errorf("got %d %s", status, body)
+	}
+}

@@ -1,11 +1,13 @@
 package routing
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/xml"
 	"fmt"
 	"io"
 	"mime/multipart"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -295,5 +297,24 @@ func TestAGatewayKeepsNoStrangersBody(t *testing.T) {
 	c.answers(c.signed(http.MethodPut, url+"/"+bucket+"/k", strings.NewReader("new")), http.StatusOK)
 	if most.Load() == 0 {
 		t.Error("a known caller's body is not counted either")
+	}
+}
+
+func TestARefusedUploadKeepsItsConnectionToAGateway(t *testing.T) {
+	c := start(t)
+	_, url := c.stock(gateway.MaxKept)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	c.must(err)
+	defer func() { _ = conn.Close() }()
+	answers := bufio.NewReader(conn)
+	for range 2 {
+		r := c.signed(http.MethodPut, url+"/"+bucket+"/k", bytes.NewReader(make([]byte, hugeUpload)), "If-None-Match: *")
+		c.must(r.Write(conn))
+		response, err := http.ReadResponse(answers, r)
+		c.must(err)
+		c.must(response.Body.Close())
+		if response.StatusCode != http.StatusPreconditionFailed || response.Close {
+			t.Fatalf("got %s; the connection closes: %v", response.Status, response.Close)
+		}
 	}
 }
