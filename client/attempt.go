@@ -38,6 +38,11 @@ type attempt struct {
 // succeeded is for a collected attempt. A form succeeds with a redirect.
 func (a *attempt) succeeded() bool { return a.err == nil && a.response.StatusCode < 400 }
 
+// aside reports whether the server of a collected attempt has said that it is cut off or slow.
+func (a *attempt) aside() bool {
+	return a.err == nil && a.response.Header[extension.AsideHeader] != nil
+}
+
 // final reports whether a collected attempt was refused in a way that holds for all attempts of its write.
 func (a *attempt) final() bool {
 	return a.err == nil && a.response.Header[extension.FinalHeader] != nil

@@ -123,6 +123,10 @@ func (k *call) mostTelling() *attempt {
 func (k *call) collect(a *attempt) {
 	a.collected = true
 	k.pending--
+	if a.aside() { // which is as good as a probe that has failed
+		a.server.silent.Store(true)
+		a.server.penalize()
+	}
 }
 
 // awaitOtherAttempts runs after one attempt of a write has been refused. Another that has sent its whole body may still
@@ -248,7 +252,7 @@ func (k *call) launch() bool {
 		return false
 	}
 	a := &attempt{call: k, server: k.first, started: k.client.servers.instant()}
-	if a.server == nil || len(k.attempts) > 0 {
+	if a.server == nil || len(k.attempts) > 0 || a.server.silent.Load() {
 		a.server = k.untried()
 	}
 	if a.server == nil || k.renewSignature() != nil {
@@ -293,7 +297,9 @@ func (k *call) renewSignature() error {
 // updateHealth marks the winner's server healthy, and blames those it overtook, unless they served others meanwhile:
 // one slow answer among many good ones says little about a server.
 func (k *call) updateHealth(winner *attempt) {
-	winner.server.served()
+	if !winner.aside() {
+		winner.server.served()
+	}
 	for _, a := range k.attempts[:slices.Index(k.attempts, winner)] {
 		if a.server.heard.Load() < a.started {
 			a.server.penalize()

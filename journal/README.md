@@ -125,6 +125,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
 - [A gateway for stock clients](a-gateway-for-stock-clients.md)
+- [What a gateway costs](what-a-gateway-costs.md)
+- [The longest waits behind a gateway](the-longest-waits-behind-a-gateway.md)
 
 ## Speed and overload
 

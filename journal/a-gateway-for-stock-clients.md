@@ -7,7 +7,8 @@ server paused for 12 s (medians of three runs of `baton demo --balancer`, with `
 HAProxy [cannot leave a server in mid-write](a-call-that-waited-behind-haproxy.md), since the write might land twice.
 The Go client can, by [a reservation](failing-over-every-write.md). `baton gateway` gives that to every language.
 
-The options in this entry were judged by argument from the code, and not timed.
+The options in this entry were judged by argument from the code, and not timed. Its [CPU](what-a-gateway-costs.md) and
+its [waits](the-longest-waits-behind-a-gateway.md) have entries of their own.
 
 ## Who signs
 | Option | Why not, or why |
@@ -68,6 +69,11 @@ Now the reservation comes first, and doubles as the check of the signature. The 
 and kept meanwhile. A second attempt reads what is kept, and goes on from the client. There is no goroutine for that:
 whichever attempt is ahead reads the socket. One rule shares the budget, taken from packet switches: a bucket may hold
 no more than it leaves free.
+
+A reservation from before the body has a price: any conditional write of the key ends it. A large PUT or copy beside
+an autosave would then starve, where a plain client's has a pulse (rule L5). So a server gives no reservation to a write
+of over 1 MiB within a minute of a conditional write, and a large write whose reservation has ended takes no second one.
+Such a write stays with one server.
 
 ## Calls that name their keys in the body
 - **A form** is reserved by its first 32 KiB, in which its fields must end. The gateway parses nothing.

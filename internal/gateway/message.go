@@ -55,7 +55,7 @@ func copyHeader(to, from http.Header) {
 	to["Content-Type"] = nil // or net/http would guess one
 	for name, values := range from {
 		switch {
-		case name == "Connection", name == "Keep-Alive", name == extension.TicketHeader:
+		case name == "Connection", name == "Keep-Alive", name == extension.TicketHeader, name == extension.AsideHeader:
 		case name == extension.StampHeader: // or a Go client would fetch the routes, and go around the gateway
 		case name == "Etag":
 			to["ETag"] = values

@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
 )
 
 func TestNoCallFailsWhileEveryOwnerIsDead(t *testing.T) {
@@ -154,5 +155,51 @@ func TestADeadServerHidesNoOtherServersRefusal(t *testing.T) {
 	})
 	if status, body := send(c.signed(http.MethodGet, url+"/"+bucket+"/k", nil)); body != "the reason\n" {
 		t.Errorf("got %d %s", status, body)
+	}
+}
+
+func TestAServerThatStepsAsideGetsNoFurtherCalls(t *testing.T) {
+	inFakeTime(t, func(c *cluster) {
+		c.holds("k", "old")
+		favourite := c.arrived(http.MethodGet)[0].id
+		c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			if id == favourite {
+				w.Header().Set(extension.AsideHeader, "true")
+			}
+			if id == favourite && r.URL.Path == extension.ReadyPath {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			front.ServeHTTP(w, r)
+		})
+		for range 10 {
+			c.must(c.put("k", strings.NewReader("new")))
+			c.holds("k", "new")
+			time.Sleep(quietSpan)
+		}
+		for _, a := range slices.Concat(c.arrived(http.MethodPost)[1:], c.arrived(http.MethodPut), c.arrived(http.MethodGet)) {
+			if a.id == favourite {
+				c.Fatalf("it got %+v", a)
+			}
+		}
+	})
+}
+
+// The server reaches only some of its peers. It passes every probe, and lacks the download's next blob.
+func TestAStalledDownloadLeavesAServerThatLooksHealthy(t *testing.T) {
+	for _, size := range []int{28, smallDownload + 1} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			inFakeTime(t, func(c *cluster) {
+				content, began := strings.Repeat("x", size), time.Now()
+				c.must(c.put("k", strings.NewReader(content)))
+				c.injectFirst(1, http.MethodGet, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+					front.ServeHTTP(interrupted{w, func() { time.Sleep(2 * quietSpan) }}, r)
+				})
+				c.holds("k", content)
+				if took := time.Since(began); took > quietSpan {
+					c.Errorf("it took %v", took)
+				}
+			})
+		})
 	}
 }
