@@ -24,7 +24,7 @@ committed. The client's next conditional write waited 250 ms for the other. A co
 write's reservations. No answer's safety depends on a turn.
 
 ## Three changes to the client
-Each has a test in fake time or of the bare rule. Their gains under load were not measured apart.
+Their gains under load were not measured apart.
 
 - **A small download is part of its attempt.** It had been read after the race was won, under a watchdog with its own
   probes, restarts and resumes. Now an attempt ends with the body's last byte, and the usual hedge covers it. That

@@ -19,7 +19,7 @@ One run of 8 s each on the busy machine, so only large differences count.
 | `poll` and `getsockopt` in `sys/arrival` made without telling the scheduler. One usual call wakes the monitor thread, which then polls every 20 µs. Servers share that code. | 553 |
 | The same with `GOMAXPROCS=1` | 398 |
 
-The transport adds about 370 lines. It still parses with `http.ReadResponse`. It writes the head itself, which deleted
+The transport adds about 350 lines. It still parses with `http.ReadResponse`. It writes the head itself, which deleted
 three workarounds for headers that net/http adds or drops. One of those had stood between an upload with no length and
 an empty file.
 
