@@ -56,10 +56,10 @@ func (a *attempt) streaming() bool {
 	}
 	before := a.sentBefore
 	a.sentBefore = a.upload.read.Load()
-	return a.incomplete() && a.sentBefore-before > smallUpload
+	return a.sentBefore < a.upload.size && a.sentBefore-before > smallUpload
 }
 
-func (a *attempt) incomplete() bool { return a.upload != nil && a.upload.read.Load() < a.upload.size }
+func (a *attempt) incomplete() bool { return a.upload != nil && a.upload.incomplete() }
 
 // dropIfIncomplete ends an attempt that has not sent its whole body, and so cannot have taken effect. If it went on, it could
 // finish sending into the socket buffer of a paused server, and the write's outcome would be unknown.
@@ -143,7 +143,8 @@ type upload struct {
 	borrowed  bool
 	forwarded bool
 
-	size int64 // the request's ContentLength
+	size  int64 // as its call's
+	spare int64 // how much of its end a server may act without
 
 	touched, reading, failed atomic.Bool
 	read                     atomic.Int64 // bytes
@@ -167,11 +168,13 @@ func (u *upload) idle() time.Duration {
 	return time.Since(u.handed)
 }
 
+func (u *upload) incomplete() bool { return u.read.Load() < u.size-u.spare }
+
 // withholdRest makes sure that the body is never sent whole. It returns false if it is too late for that.
 func (u *upload) withholdRest() bool {
 	u.handing.Lock()
 	defer u.handing.Unlock()
-	u.withheld = u.read.Load() < u.size
+	u.withheld = u.incomplete()
 	return u.withheld
 }
 

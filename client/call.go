@@ -237,6 +237,18 @@ func (k *call) latency() *latency {
 // size returns the least that the call's body can have, or -1.
 func (k *call) size() int64 { return extension.AnnouncedBytes(k.request) }
 
+// spare returns how much of the end of the call's body a server may act without. It ignores what follows a form's file,
+// and a body that the call should not have. Only the content of a PUT is sure to be needed.
+func (k *call) spare() int64 {
+	if k.request.Method != http.MethodPut && (k.sender != nil || k.isForm()) {
+		return k.size()
+	}
+	if content, ok := extension.ContentBytes(k.request); ok {
+		return max(k.size()-content, 0)
+	}
+	return 0
+}
+
 // untried returns the best server that has had no attempt, or nil.
 func (k *call) untried() *server {
 	return k.client.servers.chooseFor(k.key, k.owners, func(s *server) bool {
@@ -259,7 +271,9 @@ func (k *call) launch() bool {
 		return false
 	}
 	if hasBody(k.request) {
-		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable, forwarded: k.sender != nil, size: k.size()}
+		a.upload = &upload{
+			source: k.request.Body, borrowed: !k.repeatable, forwarded: k.sender != nil, size: k.size(), spare: k.spare(),
+		}
 		if k.repeatable && len(k.attempts) > 0 {
 			var err error
 			if a.upload.source, err = k.request.GetBody(); err != nil {

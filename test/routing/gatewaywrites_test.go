@@ -9,6 +9,7 @@ import (
 	"mime/multipart"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"sync"
@@ -317,4 +318,25 @@ func TestARefusedUploadKeepsItsConnectionToAGateway(t *testing.T) {
 			t.Fatalf("got %s; the connection closes: %v", response.Status, response.Close)
 		}
 	}
+}
+
+// A server stores a form's file without waiting for what follows it.
+func TestAFormThatLacksOnlyItsEndIsNotSaidToHaveFailed(t *testing.T) {
+	c := startWithoutHedges(t)
+	_, url := c.stock(0)
+	content := strings.Repeat("x", 2*extension.LeadBytes)
+	r := c.form(url+"/"+bucket, content)
+	never, feed := io.Pipe()
+	defer func() { _ = feed.Close() }()
+	padding := strings.Repeat(" ", hugeUpload/8) // so that no buffer holds the form back
+	r.Body = io.NopCloser(io.MultiReader(r.Body, strings.NewReader(padding), never))
+	r.ContentLength += int64(len(padding)) + 1
+	c.injectIntoFirstWrite(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		front.ServeHTTP(httptest.NewRecorder(), r)
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_ = conn.Close()
+		}
+	})
+	c.answers(r, http.StatusInternalServerError)
+	c.holds("k", content)
 }

@@ -87,12 +87,20 @@ func InTime(waited time.Duration) bool { return waited < time.Second }
 // AnnouncedBytes returns the least length that a request's body can have, or -1. Over TLS the SDKs send it in chunks,
 // and give the length of its content in a header of their own.
 func AnnouncedBytes(r *http.Request) int64 {
-	if r.ContentLength < 0 {
-		if n, err := strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64); err == nil && n >= 0 {
-			return n
-		}
+	if n, ok := ContentBytes(r); ok && r.ContentLength < 0 {
+		return n
 	}
 	return r.ContentLength
+}
+
+// ContentBytes returns the length of a body without the framing of its chunks, if the request states one.
+func ContentBytes(r *http.Request) (int64, bool) {
+	stated := r.Header["X-Amz-Decoded-Content-Length"]
+	if stated == nil {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(stated[0], 10, 64)
+	return n, err == nil && n >= 0
 }
 
 // ConflictCode comes with the 409 of a conditional write that lost to a rival. It had no effect, and may be sent again.

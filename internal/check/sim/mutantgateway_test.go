@@ -4,10 +4,26 @@ package sim_test
 
 // gatewayMutants break rule L7, and the bounds of what a gateway may do.
 func gatewayMutants() []scriptedMutant {
-	const tickets = "TestATicketGivesAGatewayTheBytesOfOneDownloadAndNoOthers"
+	const (
+		routing, forward = "../test/routing", "../client/forward.go"
+		tickets          = "TestATicketGivesAGatewayTheBytesOfOneDownloadAndNoOthers"
+		late             = "TestAGatewayDatesAWriteWhoseReservationComesLate"
+		everyKind        = "TestEveryKindOfWriteLeavesAFrozenServerAndUndoesNothingWhenThatWakes"
+	)
 	return []scriptedMutant{
 		{"l7-any-reservation-counts", "check/sim", "TestAWriteThatAGatewayHeldBackUndoesNoLaterOne", "a read finds",
 			one("../client/shared/extension/extension.go", "waited < time.Second", "true")},
+		{"l7-late-reservation-used", routing, late, "the servers got",
+			one(forward, "extension.InTime(k.sender.Waited())", "true")},
+		{"l7-dated-afresh", routing, late, "the servers got", one(forward, "-int64(waited)", "")},
+		{"gateway-form-loses-its-token", routing, everyKind, `want "later"`,
+			one("s3/form.go", "extension.ReservationHeader, ", "")},
+		{"gateway-deletion-loses-its-token", routing, everyKind, `want "later"`,
+			one("s3/delete.go", "writes[i].Reserved = &reservations[i]", "_ = i")},
+		{"gateway-needs-a-forms-end", routing, "TestAFormThatLacksOnlyItsEndIsNotSaidToHaveFailed", "got 503",
+			one("../client/call.go", "spare: k.spare(),", "")},
+		{"gateway-keeps-any-body", routing, "TestAGatewayKeepsNoStrangersBody", "held",
+			one(forward, "response.StatusCode == http.StatusOK && k.keepBody()", "k.keepBody()")},
 		{"ticket-for-any-range", "s3", tickets, "got 206", one("s3/ticket.go", "t.First <= span.first && ", "")},
 		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ticket.go", "!q.access.ReadsRoutes || ", "")},
 	}
