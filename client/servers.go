@@ -178,7 +178,7 @@ func (s *server) served() {
 // penalize avoids the server for a while. Failures during that time do not lengthen it, so requests that fail together count
 // once.
 func (s *server) penalize() {
-	if now := s.pool.instant(); s.avoidUntil.Load() < now {
+	if now := s.pool.instant(); s.avoidUntil.Load() <= now {
 		s.avoidUntil.Store(now + int64(firstPenalty<<min(s.failures.Add(1)-1, maxDoublings)))
 	}
 }
