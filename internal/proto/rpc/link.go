@@ -15,6 +15,7 @@ type link struct {
 	socket            *nonblock.Conn // without any injected fault
 	endpoint          *endpoint
 	didRead, didWrite atomic.Bool // cleared at each tick
+	listening         atomic.Bool // the reading goroutine is waiting for bytes, and not busy with those that came
 	// beforeRead, if set, is called by the reading goroutine whenever it is about to ask the kernel, and may wait.
 	beforeRead func()
 
@@ -35,8 +36,10 @@ func (l *link) Read(b []byte) (int, error) {
 	if l.beforeRead != nil {
 		l.beforeRead()
 	}
+	l.listening.Store(true)
 	n, err := l.Conn.Read(b)
 	l.didRead.Store(true)
+	l.listening.Store(false)
 	return n, err
 }
 

@@ -23,7 +23,7 @@ const (
 var ErrBusy = errors.New("too much is waiting for this peer")
 
 // outbox is the queue of one connection. Any goroutine may push, and then flushes in one of two ways.
-// An idle outbox has no goroutine and no write buffer.
+// An idle outbox has no write buffer, and one that was never busy has no goroutine.
 type outbox struct {
 	bytes  atomic.Int64 // queued or being written
 	failed func(error)  // is told of a write that failed
@@ -33,6 +33,7 @@ type outbox struct {
 	frames  []outgoing
 	writing bool // some goroutine is the writer, and will look at frames again before it stops
 	closed  bool
+	wake    chan struct{} // of the outbox's own goroutine, once it has one
 
 	// Only the writer uses these.
 	batch  []outgoing
@@ -77,69 +78,81 @@ func (o *outbox) close() {
 	for _, f := range o.frames {
 		f.payload.Release()
 	}
-	o.closed, o.frames = true, nil
+	if o.wake != nil {
+		close(o.wake)
+	}
+	o.closed, o.frames, o.wake = true, nil, nil
 }
 
 // flushSoon has another goroutine write the frames. It is for a busy connection, whose frames can share a write.
-func (o *outbox) flushSoon() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.needsWriter() {
-		o.writing = true
-		go o.drain()
-	}
-}
-
-func (o *outbox) needsWriter() bool { return !o.writing && o.link != nil && len(o.frames) > 0 }
+func (o *outbox) flushSoon() { o.flushNow(0) }
 
 // flushNow writes the frames on the caller's goroutine, which saves waking another, if they have at most limit bytes.
 // It never blocks: what the kernel does not take at once is left to another goroutine.
 func (o *outbox) flushNow(limit int64) {
-	o.mu.Lock()
-	if !o.needsWriter() {
-		o.mu.Unlock()
+	if !o.becomeWriter(limit) {
 		return
 	}
-	o.writing = true
-	if o.link.stream != nil || o.bytes.Load() > limit {
-		o.mu.Unlock()
-		go o.drain()
-		return
-	}
-	o.batch, o.frames = o.frames, o.batch
-	o.mu.Unlock()
-
 	if err := o.eachInBatch(o.seal); err != nil {
 		o.failed(err)
 		return
 	}
 	if b := o.sealed; b != nil {
 		b.written = o.link.tryWrite(b.frames)
-		if b.written < len(b.frames) {
-			go o.drain()
-			return
+		if b.written == len(b.frames) {
+			o.recycle()
 		}
-		o.recycle()
 	}
-	if o.takeBatch() {
-		go o.drain()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.writing = o.sealed != nil || len(o.frames) > 0
+	if o.writing {
+		o.handOver()
 	}
 }
 
-// drain is the writer until no frame is left. After a failure it stays the writer, so that nothing more is sent.
-func (o *outbox) drain() {
-	if o.sealed == nil && len(o.batch) == 0 {
+// becomeWriter reports whether the caller has become the writer, with the queue as its batch.
+func (o *outbox) becomeWriter(limit int64) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.writing || o.link == nil || len(o.frames) == 0 {
+		return false
+	}
+	o.writing = true
+	if o.link.stream != nil || o.bytes.Load() > limit {
+		o.handOver()
+		return false
+	}
+	o.batch, o.frames = o.frames, o.batch
+	return true
+}
+
+// handOver makes the outbox's own goroutine the writer. The writer calls it under the lock, with an empty batch.
+func (o *outbox) handOver() {
+	if o.closed {
+		return
+	}
+	if o.wake == nil {
+		o.wake = make(chan struct{}, 1)
+		go o.drain(o.wake)
+	}
+	o.wake <- struct{}{} // this cannot block: the goroutine took the last signal before it gave up being the writer
+}
+
+// drain writes until no frame is left, each time that it is woken. After a failure nobody becomes the writer again.
+func (o *outbox) drain(wake <-chan struct{}) {
+	for range wake {
 		// Goroutines that are ready to run often have frames for this peer, and can then share the write.
 		runtime.Gosched()
-	}
-	for more := true; more; more = o.takeBatch() {
-		err := o.eachInBatch(o.send)
-		if err == nil {
-			err = o.write(nil)
-		}
-		if err != nil {
-			o.failed(err)
-			return
+		for more := true; more; more = o.takeBatch() {
+			err := o.eachInBatch(o.send)
+			if err == nil {
+				err = o.write(nil)
+			}
+			if err != nil {
+				o.failed(err)
+				return
+			}
 		}
 	}
 }

@@ -180,7 +180,7 @@ func (s *session) expire() {
 func (s *session) check() bool {
 	s.peer.mu.Lock()
 	l := s.link
-	if l != nil && (l.didRead.Swap(false) || !s.owed()) {
+	if l != nil && (l.didRead.Swap(false) || !l.listening.Load() || !s.owed()) {
 		s.heard()
 	} else {
 		s.silence++
