@@ -3,7 +3,6 @@ package rpc
 import (
 	"errors"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -193,7 +192,11 @@ func (o *outbox) seal(f *outgoing) (err error) {
 	}
 	b, sealer := o.sealed, o.link.sealer
 	b.charged += f.bytes
-	b.frames, err = f.appendHead(slices.Grow(b.frames, int(f.bytes)), sealer)
+	if need := len(b.frames) + int(f.bytes); need > cap(b.frames) {
+		// Unlike append, make leaves fresh pages untouched. No heartbeat can be sent while a snapshot's buffer is cleared.
+		b.frames = append(make([]byte, 0, max(need, min(2*cap(b.frames), keptBytes))), b.frames...)
+	}
+	b.frames, err = f.appendHead(b.frames, sealer)
 	if err == nil && sealer != nil {
 		b.frames = sealer.seal(b.frames, f.payload.Bytes())
 	}
