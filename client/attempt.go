@@ -38,6 +38,11 @@ type attempt struct {
 // succeeded is for a collected attempt. A form succeeds with a redirect.
 func (a *attempt) succeeded() bool { return a.err == nil && a.response.StatusCode < 400 }
 
+// aside reports whether the server of a collected attempt has said that it is cut off or slow.
+func (a *attempt) aside() bool {
+	return a.err == nil && a.response.Header[extension.AsideHeader] != nil
+}
+
 // final reports whether a collected attempt was refused in a way that holds for all attempts of its write.
 func (a *attempt) final() bool {
 	return a.err == nil && a.response.Header[extension.FinalHeader] != nil
@@ -135,7 +140,8 @@ func (a *attempt) end() {
 type upload struct {
 	source io.ReadCloser
 	// borrowed marks the only copy of a body. The call closes it, since another server may yet need it.
-	borrowed bool
+	borrowed  bool
+	forwarded bool
 
 	size int64 // the request's ContentLength
 
@@ -208,6 +214,10 @@ func (u *upload) stop() {
 	if u.stopped.CompareAndSwap(false, true) {
 		_ = u.source.Close()
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	inProgress := &u.mu
+	if u.forwarded {
+		inProgress = &u.handing // a proxy guards its own buffers, and the Read may be waiting for its client
+	}
+	inProgress.Lock()
+	defer inProgress.Unlock()
 }
