@@ -132,6 +132,9 @@ The [manual](../README.md#documentation) describes it as it is now.
 ## Speed and overload
 
 - [Framed TLS between processes](rpc-transport.md)
+- [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
+- [Sealing a frame once](sealed-frames.md)
+- [What a call between servers costs, and what did not lower it](what-a-call-costs.md)
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)
 - [What an operation on 300 KB costs, against what it must](what-an-operation-costs.md)

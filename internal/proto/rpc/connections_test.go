@@ -142,6 +142,26 @@ func TestSlowPeerKeepsItsConnection(t *testing.T) {
 	}
 }
 
+func TestClientThatIsNotListeningHearsNoSilence(t *testing.T) {
+	r := newRig(t, echo)
+	must(r.call(ping(), patience))
+	s := r.client.peer(r.address).appendIdle(nil)[0].session
+	busy, outcomes := make(chan struct{}), make(chan outcome, 1)
+	r.client.Send(r.address, ping(), patience, func(*wire.Reply, error) {
+		busy <- struct{}{} // the reader is held here, as it is by a very large frame
+		<-busy
+	})
+	<-busy
+	r.send(ping(), patience, outcomes)
+	for range 2 * silentTicks {
+		s.check()
+	}
+	close(busy)
+	if got := <-outcomes; got.err != nil {
+		t.Error(got.err)
+	}
+}
+
 func TestFailedHandshakesAreRepeatedEverMoreSlowly(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, echo)

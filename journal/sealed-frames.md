@@ -1,0 +1,35 @@
+# Sealing a frame once
+
+**Problem.** `crypto/tls` cuts a payload into records of 16 KiB. The sender copied each byte into a record, and again into the buffer that gathers records into one system call. The receiver copied it into TLS's buffer, and out again into fresh memory. A profile of 300 KB files showed those copies as `memmove` under `writeRecordLocked`, `cork.Conn.Write` and `tls.Conn.Read`.
+
+The project leaves encryption to libraries, so an exception had to gain 8% by itself.
+
+## The design
+
+TLS 1.3 still authenticates both ends and agrees on the secrets. Frames then go on the bare socket, under the standard library's AES-128-GCM. [`rpc/doc.go`](../internal/proto/rpc/doc.go) has the layout, and `seal.go` is all the cryptography.
+
+| Danger | What prevents it |
+|---|---|
+| A nonce repeats | Each direction of each connection exports its own secret. The nonce counts the parts in 64 bits, and only the one writer has it. Bytes that were sealed are written, or the connection ends. |
+| A key wears out | After 1 GiB or 4 million parts, both ends derive the next with HKDF. They count alike, so no message says so. |
+| A frame is replayed, dropped or reordered | The nonce is never sent, so a part opens only in its own place. |
+| A frame is reflected, or moved to another connection | It is under another key there. |
+| A frame is cut short | No frame is passed on before its last tag has been checked. The end of a connection fails its calls, and means nothing else. |
+| A length is altered | The header is sealed by itself. With one tag at the end, a larger length would make the reader take memory and wait, while heartbeats hid the stall. |
+| A downgrade | ALPN chooses, inside the handshake. The other choice is TLS itself, which a peer of format 4 gets. |
+
+`TestTamperingEndsTheConnection` does each of these to a real server. Its cases failed when the two directions shared a secret, and when the nonce stood still. `FuzzSealedFrames` found nothing in 327,000 inputs.
+
+**Not sealed in place.** A blob goes to three holders and the cache at once, so its buffer must not change. The cipher reads it and writes into the connection's buffer, which is still one pass. It is opened in place, in the pooled buffer that it then lives in. Up to 8 KiB of it is copied first, since it arrives with the header.
+
+**Leaving TLS.** `tls.Conn` reads ahead, and would swallow the start of a frame that followed the last record. So the server now sends its hello only after it has read the client's, and nothing more until it has a frame. A client of format 4 writes first anyway.
+
+## What it gained
+
+With the offer of ALPN taken out and nothing else changed, a 300 KB mix on six servers cost 1,576 µs of CPU for each call, against 1,458 with it. Those are medians of eight runs in turns, on three cores of a busy AMD EPYC VM.
+
+**Cost.** A small frame takes two seals and 32 bytes of tags, where a batch of them shared one record. That is about 0.7 µs for each call on a busy connection. An observer sees the same as before: the sizes and times of writes. `format4.go` keeps the old path, in 80 lines, until no peer can be of format 4.
+
+**Not tried.** Kernel TLS has no library in Go, and needs a module that containers often lack.
+
+**What went wrong.** `slices.Grow` clears the memory that it adds. For a snapshot of 65 MiB under the race detector that took 1.5 s, during which the writer could send no heartbeat, and the client took the server for dead.
