@@ -38,6 +38,11 @@ type attempt struct {
 // succeeded is for a collected attempt. A form succeeds with a redirect.
 func (a *attempt) succeeded() bool { return a.err == nil && a.response.StatusCode < 400 }
 
+// aside reports whether the server of a collected attempt has said that it is cut off or slow.
+func (a *attempt) aside() bool {
+	return a.err == nil && a.response.Header[extension.AsideHeader] != nil
+}
+
 // final reports whether a collected attempt was refused in a way that holds for all attempts of its write.
 func (a *attempt) final() bool {
 	return a.err == nil && a.response.Header[extension.FinalHeader] != nil
@@ -51,10 +56,10 @@ func (a *attempt) streaming() bool {
 	}
 	before := a.sentBefore
 	a.sentBefore = a.upload.read.Load()
-	return a.incomplete() && a.sentBefore-before > smallUpload
+	return a.sentBefore < a.upload.size && a.sentBefore-before > smallUpload
 }
 
-func (a *attempt) incomplete() bool { return a.upload != nil && a.upload.read.Load() < a.upload.size }
+func (a *attempt) incomplete() bool { return a.upload != nil && a.upload.incomplete() }
 
 // dropIfIncomplete ends an attempt that has not sent its whole body, and so cannot have taken effect. If it went on, it could
 // finish sending into the socket buffer of a paused server, and the write's outcome would be unknown.
@@ -135,9 +140,11 @@ func (a *attempt) end() {
 type upload struct {
 	source io.ReadCloser
 	// borrowed marks the only copy of a body. The call closes it, since another server may yet need it.
-	borrowed bool
+	borrowed  bool
+	forwarded bool
 
-	size int64 // the request's ContentLength
+	size  int64 // as its call's
+	spare int64 // how much of its end a server may act without
 
 	touched, reading, failed atomic.Bool
 	read                     atomic.Int64 // bytes
@@ -161,11 +168,13 @@ func (u *upload) idle() time.Duration {
 	return time.Since(u.handed)
 }
 
+func (u *upload) incomplete() bool { return u.read.Load() < u.size-u.spare }
+
 // withholdRest makes sure that the body is never sent whole. It returns false if it is too late for that.
 func (u *upload) withholdRest() bool {
 	u.handing.Lock()
 	defer u.handing.Unlock()
-	u.withheld = u.read.Load() < u.size
+	u.withheld = u.incomplete()
 	return u.withheld
 }
 
@@ -208,6 +217,10 @@ func (u *upload) stop() {
 	if u.stopped.CompareAndSwap(false, true) {
 		_ = u.source.Close()
 	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
+	inProgress := &u.mu
+	if u.forwarded {
+		inProgress = &u.handing // a proxy guards its own buffers, and the Read may be waiting for its client
+	}
+	inProgress.Lock()
+	defer inProgress.Unlock()
 }

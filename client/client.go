@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/client/shared/congestion"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 )
@@ -74,7 +75,7 @@ func New(o Options) (*Client, error) {
 	stop := cancel
 	if o.Transport == nil {
 		transport := &http.Transport{
-			DialContext: Dialer().DialContext, TLSHandshakeTimeout: 5 * time.Second,
+			DialContext: congestion.Dial(Dialer()), TLSHandshakeTimeout: 5 * time.Second,
 			MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute, ExpectContinueTimeout: time.Second,
 			DisableCompression: true, TLSClientConfig: o.TLS,
 		}

@@ -15,6 +15,10 @@ type findings struct {
 	winner  record.Record
 	promise record.Ballot
 	holders []config.Voter // those that showed the winner
+	// promisers are those that have granted a bid.
+	promisers []config.Voter
+	// unheard counts the requests that have had no answer that counts.
+	unheard int
 	// age is the longest for which any of the holders has had the winner, and the query's floor.
 	age time.Duration
 	// proposed is the highest counter that the owners have heard other writes announce.
@@ -142,6 +146,7 @@ type question struct {
 	inline inline
 	intent wire.Intent
 	ballot record.Ballot
+	bid    *wire.Bid
 	// confirm asks the third owner before settling for a winner that would have to be written back.
 	confirm bool
 	// room fails the query with ErrFull unless two owners can take a new file.
@@ -156,13 +161,19 @@ func (o *op) query(q question) (*findings, error) {
 	}
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
+		t.unheard++
 		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
 		return wire.Request{Query: &wire.Query{
 			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
-			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten,
+			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten, Bid: q.bid,
 		}}
 	}, func(voter config.Voter, r *wire.Reply) {
-		t.holders = slices.DeleteFunc(t.holders, func(v config.Voter) bool { return v.Server == voter.Server })
+		t.unheard--
+		same := func(v config.Voter) bool { return v.Server == voter.Server }
+		t.holders, t.promisers = slices.DeleteFunc(t.holders, same), slices.DeleteFunc(t.promisers, same)
+		if r.Promised {
+			t.promisers = append(t.promisers, voter)
+		}
 		t.addAge(&r.Entries[0].Record, r.Age)
 		t.add(voter, &r.Entries[0])
 		t.proposed = max(t.proposed, r.Proposed)
