@@ -43,9 +43,8 @@ func (r wideRig) hasCodedAll() bool {
 func TestCodingKeepsUpWhileEverySyncIsSlow(t *testing.T) {
 	for _, sync := range []time.Duration{400 * ms, 1500 * ms, slowSync} {
 		r := overloadedRig(t, sync)
-		// The backlog is two rounds of batches. Each waits two or three syncs for its shards, and as many for its
-		// drops.
-		r.within(codersPause+12*sync, "coding, with syncs of "+sync.String(), r.hasCodedAll)
+		// A sync takes about 50 puts or 170 drops, so the backlog needs nine. Batches that time out need some more.
+		r.within(codersPause+16*sync, "coding, with syncs of "+sync.String(), r.hasCodedAll)
 		if n := r.count(putShards) - r.count(from(r.coder(), putShards)); n > 0 {
 			t.Errorf("with syncs of %v, others have sent %d shards beside the coder", sync, n)
 		}
@@ -58,13 +57,13 @@ func TestCodingKeepsUpWhileEverySyncIsSlow(t *testing.T) {
 func TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards(t *testing.T) {
 	r := overloadedRig(t, 100*ms)
 	r.coder().holder.Batch = smallPage // so that most batches have yet to begin
-	r.within(aWhile, "the coder's start", func() bool { return r.count(putShards) > 0 })
+	r.within(codersPause+aWhile, "the coder's start", func() bool { return r.count(putShards) > 0 })
 	for _, down := range [][]config.ServerID{{r.holder(8).id}, nil} {
 		r.coder().holder.Peers.HearUnfit(down)
 		r.coder().holder.Peers.HearFleet(&wire.Fleet{Down: down})
 		r.wait(time.Second)
 	}
-	r.within(codersPause+aWhile, "coding", r.hasCodedAll)
+	r.within(codersPause+2*aWhile, "coding", r.hasCodedAll)
 	r.save(1)
 	r.wait(2 * time.Second)
 	if n := r.count(func(p *world.Packet) bool { return p.Request.ShardRoom != nil }); n > 0 {

@@ -173,19 +173,18 @@ func (h *Holder) encode(c *config.Group, b *stripes, j job, whole pieces.Piece, 
 }
 
 // dropCopies tells the holders of copies that some blobs are coded. Another that does not hear it codes them again.
-func (h *Holder) dropCopies(c *config.Group, blobs []record.BlobID) (failure error) {
+func (h *Holder) dropCopies(c *config.Group, blobs []record.BlobID) error {
 	if len(blobs) == 0 {
 		return nil
 	}
 	surplus := wire.Request{Coded: &wire.Coded{Group: c.ID, Epoch: c.Epoch, Blobs: blobs}}
-	holders := holdersOf(c, record.Copy)
-	eachIndex(h.Runtime, len(holders), len(holders), func(i int) {
-		_, err := h.courier.call(holders[i], surplus, putTimeout)
-		if holders[i] == h.Peers.Self {
-			failure = err
+	for _, holder := range holdersOf(c, record.Copy) {
+		if holder != h.Peers.Self {
+			h.Peers.Send(holder, surplus, putTimeout, func(*wire.Reply, error) {})
 		}
-	})
-	return failure
+	}
+	_, err := h.courier.call(h.Peers.Self, surplus, putTimeout)
+	return err
 }
 
 // dropCoded is rule B9(a). A surplus copy is not dead, so nothing remembers the drop, and repair may bring the copy
