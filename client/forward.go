@@ -99,6 +99,8 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 	}
 	_ = response.Body.Close()
 	switch {
+	case response.StatusCode/100 == 4 && hasBody(k.request) && k.request.Header["Expect"] == nil:
+		k.request.Header.Set("Expect", "100-continue") // so that a stranger's body is not even passed on
 	case response.StatusCode != http.StatusOK:
 	case response.Header[extension.RepeatableHeader] != nil:
 		k.repeatable = replayable(k.request)

@@ -110,7 +110,7 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 	g := gateway.New(gateway.Options{Client: routing, Domains: f.domains, Memory: f.plan.GatewayBodies, Log: log})
 	watch.Register(g.Metrics()...)
 	front, failed := g.Server(), make(chan error, 1)
-	limited := connlimit.Listener(front, listener, int(f.plan.Connections/2)) // each has one to a server too
+	limited := connlimit.Listener(front, listener, int(f.plan.GatewayConnections))
 	go func() { failed <- front.Serve(f.tls.secure(arrival.Listener(limited))) }()
 	log.Info("serving", "endpoint", scheme+"://"+listener.Addr().String())
 	watch.Ready.Store(true)

@@ -285,6 +285,9 @@ func TestAGatewayKeepsNoStrangersBody(t *testing.T) {
 	var most atomic.Int64
 	c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 		most.Add(g.Held())
+		if isWrite(r) && r.Header.Get(extension.ReservationHeader) == "forged" && r.Header["Expect"] == nil {
+			t.Errorf("the body of %s %s is on its way", r.Method, r.URL)
+		}
 		front.ServeHTTP(w, r)
 	})
 	for target, method := range map[string]string{"/k": "PUT", "?delete": "POST", "?cors": "PUT", "": "POST"} {

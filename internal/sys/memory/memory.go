@@ -57,6 +57,8 @@ type Plan struct {
 	PieceIndexCache int64
 	// GatewayBodies is what a gateway keeps of uploads and downloads. It has none of the buffers above.
 	GatewayBodies int64
+	// GatewayConnections is how many clients a gateway may have. A slow one takes about 150 KiB.
+	GatewayConnections int64
 	// HeapFloor is an untouched block that counts as live, so that a small heap is not collected many times a second.
 	HeapFloor int64
 	// Connections is how many clients there may be.
@@ -71,20 +73,21 @@ func PlanFor(limit int64) Plan {
 	spare := max(limit-Ample, 0)
 	limit = min(max(limit, Least), Ample)
 	return Plan{
-		ChunkCache:      limit / 8,
-		SpareCache:      spare / 3,
-		IndexCache:      max(limit/32, 8<<20),
-		RowCache:        limit / 128,
-		LaneQueue:       max(limit/128, 8<<20),
-		Bodies:          limit / 16,
-		PeerQueue:       max(limit/128, 8<<20),
-		PeerCalls:       max(limit/16, 32<<20),
-		PieceQueue:      max(limit/64, 8<<20),
-		Repair:          max(limit/128, 4<<20),
-		PieceIndexCache: max(limit/64, 8<<20),
-		IdleBuffers:     max(limit/64, 8<<20),
-		GatewayBodies:   limit / 8,
-		HeapFloor:       limit / 128 * 5,
-		Connections:     min(limit/2/connectionBytes, 16384),
+		ChunkCache:         limit / 8,
+		SpareCache:         spare / 3,
+		IndexCache:         max(limit/32, 8<<20),
+		RowCache:           limit / 128,
+		LaneQueue:          max(limit/128, 8<<20),
+		Bodies:             limit / 16,
+		PeerQueue:          max(limit/128, 8<<20),
+		PeerCalls:          max(limit/16, 32<<20),
+		PieceQueue:         max(limit/64, 8<<20),
+		Repair:             max(limit/128, 4<<20),
+		PieceIndexCache:    max(limit/64, 8<<20),
+		IdleBuffers:        max(limit/64, 8<<20),
+		GatewayBodies:      limit / 8,
+		GatewayConnections: min(limit/(256<<10), 8192),
+		HeapFloor:          limit / 128 * 5,
+		Connections:        min(limit/2/connectionBytes, 16384),
 	}
 }
