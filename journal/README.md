@@ -126,10 +126,15 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
 - [A gateway for stock clients](a-gateway-for-stock-clients.md)
+- [What a gateway costs](what-a-gateway-costs.md)
+- [The longest waits behind a gateway](the-longest-waits-behind-a-gateway.md)
 
 ## Speed and overload
 
 - [Framed TLS between processes](rpc-transport.md)
+- [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
+- [Sealing a frame once](sealed-frames.md)
+- [What a call between servers costs, and what did not lower it](what-a-call-costs.md)
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)
 - [What an operation on 300 KB costs, against what it must](what-an-operation-costs.md)
