@@ -367,7 +367,7 @@ func TestAListingOfVersionsShowsOneInstant(t *testing.T) {
 
 func TestVersionsAreListedWhileTheirRouteChangesHands(t *testing.T) {
 	s := newVersionScene(t)
-	s.save("1", "2")
+	s.save("0", "1", "2")
 	s.block(scans())
 	s.commandAndRun(t, 2*aWhile, func(c *admin.Client) error {
 		_, err := c.Move(api.Move{Bucket: "b", Replace: config.Copies, In: time.Second})
@@ -377,7 +377,7 @@ func TestVersionsAreListedWhileTheirRouteChangesHands(t *testing.T) {
 		t.Fatalf("the route is not between two sets of owners: %s", describeRoute(r))
 	}
 	s.save("3")
-	s.expect("3 2 1")
+	s.expect("3 2 1 0")
 }
 
 // Each step of reclaiming meets a noncurrent version with a blob, and one of parts. It frees them once they are removed.
