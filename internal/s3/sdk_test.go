@@ -120,7 +120,7 @@ func TestDeleteObjects(t *testing.T) {
 	for _, e := range out.Errors {
 		outcomes = append(outcomes, *e.Code)
 	}
-	if !slices.Equal(outcomes, []string{"a", " <b> ", "absent", "PreconditionFailed", "NotImplemented", "NotImplemented"}) {
+	if !slices.Equal(outcomes, []string{"a", " <b> ", "absent", "PreconditionFailed", "InvalidArgument", "NotImplemented"}) {
 		t.Errorf("got %q", outcomes)
 	}
 	f.holds("a", "")
