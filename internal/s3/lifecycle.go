@@ -36,6 +36,7 @@ type lifecycleRule struct {
 	NoncurrentVersionExpiration    *noncurrentExpiration
 	AbortIncompleteMultipartUpload *uploadExpiration
 	Unknown                        *xml.Name `xml:",any"`
+	Raw                            string    `xml:",innerxml"`
 }
 
 type lifecycleFilter struct {
@@ -72,6 +73,33 @@ func orNil[T comparable](v T) *T {
 	return &v
 }
 
+// checkShape reads an element's content, and refuses what encoding/xml would drop in silence: a repeated element, text
+// where elements belong, or the reverse. A prefix that was dropped would expire the whole bucket.
+func checkShape(d *xml.Decoder, element string) error {
+	holdsElements := strings.HasSuffix(element, "Expiration") ||
+		slices.Contains([]string{"Rule", "Filter", "And", "AbortIncompleteMultipartUpload"}, element)
+	seen := map[string]bool{}
+	for {
+		token, _ := d.Token() // it has been decoded once, so only its end is an error
+		switch t := token.(type) {
+		case nil, xml.EndElement:
+			return nil
+		case xml.CharData:
+			if holdsElements && strings.TrimSpace(string(t)) != "" {
+				return badRequest("MalformedXML", "The element "+element+" of a lifecycle rule may hold no text.")
+			}
+		case xml.StartElement:
+			if !holdsElements || seen[t.Name.Local] {
+				return badRequest("MalformedXML", "The element "+t.Name.Local+" is repeated or out of place in "+element+".")
+			}
+			seen[t.Name.Local] = true
+			if err := checkShape(d, t.Name.Local); err != nil {
+				return err
+			}
+		}
+	}
+}
+
 // parse refuses by name whatever Baton would not carry out.
 func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	filter, current := orZero(r.Filter), orZero(r.Expiration)
@@ -80,6 +108,9 @@ func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	unknown := cmp.Or(r.Unknown, filter.Unknown, all.Unknown, current.Unknown, noncurrent.Unknown, uploads.Unknown)
 	if unknown != nil {
 		return rule, notImplemented("the element " + unknown.Local + " in a lifecycle rule")
+	}
+	if err := checkShape(xml.NewDecoder(strings.NewReader(r.Raw)), "Rule"); err != nil {
+		return rule, err
 	}
 	rule = config.LifecycleRule{
 		Days: orZero(current.Days), LoneMarkers: current.ExpiredObjectDeleteMarker,

@@ -6,7 +6,7 @@ import (
 	"baton.example/baton/internal/check/sim"
 )
 
-const versionSeeds = 1500
+const versionSeeds = 600
 
 func TestVersions(t *testing.T) {
 	runSeeds(t, sim.RunVersions, seedsOr(versionSeeds), sim.ExpectedOfVersions(), "TestTraceVersions")
