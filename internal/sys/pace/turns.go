@@ -17,6 +17,8 @@ const (
 	turnBytes = 1 << 20
 	// defaultTurns bounds the turns of a quiet server, and so their memory.
 	defaultTurns = 64
+	// longestOverdraft lets coding go on where the disks are slow for other reasons.
+	longestOverdraft = 250 * time.Millisecond
 	// starving is how long a class may go without a turn.
 	starving = 100 * time.Millisecond
 )
@@ -75,6 +77,9 @@ type turns struct {
 	// waiting has at most one entry for each task.
 	waiting [classes][]waiter
 
+	// resting counts the rests that upkeep has yet to wait out.
+	resting int
+
 	boost boost // of busyBytes
 	// In this period: whether work has waited for the allowance, and how long the turns took that have ended.
 	crowded bool
@@ -107,8 +112,28 @@ func (p *Pacer) Turn(w Work) (done func()) {
 			if t.crowded {
 				t.took, t.ended = t.took+took, t.ended+1
 			}
+			if w.Class == Upkeep && p.holdsBack(began+took) {
+				p.restUpkeep(overdraft(w, int64(busyBytes*t.boost), took))
+			}
 		})
 	}
+}
+
+// overdraft is the rest after which a turn that was larger than the allowance has kept to it on average.
+func overdraft(w Work, allowed int64, took time.Duration) time.Duration {
+	return min(took*time.Duration(w.Bytes-allowed)/time.Duration(allowed), longestOverdraft)
+}
+
+// restUpkeep starts no more upkeep for a while. The caller holds the lock.
+func (p *Pacer) restUpkeep(rest time.Duration) {
+	if rest <= 0 {
+		return
+	}
+	p.turns.resting++
+	p.rt.Go(func() {
+		env.Sleep(p.rt, rest)
+		p.changeTurns(func(t *turns) { t.resting-- })
+	})
 }
 
 func (p *Pacer) changeTurns(change func(*turns)) {
@@ -142,7 +167,7 @@ func (p *Pacer) admit(now time.Duration) {
 		if t.ofClass[class] > 0 {
 			t.served[class] = now
 		}
-		for i := 0; i < len(t.waiting[class]); {
+		for i := 0; i < len(t.waiting[class]) && (class != Upkeep || t.resting == 0); {
 			w := t.waiting[class][i]
 			peer := t.ofPeer[w.Peer]
 			if t.all.turns > 0 && now-t.served[class] < starving {
