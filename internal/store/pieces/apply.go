@@ -19,6 +19,7 @@ type txn struct {
 	runs         record.Runs
 	groups       map[record.GroupID]*groupRow // those that it has touched; nil if dropped
 	taken, freed []extent
+	arrivals     []arrivalChange
 	err          error
 }
 
@@ -75,6 +76,9 @@ func (t *txn) publish() {
 	v.state, v.runs, v.space.retiring = t.state, t.runs, t.state.Retiring
 	for g, row := range t.groups {
 		v.space.stored -= v.groups[g].Bytes
+		if born := v.groups[g].Born; row == nil || row.Born != born {
+			delete(v.recents, born)
+		}
 		if row == nil {
 			delete(v.groups, g)
 		} else {
@@ -84,6 +88,11 @@ func (t *txn) publish() {
 	}
 	if !v.space.started {
 		return
+	}
+	for _, c := range t.arrivals {
+		if v.groups[c.id.Group()].Born == c.born {
+			v.recents.apply(c)
+		}
 	}
 	v.space.letGo(t.taken...)
 	v.space.hold(t.freed...)
@@ -172,6 +181,7 @@ func (t *txn) put(id record.BlobID, row pieceRow, isNew bool) {
 	g.count(id, row, 1)
 	t.rows.Set(pieceTable.piece(g.Born, id), encode(&row))
 	t.rows.Set(arrivalKey(g.Born, row.Arrival), id[:])
+	t.arrivals = append(t.arrivals, arrivalChange{arrival: arrival{row.Arrival, id}, born: g.Born})
 }
 
 func (t *txn) drop(id record.BlobID) {
@@ -211,6 +221,7 @@ func (t *txn) lack(id record.BlobID, why []byte) {
 func (t *txn) remove(g *groupRow, id record.BlobID, row pieceRow) {
 	t.rows.Delete(pieceTable.piece(g.Born, id))
 	t.rows.Delete(arrivalKey(g.Born, row.Arrival))
+	t.arrivals = append(t.arrivals, arrivalChange{arrival: arrival{row.Arrival, id}, born: g.Born, deleted: true})
 	g.count(id, row, -1)
 	t.release(row.Extents)
 }

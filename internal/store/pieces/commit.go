@@ -68,6 +68,9 @@ func (v *volume) nothingToDrop(id record.BlobID, earlier []op) bool {
 	if g.Lost > 0 || slices.ContainsFunc(earlier, func(o op) bool { return o.ID == id }) {
 		return false
 	}
+	if v.newcomers.lacks(id) {
+		return true
+	}
 	var held bool
 	err := v.index.Get(pieceTable.piece(g.Born, id), func([]byte) { held = true })
 	return err == nil && !held

@@ -30,8 +30,8 @@ func (s *Store) Since(g record.GroupID, after record.Position, limit int) (Arriv
 			return page, ErrVoid
 		}
 		for ; i < len(all) && err == nil && len(page.IDs) == 0 && !page.More; i++ {
-			p, start := all[i], from
-			page, err = serve(p.volume, func() (Arrivals, error) { return p.since(g, start, pageLimit(limit)) })
+			p := all[i]
+			page, err = p.since(g, from, pageLimit(limit))
 			page.Next, from = p.masked(page.Next), record.Position{}
 		}
 		page.More = page.More || i < len(all)
@@ -167,6 +167,13 @@ func (v *volume) list(g record.GroupID, after record.BlobID, limit int) ([]Entry
 }
 
 func (v *volume) since(g record.GroupID, after record.Position, limit int) (Arrivals, error) {
+	if page, answered := v.sinceInMemory(g, after, limit); answered {
+		return page, nil
+	}
+	return serve(v, func() (Arrivals, error) { return v.sinceInIndex(g, after, limit) })
+}
+
+func (v *volume) sinceInIndex(g record.GroupID, after record.Position, limit int) (Arrivals, error) {
 	view := v.view(g)
 	held := view.Born != 0
 	if after != (record.Position{}) && (!held || !view.continues(view.runs, after)) {
@@ -180,14 +187,19 @@ func (v *volume) since(g record.GroupID, after record.Position, limit int) (Arri
 		return page, nil
 	}
 	err := v.index.Range(arrivalKey(view.Born, after.Seq+1), arrivalKey(view.Born, view.Head+1))(func(key, value []byte) bool {
-		if len(page.IDs) == limit {
-			page.Next.Seq, page.More = record.Seq(secondNumber(key))-1, true
-			return false
-		}
-		if id := record.BlobID(value); view.drops[id] == 0 {
-			page.IDs = append(page.IDs, id)
-		}
-		return true
+		return page.add(arrival{record.Seq(secondNumber(key)), record.BlobID(value)}, view.drops, limit)
 	})
 	return page, v.checked(err)
+}
+
+// add passes over a piece that is being dropped. If the page is full, it ends the page and reports false.
+func (page *Arrivals) add(a arrival, drops map[record.BlobID]int, limit int) bool {
+	if len(page.IDs) == limit {
+		page.Next.Seq, page.More = a.seq-1, true
+		return false
+	}
+	if drops[a.id] == 0 {
+		page.IDs = append(page.IDs, a.id)
+	}
+	return true
 }

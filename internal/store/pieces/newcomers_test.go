@@ -2,6 +2,8 @@ package pieces
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 
 	"baton.example/baton/internal/proto/record"
@@ -57,6 +59,13 @@ func TestAPieceThatIsPutAgainIsStoredOnce(t *testing.T) {
 			for _, p := range batch {
 				held[p.ID] = true
 			}
+			r.must(func() error {
+				found, err := r.LookUp(1, slices.SortedFunc(maps.Keys(held), record.BlobID.Compare))
+				if slices.Contains(found, Holding{}) {
+					t.Errorf("seed %d, step %d: a piece is held, and not found", seed, step)
+				}
+				return err
+			})
 			if info, _ := r.Group(1); info.Pieces != int64(len(held)) {
 				t.Fatalf("seed %d, step %d: %d pieces count as %d", seed, step, len(held), info.Pieces)
 			}

@@ -86,6 +86,9 @@ func (s *Store) LookUp(g record.GroupID, ids []record.BlobID) ([]Holding, error)
 
 func (v *volume) findAll(ids []record.BlobID, found []Holding) error {
 	for i, id := range ids {
+		if v.newcomers.lacks(id) {
+			continue
+		}
 		switch row, err := v.find(id); {
 		case err == nil:
 			found[i] = Holding{row.Size, time.UnixMilli(row.Stored)}

@@ -26,10 +26,11 @@ type volume struct {
 	tip         Tip // may be nil
 
 	// These are set before opened opens, if the disk works.
-	tuning Tuning
-	dir    disk.FS
-	data   dataFiles
-	index  disk.Index
+	tuning    Tuning
+	dir       disk.FS
+	data      dataFiles
+	index     disk.Index
+	newcomers *newcomers
 
 	tasks                                                             *env.Group
 	wakeWriter, wakeCommitter, wakeCheckpoint, wakeEraser, wakeReaper env.Signal
@@ -43,9 +44,8 @@ type volume struct {
 	mapping sync.Mutex
 	// refillAt is where the writer next looks for free pages.
 	refillAt page
-	// newcomers is the writer's too, and so are the zeros with which it fills a piece's pages.
-	newcomers newcomers
-	padding   [2 * pageSize]byte
+	// padding is the zeros with which the writer fills a piece's pages.
+	padding [2 * pageSize]byte
 
 	// mu is never held during a call to the disk or the index, which may hang.
 	mu sync.Mutex
@@ -53,10 +53,11 @@ type volume struct {
 	err, cause error
 	// faulted means that a task has failed, even if only after the volume had stopped.
 	faulted bool
-	// state, runs and groups are as in the index.
+	// state, runs, groups and recents are as in the index.
 	state   stateRow
 	runs    record.Runs
 	groups  map[record.GroupID]groupRow
+	recents recents
 	flushed uint64 // the index keeps the frames up to this one through a crash
 	queue   queue
 	space   space
@@ -70,7 +71,7 @@ func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
 	v := &volume{
 		rt: o.Runtime, log: o.Log.With("disk", d.name()), disk: d, eraseWithin: o.EraseWithin, onFailure: onFailure,
 		tasks: env.NewGroup(o.Runtime), space: newSpace(), unreadable: map[record.BlobID]struct{}{},
-		queue: queue{groups: map[record.GroupID]*queuedGroup{}},
+		queue: queue{groups: map[record.GroupID]*queuedGroup{}}, recents: recents{},
 	}
 	if o.TipOf != nil {
 		v.tip = o.TipOf(d.name())

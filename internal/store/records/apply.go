@@ -36,7 +36,7 @@ func (s *Store) runApplier() {
 				turn = turn[:min(len(turn), bulkSlice)]
 			}
 			if len(turn) > 0 {
-				l.finish(s.update(func(t *txn) { t.apply(l.id, turn) }), turn...)
+				l.apply(turn)
 				waiting[l.id], left = slices.Delete(waiting[l.id], 0, len(turn)), left-len(turn)
 			}
 		}

@@ -70,6 +70,13 @@ func (w *write) size() int64 {
 	return w.frame.Size()
 }
 
+func bytesIn(group []*write) (size int64) {
+	for _, w := range group {
+		size += w.size()
+	}
+	return size
+}
+
 // lane commits writes to one log in groups. While the applier works on one group, it syncs the next.
 type lane struct {
 	s       *Store
@@ -113,12 +120,8 @@ func (l *lane) submit(w *write) *Ticket {
 
 // finish ends writes that have been applied or have failed.
 func (l *lane) finish(err error, group ...*write) {
-	var size int64
-	for _, w := range group {
-		size += w.size()
-	}
 	l.mu.Lock()
-	l.count(-size)
+	l.count(-bytesIn(group))
 	l.mu.Unlock()
 	for _, w := range group {
 		w.ticket.finish(err)
@@ -188,7 +191,23 @@ func (l *lane) commit(group []*write) {
 		l.finish(l.s.fail(err), group...)
 		return
 	}
+	if l.id == journalLane && l.hasOnly(group) { // there is no next group to sync meanwhile, so save a wake-up
+		l.apply(group)
+		return
+	}
 	l.s.synced.Put(syncedGroup{l, group})
+}
+
+// hasOnly reports whether no other frame is queued or waits for the applier.
+func (l *lane) hasOnly(group []*write) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pending == bytesIn(group)
+}
+
+// apply makes synced writes visible, and ends them.
+func (l *lane) apply(writes []*write) {
+	l.finish(l.s.update(func(t *txn) { t.apply(l.id, writes) }), writes...)
 }
 
 // giveUp fails a group, and every write after it: one that succeeded would vouch for those before it.
