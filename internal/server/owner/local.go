@@ -28,7 +28,12 @@ func (o *Owner) LocalEntry(k record.Key, inline bool) (record.Entry, error) {
 	return o.Store.Get(k, inline)
 }
 
-// LocalEntries yields a bucket's entries from a key on, without inline bodies. No yield in this file may block.
+// LocalDigests yields the digest of each key's synced entry in turn. It alone lets yield block.
+func (o *Owner) LocalDigests(keys []record.Key, yield func(i int, d record.Digest) bool) error {
+	return o.Store.DigestEach(keys, yield)
+}
+
+// LocalEntries yields a bucket's entries from a key on, without inline bodies.
 func (o *Owner) LocalEntries(from record.Key, yield func(*record.Entry) bool) error {
 	return o.Store.Entries(from, yield)
 }
@@ -59,6 +64,17 @@ func (o *Owner) LogEnd() record.Seq { return o.Store.Head().Seq }
 
 // LastChange returns a place in the change log after which no entry has changed.
 func (o *Owner) LastChange() record.Seq { return o.Store.Changed() }
+
+// ChangedKeys yields the key of each change after a place in the log, and returns the end of the log.
+// It reports false if it has not yielded them all.
+func (o *Owner) ChangedKeys(after record.Seq, yield func(record.Key) bool) (end record.Seq, all bool) {
+	end, all = o.LogEnd(), true
+	err := o.Store.Changes(after, end, func(_ record.Seq, d record.Digest) bool {
+		all = yield(d.Key)
+		return all
+	})
+	return end, all && err == nil
+}
 
 // Full reports whether the disk has reached its reserve.
 func (o *Owner) Full() bool { return o.Store.Full() }

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -90,6 +92,10 @@ func (p *pebbleIndex) Get(key []byte, use func([]byte)) error {
 	return p.whileOpen(func() error { return pebbleRows{p.db}.Get(key, use) })
 }
 
+func (p *pebbleIndex) GetSorted(keys [][]byte, use func(int, []byte)) error {
+	return p.whileOpen(func() error { return pebbleRows{p.db}.GetSorted(keys, use) })
+}
+
 func (p *pebbleIndex) Range(from, to []byte) Range {
 	if !p.open.TryRLock() {
 		return failedRange(fs.ErrClosed)
@@ -144,6 +150,27 @@ func (r pebbleRows) Get(key []byte, use func([]byte)) error {
 	}
 	use(value)
 	return closer.Close()
+}
+
+// GetSorted has each seek go on from the last. A limit just past its key keeps it from stepping through deleted rows.
+func (r pebbleRows) GetSorted(keys [][]byte, use func(int, []byte)) error {
+	it, err := r.reader.NewIter(nil)
+	if err != nil {
+		return classify(err)
+	}
+	var limit []byte
+	for i := 0; i < len(keys) && err == nil; i++ {
+		limit = append(append(limit[:0], keys[i]...), 0)
+		if it.SeekGEWithLimit(keys[i], limit) != pebble.IterValid || !bytes.Equal(it.Key(), keys[i]) {
+			err = it.Error() // which the next seek would clear
+			continue
+		}
+		var value []byte
+		if value, err = it.ValueAndErr(); err == nil {
+			use(i, value)
+		}
+	}
+	return classify(cmp.Or(err, it.Close()))
 }
 
 func (r pebbleRows) Range(from, to []byte) Range {
