@@ -18,7 +18,8 @@
 //
 // Each batch of changes adds a one-page frame to the log. Log and pieces share a file, so one sync covers both. A start
 // replays the frames since the index's last flush, and checks the pieces of the last one, which a power loss may have
-// torn.
+// torn. A filter of the latest arrivals proves most pieces new, so a put needs no lookup. The drop of a piece that is
+// not held needs no frame.
 //
 // A piece takes whole pages of 4 KiB, in one extent or two. Padding can exceed 15% below 27 KiB. A dropped piece's extents
 // are reused once the drop is durable and its readers have gone. The index has a bitmap of the used pages. Memory keeps
@@ -33,6 +34,14 @@
 //
 // On btrfs each piece is given an extent of its own, since btrfs frees only whole extents. Where holes cannot be punched,
 // free pages are overwritten with zeros.
+//
+// # Reading
+//
+// All writes go through the page cache, and so do reads while they mostly hit it. Each disk samples that, for copies,
+// shards and background work apart. A kind of read that mostly misses goes straight to the device, unless a put is queued.
+//
+// A client's read runs in its caller's task, and a disk that hangs keeps up to 16 of those. Every other read has a task
+// of its own, and its caller leaves after 5 s. Each group's last 64 arrivals are listed from memory.
 //
 // # Faults
 //

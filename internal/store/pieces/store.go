@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -232,14 +231,23 @@ func (s *Store) Groups() []record.GroupID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.groupIDs(func(g *group) bool {
-		info, _ := g.describe() // a lost group holds nothing
-		return info.Head != record.Position{}
+		if g.failure() != nil {
+			return false
+		}
+		_, head := g.home().row(g.id)
+		return head != record.Position{}
 	})
 }
 
 // groupIDs needs mu.
-func (s *Store) groupIDs(match func(*group) bool) []record.GroupID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.groups)), func(id record.GroupID) bool { return !match(s.groups[id]) })
+func (s *Store) groupIDs(match func(*group) bool) (ids []record.GroupID) {
+	for id, g := range s.groups {
+		if match(g) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // GroupInfo describes a group. It is zero for one that is not held.
