@@ -14,8 +14,10 @@ import (
 // newSmallFileScript stores a small file, and returns its owners and a function that damages some of their copies.
 func newSmallFileScript(t *testing.T) (_ *script, owners []*node, damage func(...*node)) {
 	s := newScript(t)
-	s.keepInline()
-	s.put()
+	put := s.newWrite(s.key, false, false)
+	put.size = 100
+	s.write(s.outsider(), put, func(bool) {})
+	s.awaitOK("a put", put)
 	s.wait(aWhile)
 	a, b, c := s.owners()
 	e, err := a.store.Get(s.storedKey(), true)

@@ -2,19 +2,30 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
 
 // salvagedHolders gives up on all the holders of a blob, and returns one of them, which is still down.
 func salvagedHolders(t *testing.T) (s restorable, holder *node, blob record.BlobID) {
 	s = newRestorable(t, 6)
-	blob = s.recordOf(s.node(s.config.Route(1).Last().Owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID
+	owners := s.config.Route(1).Last().Owners
+	outlasts := func(owner config.ServerID) bool { return !slices.Contains(s.membersOf(blob), owner) }
+	for i := 0; ; i++ { // until the blob's record will outlast its holders
+		blob = s.recordOf(s.node(owners[0]).store, record.Key{Bucket: 1, Name: "kept"}).Blobs[0].ID
+		if slices.ContainsFunc(owners[:], outlasts) {
+			break
+		}
+		s.do(t, s.nodes[i%len(s.nodes)], putOf("b", "kept", 20<<10))
+		s.Run(10 * time.Second)
+	}
 	var lost []*node
 	var names []string
 	for _, id := range s.membersOf(blob) {

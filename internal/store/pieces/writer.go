@@ -32,7 +32,9 @@ func (v *volume) runWriter() error {
 			v.queue.written++
 			v.mu.Unlock()
 		}
-		v.wakeCommitter.Notify()
+		if err := v.passOn(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
