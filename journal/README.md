@@ -56,6 +56,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [A disk that is full in any way](full-in-any-way.md)
 - [Compaction: space against rewriting](compaction.md)
 - [Large chunks go through the page cache](page-cache-or-direct.md)
+- [Only reads that miss pass the page cache by](cold-reads-and-the-page-cache.md)
+- [No work twice in the stores](no-work-twice-in-the-stores.md)
 - [Telling a torn tail from rot](torn-tail-or-rot.md)
 - [What counts as damage, and when a damaged store may go](damaged-stores.md)
 - [A missing disk is a fault](a-missing-disk-is-a-fault.md)
