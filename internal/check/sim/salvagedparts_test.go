@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/upload"
 	"baton.example/baton/internal/store/records"
@@ -63,16 +64,17 @@ func TestACompleteRefusesAPartThatASalvageHasLost(t *testing.T) {
 	s := newRestorable(t, 9)
 	var u record.Upload
 	s.do(t, s.nodes[0], putOf("b", "k", 100))
-	s.do(t, s.nodes[0], uploadOf("b", 1, &u))
-	s.Run(time.Second)
 	owners := s.config.Route(1).Last().Owners
-	part := s.recordOf(s.node(owners[0]).store, record.Key{Bucket: 1, Name: u.PartName(s.partsOf(u)[0].Part)})
 	var lost []*node
-	for _, id := range s.membersOf(part.Blobs[0].ID) {
-		lost = append(lost, s.node(id))
-	}
-	if slices.Contains(lost, s.node(owners[0])) && slices.Contains(lost, s.node(owners[1])) && slices.Contains(lost, s.node(owners[2])) {
-		t.Fatal("the test needs an owner that has no copy")
+	hasNoCopy := func(owner config.ServerID) bool { return !slices.Contains(lost, s.node(owner)) }
+	for i := 0; lost == nil || !slices.ContainsFunc(owners[:], hasNoCopy); i++ {
+		s.do(t, s.nodes[i], uploadOf("b", 1, &u))
+		s.Run(time.Second)
+		part := s.recordOf(s.node(owners[0]).store, record.Key{Bucket: 1, Name: u.PartName(s.partsOf(u)[0].Part)})
+		lost = nil
+		for _, id := range s.membersOf(part.Blobs[0].ID) {
+			lost = append(lost, s.node(id))
+		}
 	}
 	s.restore(lost...)
 	s.salvage()

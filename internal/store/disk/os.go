@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -223,13 +224,8 @@ func (f osFile) advise(off, length int64, advice int) {
 	_ = unix.Fadvise(int(f.Fd()), off, length, advice) // nothing but speed depends on it
 }
 
-func (f osFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
+// Size seeks, which costs less than a stat. No read or write uses the file's position.
+func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
 
 func (f osFile) SizeInPlace() (int64, error) {
 	named, err := os.Stat(f.Name())

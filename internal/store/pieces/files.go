@@ -51,13 +51,10 @@ func (f *dataFile) read(b []byte, offset int64, by path) (int, error) {
 	return f.ReadAt(b, offset)
 }
 
-// write looks at the size before it goes to the end, since that would hide a cut.
+// write looks at the size first. A write beyond a cut would make the file longer again, and hide the pieces in between.
 func (f *dataFile) write(offset, length int64, buffers [][]byte) error {
-	atEnd := offset+length >= f.least.Load()
-	if atEnd {
-		if err := disk.CheckSize(f, f.least.Load()); err != nil {
-			return err
-		}
+	if err := disk.CheckSize(f, f.least.Load()); err != nil {
+		return err
 	}
 	err := f.WriteAt(offset, buffers...)
 	f.dirty.Store(true)

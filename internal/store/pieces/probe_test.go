@@ -84,6 +84,17 @@ func TestAWriteDoesNotHideACut(t *testing.T) {
 	r.fails(ErrDiskFailed, func() error { return r.Put(piece(1, 3, 9000)) })
 }
 
+// A write into a free extent beyond the cut would leave a hole, in which a start would not miss the pieces.
+func TestAWriteInTheMiddleDoesNotHideACut(t *testing.T) {
+	r, p, gap := started(t, 1), piece(1, 1, 9000), piece(1, 2, 9000)
+	r.put(p, gap, piece(1, 3, 9000))
+	r.must(func() error { return r.Drop(gap.ID).Wait() })
+	must(t, r.volumes[0].data.files[0].Truncate(r.firstPage(p).bytes()))
+	r.fails(ErrDiskFailed, func() error { return r.Put(piece(1, 4, 9000)) })
+	must(t, r.boot())
+	r.getFails(ErrNotFound, p)
+}
+
 func TestAStartFindsADataFileThatWasCutShort(t *testing.T) {
 	// The power goes at each sync of the start in turn.
 	for allowed, done := 0, false; !done; allowed++ {
