@@ -102,15 +102,31 @@ func (k *call) race() *attempt {
 			if k.onFailure(a) {
 				timer.Reset(delay)
 			} else if k.pending == 0 {
-				return k.attempts[len(k.attempts)-1] // the last attempt has the real error; earlier ones may just have been cancelled
+				return k.mostTelling()
 			}
 		}
 	}
 }
 
+// mostTelling picks among attempts that have all failed. A server's refusal says more than a dead server's silence.
+// Otherwise the last attempt has the real error, since earlier ones may just have been cancelled.
+func (k *call) mostTelling() *attempt {
+	last := k.attempts[len(k.attempts)-1]
+	for _, a := range slices.Backward(k.attempts) {
+		if last.unsent() && a.err == nil && !a.dropped {
+			return a
+		}
+	}
+	return last
+}
+
 func (k *call) collect(a *attempt) {
 	a.collected = true
 	k.pending--
+	if a.aside() { // which is as good as a probe that has failed
+		a.server.silent.Store(true)
+		a.server.penalize()
+	}
 }
 
 // awaitOtherAttempts runs after one attempt of a write has been refused. Another that has sent its whole body may still
@@ -221,6 +237,18 @@ func (k *call) latency() *latency {
 // size returns the least that the call's body can have, or -1.
 func (k *call) size() int64 { return extension.AnnouncedBytes(k.request) }
 
+// spare returns how much of the end of the call's body a server may act without. It ignores what follows a form's file,
+// and a body that the call should not have. Only the content of a PUT is sure to be needed.
+func (k *call) spare() int64 {
+	if k.request.Method != http.MethodPut && (k.sender != nil || k.isForm()) {
+		return k.size()
+	}
+	if content, ok := extension.ContentBytes(k.request); ok {
+		return max(k.size()-content, 0)
+	}
+	return 0
+}
+
 // untried returns the best server that has had no attempt, or nil.
 func (k *call) untried() *server {
 	return k.client.servers.chooseFor(k.key, k.owners, func(s *server) bool {
@@ -236,14 +264,16 @@ func (k *call) launch() bool {
 		return false
 	}
 	a := &attempt{call: k, server: k.first, started: k.client.servers.instant()}
-	if a.server == nil || len(k.attempts) > 0 {
+	if a.server == nil || len(k.attempts) > 0 || a.server.silent.Load() {
 		a.server = k.untried()
 	}
 	if a.server == nil || k.renewSignature() != nil {
 		return false
 	}
 	if hasBody(k.request) {
-		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable, size: k.size()}
+		a.upload = &upload{
+			source: k.request.Body, borrowed: !k.repeatable, forwarded: k.sender != nil, size: k.size(), spare: k.spare(),
+		}
 		if k.repeatable && len(k.attempts) > 0 {
 			var err error
 			if a.upload.source, err = k.request.GetBody(); err != nil {
@@ -281,7 +311,9 @@ func (k *call) renewSignature() error {
 // updateHealth marks the winner's server healthy, and blames those it overtook, unless they served others meanwhile:
 // one slow answer among many good ones says little about a server.
 func (k *call) updateHealth(winner *attempt) {
-	winner.server.served()
+	if !winner.aside() {
+		winner.server.served()
+	}
 	for _, a := range k.attempts[:slices.Index(k.attempts, winner)] {
 		if a.server.heard.Load() < a.started {
 			a.server.penalize()

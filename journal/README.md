@@ -9,6 +9,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Two protocol choices, measured: consulting both windows, and renewing at every restart](waiting-and-renewing.md)
 - [No file's order rests on a date](late-writes-without-dates.md)
 - [A trail that proved too much](a-trail-that-proved-too-much.md)
+- [A conditional write in two round trips](a-conditional-write-in-two-trips.md)
 - [A write's decisions are one pure function](a-writes-decisions-as-one-function.md)
 - [Other keys' writes shared a file's second](a-second-shared-with-other-keys.md)
 - [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
@@ -127,10 +128,15 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
 - [A gateway for stock clients](a-gateway-for-stock-clients.md)
+- [What a gateway costs](what-a-gateway-costs.md)
+- [The longest waits behind a gateway](the-longest-waits-behind-a-gateway.md)
 
 ## Speed and overload
 
 - [Framed TLS between processes](rpc-transport.md)
+- [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
+- [Sealing a frame once](sealed-frames.md)
+- [What a call between servers costs, and what did not lower it](what-a-call-costs.md)
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)
 - [What an operation on 300 KB costs, against what it must](what-an-operation-costs.md)
