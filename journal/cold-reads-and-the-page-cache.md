@@ -48,6 +48,15 @@ The store waits only for queued puts, since nobody is in a hurry for a drop. We 
 
 A file system that cannot answer, such as tmpfs, never shows a miss, and is read as before. One that refuses the direct read gets it again through the cache. The samples bring the hottest pieces into the cache.
 
+The result on whole clusters, one after another on three cores of the busy machine. µs of CPU for a GET at 5+4, with `BATON_CACHE=0`:
+
+| | Always cached | Always direct | **Sampled** |
+|---|---|---|---|
+| The shards are in the page cache | 1,778; 2,024; 1,800 | 2,547; 2,341; 2,231 | 1,733; 2,046; 1,904 |
+| They are evicted | 2,893; 2,604; 3,071 | | 2,631; 2,479; 2,183 |
+
+What is left of the second row, in one profile: 12.5% is the kernel's reading, of which nearly half is notifying the virtual device and sleeping. Checksums are 2.6%, the lookup 0.9% and sampling 0.5%.
+
 ## What it costs
 
 - A disk takes about 320 reads to notice that they miss. A cache that is empty after a reboot fills 16 times more slowly, until over a third of the samples hit.
