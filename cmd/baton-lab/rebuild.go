@@ -17,7 +17,11 @@ import (
 
 // measureRebuild has the files coded, and then destroys the last server, which no client uses.
 func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
-	if err := c.measureBacklog(ctx, out); err != nil {
+	if c.cost {
+		return c.measureBacklog(ctx, out)
+	}
+	bench.Sleep(ctx, c.after+time.Second)
+	if _, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil); err != nil {
 		return err
 	}
 	if c.share > 0 {
@@ -41,10 +45,11 @@ func (c *coding) measureRebuild(ctx context.Context, out io.Writer) error {
 }
 
 // measureBacklog prints the CPU that the cluster takes to code the files, less what it takes when idle.
-// All of them must have been written within code-after.
+// All of them must have been written well within code-after.
 func (c *coding) measureBacklog(ctx context.Context, out io.Writer) error {
 	// The holders go on hearing of each other's shards for a while, which is a part of the cost.
-	const comparing, idling = 16 * time.Second, 4 * time.Second
+	const comparing, idling = 15 * time.Second, 3 * time.Second
+	written := time.Now()
 	var failures []error
 	read := func(processes []local.Process, name string) float64 {
 		sum, err := sumOf(processes, name)
@@ -55,17 +60,28 @@ func (c *coding) measureBacklog(ctx context.Context, out io.Writer) error {
 	cpu := func() float64 { return read(all, "process_cpu_seconds_total") }
 	coded := func() float64 { return read(c.cluster.Servers, "baton_coded_blobs_total") }
 
-	began, cpuBefore, codedBefore := time.Now(), cpu(), coded()
-	bench.Sleep(ctx, c.after+time.Second)
-	if _, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil); err != nil {
-		return err
+	// span returns the CPU and the time, in seconds, that pass during a wait.
+	span := func(wait func()) (spent, took float64) {
+		began, before := time.Now(), cpu()
+		wait()
+		return cpu() - before, time.Since(began).Seconds()
 	}
-	bench.Sleep(ctx, comparing)
-	took, cpuAfter, blobs := time.Since(began), cpu(), coded()-codedBefore
-	bench.Sleep(ctx, idling)
-	idle := (cpu() - cpuAfter) / idling.Seconds()
-	_, _ = fmt.Fprintf(out, "coded %.0f blobs for %.0f us each, less %.2f idle cores\n",
-		blobs, 1e6*(cpuAfter-cpuBefore-idle*took.Seconds())/blobs, idle)
+	idleCores := func() float64 {
+		spent, took := span(func() { bench.Sleep(ctx, idling) })
+		return spent / took
+	}
+
+	bench.Sleep(ctx, time.Until(c.began.Add(c.after-idling)))
+	idleBefore, early := idleCores(), coded()
+	spent, took := span(func() {
+		bench.Sleep(ctx, time.Until(written.Add(c.after+time.Second)))
+		_, err := c.operator.Wait(ctx, api.Coded, 5*time.Minute, nil)
+		failures = append(failures, err)
+	})
+	spentLater, tookLater := span(func() { bench.Sleep(ctx, comparing) })
+	idleAfter, blobs := idleCores(), coded()-early
+	_, _ = fmt.Fprintf(out, "coded %.0f blobs in %.0f s, for %.0f us each and %.0f later; idle %.2f and %.2f cores\n",
+		blobs, took, 1e6*(spent-idleBefore*took)/blobs, 1e6*(spentLater-idleAfter*tookLater)/blobs, idleBefore, idleAfter)
 	return errors.Join(failures...)
 }
 
@@ -80,15 +96,18 @@ func (c *coding) timeRebuild(ctx context.Context, out io.Writer) (began time.Tim
 	} else {
 		bench.Sleep(ctx, 4*time.Second) // in which the copies that it was about to get are made good
 	}
-	last := make([]float64, len(repairers))
-	// look returns the bytes that have been repaired since the last look, and by how many servers.
+	type progress struct{ stored, decoded float64 }
+	last := make([]progress, len(repairers))
+	// look returns the bytes that have been repaired since the last look, and how many servers have stored or decoded.
 	look := func() (bytes float64, servers int) {
 		for i, p := range repairers {
-			now, failure := counter(p.Monitor, repairBytes)
+			stored, failure := counter(p.Monitor, repairBytes)
+			decoded, _ := counter(p.Monitor, "baton_repair_rebuilt_shards_total") // 0.4.0 decodes only what it stores
 			err = errors.Join(err, failure)
-			if now > last[i] {
-				bytes, servers, last[i] = bytes+now-last[i], servers+1, now
+			if stored > last[i].stored || decoded > last[i].decoded {
+				servers++
 			}
+			bytes, last[i] = bytes+stored-last[i].stored, progress{stored, decoded}
 		}
 		return bytes, servers
 	}
@@ -106,7 +125,7 @@ func (c *coding) timeRebuild(ctx context.Context, out io.Writer) (began time.Tim
 		short = total == 0 || err == nil && status.Groups.Short > 0 && time.Since(began) < refillLimit
 	}
 	took := time.Since(began).Seconds()
-	_, _ = fmt.Fprintf(out, "rebuilt %.0f MB in %.1f s: %.0f MB/s, onto up to %d servers at once\n",
+	_, _ = fmt.Fprintf(out, "rebuilt %.0f MB in %.1f s: %.0f MB/s, by up to %d servers at once\n",
 		total/1e6, took, total/1e6/took, most)
 	return began, err
 }
