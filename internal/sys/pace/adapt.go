@@ -8,6 +8,8 @@ import (
 
 const (
 	adaptEvery = 100 * time.Millisecond
+	// lookAgain spaces out the measurements on a server with nothing to spare. Each takes about 0.4 ms of CPU.
+	lookAgain = time.Second
 	// mostBoost takes the bytes under way to those of a quiet server.
 	mostBoost = 32
 	shrink    = 0.7
@@ -56,28 +58,34 @@ func (p *Pacer) Adapt(tasks *env.Group, spare func() float64) {
 	p.mu.Unlock()
 	for paced.Wait(env.Forever) && !tasks.Stopped() {
 		// Most work is brief, and not worth a measurement.
-		if !tasks.Sleep(adaptEvery) || !p.adapt(0) {
+		if !tasks.Sleep(adaptEvery) || !p.adapt(0).wanted {
 			continue
 		}
 		spare()
-		for active := true; active && tasks.Sleep(adaptEvery); {
-			active = p.adapt(spare())
+		for boosted := true; boosted && tasks.Sleep(adaptEvery); {
+			boosted = p.adapt(spare()).boosted
 		}
+		tasks.Sleep(lookAgain)
 	}
 }
 
-// adapt ends a period, and reports whether any allowance was wanted, or is above its floor.
-func (p *Pacer) adapt(spare float64) (active bool) {
+// period says whether work has used any allowance, and whether any is now above its floor.
+type period struct{ wanted, boosted bool }
+
+// adapt ends a period.
+func (p *Pacer) adapt(spare float64) (ended period) {
+	note := func(wanted bool, b boost) { ended = period{ended.wanted || wanted, ended.boosted || b > 1} }
+	now := p.rt.Elapsed()
 	p.changeTurns(func(t *turns) {
 		for _, a := range []*allowance{&p.rests, &p.chores, &p.pulls} {
-			wanted := a.spent >= adaptEvery/2
+			wanted := a.spent >= min(now-p.adapted, lookAgain)/2
 			a.boost, a.spent = a.boost.next(wanted, spare), 0
-			active = active || wanted || a.boost > 1
+			note(wanted, a.boost)
 		}
 		prompt := t.took < time.Duration(t.ended)*slowTurn
 		t.boost = t.boost.next(t.crowded && prompt, spare)
-		active = active || t.crowded || t.boost > 1
-		t.crowded, t.took, t.ended = false, 0, 0
+		note(t.crowded && prompt, t.boost)
+		t.crowded, t.took, t.ended, p.adapted = false, 0, 0, now
 	})
-	return active
+	return ended
 }

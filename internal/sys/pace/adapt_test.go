@@ -3,6 +3,7 @@ package pace
 import (
 	"math"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,19 +12,24 @@ import (
 )
 
 // withAdapting runs a test in fake time, on a server that has requests and so much to spare.
-func withAdapting(t *testing.T, spare float64, test func(*Pacer)) {
+func withAdapting(t *testing.T, spare float64, test func(p *Pacer, measured *atomic.Int64)) {
 	synctest.Test(t, func(*testing.T) {
 		rt := env.Real(0)
 		p, tasks := New(rt), env.NewGroup(rt)
 		defer tasks.Stop()
-		tasks.Go(func() { p.Adapt(tasks, func() float64 { return spare }) })
+		var measured atomic.Int64
+		measure := func() float64 {
+			measured.Add(1)
+			return spare
+		}
+		tasks.Go(func() { p.Adapt(tasks, measure) })
 		tasks.Go(func() {
 			for tasks.Sleep(10 * time.Millisecond) {
 				p.CountRequest()
 			}
 		})
 		time.Sleep(time.Second)
-		test(p)
+		test(p, &measured)
 	})
 }
 
@@ -39,7 +45,7 @@ func compute(p *Pacer, u Urgency, span time.Duration) float64 {
 
 func TestLongWorkGetsIdleCoresAndABurstDoesNot(t *testing.T) {
 	for spare, want := range map[float64]float64{0.5: 1, -0.1: 0.1} {
-		withAdapting(t, spare, func(p *Pacer) {
+		withAdapting(t, spare, func(p *Pacer, _ *atomic.Int64) {
 			expect := func(what string, got, want float64) {
 				if math.Abs(got-want) > 0.02 {
 					t.Errorf("with %v to spare, %s gets %.2f of a core, and not %v", spare, what, got, want)
@@ -56,7 +62,7 @@ func TestLongWorkGetsIdleCoresAndABurstDoesNot(t *testing.T) {
 
 func TestMoreBytesGoUnderWayOnlyWhileTurnsAreQuick(t *testing.T) {
 	for took, want := range map[time.Duration]int{slowTurn / 5: defaultTurns, 2 * slowTurn: 6} {
-		withAdapting(t, 0.5, func(p *Pacer) {
+		withAdapting(t, 0.5, func(p *Pacer, _ *atomic.Int64) {
 			copiers := env.NewGroup(p.rt)
 			defer copiers.Stop()
 			for range 2 * defaultTurns {
@@ -74,6 +80,15 @@ func TestMoreBytesGoUnderWayOnlyWhileTurnsAreQuick(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAServerWithNothingToSpareSeldomMeasuresIt(t *testing.T) {
+	withAdapting(t, -0.1, func(p *Pacer, measured *atomic.Int64) {
+		compute(p, Chore, 10*time.Second)
+		if got := measured.Load(); got < 10 || got > 20 {
+			t.Errorf("it has measured %d times in 10 s", got)
+		}
+	})
 }
 
 func TestWhatIsSpare(t *testing.T) {

@@ -40,6 +40,7 @@ type Pacer struct {
 	// rests is the allowance of Rest, and the other two are those of Pause.
 	rests, chores, pulls allowance
 	turns                turns
+	adapted              time.Duration // when Adapt last ended a period
 	// notePaced is called when work is held to an allowance.
 	notePaced func()
 }
