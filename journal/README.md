@@ -14,6 +14,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
 - [Renewals, vouches and clocks](renewals-and-vouches.md)
 - [One scan mechanism, with digests first and cursors that survive restarts](scans-and-cursors.md)
+- [Background work takes idle cores, and records are copied in runs](background-work-on-idle-cores.md)
+- [Repair's cost follows the changes](repair-follows-the-changes.md)
 - [Forgetting costs in proportion to garbage, and marks cost nothing](forgetting-in-proportion-to-garbage.md)
 - [One cluster time](one-cluster-time.md)
 - [An abandoned write must lose](abandoned-writes.md)
