@@ -41,10 +41,11 @@ type call struct {
 	// repeatable means that any number of servers may receive the request.
 	repeatable bool
 	// retried means that the SDK can safely send it again, even if this call cannot.
-	retried bool
-	copied  int64     // the size of a copy's source
-	tail    *tail     // nil unless one follows the body
-	dated   time.Time // when a write with no reservation got its date
+	retried   bool
+	downloads bool      // it is the GET of a file
+	copied    int64     // the size of a copy's source
+	tail      *tail     // nil unless one follows the body
+	dated     time.Time // when a write with no reservation got its date
 
 	attempts []*attempt
 	pending  int
@@ -70,7 +71,12 @@ func (k *call) run() (*http.Response, error) {
 		return nil, k.winner.err
 	}
 	response := k.winner.response
-	response.Body = &responseBody{ReadCloser: response.Body, call: k}
+	body := &responseBody{ReadCloser: response.Body, call: k}
+	if held, ok := response.Body.(*heldBody); ok {
+		response.Body = heldResponseBody{body, held}
+	} else {
+		response.Body = body
+	}
 	k.client.followStamp(k.bucket, response, k.winner.server)
 	return response, nil
 }
@@ -96,15 +102,31 @@ func (k *call) race() *attempt {
 			if k.onFailure(a) {
 				timer.Reset(delay)
 			} else if k.pending == 0 {
-				return k.attempts[len(k.attempts)-1] // the last attempt has the real error; earlier ones may just have been cancelled
+				return k.mostTelling()
 			}
 		}
 	}
 }
 
+// mostTelling picks among attempts that have all failed. A server's refusal says more than a dead server's silence.
+// Otherwise the last attempt has the real error, since earlier ones may just have been cancelled.
+func (k *call) mostTelling() *attempt {
+	last := k.attempts[len(k.attempts)-1]
+	for _, a := range slices.Backward(k.attempts) {
+		if last.unsent() && a.err == nil && !a.dropped {
+			return a
+		}
+	}
+	return last
+}
+
 func (k *call) collect(a *attempt) {
 	a.collected = true
 	k.pending--
+	if a.aside() { // which is as good as a probe that has failed
+		a.server.silent.Store(true)
+		a.server.penalize()
+	}
 }
 
 // awaitOtherAttempts runs after one attempt of a write has been refused. Another that has sent its whole body may still
@@ -157,12 +179,12 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 			latest = a
 		}
 	}
-	switch gone := latest.server.gone(); {
+	switch gone := latest.server.gone(latest.idle()); {
 	case gone && !k.repeatable && k.retried && k.client.servers.knowsOtherThan(latest.server):
 		latest.leave()
 	case gone && k.repeatable && k.pending < len(k.attempts) && latest.age() > lastHopeWait && !k.mayLaunch():
 		latest.leave() // the other servers may have recovered since they failed
-	case gone && k.sender != nil && min(latest.server.silence(), latest.age()) > maxSilence:
+	case gone && k.sender != nil && latest.idle() > maxSilence:
 		latest.leave() // a stock client may have no timeout
 	case !k.repeatable || len(k.attempts) == maxAttempts:
 	case gone:
@@ -171,7 +193,7 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 			latest.dropIfIncomplete()
 		}
 	case k.slowUpload(latest, delay):
-		if !latest.streaming() && latest.server.suspect.Load() && k.client.hedging.afford() && k.launch() {
+		if !latest.streaming() && latest.server.doubted(latest.idle()) && k.client.hedging.afford() && k.launch() {
 			k.client.hedges.Add(1)
 			latest.dropIfIncomplete()
 		}
@@ -182,7 +204,7 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 		k.client.hedges.Add(1)
 		return delay << (len(k.attempts) - 1)
 	}
-	return quietSpan
+	return latest.server.nextLook()
 }
 
 // slowUpload reports whether an attempt is slow because of its own size, so that its duration says nothing about its server.
@@ -215,9 +237,21 @@ func (k *call) latency() *latency {
 // size returns the least that the call's body can have, or -1.
 func (k *call) size() int64 { return extension.AnnouncedBytes(k.request) }
 
+// spare returns how much of the end of the call's body a server may act without. It ignores what follows a form's file,
+// and a body that the call should not have. Only the content of a PUT is sure to be needed.
+func (k *call) spare() int64 {
+	if k.request.Method != http.MethodPut && (k.sender != nil || k.isForm()) {
+		return k.size()
+	}
+	if content, ok := extension.ContentBytes(k.request); ok {
+		return max(k.size()-content, 0)
+	}
+	return 0
+}
+
 // untried returns the best server that has had no attempt, or nil.
 func (k *call) untried() *server {
-	return k.client.servers.choose(k.owners, func(s *server) bool {
+	return k.client.servers.chooseFor(k.key, k.owners, func(s *server) bool {
 		return s == k.excluded || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
 	})
 }
@@ -229,15 +263,17 @@ func (k *call) launch() bool {
 	if len(k.attempts) == maxAttempts {
 		return false
 	}
-	a := &attempt{server: k.first, sender: k.sender, started: k.client.servers.instant()}
-	if a.server == nil || len(k.attempts) > 0 {
+	a := &attempt{call: k, server: k.first, started: k.client.servers.instant()}
+	if a.server == nil || len(k.attempts) > 0 || a.server.silent.Load() {
 		a.server = k.untried()
 	}
 	if a.server == nil || k.renewSignature() != nil {
 		return false
 	}
 	if hasBody(k.request) {
-		a.upload = &upload{source: k.request.Body, borrowed: !k.repeatable, size: k.size()}
+		a.upload = &upload{
+			source: k.request.Body, borrowed: !k.repeatable, forwarded: k.sender != nil, size: k.size(), spare: k.spare(),
+		}
 		if k.repeatable && len(k.attempts) > 0 {
 			var err error
 			if a.upload.source, err = k.request.GetBody(); err != nil {
@@ -253,7 +289,7 @@ func (k *call) launch() bool {
 	if k.tail != nil {
 		k.tail.follow(r, a.upload)
 	}
-	go a.send(r, k.results)
+	go a.send(r)
 	return true
 }
 
@@ -275,7 +311,9 @@ func (k *call) renewSignature() error {
 // updateHealth marks the winner's server healthy, and blames those it overtook, unless they served others meanwhile:
 // one slow answer among many good ones says little about a server.
 func (k *call) updateHealth(winner *attempt) {
-	winner.server.served()
+	if !winner.aside() {
+		winner.server.served()
+	}
 	for _, a := range k.attempts[:slices.Index(k.attempts, winner)] {
 		if a.server.heard.Load() < a.started {
 			a.server.penalize()
@@ -314,6 +352,12 @@ type responseBody struct {
 	io.ReadCloser
 	call   *call
 	closed sync.Once
+}
+
+// heldResponseBody is a responseBody that is in memory.
+type heldResponseBody struct {
+	*responseBody
+	io.WriterTo
 }
 
 func (b *responseBody) Close() error {

@@ -99,11 +99,15 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 	}
 	_ = response.Body.Close()
 	switch {
+	case response.StatusCode/100 == 4 && hasBody(k.request) && k.request.Header["Expect"] == nil:
+		k.request.Header.Set("Expect", "100-continue") // so that a stranger's body is not even passed on
 	case response.StatusCode != http.StatusOK:
 	case response.Header[extension.RepeatableHeader] != nil:
 		k.repeatable = replayable(k.request)
 		k.adoptDate(response, server)
 	case response.Header[extension.ReservationHeader] == nil:
+	case !state.sendersOwn && !replayable(k.request) && !k.mayHaveTail(response):
+		// Any conditional write during the upload would end its reservation. With a date it outlasts those.
 	case state.sendersOwn || extension.InTime(k.sender.Waited()):
 		k.adoptReservation(state, reserving, response, server)
 	}

@@ -62,23 +62,25 @@ type Load struct {
 	counters counters
 	rivals   rivals
 
-	running         context.Context
-	stop            context.CancelFunc
-	stopAt          atomic.Int64 // a time.Duration since began
-	main, side      sync.WaitGroup
-	servers, client *cpuMeter
-	unsent          int
-	maxLag          time.Duration
+	running                  context.Context
+	stop                     context.CancelFunc
+	stopAt                   atomic.Int64 // a time.Duration since began
+	main, side               sync.WaitGroup
+	servers, proxies, client *cpuMeter
+	unsent                   int
+	maxLag                   time.Duration
 
 	done, failed, slowest atomic.Int64
 
 	mu      sync.Mutex
 	samples []sample
+	slow    []slowCall
 }
 
 // Start begins a load at a valid pace. It runs until Stop; ending ctx cuts its requests short.
 func (b *Bench) Start(ctx context.Context, pace Pace) *Load {
 	l := &Load{bench: b, ctx: ctx, pace: pace, servers: newCPUMeter(b.connection.pids)}
+	l.proxies = newCPUMeter(func() []int { return b.connection.proxies })
 	l.client = newCPUMeter(func() []int { return []int{os.Getpid()} })
 	l.running, l.stop = context.WithCancel(ctx)
 	l.stopAt.Store(1<<63 - 1)
@@ -172,12 +174,13 @@ func (l *Load) Stop() *Result {
 	if done := float64(l.done.Load()); done > 0 {
 		r.Rate = done / r.Seconds
 		r.ServerCPU = float64(l.servers.sample().Microseconds()) / done
+		r.ProxyCPU = float64(l.proxies.sample().Microseconds()) / done
 		r.ClientCPU = float64(l.client.sample().Microseconds()) / done
 	}
 	r.ServerMemory = l.servers.peakMemory
 	l.side.Wait()
 	r.Retries, r.Misses, r.samples = l.counters.retries.Load(), l.counters.misses.Load(), l.samples
-	r.Errors, r.Failures = l.counters.attempts.all(), l.counters.calls.all()
+	r.Errors, r.Failures, r.slow = l.counters.attempts.all(), l.counters.calls.all(), l.slow
 	r.HiddenAfterStall, r.HiddenAtOnce = int(l.rivals.hiddenAfterStall.Load()), int(l.rivals.hiddenAtOnce.Load())
 	slices.SortFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.due, b.due) })
 	r.summarize()
@@ -208,7 +211,13 @@ func (w *worker) record(c class, due time.Duration, err error) {
 	if l.pace.Overload && errorCode(err) == slowDown {
 		c, err = classShed, nil
 	}
-	w.samples = append(w.samples, sample{due: due, wait: wait, class: c, failed: err != nil})
+	s := sample{due: due, wait: wait, size: int32(w.story.size), class: c, failed: err != nil}
+	w.samples = append(w.samples, s)
+	if w.connection.explain && wait >= notedFrom && getOrPut(&s) {
+		l.mu.Lock()
+		l.slow = append(l.slow, explain(s, l.began.Add(due), w.story))
+		l.mu.Unlock()
+	}
 	if err != nil {
 		l.failed.Add(1)
 		l.counters.calls.note(c.String()+": ", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/buffer"
 )
 
@@ -140,7 +141,9 @@ func (c *call) arrive(cargo buffer.Buffer) {
 	req.SetCargo(l.process.buffers.Copy(cargo.Bytes()))
 	l.serving = append(l.serving, c)
 	l.process.Go(func() {
+		began := l.process.Elapsed()
 		reply := l.handler(req)
+		assert.True(!req.Kind().Prompt() || l.process.Elapsed() == began, "the handler of a prompt kind never waits")
 		req.Payload.Release()
 		i := slices.Index(l.serving, c)
 		l.serving = slices.Delete(l.serving, i, i+1)
@@ -159,6 +162,7 @@ func (n *Network) recode(from msgp.Marshaler, into msgp.Unmarshaler) {
 	if err == nil {
 		_, err = into.UnmarshalMsg(encoded)
 	}
+	clear(encoded) // a frame's memory is reused, so no message may point into it
 	if err != nil {
 		n.w.Fail(fmt.Errorf("a %T does not survive the codec: %w", from, err))
 	}

@@ -85,6 +85,20 @@ func TestClosingIdleConnectionsFailsNoCall(t *testing.T) {
 	all.Wait()
 }
 
+func TestCallInTheMidstOfASweepKeepsItsConnection(t *testing.T) {
+	r := newRig(t, echo)
+	tap := r.tap()
+	must(r.call(ping(), patience))
+	idle, outcomes := r.client.peer(r.address).appendIdle(nil)[0], make(chan outcome, 1)
+	tap.held.Lock()
+	r.send(ping(), patience, outcomes)
+	idle.session.endIfUnusedSince(idle.lastID)
+	tap.held.Unlock()
+	if got := <-outcomes; got.err != nil {
+		t.Error(got.err)
+	}
+}
+
 func TestClientOverItsLimitClosesTheLeastRecentlyUsed(t *testing.T) {
 	r, limits := newRig(t, echo), defaultLimits()
 	limits.Connections = 2
@@ -125,6 +139,26 @@ func TestSlowPeerKeepsItsConnection(t *testing.T) {
 				t.Errorf("the peer was dialled %d times", n)
 			}
 		})
+	}
+}
+
+func TestClientThatIsNotListeningHearsNoSilence(t *testing.T) {
+	r := newRig(t, echo)
+	must(r.call(ping(), patience))
+	s := r.client.peer(r.address).appendIdle(nil)[0].session
+	busy, outcomes := make(chan struct{}), make(chan outcome, 1)
+	r.client.Send(r.address, ping(), patience, func(*wire.Reply, error) {
+		busy <- struct{}{} // the reader is held here, as it is by a very large frame
+		<-busy
+	})
+	<-busy
+	r.send(ping(), patience, outcomes)
+	for range 2 * silentTicks {
+		s.check()
+	}
+	close(busy)
+	if got := <-outcomes; got.err != nil {
+		t.Error(got.err)
 	}
 }
 

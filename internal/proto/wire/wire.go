@@ -20,7 +20,7 @@ import (
 //msgp:vartuple Sender
 //msgp:replace pace.Throttle with:uint8
 
-// Handler answers a request. It runs as a task of its own and may block.
+// Handler answers a request. It runs as a task of its own and may block, unless the kind is Prompt.
 // It borrows the request's Payload until it returns, and gives the reply's Payload to its caller.
 type Handler func(*Request) *Reply
 
@@ -61,7 +61,18 @@ type Sender struct {
 	Format format.Level
 	// Last says that this boot has ended, and showed no more of its log.
 	Last bool
+	Lag  Lag
 }
+
+// Lag is how long a server's clients wait for it to run and to hear from others. It counts milliseconds, from 1.
+// Zero is unknown.
+type Lag uint16
+
+// LagOf takes up to a minute.
+func LagOf(d time.Duration) Lag { return Lag(d/time.Millisecond) + 1 }
+
+// Duration is rounded up.
+func (l Lag) Duration() time.Duration { return time.Duration(l) * time.Millisecond }
 
 // Request has exactly one of its pointers set. Each has a Kind.
 type Request struct {
@@ -169,6 +180,7 @@ type Reply struct {
 	Proposed uint64           `msg:"p,omitempty"` // see Intent
 	Rival    uint64           `msg:"w,omitempty"` // see Query
 	Age      time.Duration    `msg:"a,omitempty"` // for at least so long, the sender has had a Query's record and floor
+	Promised bool             `msg:"b,omitempty"` // the sender has synced the promise that a Bid asks for
 	NoRoom   bool             `msg:",omitempty"`  // the sender's disk takes no new files
 	Room     int64            `msg:"r,omitempty"` // how many more bytes of pieces the sender takes
 	Sums     record.Sums      `msg:"k,omitempty"`
@@ -200,6 +212,7 @@ type Reply struct {
 	Codes    []GroupCode         `msg:",omitempty"` // of the wide groups that a HasPieces asks about
 	Shown    []record.PieceKinds `msg:",omitempty"`
 	Sizes    []int               `msg:",omitempty"` // see Show
+	CaughtUp bool                `msg:",omitempty"` // see Show
 	Pieces   []PieceHead         `msg:",omitempty"`
 	Stored   []Status            `msg:",omitempty"` // answers PutShards
 	Lags     []GroupLag          `msg:",omitempty"`

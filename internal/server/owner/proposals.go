@@ -22,6 +22,8 @@ const (
 	// for its promise and its commit, and other owners may be slower than this one.
 	turnWait  = 250 * time.Millisecond
 	turnSyncs = 4
+	// twinWait takes the place of turnWait for another attempt at the same write, which its client has found slow.
+	twinWait = 100 * time.Millisecond
 	// keptEnds is how many of its last ends, and of its last write-backs, a route remembers.
 	keptEnds = 32
 	// ceilingLead is how far the ceiling is raised past a counter. Counters are dates, so it is raised about that often.
@@ -132,12 +134,15 @@ func (p *proposals) spill() {
 }
 
 // ahead returns something that a round must wait for, which is another attempt's lower proposal, or nil.
-// heard is when any such proposal was last heard of.
+// heard is when the last of their turns counts as begun.
 func (p *proposals) ahead(subject uint64, ballot record.Ballot) (over *env.Latch, heard time.Duration) {
 	for _, other := range p.open {
 		// A reservation is announced with no attempt's number, and belongs to all of them.
 		own := other.ballot.Write == ballot.Write && (other.ballot.Attempt == ballot.Attempt || other.ballot.Attempt == 0)
 		if other.subject == subject && !own && ballot.Above(other.ballot) && !other.over.IsOpen() {
+			if other.ballot.Write == ballot.Write {
+				other.heard -= turnWait - twinWait
+			}
 			over, heard = cmp.Or(over, other.over), max(heard, other.heard)
 		}
 	}
@@ -174,7 +179,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	if !a.counts || q.Intent == wire.Look {
 		return 0
 	}
-	if q.Intent == wire.Propose && q.Under.FixedAt <= o.Boot {
+	if (q.Intent == wire.Propose || q.Bid != nil) && q.Under.FixedAt <= o.Boot {
 		// The restart has wiped this window's proposals. The renewal that follows a restart has lost none.
 		if a.route.Last().Num > q.Under.Window {
 			a.Status, a.Fence = wire.Redirect, q.Under.Window+1
@@ -186,6 +191,9 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	subject := subjectOf(q.Key)
 	highest := a.held.proposals.highest(subject, func(v record.Ballot) bool { return v == q.Ballot })
 	if !q.Ballot.IsZero() {
+		o.noteRivals(&a.held.proposals, subject, q.Ballot.Write)
+	}
+	if !q.Ballot.IsZero() && !o.shuns(q) {
 		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, o.Runtime.Elapsed())
 	}
 	if q.Ballot.Counter > o.ceiling && o.RaiseCeiling != nil {
@@ -201,7 +209,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 // An early promise would get the lower commits refused, and a write that only some owners took may never learn its outcome.
 // No answer's safety depends on the wait.
 func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error) {
-	turn := turnWait + turnSyncs*o.syncs.Time()
+	turn := o.turn()
 	var deadline time.Duration
 	for waited := false; ; waited = true {
 		var ahead *env.Latch
@@ -211,6 +219,9 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			ahead, heard = a.held.proposals.ahead(subjectOf(q.Key), q.Ballot)
 			if !waited {
 				proposed, deadline = highest, heard+turn // what was left behind long ago has had its turn
+			}
+			if outbid(q, proposed) || o.shuns(q) {
+				ahead = nil
 			}
 			if ahead != nil || !a.counts || q.Intent == wire.Turn {
 				return nil
@@ -224,6 +235,24 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			deadline = o.Runtime.Elapsed() + turn // the next one's turn begins only now
 		}
 		ahead.Open() // if it has stalled, no other round waits for it again
+	}
+}
+
+func (o *Owner) turn() time.Duration { return turnWait + turnSyncs*o.syncs.Time() }
+
+// AwaitTurns comes before a merge. It holds the entries' promises back for the lower proposals here, as takeTurn
+// would. A bid may have left them on the one owner that had not heard of those. It waits for one turn at most.
+func (o *Owner) AwaitTurns(route config.RouteID, entries []record.Entry) {
+	began := o.Runtime.Elapsed()
+	for i := range entries {
+		for e := &entries[i]; e.Promise.Above(e.Record.Ballot); {
+			var ahead *env.Latch
+			var heard time.Duration
+			o.withProposals(route, func(p *proposals) { ahead, heard = p.ahead(subjectOf(e.Key), e.Promise) })
+			if ahead == nil || !ahead.Wait(o.Runtime, max(min(heard, began)+o.turn()-o.Runtime.Elapsed(), 0)) {
+				break
+			}
+		}
 	}
 }
 
@@ -261,6 +290,12 @@ func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot) {
 	subject := xxhash.Sum64String(k.Name) // never that of a part's proposal, which the part's own record does not stand for
 	o.withProposals(route, func(p *proposals) {
 		p.ended.add(endOf(v))
+		for _, q := range p.open {
+			// A reservation that was hedged leaves a second ballot, under which nothing is committed.
+			if q.subject == subject && q.ballot.Write == v.Write && q.ballot.Attempt == 0 {
+				q.over.Open()
+			}
+		}
 		p.drop(func(q proposal) bool {
 			return q.subject == subject && !q.ballot.Above(v) && (q.ballot.Write == v.Write || q.over.IsOpen())
 		})
@@ -287,7 +322,7 @@ func (o *Owner) accepted(c *wire.Commit, refused bool) (accepted bool) {
 func (o *Owner) withProposals(route config.RouteID, change func(*proposals)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if h, ok := o.held.Get(route); ok {
+	if h := o.held.Get(route); h != nil {
 		change(&h.proposals)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 const (
@@ -48,6 +49,16 @@ func (k courier) call(member config.ServerID, req wire.Request, timeout time.Dur
 	return reply, err
 }
 
+// show asks one member which pieces it has of some blobs.
+func (k courier) show(c *config.Group, member config.ServerID, blobs []record.BlobID) (*wire.Reply, error) {
+	question := &wire.Show{Group: c.ID, Epoch: c.Epoch, Blobs: blobs}
+	reply, err := k.call(member, wire.Request{Show: question}, compareTimeout)
+	if err == nil && len(reply.Shown) != len(blobs) {
+		return nil, errors.New("a member has not answered for every blob")
+	}
+	return reply, err
+}
+
 // survey is what the members of a group have shown of some blobs.
 type survey struct {
 	blobs []shown
@@ -61,13 +72,9 @@ type survey struct {
 // survey asks every member which pieces it has of some blobs. It fails only if this server cannot tell.
 func (k courier) survey(c *config.Group, blobs []record.BlobID) (s survey, _ error) {
 	members := slices.DeleteFunc(c.Members(), func(id config.ServerID) bool { return slices.Contains(c.GivenUp, id) })
-	question := wire.Request{Show: &wire.Show{Group: c.ID, Epoch: c.Epoch, Blobs: blobs}}
 	replies, failures := make([]*wire.Reply, len(members)), make([]error, len(members))
 	eachIndex(k.Runtime, len(members), len(members), func(i int) {
-		replies[i], failures[i] = k.call(members[i], question, compareTimeout)
-		if failures[i] == nil && len(replies[i].Shown) != len(blobs) {
-			failures[i] = errors.New("a member has not answered for every blob")
-		}
+		replies[i], failures[i] = k.show(c, members[i], blobs)
 	})
 	var showings []wire.Showing
 	for i, member := range members {
@@ -100,7 +107,8 @@ func (k courier) fetch(c *config.Group, offers []offer) ([]pieces.Piece, error) 
 	}
 	var messages [][]offer
 	for _, member := range slices.Sorted(maps.Keys(byMember)) {
-		messages = append(messages, batches(byMember[member], k.perMessage(), func(o offer) int { return o.size })...)
+		size := func(o offer) int { return o.size }
+		messages = append(messages, batches(byMember[member], k.perMessage(), wire.BatchBytes, size)...)
 	}
 	got, failures := make([][]pieces.Piece, len(messages)), make([]error, len(messages))
 	eachIndex(k.Runtime, len(messages), fetchesAtOnce, func(i int) {
@@ -155,22 +163,14 @@ func (k courier) callForPieces(
 	return batch, err
 }
 
-// sendShards takes shards of one slot, and returns nil for each that the slot's holder has under the epoch.
-func (k courier) sendShards(c *config.Group, shards []pieces.Piece) []error {
-	messages := batches(shards, k.perMessage(), sizeOf)
-	outcomes := make([][]error, len(messages))
-	eachIndex(k.Runtime, len(messages), len(messages), func(i int) { outcomes[i] = k.sendBatch(c, messages[i]) })
-	return slices.Concat(outcomes...)
-}
-
-func (k courier) sendBatch(c *config.Group, shards []pieces.Piece) (outcomes []error) {
-	holder := holdersOf(c, shards[0].ID.Kind())[0]
+// sendShards returns nil for each of a batch of shards that a holder has under the epoch.
+func (k courier) sendShards(
+	c *config.Group, holder config.ServerID, shards []wire.PieceHead, payload buffer.Buffer,
+) (outcomes []error) {
 	if !k.speaksBatches() {
-		return []error{k.sendAlone(c, holder, shards[0])}
+		return k.sendEachAlone(c, holder, shards, payload)
 	}
-	heads, payload := pack(k.Runtime.Buffers(), shards)
-	defer payload.Release()
-	put := wire.Request{PutShards: &wire.PutShards{Group: c.ID, Epoch: c.Epoch, Shards: heads}, Payload: payload}
+	put := wire.Request{PutShards: &wire.PutShards{Group: c.ID, Epoch: c.Epoch, Shards: shards}, Payload: payload}
 	reply, err := k.call(holder, put, putTimeout)
 	if err == nil && len(reply.Stored) != len(shards) {
 		err = errors.New("a holder has not answered for every shard")
