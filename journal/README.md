@@ -80,6 +80,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
 - [The config rests on most servers](the-config-rests-on-most-servers.md)
 - [A drain that ended twice, and an order that failed and took effect](drained-and-frozen.md)
+- [What a version of the config costs the fleet (open)](what-a-version-costs-the-fleet.md)
 - [Any member passes a call on](any-member-passes-a-call-on.md)
 - [Ready means ready](ready-means-ready.md)
 - [An owner that cannot boot](an-owner-that-cannot-boot.md)

@@ -27,8 +27,8 @@ A server pings a peer each second only while a route that they share is changing
 
 | | Before | After |
 |---|---|---|
-| Idle | 2.2% | QIDLE |
-| 20 PUTs a second | 30.2% | QBUSY |
+| Idle | 2.2% | 3.3% |
+| 20 PUTs a second | 30.2% | 7.2% |
 
 ## Costs, and what is left
 
