@@ -26,7 +26,17 @@ TLS 1.3 still authenticates both ends and agrees on the secrets. Frames then go 
 
 ## What it gained
 
-With the offer of ALPN taken out and nothing else changed, a 300 KB mix on six servers cost 1,576 µs of CPU for each call, against 1,458 with it. Those are medians of eight runs in turns, on three cores of a busy AMD EPYC VM.
+One program ran with and without the line that offers `sealedProtocol`, so both sides had pooled buffers. Six servers shared three cores of an AMD EPYC VM, with no cache, under `baton bench --size 300KB --workers 64`. Frames inside TLS are never written in place, which at full load is no loss.
+
+| Load | Runs | CPU µs inside TLS | Sealed | Median gain of a pair of runs, and the range |
+|---|---|---|---|---|
+| 22% PUT, before the piece store reused its buffers | 6, side by side | 1,776 | 1,678 | 6% (0 to 13) |
+| PUT alone, likewise | 6 | 3,551 | 3,484 | 3% (-2 to 14) |
+| GET alone, likewise | 6 | 860 | 772 | 9% (-7 to 16) |
+| 22% PUT, after that | 8, in turns | 1,576 | 1,458 | 11% (-2 to 22) |
+| 22% PUT, at 02d0f3c9 | 12, in turns | 1,599 | 1,392 | 8% (-7 to 18) |
+
+The machines were busy, as the ranges show. So it clears 8% only just, and only since the rest of the path became cheaper. In the profile, the copies that it removes were 4.5%.
 
 **Cost.** A small frame takes two seals and 32 bytes of tags, where a batch of them shared one record. That is about 0.7 µs for each call on a busy connection. An observer sees the same as before: the sizes and times of writes. `format4.go` keeps the old path, in 80 lines, until no peer can be of format 4.
 

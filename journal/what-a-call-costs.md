@@ -29,7 +29,7 @@ Each cell is the change in CPU for each call against the first row of the same r
 
 **Timer slack** gained most, and was left out. It makes the monitor sleep 1 ms at a time, so a thread that waits for a read of the index keeps its processor for 1 to 2 ms and not for 0.1. These benchmarks have every row in memory, and five other processes to use the core. A server with 100 million records has neither: by arithmetic, 2,000 reads a second from a disk of 1 ms would idle two of its processors. That was not measured. `TimerSlackNSec=1ms` in the unit file tries it.
 
-**Lookups by id.** With 40,000 buckets and even traffic, searching the B-trees of routes, buckets and an owner's holdings took 5% of the profile, in misses of the processor's cache. Those ids come from counters, so `sys/idmap` indexes them by their digits.
+**Lookups by id.** With 40,000 buckets and even traffic, searching the B-trees of routes, buckets and an owner's holdings took 5% of the profile, in misses of the processor's cache. Those ids come from counters, so `sys/idmap` indexes them by their digits, and takes 2.3%. Finding a bucket by its name still takes 1%.
 
 **Wrong turns.** A new goroutine for each batch of frames saved idle connections their stacks, and spent 7% of a small call on growing a stack. A connection now gets a lasting one when it is first busy. Before the profile showed that, the loss was blamed on writing in place, and a further rule about the time since the last call changed nothing.
 
@@ -49,6 +49,13 @@ Shares of one profile each, at d569ac31. Nothing stands out.
 | `coord`, `owner`, `holder`, `peers` and the config | 7% | 4% |
 | AES, MD5 and CRC | 2% | 10% |
 | The control plane, and the rest | 4% | 7% |
+
+Against the prototype, in five runs of 3 s in turns on the shared VM, with all of this release's changes up to d569ac31:
+
+| Times the prototype's CPU | f375ef6 | d569ac31 | Goal |
+|---|---|---|---|
+| 4 KiB, full | 2.63 (2.20 to 4.28) | 2.16 (1.95 to 3.34) | 1.9 |
+| 300 KB, 600 a second | 1.84 (1.68 to 1.95) | 1.58 (1.43 to 1.74) | 1.25 |
 
 With 60 servers on three cores, coding 60 KB files at 300 calls a second, sockets between servers took 14%, `rpc` and its codec 8%, and the monitor thread 10% before change B. Only fewer messages will lower the first two.
 
