@@ -187,7 +187,7 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 	case gone && k.sender != nil && latest.idle() > maxSilence:
 		latest.leave() // a stock client may have no timeout
 	case !k.repeatable || len(k.attempts) == maxAttempts:
-	case gone:
+	case gone && k.hasLiveServerLeft():
 		if k.launch() {
 			k.client.failovers.Add(1)
 			latest.dropIfIncomplete()
@@ -254,6 +254,13 @@ func (k *call) untried() *server {
 	return k.client.servers.chooseFor(k.key, k.owners, func(s *server) bool {
 		return s == k.excluded || slices.ContainsFunc(k.attempts, func(tried *attempt) bool { return tried.server == s })
 	})
+}
+
+// hasLiveServerLeft is false while the whole cluster stalls. Were each call then sent to five servers, they would wake
+// to five times their load.
+func (k *call) hasLiveServerLeft() bool {
+	next := k.untried()
+	return next != nil && !next.silent.Load()
 }
 
 func (k *call) mayLaunch() bool { return len(k.attempts) < maxAttempts && k.untried() != nil }

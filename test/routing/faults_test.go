@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -202,4 +203,24 @@ func TestAStalledDownloadLeavesAServerThatLooksHealthy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStallOfEveryServerDoesNotMultiplyTheCalls(t *testing.T) {
+	inFakeTimeWith(t, client.Options{NoHedges: true}, func(c *cluster) {
+		wakes := time.Now().Add(20 * time.Second)
+		c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			time.Sleep(time.Until(wakes))
+			front.ServeHTTP(w, r)
+		})
+		const calls = 100
+		var callers sync.WaitGroup
+		for range calls {
+			callers.Go(func() { c.holds("k", "old") })
+			time.Sleep(150 * time.Millisecond)
+		}
+		callers.Wait()
+		if sent := len(c.arrived(http.MethodGet)); sent > calls*3/2 {
+			c.Errorf("%d calls were sent %d times", calls, sent)
+		}
+	})
 }
