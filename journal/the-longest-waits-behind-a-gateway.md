@@ -38,6 +38,13 @@ Their gains under load were not measured apart.
 A part, a Complete or a large copy is still not hedged for being slow. It leaves a cut-off server once other calls have
 overtaken that one, or it steps aside. For a client with no other calls, that can take over 250 ms.
 
+## When every server stalls
+One storm on the busy machine had waits of 15 s and 704 failed attempts, and two repeats had none. I feared that late
+writes kept each other late, and stopped all six servers for 2 s under 300 calls a second. The load recovered within
+2 s, but the gateway had made 2,420 failovers: each call left its silent server for the next silent one, up to five.
+Now a call moves to a silent server only as a hedge, within that budget. The same stall then caused 403 failovers, and
+54 writes were refused as late instead of 85 (one run each; 22 to 35 with no gateway). The cause of that storm is unproven.
+
 ## A failure that was not ours
 Once the CLI failed with `TLSV1_ALERT_DECODE_ERROR`, and I suspected the gateway's sockets. It is a race in Python 3.12.15:
 four threads that call `set_alpn_protocols` and begin handshakes on one `SSLContext`, in memory, garbled 4 of 42,584
