@@ -9,6 +9,7 @@ import (
 	"mime/multipart"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"sync"
@@ -284,6 +285,9 @@ func TestAGatewayKeepsNoStrangersBody(t *testing.T) {
 	var most atomic.Int64
 	c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 		most.Add(g.Held())
+		if isWrite(r) && r.Header.Get(extension.ReservationHeader) == "forged" && r.Header["Expect"] == nil {
+			t.Errorf("the body of %s %s is on its way", r.Method, r.URL)
+		}
 		front.ServeHTTP(w, r)
 	})
 	for target, method := range map[string]string{"/k": "PUT", "?delete": "POST", "?cors": "PUT", "": "POST"} {
@@ -317,4 +321,25 @@ func TestARefusedUploadKeepsItsConnectionToAGateway(t *testing.T) {
 			t.Fatalf("got %s; the connection closes: %v", response.Status, response.Close)
 		}
 	}
+}
+
+// A server stores a form's file without waiting for what follows it.
+func TestAFormThatLacksOnlyItsEndIsNotSaidToHaveFailed(t *testing.T) {
+	c := startWithoutHedges(t)
+	_, url := c.stock(0)
+	content := strings.Repeat("x", 2*extension.LeadBytes)
+	r := c.form(url+"/"+bucket, content)
+	never, feed := io.Pipe()
+	defer func() { _ = feed.Close() }()
+	padding := strings.Repeat(" ", hugeUpload/8) // so that no buffer holds the form back
+	r.Body = io.NopCloser(io.MultiReader(r.Body, strings.NewReader(padding), never))
+	r.ContentLength += int64(len(padding)) + 1
+	c.injectIntoFirstWrite(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		front.ServeHTTP(httptest.NewRecorder(), r)
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_ = conn.Close()
+		}
+	})
+	c.answers(r, http.StatusInternalServerError)
+	c.holds("k", content)
 }
