@@ -209,7 +209,8 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 
 // slowUpload reports whether an attempt is slow because of its own size, so that its duration says nothing about its server.
 func (k *call) slowUpload(a *attempt, delay time.Duration) bool {
-	if k.completes() || k.changes() && k.query.Has(extension.DeleteParam) || !k.dated.IsZero() || k.copied > hugeUpload {
+	deletesMany := k.changes() && k.query.Has(extension.DeleteParam) && k.size() > fewDeletes
+	if k.completes() || deletesMany || !k.dated.IsZero() || k.copied > hugeUpload {
 		return true
 	}
 	return a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))

@@ -18,6 +18,8 @@ const (
 	smallUpload = 64 << 10
 	// hugeUpload is the size above which a late answer is no reason to send the body again.
 	hugeUpload = 1 << 20
+	// fewDeletes is the same for a DeleteObjects. It holds about as many keys as a server deletes at once.
+	fewDeletes = 2 << 10
 )
 
 // hedging decides when an answer is late, and whether another attempt can be afforded.

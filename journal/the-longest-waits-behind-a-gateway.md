@@ -36,7 +36,9 @@ Their gains under load were not measured apart.
   its peers does, and had held downloads for up to 20 s.
 
 A part, a Complete or a large copy is still not hedged for being slow. It leaves a cut-off server once other calls have
-overtaken that one, or it steps aside. For a client with no other calls, that can take over 250 ms.
+overtaken that one, or it steps aside. That can take over 250 ms, so **the goal is missed for those calls**. In twelve
+faults at 65f29d1a no attempt failed, but a Complete took 271 ms and a DeleteObjects 256. Every other call took at most
+200. A DeleteObjects of a few keys is now hedged like any write. A Complete is not, since its attempts hinder each other.
 
 ## When every server stalls
 One storm on the busy machine had waits of 15 s and 704 failed attempts, and two repeats had none. I feared that late

@@ -3,6 +3,7 @@ package routing
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -342,4 +343,15 @@ func TestAFormThatLacksOnlyItsEndIsNotSaidToHaveFailed(t *testing.T) {
 	})
 	c.answers(r, http.StatusInternalServerError)
 	c.holds("k", content)
+}
+
+// The server passes every probe, as one does just after it has been cut off.
+func TestASmallDeleteObjectsIsHedgedForBeingLate(t *testing.T) {
+	c := start(t)
+	_, url := c.stock(gateway.MaxKept)
+	c.injectIntoFirstWrite(func(int, http.ResponseWriter, *http.Request, http.Handler) { c.pause() })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	keys := strings.NewReader("<Delete><Object><Key>k</Key></Object></Delete>")
+	c.answers(c.signed(http.MethodPost, url+"/"+bucket+"?delete", keys).WithContext(ctx), http.StatusOK)
 }
