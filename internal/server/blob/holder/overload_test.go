@@ -16,6 +16,7 @@ const backlog = 300
 func overloadedRig(t *testing.T, sync time.Duration) wideRig {
 	r := newWideRig(t, 5, 4, fullSize)
 	r.save(backlog)
+	r.wait(time.Second) // so that all are due at once
 	r.setSyncTime(sync, r.servers...)
 	for _, s := range r.servers[:r.codec.Width()] {
 		h := s.holder
