@@ -141,6 +141,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Getting the handover out of the tail](the-tail-of-a-storm.md)
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
 - [Why coding stalled](why-coding-stalled.md)
+- [One way to repair, and batches for repair and coding](one-way-to-repair.md)
+- [The slow sweep kept in step with the renewals](a-sweep-in-step-with-renewals.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
 - [A server steps aside](a-server-steps-aside.md)

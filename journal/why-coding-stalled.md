@@ -10,15 +10,15 @@ and disks that are always in the middle of a sync. In the second case, the contr
 
 | A sync takes | 0.4.0 | 0.4.0, with the second's absence | Now | Now, with the absence |
 |---|---|---|---|---|
-| 10 ms | 1.4 s | 8.2 s | 2.0 s | 1.1 s |
-| 100 ms | 13 s | **66 s** | 2.6 s | 2.4 s |
-| 400 ms | 53 s | 107 s | 6.6 s | 6.1 s |
-| 800 ms | 107 s | 288 blobs in 120 s | 13 s | 12 s |
-| 1.5 s | 266 blobs in 120 s | 120 blobs | 22 s | 23 s |
-| 3 s | 24 blobs | 15 blobs | 51 s | 47 s |
-| 4 s | **no blob** | 7 blobs | 86 s | 75 s |
+| 10 ms | 1.4 s | 8.2 s | 3.1 s | 4.3 s |
+| 100 ms | 13 s | **66 s** | 4.4 s | 3.7 s |
+| 400 ms | 53 s | 107 s | 8.7 s | 9.0 s |
+| 800 ms | 107 s | 288 blobs in 120 s | 14 s | 10 s |
+| 1.5 s | 266 blobs in 120 s | 120 blobs | 24 s | 21 s |
+| 3 s | 24 blobs | 15 blobs | 47 s | 40 s |
+| 4 s | **no blob** | 7 blobs | 69 s | 58 s |
 
-The first row is mostly the wait for `code-after` and for a tick. So two faults each give a stall of that length and shape. Which of them struck in the two runs cannot be known.
+The new times include up to 4 s in which the coder lets copies gather. So two faults each give a stall of that length and shape. Which of them struck in the two runs cannot be known.
 
 ## The causes
 1. **A holder that was down counted as full.** The controller sends one list of servers that are down or full. Among full holders a server codes one blob at a time, in all its groups,
@@ -34,14 +34,19 @@ The last two fed each other. Repair fetched the shards that half-coded blobs lac
 2. Blobs are coded in batches, which share their syncs.
 3. A call is withheld only from a holder whose last call failed. A put has 10 s, which is two syncs of a disk that the store does not yet call stalled.
 4. A holder that has the very shard answers at once. The store shows only what is synced.
+5. The other holders of a copy ask the coder before they do its work, and do it only if the coder lacks the copy or has no backlog. This replaced two timers.
+   With the first four fixes alone, syncs of 4 s still had 11,184 shards sent where 4,800 were needed. Now it is 5,312.
 
 ## What is left
-With syncs of 4 s, a batch's copies outlast the 10 s that the other holders leave to the coder, so about twice the shards are sent. It still ends.
+One sync of the store takes about 50 puts, which bounds the last rows. A batch that waits behind others for over 10 s is sent again.
 A group is still not coded while a holder is down or its epoch is incomplete. That is meant: the copies are worth keeping then.
 
-## A wrong guess
+## Wrong guesses
+The test's first limit was ten syncs, of which the backlog needs nine. It passed by the luck of its seed, and failed on 16 of 24 others.
+It now allows sixteen, in which 0.4.0 coded nothing at 4 s. Trying 30 seeds also showed that the word to drop copies was withheld from a holder whose last call had timed out.
+
 The first guess was the pacer, which gives coding one turn in 100 ms beside a repair. The stalls needed no repair.
 
 ## Tests
 `TestCodingKeepsUpWhileEverySyncIsSlow`, `TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards` and `TestAShardThatIsSentAgainWaitsForNoSync`.
-The mutants `down-holder-is-taken-for-full`, `slow-holder-is-taken-for-dead` and `held-shard-is-synced-again` bring causes 1, 3 and 4 back.
+The mutants `down-holder-is-taken-for-full`, `slow-holder-is-taken-for-dead` and `held-shard-is-synced-again` bring causes 1, 3 and 4 back, and `slow-coder-is-replaced` undoes the fifth fix.
