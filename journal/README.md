@@ -138,6 +138,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)
 - [What an operation on 300 KB costs, against what it must](what-an-operation-costs.md)
+- [Every payload has an owner](every-payload-has-an-owner.md)
 - [Getting the handover out of the tail](the-tail-of-a-storm.md)
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
 - [Why coding stalled](why-coding-stalled.md)
