@@ -138,9 +138,12 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)
 - [What an operation on 300 KB costs, against what it must](what-an-operation-costs.md)
+- [Every payload has an owner](every-payload-has-an-owner.md)
 - [Getting the handover out of the tail](the-tail-of-a-storm.md)
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
 - [Why coding stalled](why-coding-stalled.md)
+- [One way to repair, and batches for repair and coding](one-way-to-repair.md)
+- [The slow sweep kept in step with the renewals](a-sweep-in-step-with-renewals.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
 - [A server steps aside](a-server-steps-aside.md)
