@@ -26,7 +26,7 @@ Pulls have their own allowance, so a storm begins at the floor whatever the pre-
 **A mistake.** The first version read `/proc` ten times a second whenever work wanted more, at 0.37 ms each. On three busy cores of a shared machine, the storm's p99.9 was 165 and 228 ms with it, 73 and 83 ms without it, and 142 and 105 ms before any change.
 A later run there gave 516 ms with no allowance raised, so that evidence is weak. A server with nothing to spare now looks about once a second.
 
-**A wrong comparison.** At `--share 0.7` the new build's storm looked twice as bad. Cheaper repair had raised the measured capacity in three runs of four, and so the load. Compare storms at one `--rate`.
+**A wrong comparison.** At `--share 0.7` the new build's storm looked twice as bad. Its measured capacity was higher in three runs of four, and so was its load. That is the likely cause, with the noise of shared machines, but it was not confirmed. Compare storms at one `--rate`.
 
 ## Runs
 
@@ -64,6 +64,8 @@ The rates are of a copy's first 4 s, of which the slow start takes one or two. T
 | All servers' CPU for each, µs | 55 | 31 |
 | Eight splits, one after another, s | 10.0 | 8.0 |
 | Eight splits with no wait, s | not complete after 60 | 5.0 |
+
+Beside 500 calls a second there, the rate was 2,932 before, 10,463 with the runs alone, and 17,480 with the pacer too.
 
 ## What is left
 

@@ -30,6 +30,8 @@ A server pings a peer each second only while a route that they share is changing
 | Idle | 2.2% | 3.3% |
 | 20 PUTs a second | 30.2% | 7.2% |
 
+In a profile of the last figure, the walk over the links took 17%, or 1.3% of a core. That is what still grows with the routes, with the report of their loads (8%) and the search for old uploads (7%).
+
 ## Costs, and what is left
 
 - A planned owner that its source does not follow hears of a quiet route's first change up to 10 s later. The pull makes up for it.

@@ -74,9 +74,9 @@ func (h *Handover) hasNewsFor(s *source) bool {
 		return false
 	}
 	cfg, sifted := h.Feed.Current(), 0
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	end, none := h.Owner.ChangedKeys(s.pinger.mine, func(k record.Key) bool {
+		h.mu.Lock() // not around the read, which may go to the disk
+		defer h.mu.Unlock()
 		sifted++
 		var l *link
 		if r := cfg.RouteOf(k); r != nil {
