@@ -209,9 +209,17 @@ func (f osFile) NoReadAhead()              { f.advise(0, 0, unix.FADV_RANDOM) }
 
 func (f osFile) BypassCache() { f.addFlag(unix.O_DIRECT) }
 
-func (f osFile) MissesCache(off int64) bool {
-	_, err := unix.Preadv2(int(f.Fd()), [][]byte{{0}}, off, unix.RWF_NOWAIT)
-	return errors.Is(err, unix.EAGAIN)
+// MissesCache holds the descriptor as ReadAt does, since Close does not wait for a reader.
+func (f osFile) MissesCache(off int64) (misses bool) {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return false
+	}
+	err = raw.Control(func(fd uintptr) {
+		_, err := unix.Preadv2(int(fd), [][]byte{{0}}, off, unix.RWF_NOWAIT)
+		misses = errors.Is(err, unix.EAGAIN)
+	})
+	return err == nil && misses
 }
 
 func (f osFile) addFlag(flag int) {
