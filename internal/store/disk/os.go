@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -208,9 +209,17 @@ func (f osFile) NoReadAhead()              { f.advise(0, 0, unix.FADV_RANDOM) }
 
 func (f osFile) BypassCache() { f.addFlag(unix.O_DIRECT) }
 
-func (f osFile) MissesCache(off int64) bool {
-	_, err := unix.Preadv2(int(f.Fd()), [][]byte{{0}}, off, unix.RWF_NOWAIT)
-	return errors.Is(err, unix.EAGAIN)
+// MissesCache holds the descriptor as ReadAt does, since Close does not wait for a reader.
+func (f osFile) MissesCache(off int64) (misses bool) {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return false
+	}
+	err = raw.Control(func(fd uintptr) {
+		_, err := unix.Preadv2(int(fd), [][]byte{{0}}, off, unix.RWF_NOWAIT)
+		misses = errors.Is(err, unix.EAGAIN)
+	})
+	return err == nil && misses
 }
 
 func (f osFile) addFlag(flag int) {
@@ -223,13 +232,8 @@ func (f osFile) advise(off, length int64, advice int) {
 	_ = unix.Fadvise(int(f.Fd()), off, length, advice) // nothing but speed depends on it
 }
 
-func (f osFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
+// Size seeks, which costs less than a stat. No read or write uses the file's position.
+func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
 
 func (f osFile) SizeInPlace() (int64, error) {
 	named, err := os.Stat(f.Name())
