@@ -168,3 +168,15 @@ func TestOnlyAServerThatIsWorseOffThanItsPeersStepsAside(t *testing.T) {
 		})
 	}
 }
+
+func TestAServerThatHearsOnlyTheControllerRefusesAfterThreeSeconds(t *testing.T) {
+	s := scripted(t, 3, time.Hour, "b")
+	s.Run(aWhile)
+	s.meddleBetween("s1", "s2 s3", func(p *world.Packet) { p.Lost = true })
+	began := s.Elapsed()
+	err := s.try(s.nodes[0], putOf("b", "f", 1))
+	if took := s.Elapsed() - began; !isRefusal(err) || took < 2800*ms || took > 3200*ms {
+		t.Errorf("stuck: the write ends with %v after %v", err, took)
+	}
+	s.do(t, s.nodes[1], putOf("b", "f", 1))
+}

@@ -105,18 +105,20 @@ func (p *Pacer) Turn(w Work) (done func()) {
 	})
 	admitted.Wait(env.Forever)
 	began := p.rt.Elapsed()
-	return func() {
-		took := p.rt.Elapsed() - began
-		p.changeTurns(func(t *turns) {
-			t.count(-1, w)
-			if t.crowded {
-				t.took, t.ended = t.took+took, t.ended+1
-			}
-			if w.Class == Upkeep && p.holdsBack(began+took) {
-				p.restUpkeep(overdraft(w, int64(busyBytes*t.boost), took))
-			}
-		})
-	}
+	return func() { p.endTurn(w, began) }
+}
+
+func (p *Pacer) endTurn(w Work, began time.Duration) {
+	now := p.rt.Elapsed()
+	p.changeTurns(func(t *turns) {
+		t.count(-1, w)
+		if t.crowded {
+			t.took, t.ended = t.took+now-began, t.ended+1
+		}
+		if w.Class == Upkeep && p.holdsBack(now) {
+			p.restUpkeep(overdraft(w, int64(busyBytes*t.boost), now-began))
+		}
+	})
 }
 
 // overdraft is the rest after which a turn that was larger than the allowance has kept to it on average.
