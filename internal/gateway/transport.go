@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"baton.example/baton/client"
+	"baton.example/baton/client/shared/congestion"
 	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/cork"
 	"baton.example/baton/internal/sys/nonblock"
@@ -70,7 +71,8 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (t *Transport) dial(ctx context.Context, to *url.URL) (*link, error) {
-	socket, err := client.Dialer().DialContext(ctx, "tcp", net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
+	address := net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme))
+	socket, err := congestion.Dial(client.Dialer())(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"baton.example/baton/client/shared/congestion"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -78,7 +79,7 @@ func startSession(p *peer, now time.Duration, suspect bool) *session {
 
 func (s *session) run(ctx context.Context) error {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	conn, err := dialer.DialContext(ctx, "tcp", s.peer.address)
+	conn, err := congestion.Dial(&dialer)(ctx, "tcp", s.peer.address)
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,6 @@ type Conn struct {
 
 // Wrap takes a TCP connection.
 func Wrap(c net.Conn) *Conn {
-	congestion.Suit(c)
 	w := &Conn{tcp: c.(tcp)}
 	w.raw, _ = w.SyscallConn() // it fails only for a nil connection
 	w.meter, _ = w.raw.(Meter)
@@ -132,7 +131,7 @@ func (c *Conn) failure(op string, wait error, errno syscall.Errno) error {
 }
 
 // Listener wraps each connection that a TCP listener accepts.
-func Listener(l net.Listener) net.Listener { return listener{l} }
+func Listener(l net.Listener) net.Listener { return listener{congestion.Listener(l)} }
 
 type listener struct{ net.Listener }
 
