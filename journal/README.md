@@ -16,6 +16,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
 - [Renewals, vouches and clocks](renewals-and-vouches.md)
 - [One scan mechanism, with digests first and cursors that survive restarts](scans-and-cursors.md)
+- [Background work takes idle cores, and records are copied in runs](background-work-on-idle-cores.md)
+- [Repair's cost follows the changes](repair-follows-the-changes.md)
 - [Forgetting costs in proportion to garbage, and marks cost nothing](forgetting-in-proportion-to-garbage.md)
 - [One cluster time](one-cluster-time.md)
 - [An abandoned write must lose](abandoned-writes.md)
@@ -58,6 +60,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [A disk that is full in any way](full-in-any-way.md)
 - [Compaction: space against rewriting](compaction.md)
 - [Large chunks go through the page cache](page-cache-or-direct.md)
+- [Only reads that miss pass the page cache by](cold-reads-and-the-page-cache.md)
+- [No work twice in the stores](no-work-twice-in-the-stores.md)
 - [Telling a torn tail from rot](torn-tail-or-rot.md)
 - [What counts as damage, and when a damaged store may go](damaged-stores.md)
 - [A missing disk is a fault](a-missing-disk-is-a-fault.md)
@@ -79,6 +83,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
 - [The config rests on most servers](the-config-rests-on-most-servers.md)
 - [A drain that ended twice, and an order that failed and took effect](drained-and-frozen.md)
+- [What a version of the config costs the fleet (open)](what-a-version-costs-the-fleet.md)
 - [Any member passes a call on](any-member-passes-a-call-on.md)
 - [Ready means ready](ready-means-ready.md)
 - [An owner that cannot boot](an-owner-that-cannot-boot.md)
@@ -139,9 +144,12 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)
 - [What an operation on 300 KB costs, against what it must](what-an-operation-costs.md)
+- [Every payload has an owner](every-payload-has-an-owner.md)
 - [Getting the handover out of the tail](the-tail-of-a-storm.md)
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
 - [Why coding stalled](why-coding-stalled.md)
+- [One way to repair, and batches for repair and coding](one-way-to-repair.md)
+- [The slow sweep kept in step with the renewals](a-sweep-in-step-with-renewals.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
 - [A server steps aside](a-server-steps-aside.md)
