@@ -25,7 +25,8 @@ import (
 
 func (u user) enableVersioning(bucket string) error {
 	status := &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}
-	_, err := u.sdk.PutBucketVersioning(u.ctx, &s3.PutBucketVersioningInput{Bucket: &bucket, VersioningConfiguration: status})
+	_, err := u.sdk.PutBucketVersioning(u.ctx,
+		&s3.PutBucketVersioningInput{Bucket: &bucket, VersioningConfiguration: status})
 	return err
 }
 
@@ -57,7 +58,8 @@ func (u user) expectVersion(bucket, key, id string, want []byte) error {
 
 // versions returns the ids of a bucket's files, and of no delete markers.
 func (u user) versions(bucket string) (ids []string, _ error) {
-	pages := s3.NewListObjectVersionsPaginator(u.sdk, &s3.ListObjectVersionsInput{Bucket: &bucket, MaxKeys: aws.Int32(37)})
+	pages := s3.NewListObjectVersionsPaginator(u.sdk,
+		&s3.ListObjectVersionsInput{Bucket: &bucket, MaxKeys: aws.Int32(37)})
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(u.ctx)
 		if err != nil {
@@ -112,7 +114,8 @@ func TestRewindUndoesAllThatALeakedKeyCanDo(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 3})
 	root := c.user("s1")
 	must(t, root.createBucket("ink"))
-	files := map[string][]byte{"old": []byte("from before"), "a b+c/ü?": content(1, 100_000), "same": {}, "x/y": content(2, 9)}
+	files := map[string][]byte{"old": []byte("from before"), "a b+c/ü?": content(1, 100_000), "same": {},
+		"x/y": content(2, 9)}
 	must(t, root.put("ink", "old", files["old"]))
 	thief := c.team("app", "--write", "ink", "--no-destroy")
 	if err := thief.user("s2").put("ink", "old", nil); errorCode(err) != "AccessDenied" {
@@ -127,7 +130,8 @@ func TestRewindUndoesAllThatALeakedKeyCanDo(t *testing.T) {
 	}
 
 	u := thief.user("s2")
-	must(t, errors.Join(u.delete("ink", "old"), u.put("ink", "a b+c/ü?", nil), u.delete("ink", "x/y"), u.put("ink", "note", nil)))
+	must(t, errors.Join(u.delete("ink", "old"), u.put("ink", "a b+c/ü?", nil), u.delete("ink", "x/y"),
+		u.put("ink", "note", nil)))
 	for _, path := range []string{"ink/old?versionId=null", "ink/x/y?versionId=" + last, "ink?lifecycle", "ink"} {
 		if status, answer := send(thief.signed("s2", http.MethodDelete, path, nil)); status != http.StatusForbidden {
 			t.Errorf("deleting %s got %d: %s", path, status, answer)
@@ -139,7 +143,8 @@ func TestRewindUndoesAllThatALeakedKeyCanDo(t *testing.T) {
 	for _, step := range []struct{ flags, want string }{
 		{"--dry-run", "{3 1 1 []}"}, {"--prefix x/", "{1 0 0 []}"}, {"", "{2 1 2 []}"}, {"", "{0 0 5 []}"},
 	} {
-		if got := ask[rewind.Result](c, append(command, strings.Fields(step.flags)...)...); fmt.Sprint(got) != step.want {
+		if got := ask[rewind.Result](c,
+			append(command, strings.Fields(step.flags)...)...); fmt.Sprint(got) != step.want {
 			t.Errorf("rewind %s: got %v, want %s", step.flags, got, step.want)
 		}
 	}
@@ -158,7 +163,8 @@ func TestAnExportHasVersioningAndLifecycleRules(t *testing.T) {
 	must(t, c.user("s1").enableVersioning("ink"))
 	rules := "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Days>9</Days></Expiration></Rule>" +
 		"</LifecycleConfiguration>"
-	if status, answer := send(c.signed("s1", http.MethodPut, "ink?lifecycle", strings.NewReader(rules))); status != http.StatusOK {
+	if status, answer := send(c.signed("s1", http.MethodPut, "ink?lifecycle",
+		strings.NewReader(rules))); status != http.StatusOK {
 		t.Fatalf("got %d: %s", status, answer)
 	}
 	export := ask[api.Export](c, "export")
@@ -166,7 +172,8 @@ func TestAnExportHasVersioningAndLifecycleRules(t *testing.T) {
 	text, err := json.Marshal(export)
 	must(t, err)
 	ask[api.Imported](c, "import", tempFile(t, text))
-	if b := ask[api.Export](c, "export").Buckets[1]; b.Versioning != record.Enabled || len(b.Lifecycle) != 1 || b.Lifecycle[0].Days != 9 {
+	if b := ask[api.Export](c, "export").Buckets[1]; b.Versioning != record.Enabled || len(b.Lifecycle) != 1 ||
+		b.Lifecycle[0].Days != 9 {
 		t.Errorf("the imported bucket is %+v", b)
 	}
 }

@@ -109,7 +109,8 @@ func workloadFlags(f *pflag.FlagSet, w *bench.Workload, client *bench.Client) {
 	f.Float64Var(&w.Lists, "lists", w.Lists, "the share of listings")
 	f.Float64Var(&w.NewKeys, "new-keys", w.NewKeys, "the share of PUTs that go to a key of their own")
 	f.BoolVar(&w.Versioning, "versioning", false, "enable versioning in the buckets, for good, and check every version")
-	f.Uint16Var(&w.KeepVersions, "keep-versions", 0, "have a lifecycle rule keep this many noncurrent ones, and check none")
+	f.Uint16Var(&w.KeepVersions, "keep-versions", 0,
+		"have a lifecycle rule keep this many noncurrent ones, and check none")
 	f.IntVar(&w.ColdFiles, "cold-files", 0, "further files that are written beforehand, and never again")
 	f.Float64Var(&w.ColdGets, "cold-gets", 0, "the share of GETs that go evenly to those")
 	f.Float64Var(&w.HotGets, "hot-gets", 0, "the share of GETs that go to one key")

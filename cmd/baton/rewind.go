@@ -26,7 +26,8 @@ No version is removed, so a rewind can be repeated, or undone by another.`,
 	}
 	var order rewind.Order
 	flags := cmd.Flags()
-	flags.TimeVar(&order.To, "to", time.Time{}, []string{time.RFC3339}, "go back to this `TIME`, such as 2030-01-31T04:00:00Z")
+	flags.TimeVar(&order.To, "to", time.Time{}, []string{time.RFC3339},
+		"go back to this `TIME`, such as 2030-01-31T04:00:00Z")
 	flags.StringVar(&order.Prefix, "prefix", "", "only the keys that start with this `TEXT`")
 	flags.BoolVar(&order.DryRun, "dry-run", false, "count what would change, and change nothing")
 	asJSON := flags.Bool("json", false, "print one JSON value")
@@ -71,5 +72,6 @@ func rewindText(r *rewind.Result, dryRun bool) string {
 	if dryRun {
 		verb = " would be"
 	}
-	return fmt.Sprintf("%s%s restored, %d deleted, %d unchanged", plural(r.Restored, "file"), verb, r.Deleted, r.Unchanged)
+	return fmt.Sprintf("%s%s restored, %d deleted, %d unchanged", plural(r.Restored, "file"), verb, r.Deleted,
+		r.Unchanged)
 }

@@ -90,7 +90,8 @@ func checkShape(d *xml.Decoder, element string) error {
 			}
 		case xml.StartElement:
 			if !holdsElements || seen[t.Name.Local] {
-				return badRequest("MalformedXML", "The element "+t.Name.Local+" is repeated or out of place in "+element+".")
+				return badRequest("MalformedXML",
+					"The element "+t.Name.Local+" is repeated or out of place in "+element+".")
 			}
 			seen[t.Name.Local] = true
 			if err := checkShape(d, t.Name.Local); err != nil {
@@ -131,9 +132,11 @@ func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	case r.Prefix != nil && r.Filter != nil, filter.And != nil && filter.Prefix != "", all.And != nil:
 		return rule, badRequest("MalformedXML", "A lifecycle rule may have only one Prefix.")
 	case rule.Date != 0 && current.Days != nil, rule.LoneMarkers && (rule.Date != 0 || current.Days != nil):
-		return rule, badRequest("MalformedXML", "Expiration may have only one of Days, Date and ExpiredObjectDeleteMarker.")
+		return rule, badRequest("MalformedXML",
+			"Expiration may have only one of Days, Date and ExpiredObjectDeleteMarker.")
 	case slices.ContainsFunc([]*int32{current.Days, noncurrent.NoncurrentDays, uploads.DaysAfterInitiation}, badDays):
-		return rule, invalidArgument(fmt.Sprintf("A lifecycle rule's days must be from 1 to %d.", config.MaxLifecycleDays))
+		return rule, invalidArgument(fmt.Sprintf("A lifecycle rule's days must be from 1 to %d.",
+			config.MaxLifecycleDays))
 	case rule.KeepNewer < 0 || rule.KeepNewer > maxKeptVersions:
 		return rule, invalidArgument(fmt.Sprintf("NewerNoncurrentVersions must be from 1 to %d.", maxKeptVersions))
 	case rule == config.LifecycleRule{} && r.Expiration == nil:
@@ -152,7 +155,8 @@ func showRule(r *config.LifecycleRule) lifecycleRule {
 	if r.Date != 0 {
 		current.Date = xmlTime(r.Date.Std())
 	}
-	noncurrent := noncurrentExpiration{NoncurrentDays: orNil(r.NoncurrentDays), NewerNoncurrentVersions: orNil(r.KeepNewer)}
+	noncurrent := noncurrentExpiration{NoncurrentDays: orNil(r.NoncurrentDays),
+		NewerNoncurrentVersions: orNil(r.KeepNewer)}
 	shown := lifecycleRule{
 		ID: r.ID, Status: "Enabled", Filter: &lifecycleFilter{Prefix: r.Prefix},
 		Expiration: orNil(current), NoncurrentVersionExpiration: orNil(noncurrent),
@@ -173,7 +177,8 @@ func (q *request) putBucketLifecycle() error {
 		return err
 	}
 	if document.Unknown != nil || len(document.Rules) == 0 || len(document.Rules) > maxLifecycleRules {
-		return badRequest("MalformedXML", "LifecycleConfiguration must hold from 1 to 1,000 Rule elements, and nothing else.")
+		return badRequest("MalformedXML",
+			"LifecycleConfiguration must hold from 1 to 1,000 Rule elements, and nothing else.")
 	}
 	var rules []config.LifecycleRule
 	for i := range document.Rules {

@@ -89,7 +89,8 @@ func (q *request) reserve() error {
 		return q.finalIfCondition(err)
 	}
 	if q.source != nil {
-		file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.source.bucket, Key: q.source.key, Version: q.source.version})
+		file, err := q.Backend.Read(q.caller,
+			object.Read{Bucket: q.source.bucket, Key: q.source.key, Version: q.source.version})
 		if err != nil {
 			return err
 		}

@@ -113,7 +113,8 @@ func (q *request) putBucketVersioning() error {
 	}
 	var mode record.Versioning
 	if mode.UnmarshalText([]byte(document.Status)) != nil || document.Unknown != nil {
-		return badRequest("MalformedXML", "VersioningConfiguration must hold only a Status, which is Enabled or Suspended.")
+		return badRequest("MalformedXML",
+			"VersioningConfiguration must hold only a Status, which is Enabled or Suspended.")
 	}
 	if err := q.Backend.SetVersioning(q.caller, q.bucket, mode); err != nil {
 		return err
@@ -179,7 +180,8 @@ func (q *request) listVersions() error {
 }
 
 func versionForm(v *object.Version) fileForm {
-	form := fileForm{"Version", soleOwner(), fmt.Sprintf("<VersionId>%s</VersionId><IsLatest>%t</IsLatest>", v.Ref, v.Latest)}
+	form := fileForm{"Version", soleOwner(),
+		fmt.Sprintf("<VersionId>%s</VersionId><IsLatest>%t</IsLatest>", v.Ref, v.Latest)}
 	if v.Record.IsMarker() {
 		form.element = "DeleteMarker"
 	}

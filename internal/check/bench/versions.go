@@ -39,7 +39,8 @@ type versionLedger struct {
 func (b *Bench) checksVersions() bool { return b.workload.Versioning && b.workload.KeepVersions == 0 }
 
 func (c *caller) enableVersioning(bucket string) error {
-	err := c.configure(bucket, "versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	err := c.configure(bucket, "versioning",
+		"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
 	if err != nil || c.workload.KeepVersions == 0 {
 		return err
 	}

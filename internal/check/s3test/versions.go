@@ -26,7 +26,8 @@ func (b *Backend) ListVersions(c access.Caller, bucket string, s object.VersionS
 	files, err := b.List(c, bucket, s.Selection)
 	page := object.VersionPage{More: len(files.Files) > limit}
 	for _, f := range files.Files[:min(limit, len(files.Files))] {
-		page.Versions = append(page.Versions, object.Version{Listed: f, Ref: record.VersionRef{Null: true}, Latest: true})
+		page.Versions = append(page.Versions,
+			object.Version{Listed: f, Ref: record.VersionRef{Null: true}, Latest: true})
 	}
 	return page, err
 }

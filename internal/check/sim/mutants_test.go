@@ -74,7 +74,8 @@ func hunts() (all []hunt) {
 	for _, m := range mutants() {
 		all = append(all, hunt{m.name, "check/sim", m.edits, m.catch})
 	}
-	for _, m := range slices.Concat(scriptedMutants(), groupMutants(), mirrorMutants(), bidMutants(), versionMutants(), gatewayMutants()) {
+	for _, m := range slices.Concat(scriptedMutants(), groupMutants(), mirrorMutants(), bidMutants(),
+		versionMutants(), gatewayMutants()) {
 		all = append(all, hunt{m.name, m.dir, m.edits, m.catch})
 	}
 	return all

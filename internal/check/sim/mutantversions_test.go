@@ -31,7 +31,8 @@ func versionMutants() []scriptedMutant {
 		{"v1-return-unsettled", sim, "TestEnablingWaitsUntilItsWindowHasSettled", "has returned",
 			one("server/object/bucket.go", "cfg.ModeHasSettled(b, at)", "true")},
 		{"v2-resend-plain", sim, straddles, wrong, []edit{unasserted,
-			{"server/coord/pass.go", "return w.nextVersionedStep()", "if w.exposure != inDoubt { return w.nextVersionedStep() }"}}},
+			{"server/coord/pass.go", "return w.nextVersionedStep()",
+				"if w.exposure != inDoubt { return w.nextVersionedStep() }"}}},
 		{"v2-ack-late-plain", coord, decisions, "won after all", one(decide, "s.straddles(succession[ours])", "false")},
 		{"v2-retry-released", coord, decisions, "V2: its blobs", one(decide, " && !s.straddles(s.first):", ":")},
 		{"v3-plain-put", sim, sixteen, wrong, []edit{
@@ -40,10 +41,12 @@ func versionMutants() []scriptedMutant {
 		{"v3-loser-says-ok", coord, decisions, "another hides it", one(decide, "!s.versioned() && len(", "len(")},
 		{"v4-replace-unconfirmed", sim, mayLose, wrong, one(round, " || !t.confirmed(w.window)", "")},
 		{"v4-ignore-earlier-promise", sim, mayLose, wrong, one(round, "!t.confirmed(w.window)", "len(t.holders) < 2")},
-		{"v4-carry-unversioned", sim, noCarry, wrong, one(round, "t.winner.Ballot.Window >= w.chain.VersionedFrom", "true")},
+		{"v4-carry-unversioned", sim, noCarry, wrong,
+			one(round, "t.winner.Ballot.Window >= w.chain.VersionedFrom", "true")},
 		{"v4-one-promise", sim, "TestAHeadThatIsDecidedFirstGetsASecondPromise", "no promise", one(round,
 			"w.decided, w.next = &winner.Origin, promising", "ballot.Attempt += 2; w.attempt += 2; if true { return w.propose(ballot, &winner, false) }")},
-		{"v5-own-row", sim, noCarry, wrong, one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `seq = t.mergeCarry(e, rowBody, seq)
+		{"v5-own-row", sim, noCarry, wrong,
+			one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `seq = t.mergeCarry(e, rowBody, seq)
 			own := record.Entry{Key: e.Key.Row(e.Record.Origin), Record: e.Record}
 			own.Record.History = &record.History{ID: e.Record.Origin}
 			t.merge(t.entry(own.Key), &own, op.body(i, f), seq); seq++`)},
@@ -63,7 +66,8 @@ func versionMutants() []scriptedMutant {
 		{"v7-forget-marker", rec, follows, "head 8", one(heads, "r.HasVersion() || r.IsUnf", "r.Live || r.IsUnf")},
 		{"v8-keep-old-null", rec, follows, "head 3", one(heads, "next.Gone = []Ballot{next.Null}", "")},
 		{"v9-show-gone", sim, dies, wrong, one(heads, " && !slices.Contains(h.Gone, id)", "")},
-		{"v9-show-newer", rec, "TestOnlyOlderRowsBelongToAHead", "wrong rows", one(heads, "h.ID.Above(id)", "h.ID != id")},
+		{"v9-show-newer", rec, "TestOnlyOlderRowsBelongToAHead", "wrong rows",
+			one(heads, "h.ID.Above(id)", "h.ID != id")},
 		{"v9-rows-new-window-only", sim, "TestVersionsAreListedWhileTheirRouteChangesHands", wrong,
 			one("server/coord/survey.go", "o.chain.Consulted(o.window.Num)", "[]config.Window{*o.window}")},
 		{"v9-no-second-look", sim, "TestAListingOfVersionsShowsOneInstant", wrong,
@@ -73,7 +77,8 @@ func versionMutants() []scriptedMutant {
 		{"v10-sweep-head-only", sim, keeps, "cannot be read", one(verdict, "return a.RowNames", "return false")},
 		{"v10-sweep-one-answer", "server/reclaim", "TestWhatRowsSayOfABlob", "one owner",
 			one(verdict, "shown.Names, rowNames(answers)", "shown.Names, shown.RowNames")},
-		{"v11-tidy-head-only", sim, keeps, "cannot be read", one("server/upload/tidy.go", "file.History != nil", "false")},
+		{"v11-tidy-head-only", sim, keeps, "cannot be read",
+			one("server/upload/tidy.go", "file.History != nil", "false")},
 		{"v12-expire-unchecked", sim, "TestARuleRemovesNoVersionOnACountThatIsOutOfDate", wrong,
 			one("server/object/expire.go", "present.Head().Cut != head.Head().Cut || ", "")},
 		{"v12-age-by-the-clock", "proto/config", "TestTheCalendarMakesNoFileOlderThanItIs", "counts as old: true",

@@ -136,7 +136,8 @@ func (s *sim) statesOf(k *versionedKey) (states []keyState, _ error) {
 			s.reach(oldFileVersioned)
 			st.add(parent.Origin, keptVersion{parent.Meta.Modified, s.valueOf(&parent.Record), true})
 		case parent != last && (len(st.ids) > 0 || parent.IsKept()):
-			return nil, fmt.Errorf("%v follows %v, and so does not %v", recordText{&h.Record}, recordText{&parent.Record}, st.versions)
+			return nil, fmt.Errorf("%v follows %v, and so does not %v", recordText{&h.Record},
+				recordText{&parent.Record}, st.versions)
 		}
 		if err := s.apply(k, &st, h); err != nil {
 			return nil, fmt.Errorf("%v %w", recordText{&h.Record}, err)
@@ -154,7 +155,8 @@ func (s *sim) statesOf(k *versionedKey) (states []keyState, _ error) {
 func (s *sim) apply(k *versionedKey, st *keyState, h *sentHead) error {
 	was, value := st.current()
 	if h.VersionID() == h.Origin {
-		if c := s.putOf(&h.Record); h.Live && (c.Outcome == history.Refused || c.Outcome == history.ConditionFailed) && h.Manifest == nil {
+		if c := s.putOf(&h.Record); h.Live && (c.Outcome == history.Refused || c.Outcome == history.ConditionFailed) &&
+			h.Manifest == nil {
 			return fmt.Errorf("is a version, though %v was refused", writeText{c})
 		} else if h.Live && c.Condition != history.Always && c.Match != value {
 			return fmt.Errorf("has replaced value %v, against its condition", value)
@@ -233,7 +235,8 @@ func (s *sim) checkVersionsOf(k *versionedKey) error {
 	for _, seen := range k.sightings {
 		fits := func(st keyState) bool { return st.from <= seen.end && seen.start <= st.until && seen.fits(&st) }
 		if !slices.ContainsFunc(states, fits) && !slices.ContainsFunc(before, fits) {
-			states = slices.DeleteFunc(states, func(st keyState) bool { return st.from > seen.end || seen.start > st.until })
+			states = slices.DeleteFunc(states,
+				func(st keyState) bool { return st.from > seen.end || seen.start > st.until })
 			return fmt.Errorf("%s from %v to %v fits none of %+v", seen.what, seen.start, seen.end, states)
 		}
 	}
@@ -267,7 +270,8 @@ func (s *sim) checkRows(name *key, stored record.Key, r *config.Route) {
 		for _, owner := range config.OwnersOf(r.Windows) {
 			if st := s.view(s.node(owner)); st != nil {
 				if row := s.recordOf(st, stored.Row(id)); !row.Ballot.IsZero() && !row.HasVersion() {
-					s.failf(Versions, "%s: %s has buried %v, which is a version", k.Name, s.node(owner).name, ballotText(id))
+					s.failf(Versions, "%s: %s has buried %v, which is a version", k.Name, s.node(owner).name,
+						ballotText(id))
 				}
 			}
 		}

@@ -68,7 +68,8 @@ func (s *sim) watchVersions() {
 	}
 	v := &versioning{
 		pRequest: world.Pick(s.World, 0.3, 0.5), pRemove: world.Pick(s.World, 0.1, 0.4, 0.7),
-		pCurrent: world.Pick(s.World, 0, 0.5, 0.9), pSuspend: world.Pick(s.World, 0, 0, 0.5), keys: map[string]*versionedKey{},
+		pCurrent: world.Pick(s.World, 0, 0.5, 0.9), pSuspend: world.Pick(s.World, 0, 0,
+			0.5), keys: map[string]*versionedKey{},
 	}
 	for _, k := range s.keys[:s.files] {
 		v.keys[k.Name] = &versionedKey{key: k, heads: map[record.Ballot]*sentHead{}}
@@ -253,7 +254,8 @@ func (s *sim) listedVersions(k *versionedKey, page object.VersionPage, began tim
 			continue
 		}
 		if v.Latest != (listed == nil) {
-			s.failf(Versions, "%s of %s is listed after %v, and as latest: %v", refText(v.Ref), k.Name, listed, v.Latest)
+			s.failf(Versions, "%s of %s is listed after %v, and as latest: %v", refText(v.Ref), k.Name, listed,
+				v.Latest)
 		}
 		if v.Latest {
 			k.noteDecided(v.Record.Origin, s.clock())

@@ -33,7 +33,8 @@ type versionScene struct {
 }
 
 func newUnversionedScene(t *testing.T) *versionScene {
-	settings := config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour, LifecycleDay: 10 * time.Second}
+	settings := config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour,
+		LifecycleDay: 10 * time.Second}
 	base := scriptedWith(t, 7, settings, "b")
 	base.Run(aWhile)
 	owners := base.config.Route(1).Last().Owners
@@ -380,7 +381,8 @@ func TestVersionsAreListedWhileTheirRouteChangesHands(t *testing.T) {
 	s.expect("3 2 1 0")
 }
 
-// Each step of reclaiming meets a noncurrent version with a blob, and one of parts. It frees them once they are removed.
+// Each step of reclaiming meets a noncurrent version with a blob, and one of parts. It frees them once they are
+// removed.
 func TestANoncurrentVersionKeepsItsBytesUntilItIsRemoved(t *testing.T) {
 	s := newVersionScene(t)
 	var withBlob record.VersionRef

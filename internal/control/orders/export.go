@@ -62,7 +62,8 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 	cors := len(b.CORS)+len(order.CORS) > 0 && !reflect.DeepEqual(b.CORS, order.Rules()) && takes(config.ItsCORS, "CORS rules", len(b.CORS) > 0)
 	lifecycle := !slices.Equal(b.Lifecycle, order.Lifecycle) &&
 		takes(config.ItsLifecycle, "lifecycle rules", len(b.Lifecycle) > 0)
-	versioning := b.Versioning != order.Versioning && takes(config.WholeBucket, "versioning", b.Versioning != record.Unversioned)
+	versioning := b.Versioning != order.Versioning &&
+		takes(config.WholeBucket, "versioning", b.Versioning != record.Unversioned)
 	if quota || cors || lifecycle {
 		if err := d.checkKnowsRemovals("a setting of " + b.Name); err != nil {
 			return nil, err
@@ -84,7 +85,8 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 		}
 	}
 	if lifecycle {
-		d.Delta.ChangeOptions(d.Config, b, config.ItsLifecycle, func(o *config.Options) { o.Lifecycle = order.Lifecycle })
+		d.Delta.ChangeOptions(d.Config, b, config.ItsLifecycle,
+			func(o *config.Options) { o.Lifecycle = order.Lifecycle })
 	}
 	if quota {
 		if _, err := d.SetQuota(&api.SetQuota{Bucket: b.Name, Bytes: &order.MaxBytes, Files: &order.MaxFiles}); err != nil {

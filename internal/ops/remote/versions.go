@@ -92,7 +92,8 @@ func (s *Store) KeepsVersions(ctx context.Context, bucket string) (bool, error) 
 
 // StoredWith returns the headers that a version was written with.
 func (s *Store) StoredWith(ctx context.Context, bucket string, v *Version) (http.Header, error) {
-	all, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Key: v.Key, Query: url.Values{"versionId": {v.ID}}})
+	all, err := s.Ask(ctx,
+		Call{Method: http.MethodHead, Bucket: bucket, Key: v.Key, Query: url.Values{"versionId": {v.ID}}})
 	stored := http.Header{}
 	for name, values := range all {
 		content := strings.HasPrefix(name, "Content-") && name != "Content-Length"
@@ -145,7 +146,8 @@ func (s *Store) CopyVersion(ctx context.Context, w Write, v *Version) (err error
 func (u *Upload) copyPart(ctx context.Context, source string, from, to int64) error {
 	number := len(u.parts) + 1
 	query := url.Values{"uploadId": {u.id}, "partNumber": {strconv.Itoa(number)}}
-	header := http.Header{"X-Amz-Copy-Source": {source}, "X-Amz-Copy-Source-Range": {fmt.Sprintf("bytes=%d-%d", from, to-1)}}
+	header := http.Header{"X-Amz-Copy-Source": {source},
+		"X-Amz-Copy-Source-Range": {fmt.Sprintf("bytes=%d-%d", from, to-1)}}
 	answer, _, err := fetch[copied](ctx, u.store, u.call(http.MethodPut, query, header, nil))
 	if err == nil {
 		u.parts = append(u.parts, sentPart{number, answer.ETag})

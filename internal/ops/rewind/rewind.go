@@ -57,7 +57,8 @@ func Run(ctx context.Context, store *remote.Store, order Order) (*Result, error)
 	if enabled, err := store.KeepsVersions(ctx, order.Bucket); err != nil {
 		return nil, err
 	} else if !enabled {
-		return nil, fmt.Errorf("versioning is not enabled in %s, so a rewind would destroy what it replaces", order.Bucket)
+		return nil, fmt.Errorf("versioning is not enabled in %s, so a rewind would destroy what it replaces",
+			order.Bucket)
 	}
 	r := &run{Order: order, store: store}
 	group, ctx := errgroup.WithContext(ctx)

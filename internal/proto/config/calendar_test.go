@@ -31,7 +31,8 @@ func TestTheCalendarMakesNoFileOlderThanItIs(t *testing.T) {
 			cutoff := c.Cutoff(span, tick)
 			for _, f := range files {
 				age := elapsed - f.written
-				if early, late := f.date < cutoff && age < span, f.date >= cutoff && age > span+tick; early || late && pJump == 0 {
+				if early, late := f.date < cutoff && age < span, f.date >= cutoff && age > span+tick; early || late &&
+					pJump == 0 {
 					t.Fatalf("seed %d: a file of %v counts as old: %v", seed, age, early)
 				}
 			}

@@ -12,7 +12,8 @@ func (c *Config) ModeHasSettled(b *Bucket, at Version) bool {
 	return c.Version >= at && !slices.ContainsFunc(b.Routes, func(ref RouteRef) bool {
 		r := c.Route(ref.ID)
 		open := r.Consulted(r.Last().Num)
-		return slices.ContainsFunc(open, func(w Window) bool { return w.FixedAt <= at && w.Versioning != open[0].Versioning })
+		return slices.ContainsFunc(open,
+			func(w Window) bool { return w.FixedAt <= at && w.Versioning != open[0].Versioning })
 	})
 }
 

@@ -138,7 +138,8 @@ func (r *Record) handOver(next *History, origin Ballot) *History {
 		next.Cut = origin
 	}
 	if r.HasVersion() && old.ID != next.ID && !slices.Contains(next.Gone, old.ID) {
-		// The row keeps the head's ballot, so that it has any mark that a round has given the file since it was written.
+		// The row keeps the head's ballot, so that it has any mark that a round has given the file since it was
+		// written.
 		row := *r
 		row.Origin, row.Lineage, row.Blind, row.History = old.ID, nil, false, &History{ID: old.ID}
 		next.Carried = &row

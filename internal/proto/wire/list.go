@@ -15,7 +15,8 @@ type List struct {
 	Tombstones bool `msg:",omitempty"`
 	// Blobs asks for each file's, which are otherwise left out too.
 	Blobs bool `msg:",omitempty"`
-	// Markers has a key whose current version is a delete marker count as a live entry. A row that holds one always does.
+	// Markers has a key whose current version is a delete marker count as a live entry. A row that holds one always
+	// does.
 	Markers bool `msg:",omitempty"`
 }
 

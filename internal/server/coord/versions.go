@@ -45,7 +45,8 @@ func (w *writer) versionBid(q *question) {
 	if w.If == nil {
 		w.attempt |= blindMark
 	}
-	// Reserved writes take their turns in the order of their reservations. Under a new ballot, one would expire the rest.
+	// Reserved writes take their turns in the order of their reservations. Under a new ballot, one would expire the
+	// rest.
 	if r := cmp.Or(w.Reserved, w.Since); r != nil && w.If == nil && r.Ballot.Window == w.window.Num && !w.bidReserved {
 		q.ballot, q.bid.Insists = r.Ballot, true
 		q.ballot.Attempt = w.attempt

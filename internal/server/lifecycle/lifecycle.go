@@ -1,7 +1,8 @@
 // Package lifecycle is what owners do about versions by themselves. It finishes the heads whose writers have stopped
 // (rule V7), and applies the buckets' lifecycle rules (rule V12).
 //
-// One of the floor's owners is in charge of each key. It reads its own records once, when it gets the bucket or the rules
+// One of the floor's owners is in charge of each key. It reads its own records once, when it gets the bucket or the
+// rules
 // change, and keeps in memory when each run of keys next has something expire. Its change log tells it of later writes.
 // Its own records only raise a suspicion: verdict.go judges the key again on a confirmed read.
 //
@@ -227,7 +228,8 @@ func (e *expirer) expire(k record.Key) error {
 		if len(v.remove) == 0 {
 			return e.Files.DeleteExpired(k, v.head)
 		}
-		if err := e.Files.RemoveExpired(k, v.head, v.remove); err != nil || len(v.remove) < mostRemoved && !v.deleteFile {
+		if err := e.Files.RemoveExpired(k, v.head, v.remove); err != nil || len(v.remove) < mostRemoved &&
+			!v.deleteFile {
 			return err
 		}
 	}

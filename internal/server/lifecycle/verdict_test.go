@@ -39,7 +39,8 @@ func TestWhatExpires(t *testing.T) {
 		p := &policy{rules: []rule{test.rule}, calendar: &config.Calendar{Stretches: []config.Stretch{{Offset: now}}}}
 		v := p.judge("a/file")
 		for i, age := range test.ages {
-			r := &record.Record{Live: age >= 0, History: &record.History{ID: record.Ballot{Window: 1, Counter: uint64(i)}}}
+			r := &record.Record{Live: age >= 0,
+				History: &record.History{ID: record.Ballot{Window: 1, Counter: uint64(i)}}}
 			r.Meta.Modified = int64(now) - int64(max(age, -age))*int64(day)
 			if !v.see(r) {
 				break

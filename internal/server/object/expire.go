@@ -20,7 +20,8 @@ func (s *Service) ReadHistory(k record.Key, yield func(*record.Record) bool) err
 	return eachRow(s.Records, &head, historyPage, yield)
 }
 
-// RemoveExpired removes some versions that ReadHistory has shown under a head: noncurrent ones, or a lone delete marker.
+// RemoveExpired removes some versions that ReadHistory has shown under a head: noncurrent ones, or a lone delete
+// marker.
 // It fails if the choice may no longer hold (rule V12).
 func (s *Service) RemoveExpired(k record.Key, head *record.Record, versions []*record.Record) error {
 	removal, manifests := new(coord.Removal), []*record.Manifest{}

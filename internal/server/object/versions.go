@@ -140,7 +140,8 @@ func (s *Service) remove(records *coord.Coordinator, v *version, w coord.Write) 
 		}
 	}
 	w.If = func(present *record.Record) error {
-		if present.Origin != head.Origin && !present.Head().Covers(id) || present.History == nil && present.Origin != id {
+		if present.Origin != head.Origin && !present.Head().Covers(id) || present.History == nil &&
+			present.Origin != id {
 			return errHistoryChanged
 		}
 		return nil
@@ -197,12 +198,13 @@ func eachRow(records *coord.Coordinator, head *record.Entry, pageSize int, yield
 
 // Finish buries the rows of the versions that a key's head has removed (rule V7). It is safe at any time.
 func (s *Service) Finish(k record.Key) error {
-	_, err := s.Records.Put(coord.ByID(k), coord.Write{Removal: new(coord.Removal), If: func(head *record.Record) error {
-		if !head.IsUnfinished() {
-			return errFinished
-		}
-		return nil
-	}})
+	_, err := s.Records.Put(coord.ByID(k),
+		coord.Write{Removal: new(coord.Removal), If: func(head *record.Record) error {
+			if !head.IsUnfinished() {
+				return errFinished
+			}
+			return nil
+		}})
 	if errors.Is(err, errFinished) {
 		return nil
 	}

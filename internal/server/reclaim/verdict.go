@@ -49,7 +49,8 @@ func (q *inquiry) judge(cfg *config.Config, unreadInDeletedBucket func(record.Ke
 		q.verdict = dead
 	case q.confirmed != nil && q.confirmed.Names, rowNames(q.answers):
 		q.verdict = live
-	case q.State == record.Untested, q.confirmed != nil && q.confirmed.Versioned: // a later head proves nothing (rule V10)
+	// a later head proves nothing (rule V10)
+	case q.State == record.Untested, q.confirmed != nil && q.confirmed.Versioned:
 		q.verdict = forTheSweep
 	case q.confirmed != nil:
 		// If this cannot decide, the record lost to an older value, or the tombstone above it has been forgotten.
