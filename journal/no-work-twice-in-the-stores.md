@@ -36,6 +36,32 @@ One seek establishes that era for each group and kind of piece. When the filter 
 
 A read had a task of its own so that its caller could leave a disk that hangs. A handler's caller has a timeout anyway, but a hung disk must not take all handlers. So only the first 16 calls to a disk run in place. Background work keeps its guard, since one task serves many disks there.
 
+## Lone commits are a trade-off
+
+Both stores' lone commits were then turned off and on in whole clusters of six, on a 32-vCPU AMD EPYC VM that ran nothing else. `baton bench --puts 0.22 --new-keys 0`, three runs, in µs of CPU a call. The saturated rows are means of two clusters, which ran beside the other two on cores of their own.
+
+| | Handed off | In place |
+|---|---|---|
+| 300 KB at 1,500 a second, 8 cores | 2,471; 2,470; 2,480 | 2,327; 2,353; 2,511 |
+| The same on tmpfs | 2,222; 2,206; 2,232 | 2,057; 2,110; 2,235 |
+| 300 KB, saturated, 3 cores | 2,426; 1,606; 1,560 | 2,468; 1,761; 1,618 |
+| 4 KiB, saturated, 3 cores | 478; 478; 475 | 486; 476; 491 |
+
+So they gain up to 7% at part load, and **cost 2 to 10% at saturation with 300 KB**, where the PUTs' p99.9 was longer too. We had expected no effect there. Probably the committer's wait for a core lets more changes share its sync. The variants kept the same cores in every run, so part of the difference may be the cores'.
+They stay because servers run at part load. The next thing to try is to hand off whenever the writer itself had to wait for a core.
+
+## What the disk adds to a calm p99.9
+
+The same machine and load, at 1,500 a second for 15 s, in ms. Each run has only 5,000 PUTs, so each figure rests on five of them.
+
+| | GET | PUT | PUT's median |
+|---|---|---|---|
+| On ext4 | 8.4; 6.8; 6.9 | 11.3; 10.2; 12.1 | 4.4; 4.4; 4.8 |
+| With no punching of excess pages | 6.2; 8.6; 9.7 | 9.7; 11.9; 13.1 | 4.5; 4.6; 4.8 |
+| On tmpfs | 6.1; 6.2; 6.4 | 6.3; 6.5; 7.0 | 2.9; 2.9; 3.1 |
+
+Punching does not show. The device, which all six servers shared, adds 1.5 ms to the median PUT and about 5 ms to its p99.9. The runs were too short for compactions of the index.
+
 ## Not built
 
 - **A write-back buffer in front of Pebble**, to insert sorted batches. Inserts are 1.2% of the CPU for pieces and 0.7% for records. We expected to save half, for about 150 lines under every promise of the stores.
