@@ -15,6 +15,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
 - [Renewals, vouches and clocks](renewals-and-vouches.md)
 - [One scan mechanism, with digests first and cursors that survive restarts](scans-and-cursors.md)
+- [Background work takes idle cores, and records are copied in runs](background-work-on-idle-cores.md)
+- [Repair's cost follows the changes](repair-follows-the-changes.md)
 - [Forgetting costs in proportion to garbage, and marks cost nothing](forgetting-in-proportion-to-garbage.md)
 - [One cluster time](one-cluster-time.md)
 - [An abandoned write must lose](abandoned-writes.md)
@@ -57,6 +59,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [A disk that is full in any way](full-in-any-way.md)
 - [Compaction: space against rewriting](compaction.md)
 - [Large chunks go through the page cache](page-cache-or-direct.md)
+- [Only reads that miss pass the page cache by](cold-reads-and-the-page-cache.md)
+- [No work twice in the stores](no-work-twice-in-the-stores.md)
 - [Telling a torn tail from rot](torn-tail-or-rot.md)
 - [What counts as damage, and when a damaged store may go](damaged-stores.md)
 - [A missing disk is a fault](a-missing-disk-is-a-fault.md)
@@ -78,6 +82,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The whole config on every server, at 200,000 routes](config-for-a-thousand-servers.md)
 - [The config rests on most servers](the-config-rests-on-most-servers.md)
 - [A drain that ended twice, and an order that failed and took effect](drained-and-frozen.md)
+- [What a version of the config costs the fleet (open)](what-a-version-costs-the-fleet.md)
 - [Any member passes a call on](any-member-passes-a-call-on.md)
 - [Ready means ready](ready-means-ready.md)
 - [An owner that cannot boot](an-owner-that-cannot-boot.md)
