@@ -27,7 +27,17 @@ The first starts an overload, and the other two feed it.
 | These rules alone | 0 | 75 | 1.3 s | 10 s | 11.9 ms |
 | ee127047, with other changes to repair and the frames | 0 | 40 | 5.7 s | 15 s | 12.4 ms |
 
-Handshakes fell to 0.1% of the profile. The machine is still overloaded, by the move itself: in the last run S3's handlers took 5% of the CPU, and most of the rest was scans, pings and their messages.
+Handshakes were 0.1% of the second run's profile. But in all three runs the order for the move got no answer, so no server was killed, and the routes may not have moved. Nor did f375ef6 collapse as it had.
+At `--rate 200`, with the rest of this release, the move was complete after 20 s and no call failed. The p99.9 was 6.6 s.
+
+**The goal at 250 servers was missed.** `baton demo --servers 250 --rate 500` ran once for each program, side by side, on 10 cores each of a like VM.
+
+| | Failed calls | p50 | p99.9 | The move |
+|---|---|---|---|---|
+| f375ef6 | 0 of 21,960, but one key had no answer for 61 s | 6.0 s | 61 s | ran |
+| These rules, with the rest of this release | 43 of 8,082 | 1.1 s | 21 s | its order got no answer, which ended the load early |
+
+That run was not profiled. At 100 servers and 200 calls a second, handshakes took 0.2% of the CPU and S3's handlers 2.5%. Following other servers' logs took 16%, and the servers' checkups of themselves 6%, without the answers to their pings. The checkups quickened as the machine slowed. The controller found a server down 206 times. So the bottleneck is now the work that a server does whatever its load, which 4% of a core does not cover.
 
 A partition heals as soon as it did. In a network namespace where `nft` dropped everything for 0.5, 1, 1.4, 2, 3.3 and 7.7 s, the first call got through 59, 428, 26, 639, 486 and 275 ms after the heal. Before, it was 79, 399, 26, 617, 507 and 274.
 

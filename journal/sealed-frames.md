@@ -35,8 +35,10 @@ One program ran with and without the line that offers `sealedProtocol`, so both 
 | GET alone, likewise | 6 | 860 | 772 | 9% (-7 to 16) |
 | 22% PUT, after that | 8, in turns | 1,576 | 1,458 | 11% (-2 to 22) |
 | 22% PUT, at 02d0f3c9 | 12, in turns | 1,599 | 1,392 | 8% (-7 to 18) |
+| 22% PUT, with the rest of this release | 16, in turns | 1,779 | 1,768 | 3% (-14 to 21) |
+| The same, with both clusters on the same cores at once | 6 | 1,833 | 1,677 | 7% (3 to 11) |
 
-The machines were busy, as the ranges show. So it clears 8% only just, and only since the rest of the path became cheaper. In the profile, the copies that it removes were 4.5%.
+The machines were busy, as the ranges show. The last row is the steadiest, since both sides met the same noise. So the gain is about 7%, and these runs do not show that it reaches 8%. In the profile, the copies that it removes were 4.5%.
 
 **Cost.** A small frame takes two seals and 32 bytes of tags, where a batch of them shared one record. That is about 0.7 µs for each call on a busy connection. An observer sees the same as before: the sizes and times of writes. `format4.go` keeps the old path, in 80 lines, until no peer can be of format 4.
 
