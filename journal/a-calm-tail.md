@@ -13,5 +13,32 @@ The first guess was a lost wake-up, since a download waits just 100 ms for its s
 In network namespaces of their own, on six cores of a busy machine at 600 calls a second, 16 of the 18 slowest calls were GETs with a mean of 49 ms in the body under BBR. Under Reno the slow GETs spent 2 ms there.
 The servers' CPU for each call was 4,011 and 3,811 µs, in one run each.
 
-Asking operators to change a sysctl is no fix, and BBR is right for a browser far away. So a connection loses BBR only if its handshake took under 3 ms (`client/shared/congestion`). That covers the S3 port, the gateway, the peers' port and the Go client.
-A stock client's own uploads are still paced by its own kernel.
+Asking operators to change a sysctl is no fix, and BBR is right for a browser far away. So a connection has BBR only if its handshake took 3 ms or more (`client/shared/congestion`). That covers the S3 port, the gateway, the peers' port and the Go client.
+A stock client's own uploads are still paced by its own kernel, and a few of them wait 50 to 100 ms in the part `client`.
+
+**The first fix made the median worse.** It replaced BBR after the handshake, and such a socket stayed paced. The table by size showed that, where the overall figures had not. BBR is now set aside before the handshake.
+Three clusters of six servers ran at once, on two cores each of a busy machine, at 200 calls a second:
+
+| | Median GET of 256 KiB to 1 MiB, ms | Of 1 to 4 MiB | Longest GET of 64 to 256 KiB |
+|---|---|---|---|
+| BBR | 2.8 | 5.3 | 109 |
+| Cubic after the handshake | 4.7 | 9.1 | 33 |
+| Cubic before it | 2.8 | 5.3 | 47 |
+
+## Coding a backlog
+On the VM's disk, nearly all of the slowest calls were PUTs in one second, five seconds into the load, and they had waited for `writing bytes` on every server. That is when the 1.5 GB that was written beforehand comes due.
+A busy server allows 2 MiB of background work, but any one turn is let in, and a batch of coding takes up to 9 MiB. The batches followed each other with no gap.
+
+A turn of upkeep that exceeds the allowance is now followed by a rest, of up to 250 ms, which makes the average fit. Repair goes on meanwhile.
+
+| The command above, alternately | p99.9, ms | Longest, ms |
+|---|---|---|
+| 4d6f2049 | 98, 150, 93 | 170, 212, 193 |
+| With the rest, f1abefa3 | 47, 36, 61 | 112, 74, 108 |
+
+The host kept the cores waiting in the first two pairs, and not in the third. With `--await-coding`, which leaves no backlog, 4d6f2049 had 44 ms in one run.
+**The cost** is that a busy server codes a backlog up to 4.5 times more slowly, unless its turns are quick and its cores idle, which raises the allowance. That rate was not measured.
+Smaller batches would do the same, and would give back the CPU that batches save.
+
+**The goal, half of 46 ms, is missed.** What is left is PUTs that wait for a sync while twelve servers share one device, to which they write about 950 MB/s of the 2,000 that it takes. With the data in memory the PUTs' p99.9 was 16 to 24 ms, up to 4 MiB.
+Whether the collector or a compaction adds to that was not separated.

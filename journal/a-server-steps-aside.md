@@ -42,6 +42,28 @@ The rule is now narrower: two checks in a row have *timed out*, over 3 s, while 
 
 Those rules end with the answer's first byte, and a `100 Continue` is one. So transfers that are under way still wait.
 
+## The storm
+Twelve servers had 22 cores of a quiet 32-vCPU AMD EPYC VM, and kept them 80 to 85% busy. Stock clients with no retries went through two gateways. These are single runs of dcd143af, whose gateway did not yet read `X-Baton-Aside`.
+
+    BATON_CACHE=64MiB taskset -c 22-31 baton demo --servers 12 --cores 0-21 --dir /dev/shm --gateways 2 --rate 5000 \
+        --keys 1 --size 300KB --tail 1 --puts 0.22 --new-keys 0.05 --set grace=2s --set code-after=5s \
+        --cold-files 8000 --cold-gets 0.5 --await-coding --explain --fault FAULT
+
+| Fault | p99.9, ms | Longest, ms | The slowest calls were due |
+|---|---|---|---|
+| None, and no move | 71 | 123 | as coding began |
+| `wipe` | 130 | 210 | in the first half second |
+| `pause` | 106 | 179 | as the server came back |
+| `starve` | 90 | 183 | in the first half second |
+| `cut` | 108 | 189 | after 1.6 s, and as it came back |
+| `cut-some` | 89 | 234 | in the first half second |
+| `slow-link` | 91 | 180 | in the first half second |
+
+No attempt failed. Before this change, on a smaller cluster with the Go client, `cut-some` had stalled one download for 2.6 s and broken another after 20.
+
+**What is left is mostly the handover's CPU, and not the victim.** The slow calls had waited for all servers alike. On ten cores that were 90% busy, the move alone took the p99.9 from 58 ms to 187.
+A profile through a boundary, on five cores, showed the planning of routes, range deletes, reclaiming and one flush of every index, on top of the pulls. The pacer allows a tenth of a core for each server, which is much where servers share cores.
+
 ## Cost
 A server with clients sends about 30 pings a second, and an idle one sends one. Each message has one more byte. The two old tests took 161 lines, and the new rules take 330.
 A server with a narrow link and no delay is well again once its clients have left, so it comes and goes about once a second.
