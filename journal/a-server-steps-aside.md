@@ -61,9 +61,19 @@ Twelve servers had 22 cores of a quiet 32-vCPU AMD EPYC VM, and kept them 80 to 
 
 No attempt failed. Before this change, on a smaller cluster with the Go client, `cut-some` had stalled one download for 2.6 s and broken another after 20.
 
+At `--rate 4500`, which is 70% of those cores, single runs of 9fd704e2 also failed no attempt. Their longest waits, 123 to 134 ms, were nearly all [BBR's](a-calm-tail.md#bbr).
+
+| Fault | None, and no move | `kill` | `pause` | `hang` | `slow` | `starve` |
+|---|---|---|---|---|---|---|
+| p99.9, ms | 18 | 73 | 70 | 63 | 48 | 26 |
+
+**So the goal of 1.5 times calm is missed.** Most of the slowest calls were due in the first 0.3 s. The generator was late then too, by up to 13 ms on average, so the ten cores that it shared with the gateways may be a part of that.
+
 **What is left is mostly the handover's CPU, and not the victim.** The slow calls had waited for all servers alike. On ten cores that were 90% busy, the move alone took the p99.9 from 58 ms to 187.
 A profile through a boundary, on five cores, showed the planning of routes, range deletes, reclaiming and one flush of every index, on top of the pulls. The pacer allows a tenth of a core for each server, which is much where servers share cores.
 
 ## Cost
+At first a server checked every 60 ms for as long as its lag was over 20 ms. With a hundred servers on four cores that was always, and checkups took 6% of the CPU. The rest now grows with the peers' lag, up to a second.
+
 A server with clients sends about 30 pings a second, and an idle one sends one. Each message has one more byte. The two old tests took 161 lines, and the new rules take 330.
 A server with a narrow link and no delay is well again once its clients have left, so it comes and goes about once a second.

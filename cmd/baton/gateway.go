@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"runtime"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/client"
+	"baton.example/baton/client/shared/congestion"
 	"baton.example/baton/internal/gateway"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/sys/arrival"
@@ -91,7 +91,7 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 		return err
 	}
 	defer routing.Close()
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", f.listen)
+	listener, err := congestion.Listen(f.listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton.example/baton/client/shared/congestion"
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/rpc"
@@ -163,7 +164,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	peerListener, err := net.Listen("tcp", f.peerListen)
+	peerListener, err := congestion.Listen(f.peerListen)
 	if err != nil {
 		return err
 	}
@@ -236,7 +237,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 func (f *serverFlags) serveS3(
 	ctx context.Context, node *server.Server, key secret.Secret, log *slog.Logger, watch *monitor.Monitor, requests *monitor.Requests,
 ) error {
-	listener, err := net.Listen("tcp", f.listen)
+	listener, err := congestion.Listen(f.listen)
 	if err != nil {
 		return err
 	}

@@ -35,8 +35,16 @@ func Dial(d *net.Dialer) func(ctx context.Context, network, address string) (net
 	}
 }
 
-// Listener takes a TCP listener.
-func Listener(l net.Listener) net.Listener {
+// Listen is net.Listen for TCP.
+func Listen(address string) (net.Listener, error) {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return wrap(l), nil
+}
+
+func wrap(l net.Listener) listener {
 	wrapped := listener{Listener: l, nearby: nearby}
 	control(l, func(fd uintptr) { wrapped.bbr = setBBRAside(fd) })
 	return wrapped

@@ -19,7 +19,7 @@ func TestOnlyAFarConnectionGetsBBR(t *testing.T) {
 		if err != nil {
 			t.Skip("this machine offers no BBR:", err)
 		}
-		l := Listener(plain).(listener)
+		l := wrap(plain)
 		l.nearby = within
 		dialled, err := Dial(new(net.Dialer))(t.Context(), "tcp", l.Addr().String())
 		if err != nil {

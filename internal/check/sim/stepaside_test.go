@@ -180,3 +180,22 @@ func TestAServerThatHearsOnlyTheControllerRefusesAfterThreeSeconds(t *testing.T)
 	}
 	s.do(t, s.nodes[1], putOf("b", "f", 1))
 }
+
+func TestCheckupsGrowRareWhenAllServersAreSlow(t *testing.T) {
+	const all, span = "c s1 s2 s3 s4 s5 s6", 10 * time.Second
+	s, checkups := inZones(t, 6), 0
+	for _, n := range s.nodes {
+		stopped := func() bool {
+			checkups++
+			return n.process.Dead()
+		}
+		n.process.Go(func() { n.coord.Records.Peers.CheckUp(slog.New(slog.DiscardHandler), stopped) })
+	}
+	s.whoStepsAside(span, 1, func(int) {})
+	calm := checkups
+	s.meddleBetween(all, all, func(p *world.Packet) { p.Delay += 100 * ms })
+	s.whoStepsAside(span, 1, func(int) {})
+	if slow := checkups - calm; slow > calm/3 {
+		t.Errorf("a slow cluster makes %d checkups, and a calm one %d", slow, calm)
+	}
+}

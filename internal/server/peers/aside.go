@@ -41,12 +41,15 @@ func (l lags) worst(n int) time.Duration {
 // together, each has heard so from the others before it judges itself.
 func (l lags) told() time.Duration { return l.worst(2) }
 
-// stepsAside sets a server's lags against the median of its peers'. So most servers never step aside together.
-func stepsAside(wasAside bool, own lags, peers []time.Duration) bool {
-	limit := lagSlack
-	if len(peers) > 0 {
-		limit += slowerBy * slices.Sorted(slices.Values(peers))[len(peers)/2]
+// lagLimit goes by the median of the peers' lags. So most servers never step aside together.
+func lagLimit(peers []time.Duration) time.Duration {
+	if len(peers) == 0 {
+		return lagSlack
 	}
+	return lagSlack + slowerBy*slices.Sorted(slices.Values(peers))[len(peers)/2]
+}
+
+func stepsAside(wasAside bool, own lags, limit time.Duration) bool {
 	if wasAside {
 		return slices.Max(own) > limit
 	}

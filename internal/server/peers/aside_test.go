@@ -23,7 +23,7 @@ func TestStepsAside(t *testing.T) {
 		"it is quick again":         {true, lags{quick, quick, quick}, lags{quick}, false},
 		"the peers have slowed too": {true, lags{slow, slow, slow}, lags{slow}, false},
 	} {
-		if got := stepsAside(test.was, test.own, test.peers); got != test.want {
+		if got := stepsAside(test.was, test.own, lagLimit(test.peers)); got != test.want {
 			t.Errorf("%s: aside is %t", name, got)
 		}
 	}

@@ -57,14 +57,15 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 			own[i] = t.lag(now)
 		}
 		p.lag.Store(uint32(wire.LagOf(own.told())))
-		aside := stepsAside(p.aside.Load(), own, lagsOf(p.sightings(cfg, down), own.told(), p.HearsController()))
+		limit := lagLimit(lagsOf(p.sightings(cfg, down), own.told(), p.HearsController()))
+		aside := stepsAside(p.aside.Load(), own, limit)
 		switch was := p.aside.Swap(aside); {
 		case aside && !was:
 			log.Warn("not ready, since this server is cut off or far slower than its peers", "lag", own.told())
 		case was && !aside:
 			log.Info("this server keeps up with its peers again")
 		}
-		due = p.rest(aside || t.lag(now) >= lagSlack)
+		due = p.rest(aside || t.lag(now) >= lagSlack, limit)
 	}
 }
 
@@ -88,7 +89,8 @@ func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerI
 }
 
 // rest sleeps until the next checkup, and returns when that was due.
-func (p *Peers) rest(alert bool) (due time.Duration) {
+// The rest grows with the limit on the lag, or checkups would feed an overload that has slowed all servers.
+func (p *Peers) rest(alert bool, limit time.Duration) (due time.Duration) {
 	longest := alertRest
 	if !alert {
 		longest = busyRest
@@ -96,7 +98,7 @@ func (p *Peers) rest(alert bool) (due time.Duration) {
 			return p.Runtime.Elapsed()
 		}
 	}
-	rest := env.Jitter(p.Runtime, longest)
+	rest := env.Jitter(p.Runtime, max(longest, min(2*limit, longestLag)))
 	due = p.Runtime.Elapsed() + rest
 	env.Sleep(p.Runtime, rest)
 	return due

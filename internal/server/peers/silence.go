@@ -27,6 +27,7 @@ const (
 // reasons. It does not block.
 func (p *Peers) watch() {
 	now, down, cfg := p.Runtime.Elapsed(), p.Fleet().Down, p.Newest.Current()
+	pingEvery := max(probeEvery, p.QueryHedge()) // an overloaded cluster gets fewer
 	var doubted []config.ServerID
 	p.mu.Lock()
 	if step := min(now-p.watched, watchStep); step >= watchEvery {
@@ -37,7 +38,7 @@ func (p *Peers) watch() {
 				continue
 			}
 			k.silence = min(k.silence+step, now-k.unansweredSince)
-			if now-k.pinged >= probeEvery && s.Leaves == 0 && !slices.Contains(down, s.ID) {
+			if now-k.pinged >= pingEvery && s.Leaves == 0 && !slices.Contains(down, s.ID) {
 				k.pinged, doubted = now, append(doubted, s.ID)
 			}
 		}

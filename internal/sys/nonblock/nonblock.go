@@ -10,8 +10,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-
-	"baton.example/baton/client/shared/congestion"
 )
 
 // mostBytes bounds one system call, since the garbage collector cannot stop the world during it.
@@ -131,7 +129,7 @@ func (c *Conn) failure(op string, wait error, errno syscall.Errno) error {
 }
 
 // Listener wraps each connection that a TCP listener accepts.
-func Listener(l net.Listener) net.Listener { return listener{congestion.Listener(l)} }
+func Listener(l net.Listener) net.Listener { return listener{l} }
 
 type listener struct{ net.Listener }
 
