@@ -65,7 +65,11 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 		case was && !aside:
 			log.Info("this server keeps up with its peers again")
 		}
-		due = p.rest(aside || t.lag(now) >= lagSlack, limit)
+		common := min(limit, slowerBy*own.told())
+		if aside {
+			common = 0
+		}
+		due = p.rest(aside || t.lag(now) >= lagSlack, common)
 	}
 }
 
@@ -89,8 +93,8 @@ func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerI
 }
 
 // rest sleeps until the next checkup, and returns when that was due.
-// The rest grows with the limit on the lag, or checkups would feed an overload that has slowed all servers.
-func (p *Peers) rest(alert bool, limit time.Duration) (due time.Duration) {
+// The rest grows with a slowness that this server has in common with its peers, or checkups would feed an overload.
+func (p *Peers) rest(alert bool, common time.Duration) (due time.Duration) {
 	longest := alertRest
 	if !alert {
 		longest = busyRest
@@ -98,7 +102,7 @@ func (p *Peers) rest(alert bool, limit time.Duration) (due time.Duration) {
 			return p.Runtime.Elapsed()
 		}
 	}
-	rest := env.Jitter(p.Runtime, max(longest, min(2*limit, longestLag)))
+	rest := env.Jitter(p.Runtime, max(longest, min(2*common, longestLag)))
 	due = p.Runtime.Elapsed() + rest
 	env.Sleep(p.Runtime, rest)
 	return due
