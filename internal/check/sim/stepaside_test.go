@@ -194,8 +194,10 @@ func TestCheckupsGrowRareWhenAllServersAreSlow(t *testing.T) {
 	s.whoStepsAside(span, 1, func(int) {})
 	calm := checkups
 	s.meddleBetween(all, all, func(p *world.Packet) { p.Delay += 100 * ms })
+	s.whoStepsAside(time.Second, 1, func(int) {}) // in which they find out
+	checkups = 0
 	s.whoStepsAside(span, 1, func(int) {})
-	if slow := checkups - calm; slow > calm/3 {
-		t.Errorf("a slow cluster makes %d checkups, and a calm one %d", slow, calm)
+	if checkups > calm/3 {
+		t.Errorf("a slow cluster makes %d checkups, and a calm one %d", checkups, calm)
 	}
 }

@@ -65,7 +65,7 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 		case was && !aside:
 			log.Info("this server keeps up with its peers again")
 		}
-		common := min(limit, slowerBy*own.told())
+		common := min(limit, slowerBy*own.worst(judgedLags)) // so a lag that is still rising is told promptly
 		if aside {
 			common = 0
 		}
