@@ -73,7 +73,8 @@ At `--rate 4500`, which is 70% of those cores, single runs of 9fd704e2 also fail
 A profile through a boundary, on five cores, showed the planning of routes, range deletes, reclaiming and one flush of every index, on top of the pulls. The pacer allows a tenth of a core for each server, which is much where servers share cores.
 
 ## Cost
-At first a server checked every 60 ms for as long as its lag was over 20 ms. With a hundred servers on four cores that was always, and checkups took 6% of the CPU. The rest now grows with the peers' lag, up to a second.
+At first a server checked every 60 ms for as long as its lag was over 20 ms. With a hundred servers on four cores that was always, and checkups took 6% of the CPU. It now does so only while it is aside or its peers are quick.
+Rests that grew with the lag, up to a second, were tried in three forms. Each left the told lags stale, and in the simulator one of two equally stranded servers then stepped aside. So an overloaded server still checks up to ten times a second.
 
 A server with clients sends about 30 pings a second, and an idle one sends one. Each message has one more byte. The two old tests took 161 lines, and the new rules take 330.
 A server with a narrow link and no delay is well again once its clients have left, so it comes and goes about once a second.

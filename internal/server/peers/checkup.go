@@ -65,11 +65,8 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 		case was && !aside:
 			log.Info("this server keeps up with its peers again")
 		}
-		common := min(limit, slowerBy*own.worst(judgedLags)) // so a lag that is still rising is told promptly
-		if aside {
-			common = 0
-		}
-		due = p.rest(aside || t.lag(now) >= lagSlack, common)
+		// If the peers are slow too, more checkups would only feed the overload.
+		due = p.rest(aside || t.lag(now) >= lagSlack && limit <= 2*lagSlack)
 	}
 }
 
@@ -93,8 +90,7 @@ func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerI
 }
 
 // rest sleeps until the next checkup, and returns when that was due.
-// The rest grows with a slowness that this server has in common with its peers, or checkups would feed an overload.
-func (p *Peers) rest(alert bool, common time.Duration) (due time.Duration) {
+func (p *Peers) rest(alert bool) (due time.Duration) {
 	longest := alertRest
 	if !alert {
 		longest = busyRest
@@ -102,7 +98,7 @@ func (p *Peers) rest(alert bool, common time.Duration) (due time.Duration) {
 			return p.Runtime.Elapsed()
 		}
 	}
-	rest := env.Jitter(p.Runtime, max(longest, min(2*common, longestLag)))
+	rest := env.Jitter(p.Runtime, longest)
 	due = p.Runtime.Elapsed() + rest
 	env.Sleep(p.Runtime, rest)
 	return due
