@@ -65,8 +65,9 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 		case was && !aside:
 			log.Info("this server keeps up with its peers again")
 		}
+		lagging := t.lag(now) >= lagSlack
 		// If the peers are slow too, more checkups would only feed the overload.
-		due = p.rest(aside || t.lag(now) >= lagSlack && limit <= 2*lagSlack)
+		due = p.rest(aside || lagging && limit <= 2*lagSlack, slices.Max(own) < lagSlack)
 	}
 }
 
@@ -89,12 +90,13 @@ func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerI
 	return t
 }
 
-// rest sleeps until the next checkup, and returns when that was due.
-func (p *Peers) rest(alert bool) (due time.Duration) {
+// rest sleeps until the next checkup, and returns when that was due. A server idles only once all its lags are
+// good, or its next client would have it judged by old ones.
+func (p *Peers) rest(alert, mayIdle bool) (due time.Duration) {
 	longest := alertRest
 	if !alert {
 		longest = busyRest
-		if !p.consulted.Swap(false) && p.wanted.Wait(idleRest) {
+		if mayIdle && !p.consulted.Swap(false) && p.wanted.Wait(idleRest) {
 			return p.Runtime.Elapsed()
 		}
 	}
