@@ -33,8 +33,10 @@ func groupMutants() []scriptedMutant {
 			one("proto/config/group.go", "append(without(g.Wiped, m.Server), m.Server), false", "append(without(g.Wiped, m.Server), m.Server), g.Waived")},
 		{"lost-disks-look-empty", "control/groups", "TestAGroupThatHasLostItsDisksIsNotTakenForEmpty", "taken for empty",
 			one("control/groups/holdings.go", "len(g.wipedBut(0)) == 0 && ", "")},
-		{"destroy-early", "control", "TestADrainReturnsOnlyOnceItsServerIsNoMember", "may be destroyed",
-			one("control/groups/status.go", "g.SlotsHeld(plan.Server)", "g.SlotsOf(plan.Server)")},
+		{"destroy-early", "control", "TestADrainReturnsOnlyOnceItsServerIsNoMember", "may be destroyed", []edit{
+			{"control/groups/status.go", "g.SlotsHeld(plan.Server)", "g.SlotsOf(plan.Server)"},
+			{"control/core/leaver.go", " && !t.Config.IsMember(s.ID)", ""},
+		}},
 
 		{"give-up-two-holders-of-copies", "control", "TestTwoDeadHoldersOfCopiesAreNotGivenUpUnasked", "groups that still wait",
 			one("proto/config/wide.go", "return (slots&CopySlots).Count() <= 1 && slots.Count() <= g.Code.M", "return slots.Count() <= g.Code.M")},
