@@ -35,6 +35,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
 - [A redeploy behind a whole repair](a-redeploy-behind-a-repair.md)
 - [Who waits for garbage on full disks](who-waits-for-garbage.md)
+- [Two cuts that a start overlooked](cuts-that-a-start-overlooked.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)

@@ -10,7 +10,10 @@ import (
 // If there are any, the disk's history ends, as in a rebuild: its positions and values claim what it no longer has.
 //
 // It needs no frame. No file grows before the checkpoint that follows, so after a crash the next start does the same.
-func (v *volume) forgetCut(torn []op) error {
+func (v *volume) forgetCut(torn []op, last frame) error {
+	if v.sawSynced(last) {
+		torn = nil // no crash tears what was synced
+	}
 	var beyond []extent
 	for n := range v.state.Files {
 		beyond = append(beyond, v.data.unwritten(n))

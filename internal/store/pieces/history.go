@@ -52,6 +52,11 @@ func (v *volume) noteTip(f frame) {
 	}
 }
 
+// sawSynced reports whether this machine has seen the pieces of a frame synced. Each of those raises the head.
+func (v *volume) sawSynced(f frame) bool {
+	return v.tip != nil && v.tip.Last().Run == v.data.Salt && v.tip.Last().Step >= uint64(f.Head)
+}
+
 // checkTip ends the history if this machine has seen the disk go further than its last frame.
 // The tip is next set after a checkpoint, so after a crash the next start does the same.
 func (v *volume) checkTip(last frame) error {

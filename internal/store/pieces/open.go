@@ -31,7 +31,7 @@ func (v *volume) open(tuning Tuning) error {
 	if err != nil {
 		return err
 	}
-	if err := v.forgetCut(torn); err != nil {
+	if err := v.forgetCut(torn, lastOf(frames)); err != nil {
 		return err
 	}
 	if err := v.checkTip(lastOf(frames)); err != nil {

@@ -28,6 +28,7 @@ type rig struct {
 	losses  [][]record.GroupID
 	// unbooted says that its server never gets as far as starting the mover.
 	unbooted bool
+	tipOf    func(disk string) Tip
 	// wrap, if set, stands between the store and each disk.
 	wrap func(i int, d Disk) Disk
 }
@@ -55,7 +56,7 @@ func (r *rig) boot() (err error) {
 	r.kill()
 	r.process = r.world.NewProcess("store")
 	o := Options{
-		Runtime: r.process, Log: slog.New(slog.DiscardHandler), Tuning: r.tuning,
+		Runtime: r.process, Log: slog.New(slog.DiscardHandler), Tuning: r.tuning, TipOf: r.tipOf,
 		EraseWithin: func() time.Duration { return r.within },
 		OnLoss:      func(groups []record.GroupID) { r.losses = append(r.losses, groups) },
 	}
