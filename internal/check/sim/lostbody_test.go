@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
@@ -138,4 +140,29 @@ func TestASmallFileOnBadSectorsIsReadAndReplaced(t *testing.T) {
 			t.Errorf("%s has not replaced its copy: %v", n.name, err)
 		}
 	}
+}
+
+// The two cannot pull the record without its body, and nothing displaces it until they have pulled.
+func TestALoneDamagedWriteHoldsUpNoOwnersThatRestart(t *testing.T) {
+	s, owners, _ := newSmallFileScript(t)
+	lone, dying := owners[0], s.outsider()
+	repair := s.block(scans())
+	s.block(commits().from(dying).notTo(lone))
+	put := s.newWrite(s.key, false, false)
+	put.size = 100
+	s.write(dying, put, func(bool) {})
+	s.until("the lone write", func() bool { return s.valueOf(s.shows(lone)) == put.Value })
+	s.kill(dying)
+	e, err := lone.store.Get(s.storedKey(), true)
+	lone.rotten = lone.disk.RotIn(e.Record.Inline)
+	if err != nil || !lone.rotten {
+		t.Fatalf("the body was not damaged: %v", err)
+	}
+	for _, n := range owners[1:] {
+		s.cutPower(n)
+		s.boot(n)
+	}
+	repair()
+	s.wait(aWhile)
+	known.Bug(t, only(t, coord.ErrUnavailable, s.try(s.outsider(), putOf(filesBucket, "another", 1))))
 }
