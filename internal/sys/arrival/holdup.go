@@ -40,6 +40,7 @@ func newHoldup(came time.Time) *holdup {
 	h := &holdup{read: came, beat: came}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.running() // a call may ask how long it has waited before it reads
 	h.timer = time.AfterFunc(heartbeat, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()

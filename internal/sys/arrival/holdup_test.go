@@ -80,3 +80,11 @@ func TestALargeBodyThatLayInTheSocketsDatesFromThen(t *testing.T) {
 		}
 	})
 }
+
+func TestABodyThatWasHeldUpIsLateBeforeItsFirstRead(t *testing.T) {
+	h := newHoldup(time.Now().Add(-2 * time.Second))
+	defer h.stop()
+	if waited := h.waited(); waited < 2*time.Second {
+		t.Errorf("it has waited for %v", waited)
+	}
+}
