@@ -90,7 +90,7 @@ func operations() []operation {
 // operation picks the request's operation, and makes sure that the request asks for nothing that it lacks.
 func (q *request) operation() (*operation, error) {
 	if q.reservesRepeatable() {
-		return &operation{method: http.MethodPost, need: needsKey, serve: (*request).confirmRepeatable}, nil
+		return &operation{method: http.MethodPost, need: needsWrite, serve: (*request).confirmRepeatable}, nil
 	}
 	on := onService
 	if q.key != "" && q.r.Header[copySourceHeader] != nil {

@@ -24,6 +24,22 @@ func TestAKeyThatReadsRoutesCanDoNothingElse(t *testing.T) {
 	}
 }
 
+func TestAReservationDoesNotTellAStrangerThatABucketExists(t *testing.T) {
+	f := start(t)
+	reserve := func(as *fixture) reply {
+		r := as.signed(http.MethodPut, "/"+bucket, "")
+		r.Method, r.URL.RawQuery = http.MethodPost, extension.ReserveParam
+		r.Header.Set(extension.SignedAsHeader, "method=PUT")
+		return f.reply(f.server.Client().Do(r))
+	}
+	if r := reserve(f); r.status != http.StatusOK {
+		t.Errorf("the bucket's owner got %d %s", r.status, r.body)
+	}
+	if r := reserve(f.as(f.addKey(config.Key{ID: config.KeyID{Token: 1}}))); r.code != "AccessDenied" {
+		t.Errorf("a stranger got %d %v", r.status, r.header)
+	}
+}
+
 func TestATicketGivesAGatewayTheBytesOfOneDownloadAndNoOthers(t *testing.T) {
 	f := start(t)
 	f.put("a", "0123456789")
