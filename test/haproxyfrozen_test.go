@@ -83,10 +83,10 @@ func TestHAProxysWaitsKeepToThePromisedLimits(t *testing.T) {
 
 func TestHAProxyBreaksOffAWriteIfItsServerFreezes(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{5, 64 << 20} {
+	for size, limit := range map[int]time.Duration{5: singleFaultLimit, 64 << 20: 4 * singleFaultLimit} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
-			status := sendToAServerThatFreezes(t, http.MethodPut, strings.Repeat("x", size), 4*singleFaultLimit)
+			status := sendToAServerThatFreezes(t, http.MethodPut, strings.Repeat("x", size), limit)
 			same(t, "the status", status, http.StatusInternalServerError)
 		})
 	}
