@@ -80,6 +80,7 @@ func (h *Holder) reconcile() {
 	for _, id := range refused {
 		if !h.isMember(cfg, id) || !h.isSilent(cfg.Group(id)) {
 			h.Pieces.Rehome(id)
+			h.healIfBack(id, present)
 		}
 	}
 	h.dropSurplus(cfg)

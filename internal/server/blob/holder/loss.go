@@ -145,6 +145,16 @@ func (h *Holder) takeLossesAtStart(first bool) {
 	}
 }
 
+// healIfBack ends a loss that awaits only disks which are here, as the next start would. A disk that has been away
+// can name a part that this server has since dropped from another. The caller holds mu.
+func (h *Holder) healIfBack(id record.GroupID, present []pieces.Shelf) {
+	isAway := func(mark record.Position) bool { return !hasDisk(present, mark) }
+	if l := h.stock.Losses[id]; l != nil && !l.Unmarked && !slices.ContainsFunc(l.Awaited, isAway) {
+		delete(h.stock.Losses, id)
+		h.stock.unsaved = true
+	}
+}
+
 // healIfAlone follows this server's finishing an epoch. Every blob was acknowledged by two holders, so unless the group has
 // another fault, it has now fetched all that it lost, but for the pieces of slots that have left it. The caller holds mu.
 func (h *Holder) healIfAlone(c *config.Group) {
