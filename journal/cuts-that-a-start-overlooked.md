@@ -8,3 +8,10 @@ A start that finds pieces beyond the end of a data file ends the disk's history,
 The machine's tip is set only after a sync, so it tells the two apart: a frame that it has reached was not torn. The test is `TestACutOfOnlyTheLastSyncedPieceDoesNotPassForATornWrite`.
 
 **What is left.** A reboot forgets the tip. A cut of only the last frame's pieces then still passes for a torn write: the pieces are listed as lost and fetched again, but the disk counts no fault. An empty frame after a pause, as the record store writes, would narrow that to a moment. We did not build it.
+
+## The opposite: a fault that was none
+
+A holder dropped a group while one of its disks was away, and then joined the group again. The disk came back with a part that named the dropped one, so the store reported a loss.
+That loss awaited a disk that had never left, and only a start struck such disks off. Beside one real fault, the group could not complete until the server restarted.
+
+`healIfBack` now applies the start's rule as soon as the loss has had its epoch. Seed 4452 of `TestDisks` at `95cb1a92` failed, and passes with it. It has no script or mutant, so a shift of the seeds will leave it untested.

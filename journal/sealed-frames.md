@@ -40,6 +40,15 @@ One program ran with and without the line that offers `sealedProtocol`, so both 
 
 The machines were busy, as the ranges show. The last row is the steadiest, since both sides met the same noise. So the gain is about 7%, and these runs do not show that it reaches 8%. In the profile, the copies that it removes were 4.5%.
 
+A quiet 32-core machine then ran `10b35a49` with and without that line, in turns: six servers on four cores, 22% PUT, 10 s each.
+
+| | CPU µs in each run | Median |
+|---|---|---|
+| Inside TLS | 1,948, 1,532, 1,596, 1,461, 1,436, 1,480 | 1,506 |
+| Sealed | 1,544, 1,430, 1,421, 1,346, 1,338, 1,498 | 1,426 |
+
+The medians differ by 5%, and the median pair by 7%. **So the exception has not earned its place.** It must go before the release, unless longer runs show 8%.
+
 **Cost.** A small frame takes two seals and 32 bytes of tags, where a batch of them shared one record. That is about 0.7 µs for each call on a busy connection. An observer sees the same as before: the sizes and times of writes. `format4.go` keeps the old path, in 80 lines, until no peer can be of format 4.
 
 **Not tried.** Kernel TLS has no library in Go, and needs a module that containers often lack.
