@@ -478,6 +478,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 - [The baseline](baseline.md)
 - [Past runs: whole clusters on one machine](runs-on-one-machine.md)
+- [Past runs: the gateway and the hot path against 0.4.0](runs-against-0.4.0.md)
 - [Past runs: 60 and 1,000 machines](runs-on-many-machines.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
