@@ -77,8 +77,13 @@ One whole run of `.ci/run` at `f19b4d3d` took 2,231 s, from a fresh clone with a
 | `simulator` | 1,979 | 252 | 1,911 |
 | `redeploy-seeds` | 2,040 | 19 | 262 |
 
-The steps take 46,900 CPU-s, which is 24 minutes on 32 cores, so the machine was two thirds busy. The model had the tests on processes far too cheap. None of these has been tried:
+The steps take 46,900 CPU-s, which is 24 minutes on 32 cores, so the machine was two thirds busy. The model had the tests on processes far too cheap. Three savings were left:
 
 - The last 170 s ran one step on half of the cores. Fake time could take both halves once no step in real time is left.
 - `race` and `readme-command` use about 10 of their 16 cores, for nine minutes.
 - A few mutants need thousands of seeds each. Scripts would catch them at once.
+
+## Then: 35 minutes
+
+Five mutants took 10,800 of the 14,600 seeds of all hunts, and now have scripts. `mutants` fell from 6,440 CPU-s to 4,510, with about 60 more mutants. `race` now runs beside fake time, and so beside `readme-command`.
+One whole run at `a0a5ab0b` passed in 2,096 s, and took 45,000 CPU-s. `coding-seeds` has grown by 820. The last 120 s ran only `simulator`, on half of the cores.
