@@ -27,6 +27,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
 - [A write in doubt when its bucket goes](a-doubt-outlasts-its-bucket.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
+- [A lone damaged write stops its route (open)](a-lone-damaged-write.md)
 - [Stand-ins: serving through a second fault](stand-ins.md)
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
 - [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
@@ -36,6 +37,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
 - [A redeploy behind a whole repair](a-redeploy-behind-a-repair.md)
 - [Who waits for garbage on full disks](who-waits-for-garbage.md)
+- [Two cuts that a start overlooked](cuts-that-a-start-overlooked.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)
@@ -479,6 +481,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 - [The baseline](baseline.md)
 - [Past runs: whole clusters on one machine](runs-on-one-machine.md)
+- [Past runs: the gateway and the hot path against 0.4.0](runs-against-0.4.0.md)
 - [Past runs: 60 and 1,000 machines](runs-on-many-machines.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)

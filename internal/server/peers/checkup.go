@@ -57,14 +57,17 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 			own[i] = t.lag(now)
 		}
 		p.lag.Store(uint32(wire.LagOf(own.told())))
-		aside := stepsAside(p.aside.Load(), own, lagsOf(p.sightings(cfg, down), own.told(), p.HearsController()))
+		limit := lagLimit(lagsOf(p.sightings(cfg, down), own.told(), p.HearsController()))
+		aside := stepsAside(p.aside.Load(), own, limit)
 		switch was := p.aside.Swap(aside); {
 		case aside && !was:
 			log.Warn("not ready, since this server is cut off or far slower than its peers", "lag", own.told())
 		case was && !aside:
 			log.Info("this server keeps up with its peers again")
 		}
-		due = p.rest(aside || t.lag(now) >= lagSlack)
+		lagging := t.lag(now) >= lagSlack
+		// If the peers are slow too, more checkups would only feed the overload.
+		due = p.rest(aside || lagging && limit <= 2*lagSlack, slices.Max(own) < lagSlack)
 	}
 }
 
@@ -87,12 +90,13 @@ func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerI
 	return t
 }
 
-// rest sleeps until the next checkup, and returns when that was due.
-func (p *Peers) rest(alert bool) (due time.Duration) {
+// rest sleeps until the next checkup, and returns when that was due. A server idles only once all its lags are
+// good, or its next client would have it judged by old ones.
+func (p *Peers) rest(alert, mayIdle bool) (due time.Duration) {
 	longest := alertRest
 	if !alert {
 		longest = busyRest
-		if !p.consulted.Swap(false) && p.wanted.Wait(idleRest) {
+		if mayIdle && !p.consulted.Swap(false) && p.wanted.Wait(idleRest) {
 			return p.Runtime.Elapsed()
 		}
 	}
