@@ -42,6 +42,11 @@ func (c *Client) Forward(r *http.Request, from Sender) (*http.Response, error) {
 	return c.serve(r, from)
 }
 
+// Voucher returns what a proxy needs to tell the servers' logs of its senders.
+func (c *Client) Voucher() *extension.Voucher {
+	return extension.NewVoucher(c.options.AccessKey, c.options.SecretKey)
+}
+
 // ErrKeyRefused means that the client's key may not read the routes of every bucket.
 var ErrKeyRefused = errors.New("the key is wrong, or may not read every bucket's routes")
 
@@ -94,7 +99,7 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 		reserving.body, reserving.length = k.request.GetBody, k.request.ContentLength
 		response, server, err = reserving.run(k.request.Context())
 	}
-	if err != nil || answersTheWrite(response) {
+	if err != nil || extension.AnswersTheWrite(response.StatusCode, response.Header) {
 		return response, err
 	}
 	_ = response.Body.Close()
@@ -112,13 +117,6 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 		k.adoptReservation(state, reserving, response, server)
 	}
 	return nil, nil
-}
-
-// answersTheWrite reports whether the refusal of a reservation by the head is the write's answer too. A 403 may only mean
-// an older server, and a 501 that the write takes no reservation. Such a write goes to one server, which answers for itself.
-func answersTheWrite(refusal *http.Response) bool {
-	unavailable := refusal.StatusCode > http.StatusNotImplemented
-	return unavailable || refusal.Header[extension.FinalHeader] != nil
 }
 
 // reservingByHead asks for a reservation under the write's signature. By its method and query the request is a

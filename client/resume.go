@@ -198,6 +198,9 @@ func (d *download) askForRest(excluded *server, offset int64) (*responseBody, er
 	if d.ticket != nil {
 		header[extension.TicketHeader] = d.ticket
 	}
+	if via := first.request.Header[extension.ViaHeader]; via != nil {
+		header[extension.ViaHeader] = via
+	}
 	if version, ok := first.query.Lookup(versionParam); ok {
 		query = url.Values{versionParam: {version}}.Encode()
 	}

@@ -27,6 +27,7 @@ type gatewayFlags struct {
 	daemonFlags
 	listen  string
 	domains []string
+	proxies proxyFlags
 	tls     tlsFlags
 	leave   stopFlags
 }
@@ -45,6 +46,7 @@ func gatewayCommand() *cobra.Command {
 	clusterFlag(cmd)
 	cmd.Flags().StringVar(&f.listen, "listen", "127.0.0.1:9200", "the `HOST:PORT` at which to serve S3")
 	cmd.Flags().StringSliceVar(&f.domains, "domain", nil, "a `DOMAIN` of the cluster, under which hosts name buckets")
+	f.proxies.register(cmd)
 	f.registerWithoutSecret(cmd)
 	f.leave.register(cmd)
 	f.tls.register(cmd)
@@ -83,7 +85,7 @@ func routingClient(ctx context.Context, file string, log *slog.Logger) (*client.
 }
 
 func (f *gatewayFlags) run(ctx context.Context, file string) error {
-	if err := f.leave.check(); err != nil {
+	if err := errors.Join(f.leave.check(), f.proxies.parse()); err != nil {
 		return err
 	}
 	routing, err := routingClient(ctx, file, f.logTo(os.Stderr))
@@ -107,7 +109,9 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 	if os.Getenv("GOGC") == "" {
 		defer runtime.KeepAlive(make([]byte, f.plan.GatewayBodies/32)) // a small heap would be collected very often
 	}
-	g := gateway.New(gateway.Options{Client: routing, Domains: f.domains, Memory: f.plan.GatewayBodies, Log: log})
+	g := gateway.New(gateway.Options{
+		Client: routing, Domains: f.domains, Proxies: f.proxies.trusted, Memory: f.plan.GatewayBodies, Log: log,
+	})
 	watch.Register(g.Metrics()...)
 	front, failed := g.Server(), make(chan error, 1)
 	limited := connlimit.Listener(front, listener, int(f.plan.GatewayConnections))

@@ -42,6 +42,8 @@ type serverFlags struct {
 	weight                        float64
 	clockOffset                   time.Duration
 	tls                           tlsFlags
+	accessLog                     accessLogFlags
+	proxies                       proxyFlags
 	connections                   host.ConnectionLimits
 	watchdog                      *disk.Watchdog
 	synced                        map[string]func(took time.Duration) // by directory
@@ -82,6 +84,8 @@ func serverCommand() *cobra.Command {
 	f.register(cmd)
 	f.leave.register(cmd)
 	f.tls.register(cmd)
+	f.accessLog.register(cmd)
+	f.proxies.register(cmd)
 	return cmd
 }
 
@@ -126,7 +130,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if !(f.weight >= 0.01 && f.weight <= 1000) {
 		return fmt.Errorf("--weight is %v, and must be from 0.01 to 1000", f.weight)
 	}
-	if err := f.leave.check(); err != nil {
+	if err := errors.Join(f.leave.check(), f.proxies.parse()); err != nil {
 		return err
 	}
 	if err := f.readPlaces(); err != nil {
@@ -156,6 +160,9 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer watch.Close()
+	if err := f.accessLog.open(log, watch); err != nil {
+		return err
+	}
 	if f.cacheGiven {
 		f.plan.ChunkCache, f.plan.SpareCache = int64(f.cache), 0
 	}
@@ -246,6 +253,7 @@ func (f *serverFlags) serveS3(
 		return err
 	}
 	defer spooled.Close()
+	defer f.accessLog.close(log)
 	var starting atomic.Bool
 	starting.Store(true)
 	watch.UnreadyWhile(func() bool { return starting.Load() || f.watchdog.Stalled() })
@@ -261,6 +269,7 @@ func (f *serverFlags) serveS3(
 		Multipart: node.Uploads(), LogCrowded: f.logQueue.Crowded,
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
+		AccessLog: f.accessLog.add, Proxies: f.proxies.trusted,
 		ServedUnknownHost: node.NoteUnknownHost,
 		Unfit:             func() bool { return starting.Load() || f.watchdog.Stalled() || node.Deposed() != nil },
 		Aside:             node.Objects().Records.Peers.Aside,

@@ -40,6 +40,8 @@ func upCommand() *cobra.Command {
 	flags.DurationVar(&o.Skew, "skew", 0, "spread the servers' clocks over this span")
 	flags.StringArrayVar(&o.Settings, "set", nil, settingsUsage)
 	flags.BoolVar(&o.TLS, "tls", false, "serve S3 over TLS, with a certificate that DIR/ca.pem vouches for; later runs keep it")
+	flags.BoolVar(&o.AccessLog, "access-log", false,
+		"have each server log its S3 calls in DIR/SERVER.access.log, which keeps the names of erased files")
 	return cmd
 }
 

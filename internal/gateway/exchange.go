@@ -76,6 +76,7 @@ func (x *exchange) forward() {
 		defer x.arrival.Stop()
 	}
 	out := outgoing(x.r)
+	x.vouch(out)
 	if x.r.ContentLength == 0 {
 		connlimit.Keep(x.r) // it waits for a server, and not for its client
 	} else {

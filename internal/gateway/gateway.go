@@ -19,6 +19,7 @@ import (
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/proxies"
 )
 
 const (
@@ -30,10 +31,12 @@ const (
 	maxHeaderBytes = 32 << 10
 )
 
-// Options configure a Gateway. All but Domains are required.
+// Options configure a Gateway. All but Domains and Proxies are required.
 type Options struct {
 	// Client must have a Transport of this package.
 	Client *client.Client
+	// Proxies are believed when they name a request's client.
+	Proxies proxies.Trusted
 	// Domains are those under which a host names a bucket.
 	Domains []string
 	// Memory is how many bytes of bodies all requests may hold between them. Further bodies are streamed.
@@ -44,6 +47,7 @@ type Options struct {
 // Gateway is an http.Handler.
 type Gateway struct {
 	options  Options
+	voucher  *extension.Voucher
 	memory   *budget
 	buffers  *buffer.Pool
 	stopping atomic.Bool
@@ -55,7 +59,7 @@ type Gateway struct {
 func New(o Options) *Gateway {
 	return &Gateway{
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
-		answers: newAnswers(), streamed: newStreamed(),
+		answers: newAnswers(), streamed: newStreamed(), voucher: o.Client.Voucher(),
 	}
 }
 

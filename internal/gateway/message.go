@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -38,6 +39,16 @@ func outgoing(r *http.Request) *http.Request {
 		out.Header.Set(forwardedProtoHeader, schemeOf(r))
 	}
 	return out
+}
+
+// vouch tells the servers' logs who has called, and which of their requests are one call.
+func (g *Gateway) vouch(r *http.Request) {
+	via := extension.Via{Call: rand.Uint64(), Client: g.options.Proxies.Client(r)}
+	if r.Method == http.MethodPost {
+		query, _ := sigv4.ParseQuery(r.URL.RawQuery) // Forward reports a bad query
+		via.Reserves = query.Has(extension.ReserveParam)
+	}
+	r.Header[extension.ViaHeader] = []string{g.voucher.Vouch(via)}
 }
 
 // forwardedProtoHeader gives a server the scheme for the URLs in its answers.

@@ -41,29 +41,31 @@ func unset(code string) func(*request) error {
 
 // absentSettings returns the reads of settings that cannot be changed. Clients ask for them before they copy, purge or describe.
 func absentSettings() []operation {
-	read := func(on target, selector string, serve func(*request) error) operation {
-		op := operation{target: on, method: http.MethodGet, selector: selector, need: needsRead, serve: serve}
+	read := func(name string, on target, selector string, serve func(*request) error) operation {
+		op := operation{name: name, target: on, method: http.MethodGet, selector: selector, need: needsRead, serve: serve}
 		if on == onKey {
 			op.params = []string{versionParam}
 		}
 		return op
 	}
 	return []operation{
-		read(onKey, "acl", (*request).getACL),
-		read(onKey, "tagging", fixed("Tagging", "<TagSet></TagSet>")),
-		read(onBucket, "accelerate", fixed("AccelerateConfiguration", "")),
-		read(onBucket, "acl", (*request).getACL),
-		read(onBucket, "encryption", unset("ServerSideEncryptionConfigurationNotFoundError")),
-		read(onBucket, "logging", fixed("BucketLoggingStatus", "")),
-		read(onBucket, "notification", fixed("NotificationConfiguration", "")),
-		read(onBucket, "object-lock", unset("ObjectLockConfigurationNotFoundError")),
-		read(onBucket, "ownershipControls", fixed("OwnershipControls", "<Rule><ObjectOwnership>"+ownerEnforced+"</ObjectOwnership></Rule>")),
-		read(onBucket, "policy", unset("NoSuchBucketPolicy")),
-		read(onBucket, "policyStatus", unset("NoSuchBucketPolicy")),
-		read(onBucket, "publicAccessBlock", unset("NoSuchPublicAccessBlockConfiguration")),
-		read(onBucket, "replication", unset("ReplicationConfigurationNotFoundError")),
-		read(onBucket, "requestPayment", fixed("RequestPaymentConfiguration", "<Payer>BucketOwner</Payer>")),
-		read(onBucket, "tagging", unset("NoSuchTagSet")),
-		read(onBucket, "website", unset("NoSuchWebsiteConfiguration")),
+		read("GetObjectAcl", onKey, "acl", (*request).getACL),
+		read("GetObjectTagging", onKey, "tagging", fixed("Tagging", "<TagSet></TagSet>")),
+		read("GetBucketAccelerateConfiguration", onBucket, "accelerate", fixed("AccelerateConfiguration", "")),
+		read("GetBucketAcl", onBucket, "acl", (*request).getACL),
+		read("GetBucketEncryption", onBucket, "encryption", unset("ServerSideEncryptionConfigurationNotFoundError")),
+		read("GetBucketLogging", onBucket, "logging", fixed("BucketLoggingStatus", "")),
+		read("GetBucketNotificationConfiguration", onBucket, "notification", fixed("NotificationConfiguration", "")),
+		read("GetObjectLockConfiguration", onBucket, "object-lock", unset("ObjectLockConfigurationNotFoundError")),
+		read("GetBucketOwnershipControls", onBucket, "ownershipControls",
+			fixed("OwnershipControls", "<Rule><ObjectOwnership>"+ownerEnforced+"</ObjectOwnership></Rule>")),
+		read("GetBucketPolicy", onBucket, "policy", unset("NoSuchBucketPolicy")),
+		read("GetBucketPolicyStatus", onBucket, "policyStatus", unset("NoSuchBucketPolicy")),
+		read("GetPublicAccessBlock", onBucket, "publicAccessBlock", unset("NoSuchPublicAccessBlockConfiguration")),
+		read("GetBucketReplication", onBucket, "replication", unset("ReplicationConfigurationNotFoundError")),
+		read("GetBucketRequestPayment", onBucket, "requestPayment",
+			fixed("RequestPaymentConfiguration", "<Payer>BucketOwner</Payer>")),
+		read("GetBucketTagging", onBucket, "tagging", unset("NoSuchTagSet")),
+		read("GetBucketWebsite", onBucket, "website", unset("NoSuchWebsiteConfiguration")),
 	}
 }

@@ -24,6 +24,15 @@ func (f *fixture) createKey(token uint64, right config.Right, buckets ...string)
 	return k.ID
 }
 
+// issueKey gives a key its id.
+func (f *fixture) issueKey(k config.Key) config.KeyID {
+	f.backend.Change(func(c *config.Config) config.Delta {
+		k.ID = config.KeyID{Born: c.Version + 1, Token: 1000 + uint64(c.Version)}
+		return config.Delta{CreateKeys: []config.Key{k}}
+	})
+	return k.ID
+}
+
 // as returns the fixture as the holder of a key uses it.
 func (f *fixture) as(id config.KeyID) *fixture {
 	holder := *f

@@ -3,15 +3,19 @@ package s3
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+
+	"baton.example/baton/internal/sys/linelog"
 )
 
 // BenchmarkGet4K times GETs on one connection, the client included. Run it with -cpu 1, so that time is CPU time:
-// the difference between its two cases is then what the front end costs above net/http.
+// the difference between its first two cases is then what the front end costs above net/http.
 func BenchmarkGet4K(b *testing.B) {
 	content := strings.Repeat("x", 4096)
 	run := func(b *testing.B, f *fixture) {
@@ -47,5 +51,15 @@ func BenchmarkGet4K(b *testing.B) {
 		f := start(b)
 		f.put("designs/2026/cover.png", content)
 		run(b, f)
+	})
+	b.Run("logged", func(b *testing.B) {
+		file, err := linelog.Open(filepath.Join(b.TempDir(), "log"), slog.Default())
+		if err != nil {
+			b.Fatal(err)
+		}
+		f := start(b, func(f *fixture) { f.accessLog = file.Add })
+		f.put("designs/2026/cover.png", content)
+		run(b, f)
+		f.must(file.Close())
 	})
 }

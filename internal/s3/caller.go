@@ -25,7 +25,8 @@ func (q *request) authenticate() (err error) {
 	if q.form, err = q.readForm(); err != nil {
 		return err
 	}
-	id, named := config.ParseKeyID(q.accessKey())
+	q.claimed = q.accessKey()
+	id, named := config.ParseKeyID(q.claimed)
 	if !named {
 		return q.authenticateRoot()
 	}
@@ -66,7 +67,7 @@ func (q *request) authenticate() (err error) {
 
 func (q *request) authenticateRoot() error {
 	keyring := q.root.keyring
-	if q.Next != nil && q.accessKey() == q.Next.Credentials.AccessKey {
+	if q.Next != nil && q.claimed == q.Next.Credentials.AccessKey {
 		keyring = q.nextRoot
 	}
 	err := q.verify(keyring)

@@ -38,5 +38,5 @@ func (q *request) logDeletion(file string, outcome error) {
 		facts = append(facts, slog.String("file_sha256", hex.EncodeToString(sum[:8])))
 	}
 	q.Log.LogAttrs(context.Background(), slog.LevelInfo, message, append(facts, slog.String("access_key", accessKey),
-		slog.String("key_name", q.access.Name), slog.String("client", q.r.RemoteAddr), slog.String("request_id", q.trace.id()))...)
+		slog.String("key_name", q.access.Name), slog.String("client", q.sender.Client.String()), slog.String("request_id", q.trace.id()))...)
 }

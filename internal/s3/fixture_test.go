@@ -71,6 +71,7 @@ type fixture struct {
 	multipart      Multipart
 	reservationKey []byte
 	next           *NextSecret
+	accessLog      func(any)
 
 	server  *httptest.Server
 	keyring *sigv4.Keyring
@@ -100,7 +101,7 @@ func startAt(t testing.TB, level format.Level, adjust ...func(*fixture)) *fixtur
 	f.keyring, f.server = sigv4.NewKeyring(keys), httptest.NewUnstartedServer(nil)
 	f.server.Config = newServer(Options{
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: f.reservationKey, Next: f.next, Now: time.Now, Log: f.log,
-		Region: f.region, LogCrowded: f.logCrowded, Spool: f.spool, SecretOf: secrets,
+		Region: f.region, LogCrowded: f.logCrowded, Spool: f.spool, SecretOf: secrets, AccessLog: f.accessLog,
 		Delays: func(time.Duration) string { return "s2 1s reading records" },
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"time"
 	"unsafe"
@@ -57,6 +56,8 @@ type trace struct {
 	code  string   // S3's, if the answer is an error
 	cause error    // of that error
 	idHex [16]byte // never changes once begin has returned
+	// deleted and undeleted are the keys of a DeleteObjects, by their outcome.
+	deleted, undeleted []string
 }
 
 func (t *trace) id() string { return unsafe.String(&t.idHex[0], len(t.idHex)) } // spares an allocation
@@ -94,8 +95,9 @@ func (h *handler) stopping() bool { return h.Stopping.begun.Load() }
 func (h *handler) aside() bool { return h.Aside != nil && h.Aside() }
 
 func (q *request) begin() {
+	q.sender = q.senderOf(q.r)
 	var id [8]byte
-	binary.BigEndian.PutUint64(id[:], rand.Uint64())
+	binary.BigEndian.PutUint64(id[:], q.sender.Call)
 	hex.Encode(q.trace.idHex[:], id[:])
 	q.trace.began = time.Now()
 	q.set("X-Amz-Request-Id", q.trace.id())
@@ -128,11 +130,12 @@ func (q *request) end() {
 		t.Queued = time.Duration(t.watch.spent[stepQueue].Load())
 		q.Observe(t.Answer)
 	}
+	q.logAccess()
 	q.logTrouble()
 	if q.Log.Enabled(context.Background(), slog.LevelDebug) {
 		// The query is left out, as it may hold a signature.
 		q.log().Debug("request", "method", q.r.Method, "path", q.r.URL.Path, "status", t.Status, "wait", t.Wait,
-			"received", t.Received, "sent", t.Sent, "client", q.r.RemoteAddr)
+			"received", t.Received, "sent", t.Sent, "client", q.sender.Client)
 	}
 }
 

@@ -20,6 +20,7 @@ const (
 
 // operation is one S3 call, with what it honours. screen.go judges whatever else a request holds.
 type operation struct {
+	name     string // S3's, for the access log
 	target   target
 	method   string
 	selector string // the query parameter that picks it, if any
@@ -51,69 +52,104 @@ func operations() []operation {
 	}
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
 	return append(absentSettings(), []operation{
-		{onKey, http.MethodGet, uploadIDParam, needsWrite, (*request).listParts, []string{"max-parts", "part-number-marker"}, nil},
-		{onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes, version, append(ownConditions().all(), attributesHeader, maxPartsHeader, partMarkerHeader)},
-		{onKey, http.MethodPut, "acl", needsWrite, (*request).putACL, version, digests},
-		{onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart, partNumber, slices.Concat(digests, reservation)},
-		{onKey, http.MethodDelete, uploadIDParam, needsWrite, (*request).abortUpload, nil, nil},
-		{onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadsParam, uploadIDParam, partNumberParam, versionParam}, conditions},
-		{onCopy, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve, []string{uploadIDParam, partNumberParam}, slices.Concat(conditions, sourceHeaders, []string{copyRangeHeader})},
-		{onKey, http.MethodPost, uploadIDParam, needsWrite, (*request).completeUpload, nil, completeHeaders},
-		{onKey, http.MethodPost, uploadsParam, needsWrite, (*request).createUpload, nil, []string{algorithmHeader, checksumTypeHeader, extension.ReservationHeader}},
-		{onCopy, http.MethodPut, uploadIDParam, needsWrite, (*request).copyPart, partNumber, slices.Concat(sourceHeaders, reservation, []string{copyRangeHeader})},
-		{onCopy, http.MethodPut, "", needsWrite, (*request).copyObject, nil, copyHeaders},
-		{onKey, http.MethodGet, "", needsRead, (*request).getObject, readParams, readHeaders},
-		{onKey, http.MethodHead, "", needsRead, (*request).getObject, readParams, readHeaders},
-		{onKey, http.MethodPut, "", needsWrite, (*request).putObject, nil, putHeaders},
-		{onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, version, writeConditions},
-		{onBucket, http.MethodGet, extension.RoutesParam, needsRoutes, (*request).getRoutes, nil, nil},
-		{onBucket, http.MethodGet, extension.UsageParam, needsRead, (*request).getUsage, nil, nil},
-		{onBucket, http.MethodGet, "cors", needsRead, (*request).getBucketCORS, nil, nil},
-		{onBucket, http.MethodPut, "cors", needsAdmin, (*request).putBucketCORS, nil, digests},
-		{onBucket, http.MethodDelete, "cors", needsAdmin, (*request).deleteBucketCORS, nil, nil},
-		{onBucket, http.MethodGet, "versioning", needsRead, (*request).getBucketVersioning, nil, nil},
-		{onBucket, http.MethodPut, "versioning", needsAdmin, (*request).putBucketVersioning, nil, digests},
-		{onBucket, http.MethodGet, "lifecycle", needsRead, (*request).getBucketLifecycle, nil, nil},
-		{onBucket, http.MethodPut, "lifecycle", needsAdmin, (*request).putBucketLifecycle, nil, digests},
-		{onBucket, http.MethodDelete, "lifecycle", needsAdmin, (*request).deleteBucketLifecycle, nil, nil},
-		{onBucket, http.MethodGet, "location", needsRead, (*request).getBucketLocation, nil, nil},
-		{onBucket, http.MethodGet, "uploads", needsRead, (*request).listUploads, []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil},
-		{onBucket, http.MethodPut, "acl", needsAdmin, (*request).putACL, nil, digests},
-		{onBucket, http.MethodGet, "versions", needsRead, (*request).listVersions, slices.Concat(listParams, []string{"key-marker", "version-id-marker"}), nil},
-		{onBucket, http.MethodGet, "list-type", needsRead, (*request).listObjectsV2, slices.Concat(listParams, []string{"continuation-token", "start-after", "fetch-owner"}), nil},
-		{onBucket, http.MethodGet, "", needsRead, (*request).listObjectsV1, slices.Concat(listParams, []string{"marker"}), nil},
-		{onBucket, http.MethodHead, "", needsRead, (*request).headBucket, nil, nil},
-		{onBucket, http.MethodPut, "", needsCreate, (*request).createBucket, nil, digests},
-		{onBucket, http.MethodDelete, "", needsAdmin, (*request).deleteBucket, nil, nil},
-		{onBucket, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserveByBody, []string{"delete"}, digests},
-		{onBucket, http.MethodPost, "delete", needsWrite, (*request).deleteObjects, nil, slices.Concat(digests, reservation)},
-		{onBucket, http.MethodPost, "", needsWrite, (*request).postObject, nil, slices.Concat(digests, reservation)},
-		{onService, http.MethodGet, extension.ExportParam, needsRead, (*request).getExport, nil, nil},
-		{onService, http.MethodGet, "", needsKey, (*request).listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
+		{"ListParts", onKey, http.MethodGet, uploadIDParam, needsWrite, (*request).listParts,
+			[]string{"max-parts", "part-number-marker"}, nil},
+		{"GetObjectAttributes", onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes,
+			version, append(ownConditions().all(), attributesHeader, maxPartsHeader, partMarkerHeader)},
+		{"PutObjectAcl", onKey, http.MethodPut, "acl", needsWrite, (*request).putACL, version, digests},
+		{"UploadPart", onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart,
+			partNumber, slices.Concat(digests, reservation)},
+		{"AbortMultipartUpload", onKey, http.MethodDelete, uploadIDParam, needsWrite, (*request).abortUpload, nil, nil},
+		{"BatonReserve", onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve,
+			[]string{uploadsParam, uploadIDParam, partNumberParam, versionParam}, conditions},
+		{"BatonReserve", onCopy, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve,
+			[]string{uploadIDParam, partNumberParam}, slices.Concat(conditions, sourceHeaders, []string{copyRangeHeader})},
+		{"CompleteMultipartUpload", onKey, http.MethodPost, uploadIDParam, needsWrite, (*request).completeUpload,
+			nil, completeHeaders},
+		{"CreateMultipartUpload", onKey, http.MethodPost, uploadsParam, needsWrite, (*request).createUpload,
+			nil, []string{algorithmHeader, checksumTypeHeader, extension.ReservationHeader}},
+		{"UploadPartCopy", onCopy, http.MethodPut, uploadIDParam, needsWrite, (*request).copyPart,
+			partNumber, slices.Concat(sourceHeaders, reservation, []string{copyRangeHeader})},
+		{"CopyObject", onCopy, http.MethodPut, "", needsWrite, (*request).copyObject, nil, copyHeaders},
+		{"GetObject", onKey, http.MethodGet, "", needsRead, (*request).getObject, readParams, readHeaders},
+		{"HeadObject", onKey, http.MethodHead, "", needsRead, (*request).getObject, readParams, readHeaders},
+		{"PutObject", onKey, http.MethodPut, "", needsWrite, (*request).putObject, nil, putHeaders},
+		{"DeleteObject", onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, version, writeConditions},
+		{"BatonRoutes", onBucket, http.MethodGet, extension.RoutesParam, needsRoutes, (*request).getRoutes, nil, nil},
+		{"BatonUsage", onBucket, http.MethodGet, extension.UsageParam, needsRead, (*request).getUsage, nil, nil},
+		{"GetBucketCors", onBucket, http.MethodGet, "cors", needsRead, (*request).getBucketCORS, nil, nil},
+		{"PutBucketCors", onBucket, http.MethodPut, "cors", needsAdmin, (*request).putBucketCORS, nil, digests},
+		{"DeleteBucketCors", onBucket, http.MethodDelete, "cors", needsAdmin, (*request).deleteBucketCORS, nil, nil},
+		{"GetBucketVersioning", onBucket, http.MethodGet, "versioning", needsRead, (*request).getBucketVersioning,
+			nil, nil},
+		{"PutBucketVersioning", onBucket, http.MethodPut, "versioning", needsAdmin, (*request).putBucketVersioning,
+			nil, digests},
+		{"GetBucketLifecycleConfiguration", onBucket, http.MethodGet, "lifecycle", needsRead,
+			(*request).getBucketLifecycle, nil, nil},
+		{"PutBucketLifecycleConfiguration", onBucket, http.MethodPut, "lifecycle", needsAdmin,
+			(*request).putBucketLifecycle, nil, digests},
+		{"DeleteBucketLifecycle", onBucket, http.MethodDelete, "lifecycle", needsAdmin,
+			(*request).deleteBucketLifecycle, nil, nil},
+		{"GetBucketLocation", onBucket, http.MethodGet, "location", needsRead, (*request).getBucketLocation, nil, nil},
+		{"ListMultipartUploads", onBucket, http.MethodGet, "uploads", needsRead, (*request).listUploads,
+			[]string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil},
+		{"PutBucketAcl", onBucket, http.MethodPut, "acl", needsAdmin, (*request).putACL, nil, digests},
+		{"ListObjectVersions", onBucket, http.MethodGet, "versions", needsRead, (*request).listVersions,
+			slices.Concat(listParams, []string{"key-marker", "version-id-marker"}), nil},
+		{"ListObjectsV2", onBucket, http.MethodGet, "list-type", needsRead, (*request).listObjectsV2,
+			slices.Concat(listParams, []string{"continuation-token", "start-after", "fetch-owner"}), nil},
+		{"ListObjects", onBucket, http.MethodGet, "", needsRead, (*request).listObjectsV1,
+			slices.Concat(listParams, []string{"marker"}), nil},
+		{"HeadBucket", onBucket, http.MethodHead, "", needsRead, (*request).headBucket, nil, nil},
+		{"CreateBucket", onBucket, http.MethodPut, "", needsCreate, (*request).createBucket, nil, digests},
+		{"DeleteBucket", onBucket, http.MethodDelete, "", needsAdmin, (*request).deleteBucket, nil, nil},
+		{"BatonReserve", onBucket, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserveByBody,
+			[]string{"delete"}, digests},
+		{"DeleteObjects", onBucket, http.MethodPost, "delete", needsWrite, (*request).deleteObjects,
+			nil, slices.Concat(digests, reservation)},
+		{"PostObject", onBucket, http.MethodPost, "", needsWrite, (*request).postObject,
+			nil, slices.Concat(digests, reservation)},
+		{"BatonExport", onService, http.MethodGet, extension.ExportParam, needsRead, (*request).getExport, nil, nil},
+		{"ListBuckets", onService, http.MethodGet, "", needsKey, (*request).listBuckets,
+			[]string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 	}...)
 }
 
 // operation picks the request's operation, and makes sure that the request asks for nothing that it lacks.
 func (q *request) operation() (*operation, error) {
 	if q.reservesRepeatable() {
-		return &operation{method: http.MethodPost, need: needsWrite, serve: (*request).confirmRepeatable}, nil
+		serve := (*request).confirmRepeatable
+		return &operation{name: "BatonReserve", method: http.MethodPost, need: needsWrite, serve: serve}, nil
 	}
+	op := q.match(q.r.Method)
+	if op == nil {
+		return nil, notImplemented("this " + q.r.Method + " request")
+	}
+	if err := q.screenParams(op); err != nil {
+		return &operation{name: "Unknown"}, err // the parameter may select a call that Baton lacks
+	}
+	return op, q.screenHeaders(op)
+}
+
+// match returns the operation that a method and the request's path and query select, or nil.
+func (q *request) match(method string, ignoredParams ...string) *operation {
 	on := onService
-	if q.key != "" && q.r.Header[copySourceHeader] != nil {
+	switch named := q.key != "" && q.form == nil; {
+	case named && q.r.Header[copySourceHeader] != nil:
 		on = onCopy
-	} else if q.key != "" {
+	case named:
 		on = onKey
-	} else if q.bucket != "" {
+	case q.bucket != "":
 		on = onBucket
 	}
 	for i := range q.operations {
 		op := &q.operations[i]
-		if op.target == on && op.method == q.r.Method && (op.selector == "" || q.query.Has(op.selector)) {
-			if err := q.screenParams(op); err != nil {
-				return nil, err
-			}
-			return op, q.screenHeaders(op)
+		if op.target != on || op.method != method {
+			continue
+		}
+		if op.selector == "" || q.query.Has(op.selector) && !slices.Contains(ignoredParams, op.selector) {
+			return op
 		}
 	}
-	return nil, notImplemented("this " + q.r.Method + " request")
+	return nil
 }

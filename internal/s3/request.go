@@ -34,6 +34,10 @@ type request struct {
 	r    *http.Request
 	conn net.Conn
 
+	sender      sender
+	op          *operation // once it has been picked
+	claimed     string     // the access key that the request names, once its signature is being checked
+	resumes     *ticket    // by which a gateway goes on with a download, or nil
 	host        host
 	bucket, key string
 	source      *source // of a copy, once authorize has passed it
@@ -68,6 +72,9 @@ type request struct {
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{handler: h, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
 	if len(r.Header) > maxHeaderNames {
+		q.begin()
+		defer q.logAccess()
+		q.trace.Status = http.StatusRequestHeaderFieldsTooLarge
 		http.Error(w, "431 Request Header Fields Too Large", http.StatusRequestHeaderFieldsTooLarge)
 		_ = q.conn.SetReadDeadline(time.Now())
 		return
@@ -129,16 +136,15 @@ func (q *request) serve() (err error) {
 	if err := q.refuseAmbiguousHost(); err != nil {
 		return err
 	}
-	op, err := q.operation()
-	if err != nil {
+	if q.op, err = q.operation(); err != nil {
 		return err
 	}
-	q.redeemTicket(op)
-	if err := q.authorize(op); err != nil {
+	q.redeemTicket(q.op)
+	if err := q.authorize(q.op); err != nil {
 		return err
 	}
 	q.setStamp()
-	return q.serveInTurn(op)
+	return q.serveInTurn(q.op)
 }
 
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.

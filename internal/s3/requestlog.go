@@ -135,8 +135,8 @@ func (q *request) logTrouble() {
 		return
 	}
 	facts := []slog.Attr{
-		slog.String("operation", t.Kind.String()), slog.String("bucket", q.bucket[:min(len(q.bucket), maxBucketName)]), slog.Int("status", t.Status),
-		slog.Duration("wait", t.Wait.Round(time.Millisecond)), slog.String("client", q.r.RemoteAddr),
+		slog.String("operation", t.Kind.String()), slog.String("bucket", cut(q.bucket, maxBucketName)), slog.Int("status", t.Status),
+		slog.Duration("wait", t.Wait.Round(time.Millisecond)), slog.String("client", q.sender.Client.String()),
 	}
 	note := func(name, value string) {
 		if value != "" {

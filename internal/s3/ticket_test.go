@@ -74,7 +74,7 @@ func TestATicketGivesAGatewayTheBytesOfOneDownloadAndNoOthers(t *testing.T) {
 	}
 	newer := "If-Match: " + f.put("a", "abcdefghij").header.Get("Etag")
 	refused("a later save", gateway.do(http.MethodGet, "/files/a", "", given, newer, rest))
-	if (ticket{Last: 9, Until: 100}).covers(byteRange{last: 9}, time.Unix(101, 0)) {
+	if (terms{Last: 9, Until: 100}).covers(byteRange{last: 9}, time.Unix(101, 0)) {
 		t.Error("a ticket never expires")
 	}
 }

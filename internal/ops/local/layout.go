@@ -34,6 +34,8 @@ type Options struct {
 	Port    int // the first of PortsFor(Servers) ports
 	Skew    time.Duration
 	TLS     bool // on the S3 ports, in this run and later ones
+	// AccessLog has each server write Dir/SERVER.access.log, in this run.
+	AccessLog bool
 	// Settings are NAME=VALUE. Those of earlier runs in Dir stay unless they are named again.
 	Settings []string
 	// Adjust, if set, may change each process before it first starts.
@@ -136,6 +138,9 @@ func (l *layout) describe(o Options) *Cluster {
 			o.Binary, "server", "--name", p.Name, "--zone", p.Zone, "--dir", p.Dir, "--listen", loopback(s3), "--peer-listen", p.Address,
 			"--stop-notice", "1s",
 		}, common(p)...)
+		if o.AccessLog {
+			p.Command = append(p.Command, "--access-log", p.Dir+".access.log")
+		}
 		if o.Skew > 0 {
 			offset := time.Duration(float64(o.Skew) * (float64(i)/float64(l.Servers-1) - 0.5))
 			p.Command = append(p.Command, "--clock-offset="+offset.Round(time.Microsecond).String())
