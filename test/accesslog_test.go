@@ -39,7 +39,7 @@ func TestAnAuditorCountsAClientsCallsBehindAGateway(t *testing.T) {
 	const client, rounds = "127.0.0.7", 12
 	c := startCluster(t, local.Options{Servers: 3, AccessLog: true})
 	must(t, c.user("s1").createBucket("ink"))
-	team, gateway := c.team("ink", "--write", "ink"), c.addGateway()
+	gateway, team := c.addGateway(), c.team("ink", "--write", "ink")
 	from := &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(client)}}).DialContext}
 	defer from.CloseIdleConnections()
 	want := map[string]int{}
