@@ -158,6 +158,11 @@ func TestAServiceManagesTeamsOverHTTP(t *testing.T) {
 	}
 	expect(service, "POST /api/v1/keys", `{"name": "ink"}`, 400, "with read, write, read_all or admin")
 	expect(service, "POST /api/v1/keys", `{"name": "ink", "read": ["absent"]}`, 400, "no bucket")
+	expect(service, "POST /api/v1/keys", `{"name": "ann", "read": ["designs"], "prefix": "ann/", "expires": "1h"}`,
+		200, `"prefix":"ann/","expires":"2`)
+	expect(service, "POST /api/v1/keys", `{"name": "ann", "read": ["designs"], "prefix": ""}`, 400, `"prefix is 1 to`)
+	expect(service, "DELETE /api/v1/keys/expired", "", 200, "[]")
+	expect(watcher, "DELETE /api/v1/keys/expired", "", 403, "needs the role teams")
 	expect(service, "PUT /api/v1/quotas/designs", `{"max_bytes": -1}`, 400, "negative")
 	expect(service, "GET /api/v1/usage?bucket=absent", "", 400, "no bucket")
 	expect(service, "DELETE /api/v1/keys/"+key.AccessKey, "", 200, `"everywhere":true`)

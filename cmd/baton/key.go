@@ -1,7 +1,7 @@
 package main
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -32,7 +32,15 @@ func createKeyCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&order.NoDestroy, "no-destroy", false,
 		"it may write only where versioning is enabled, and may remove no version")
 	cmd.Flags().BoolVar(&order.Gateway, "gateway", false, "it may fetch every bucket's routes, and no file")
+	prefix := cmd.Flags().String("prefix", "", "it reaches only the files whose names begin with this `TEXT`")
+	expires := cmd.Flags().String("expires", "", "it and its presigned URLs end after this `DURATION`, or at this time")
 	return operateOn(cmd, func(c *connection, args []string) (*admin.NewKey, error) {
+		if cmd.Flags().Changed("prefix") {
+			order.Prefix = prefix
+		}
+		if cmd.Flags().Changed("expires") {
+			order.Expires = expires
+		}
 		order.Name = args[0]
 		return c.teams().CreateKey(order)
 	}, func(w io.Writer, k *admin.NewKey) {
@@ -79,20 +87,52 @@ func rightsText(k api.Key) string {
 	if len(k.Read) > 0 {
 		rights = append(rights, "read "+strings.Join(k.Read, ","))
 	}
-	return cmp.Or(strings.Join(rights, "; "), "none: its buckets have been deleted")
+	if !k.HasRights() {
+		return "none: its buckets have been deleted"
+	}
+	if k.Prefix != "" {
+		rights = append(rights, fmt.Sprintf("under %q", k.Prefix))
+	}
+	if !k.Expires.IsZero() {
+		rights = append(rights, "until "+timeText(k.Expires))
+	}
+	return strings.Join(rights, "; ")
 }
 
 func revokeKeyCommand() *cobra.Command {
+	var expired bool
 	cmd := &cobra.Command{
 		Use:   "revoke ACCESS_KEY",
 		Short: "Revoke an access key, and with it every URL that it has signed",
 		Long: "Exits with 0 if every server has confirmed that it refuses the key, and with 2 if the key is revoked but some have not.\n" +
 			"Run it again to ask those again. After any other failure the key may not be revoked.",
-		Example: "  baton key revoke BATONAAAAAAAAAAAAAAA",
-		Args:    arguments(1),
+		Example: "  baton key revoke BATONAAAAAAAAAAAAAAA\n  baton key revoke --expired",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if !expired {
+				return arguments(1)(cmd, args)
+			} else if len(args) > 0 {
+				return errors.New("give an access key or --expired, and not both")
+			}
+			return nil
+		},
 	}
-	revoke := func(client *admin.Client, args []string) (*api.Revoked, error) { return client.RevokeKey(args[0]) }
-	return operate(cmd, revoke, showRevoked)
+	cmd.Flags().BoolVar(&expired, "expired", false, "revoke every key that has expired, in place of one ACCESS_KEY")
+	return operate(cmd, func(client *admin.Client, args []string) (any, error) {
+		if expired {
+			return client.RevokeExpired()
+		}
+		return client.RevokeKey(args[0])
+	}, func(w io.Writer, result any) {
+		switch r := result.(type) {
+		case *api.Revoked:
+			showRevoked(w, r)
+		case []api.Key:
+			for _, k := range r {
+				fmt.Fprintf(w, "Revoked %s (%s), which expired at %s.\n", k.AccessKey, k.Name, timeText(k.Expires))
+			}
+			fmt.Fprintln(w, "No expired key is left.")
+		}
+	})
 }
 
 func showRevoked(w io.Writer, r *api.Revoked) {

@@ -108,6 +108,8 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 		return order(t, from, payload, (*orders.Draft).CreateKey)
 	case api.CommandRevokeKey:
 		return order(t, from, payload, (*orders.Draft).RevokeKey)
+	case api.CommandRevokeExpired:
+		return order(t, from, payload, (*orders.Draft).RevokeExpired)
 	case api.CommandQuota:
 		return order(t, from, payload, (*orders.Draft).SetQuota)
 	case api.CommandImportKey:

@@ -3,6 +3,8 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
+
+	"baton.example/baton/internal/server/access"
 )
 
 // Baton has no tags or policies. These calls answer as S3 does for a bucket that has never used them.
@@ -42,9 +44,12 @@ func unset(code string) func(*request) error {
 // absentSettings returns the reads of settings that cannot be changed. Clients ask for them before they copy, purge or describe.
 func absentSettings() []operation {
 	read := func(name string, on target, selector string, serve func(*request) error) operation {
-		op := operation{name: name, target: on, method: http.MethodGet, selector: selector, need: needsRead, serve: serve}
+		op := operation{name: name, target: on, method: http.MethodGet, selector: selector, need: access.Read, serve: serve}
 		if on == onKey {
 			op.params = []string{versionParam}
+		}
+		if selector == "object-lock" { // mc asks before it uploads
+			op.need = access.Find
 		}
 		return op
 	}

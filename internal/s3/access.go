@@ -13,22 +13,6 @@ import (
 	"baton.example/baton/internal/server/object"
 )
 
-// need is the right that an operation requires on the bucket in its path. The zero value is invalid, and a server refuses to
-// start if an operation has it, so nobody can add an operation and forget its right.
-type need int
-
-const (
-	// needsKey is met by any valid key. The operation itself must show only the buckets that the key may read.
-	needsKey need = iota + 1
-	needsRead
-	needsWrite
-	needsAdmin
-	// needsCreate is needsAdmin, but a key that has the bucket is told that it exists. rclone creates a bucket before it uploads.
-	needsCreate
-	// needsRoutes is needsRead, which a key that reads routes meets too.
-	needsRoutes
-)
-
 const copySourceHeader = "X-Amz-Copy-Source"
 
 // source is the file that a copy reads.
@@ -40,8 +24,17 @@ type source struct {
 // authorize is the gate between a request and its operation. It is also the only place that reads a copy's source,
 // so an operation can name no bucket but those that have passed here.
 func (q *request) authorize(op *operation) error {
-	if err := q.require(op.need, q.found); err != nil {
+	err := q.may(op.need, q.found, q.nameFor(op))
+	// rclone creates a bucket before it uploads, so a key that has the bucket is told that it exists.
+	if err != nil && op.name == "CreateBucket" && q.found != nil && q.may(access.Find, q.found, "") == nil {
+		return object.ErrBucketExists
+	} else if err != nil {
 		return err
+	}
+	if q.form != nil {
+		if err := q.may(access.Write, q.found, q.nameFor(op)); err != nil {
+			return err
+		}
 	}
 	if q.r.Header[copySourceHeader] == nil {
 		return nil
@@ -50,30 +43,33 @@ func (q *request) authorize(op *operation) error {
 	if err != nil {
 		return err
 	}
-	if err := q.require(needsRead, q.config.BucketNamed(from.bucket)); err != nil {
+	if err := q.may(access.Read, q.config.BucketNamed(from.bucket), from.key); err != nil {
 		return err
 	}
 	q.source = from
 	return nil
 }
 
-// require gives the same error for another team's bucket as for one that does not exist, so that names are not revealed.
-func (q *request) require(n need, b *config.Bucket) error {
-	switch right := q.access.RightOn(b); {
-	case n == needsKey, n == needsRead && right >= config.Read, n == needsWrite && right >= config.Write, right == config.Admin:
-		return nil
-	case n == needsRoutes && (right >= config.Read || q.access.ReadsRoutes):
-		return nil
-	case n == needsCreate && right != config.NoRight && b != nil:
-		return object.ErrBucketExists
+// nameFor returns the file or the prefix that the request is about. It is empty for all of a bucket.
+func (q *request) nameFor(op *operation) string {
+	switch {
+	case op.need == access.List:
+		return q.query.Get("prefix")
+	case q.form != nil:
+		return q.form.fields.Get("Key")
 	}
-	return access.ErrDenied
+	return q.key
+}
+
+// may judges the whole request by one instant. The backend judges it again before each change.
+func (q *request) may(action access.Action, b *config.Bucket, name string) error {
+	return access.Decide(q.access, q.admitted, access.Ask{Action: action, Bucket: b, Name: name})
 }
 
 // bucketIn finds the request's bucket in a later config. There the name may belong to another team's new bucket.
-func (q *request) bucketIn(cfg *config.Config, n need) (*config.Bucket, error) {
+func (q *request) bucketIn(cfg *config.Config, action access.Action) (*config.Bucket, error) {
 	b := cfg.BucketNamed(q.bucket)
-	if err := q.require(n, b); err != nil {
+	if err := q.may(action, b, ""); err != nil {
 		return nil, err
 	}
 	if b == nil {

@@ -82,7 +82,7 @@ func TestNoOperationReachesAnotherTeam(t *testing.T) {
 			refusal("from no bucket", writer.try(op, "mine", "nones"))
 			refusal("from a path that is another's when cleaned", writer.try(op, "mine", "./"+bucket))
 		}
-		if op.method != http.MethodGet && op.method != http.MethodHead && op.need != needsCreate {
+		if op.method != http.MethodGet && op.method != http.MethodHead && op.name != "CreateBucket" {
 			refusal("by a reader", reader.try(op, bucket, bucket))
 		}
 		if op.target == onBucket && (op.method == http.MethodDelete || op.method == http.MethodPut && op.selector != "") {
@@ -166,7 +166,7 @@ func BenchmarkAuthorize(b *testing.B) {
 			for i := range keys.count {
 				requests = append(requests[:i], f.as(f.createKey(random.Uint64(), config.Read, bucket)).signed(http.MethodGet, "/files/a", ""))
 			}
-			h, op, cfg := f.server.Config.Handler.(*handler), &operation{need: needsRead}, f.backend.Config()
+			h, op, cfg := f.server.Config.Handler.(*handler), &operation{need: access.Read}, f.backend.Config()
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
 				q := request{handler: h, r: requests[i%len(requests)], bucket: bucket}

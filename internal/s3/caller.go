@@ -2,6 +2,8 @@ package s3
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"baton.example/baton/client/shared/sigv4"
@@ -112,4 +114,14 @@ func (q *request) useConfig(cfg *config.Config) {
 	if cfg != q.config {
 		q.config, q.found = cfg, cfg.BucketNamed(q.bucket)
 	}
+}
+
+// refuseSessionToken refuses every token, since Baton issues none. Its sender may believe that the token limits the key.
+func (q *request) refuseSessionToken() error {
+	const name = "X-Amz-Security-Token"
+	isToken := func(p sigv4.Param) bool { return p.Value != "" && strings.EqualFold(p.Name, name) }
+	if q.header(name) == "" && !slices.ContainsFunc(q.query, isToken) {
+		return nil
+	}
+	return badRequest("InvalidToken", "Baton issues no session tokens. Send none: unset AWS_SESSION_TOKEN.")
 }

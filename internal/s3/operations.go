@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/server/access"
 )
 
 // target is what a path names.
@@ -24,7 +25,7 @@ type operation struct {
 	target   target
 	method   string
 	selector string // the query parameter that picks it, if any
-	need     need
+	need     access.Action
 	serve    func(*request) error
 	params   []string
 	headers  []string // those that refuseFeature could refuse, and the x-amz-* that go with them
@@ -52,65 +53,65 @@ func operations() []operation {
 	}
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
 	return append(absentSettings(), []operation{
-		{"ListParts", onKey, http.MethodGet, uploadIDParam, needsWrite, (*request).listParts,
+		{"ListParts", onKey, http.MethodGet, uploadIDParam, access.Write, (*request).listParts,
 			[]string{"max-parts", "part-number-marker"}, nil},
-		{"GetObjectAttributes", onKey, http.MethodGet, "attributes", needsRead, (*request).getAttributes,
+		{"GetObjectAttributes", onKey, http.MethodGet, "attributes", access.Read, (*request).getAttributes,
 			version, append(ownConditions().all(), attributesHeader, maxPartsHeader, partMarkerHeader)},
-		{"PutObjectAcl", onKey, http.MethodPut, "acl", needsWrite, (*request).putACL, version, digests},
-		{"UploadPart", onKey, http.MethodPut, uploadIDParam, needsWrite, (*request).uploadPart,
+		{"PutObjectAcl", onKey, http.MethodPut, "acl", access.Write, (*request).putACL, version, digests},
+		{"UploadPart", onKey, http.MethodPut, uploadIDParam, access.Write, (*request).uploadPart,
 			partNumber, slices.Concat(digests, reservation)},
-		{"AbortMultipartUpload", onKey, http.MethodDelete, uploadIDParam, needsWrite, (*request).abortUpload, nil, nil},
-		{"BatonReserve", onKey, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve,
+		{"AbortMultipartUpload", onKey, http.MethodDelete, uploadIDParam, access.Write, (*request).abortUpload, nil, nil},
+		{"BatonReserve", onKey, http.MethodPost, extension.ReserveParam, access.Write, (*request).reserve,
 			[]string{uploadsParam, uploadIDParam, partNumberParam, versionParam}, conditions},
-		{"BatonReserve", onCopy, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserve,
+		{"BatonReserve", onCopy, http.MethodPost, extension.ReserveParam, access.Write, (*request).reserve,
 			[]string{uploadIDParam, partNumberParam}, slices.Concat(conditions, sourceHeaders, []string{copyRangeHeader})},
-		{"CompleteMultipartUpload", onKey, http.MethodPost, uploadIDParam, needsWrite, (*request).completeUpload,
+		{"CompleteMultipartUpload", onKey, http.MethodPost, uploadIDParam, access.Write, (*request).completeUpload,
 			nil, completeHeaders},
-		{"CreateMultipartUpload", onKey, http.MethodPost, uploadsParam, needsWrite, (*request).createUpload,
+		{"CreateMultipartUpload", onKey, http.MethodPost, uploadsParam, access.Write, (*request).createUpload,
 			nil, []string{algorithmHeader, checksumTypeHeader, extension.ReservationHeader}},
-		{"UploadPartCopy", onCopy, http.MethodPut, uploadIDParam, needsWrite, (*request).copyPart,
+		{"UploadPartCopy", onCopy, http.MethodPut, uploadIDParam, access.Write, (*request).copyPart,
 			partNumber, slices.Concat(sourceHeaders, reservation, []string{copyRangeHeader})},
-		{"CopyObject", onCopy, http.MethodPut, "", needsWrite, (*request).copyObject, nil, copyHeaders},
-		{"GetObject", onKey, http.MethodGet, "", needsRead, (*request).getObject, readParams, readHeaders},
-		{"HeadObject", onKey, http.MethodHead, "", needsRead, (*request).getObject, readParams, readHeaders},
-		{"PutObject", onKey, http.MethodPut, "", needsWrite, (*request).putObject, nil, putHeaders},
-		{"DeleteObject", onKey, http.MethodDelete, "", needsWrite, (*request).deleteObject, version, writeConditions},
-		{"BatonRoutes", onBucket, http.MethodGet, extension.RoutesParam, needsRoutes, (*request).getRoutes, nil, nil},
-		{"BatonUsage", onBucket, http.MethodGet, extension.UsageParam, needsRead, (*request).getUsage, nil, nil},
-		{"GetBucketCors", onBucket, http.MethodGet, "cors", needsRead, (*request).getBucketCORS, nil, nil},
-		{"PutBucketCors", onBucket, http.MethodPut, "cors", needsAdmin, (*request).putBucketCORS, nil, digests},
-		{"DeleteBucketCors", onBucket, http.MethodDelete, "cors", needsAdmin, (*request).deleteBucketCORS, nil, nil},
-		{"GetBucketVersioning", onBucket, http.MethodGet, "versioning", needsRead, (*request).getBucketVersioning,
+		{"CopyObject", onCopy, http.MethodPut, "", access.Write, (*request).copyObject, nil, copyHeaders},
+		{"GetObject", onKey, http.MethodGet, "", access.Read, (*request).getObject, readParams, readHeaders},
+		{"HeadObject", onKey, http.MethodHead, "", access.Read, (*request).getObject, readParams, readHeaders},
+		{"PutObject", onKey, http.MethodPut, "", access.Write, (*request).putObject, nil, putHeaders},
+		{"DeleteObject", onKey, http.MethodDelete, "", access.Write, (*request).deleteObject, version, writeConditions},
+		{"BatonRoutes", onBucket, http.MethodGet, extension.RoutesParam, access.Route, (*request).getRoutes, nil, nil},
+		{"BatonUsage", onBucket, http.MethodGet, extension.UsageParam, access.Read, (*request).getUsage, nil, nil},
+		{"GetBucketCors", onBucket, http.MethodGet, "cors", access.Read, (*request).getBucketCORS, nil, nil},
+		{"PutBucketCors", onBucket, http.MethodPut, "cors", access.Administer, (*request).putBucketCORS, nil, digests},
+		{"DeleteBucketCors", onBucket, http.MethodDelete, "cors", access.Administer, (*request).deleteBucketCORS, nil, nil},
+		{"GetBucketVersioning", onBucket, http.MethodGet, "versioning", access.Find, (*request).getBucketVersioning,
 			nil, nil},
-		{"PutBucketVersioning", onBucket, http.MethodPut, "versioning", needsAdmin, (*request).putBucketVersioning,
+		{"PutBucketVersioning", onBucket, http.MethodPut, "versioning", access.Administer, (*request).putBucketVersioning,
 			nil, digests},
-		{"GetBucketLifecycleConfiguration", onBucket, http.MethodGet, "lifecycle", needsRead,
+		{"GetBucketLifecycleConfiguration", onBucket, http.MethodGet, "lifecycle", access.Read,
 			(*request).getBucketLifecycle, nil, nil},
-		{"PutBucketLifecycleConfiguration", onBucket, http.MethodPut, "lifecycle", needsAdmin,
+		{"PutBucketLifecycleConfiguration", onBucket, http.MethodPut, "lifecycle", access.Administer,
 			(*request).putBucketLifecycle, nil, digests},
-		{"DeleteBucketLifecycle", onBucket, http.MethodDelete, "lifecycle", needsAdmin,
+		{"DeleteBucketLifecycle", onBucket, http.MethodDelete, "lifecycle", access.Administer,
 			(*request).deleteBucketLifecycle, nil, nil},
-		{"GetBucketLocation", onBucket, http.MethodGet, "location", needsRead, (*request).getBucketLocation, nil, nil},
-		{"ListMultipartUploads", onBucket, http.MethodGet, "uploads", needsRead, (*request).listUploads,
+		{"GetBucketLocation", onBucket, http.MethodGet, "location", access.Find, (*request).getBucketLocation, nil, nil},
+		{"ListMultipartUploads", onBucket, http.MethodGet, "uploads", access.List, (*request).listUploads,
 			[]string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil},
-		{"PutBucketAcl", onBucket, http.MethodPut, "acl", needsAdmin, (*request).putACL, nil, digests},
-		{"ListObjectVersions", onBucket, http.MethodGet, "versions", needsRead, (*request).listVersions,
+		{"PutBucketAcl", onBucket, http.MethodPut, "acl", access.Administer, (*request).putACL, nil, digests},
+		{"ListObjectVersions", onBucket, http.MethodGet, "versions", access.List, (*request).listVersions,
 			slices.Concat(listParams, []string{"key-marker", "version-id-marker"}), nil},
-		{"ListObjectsV2", onBucket, http.MethodGet, "list-type", needsRead, (*request).listObjectsV2,
+		{"ListObjectsV2", onBucket, http.MethodGet, "list-type", access.List, (*request).listObjectsV2,
 			slices.Concat(listParams, []string{"continuation-token", "start-after", "fetch-owner"}), nil},
-		{"ListObjects", onBucket, http.MethodGet, "", needsRead, (*request).listObjectsV1,
+		{"ListObjects", onBucket, http.MethodGet, "", access.List, (*request).listObjectsV1,
 			slices.Concat(listParams, []string{"marker"}), nil},
-		{"HeadBucket", onBucket, http.MethodHead, "", needsRead, (*request).headBucket, nil, nil},
-		{"CreateBucket", onBucket, http.MethodPut, "", needsCreate, (*request).createBucket, nil, digests},
-		{"DeleteBucket", onBucket, http.MethodDelete, "", needsAdmin, (*request).deleteBucket, nil, nil},
-		{"BatonReserve", onBucket, http.MethodPost, extension.ReserveParam, needsWrite, (*request).reserveByBody,
+		{"HeadBucket", onBucket, http.MethodHead, "", access.Find, (*request).headBucket, nil, nil},
+		{"CreateBucket", onBucket, http.MethodPut, "", access.Administer, (*request).createBucket, nil, digests},
+		{"DeleteBucket", onBucket, http.MethodDelete, "", access.Administer, (*request).deleteBucket, nil, nil},
+		{"BatonReserve", onBucket, http.MethodPost, extension.ReserveParam, access.WriteSome, (*request).reserveByBody,
 			[]string{"delete"}, digests},
-		{"DeleteObjects", onBucket, http.MethodPost, "delete", needsWrite, (*request).deleteObjects,
+		{"DeleteObjects", onBucket, http.MethodPost, "delete", access.WriteSome, (*request).deleteObjects,
 			nil, slices.Concat(digests, reservation)},
-		{"PostObject", onBucket, http.MethodPost, "", needsWrite, (*request).postObject,
+		{"PostObject", onBucket, http.MethodPost, "", access.Write, (*request).postObject,
 			nil, slices.Concat(digests, reservation)},
-		{"BatonExport", onService, http.MethodGet, extension.ExportParam, needsRead, (*request).getExport, nil, nil},
-		{"ListBuckets", onService, http.MethodGet, "", needsKey, (*request).listBuckets,
+		{"BatonExport", onService, http.MethodGet, extension.ExportParam, access.Read, (*request).getExport, nil, nil},
+		{"ListBuckets", onService, http.MethodGet, "", access.SignIn, (*request).listBuckets,
 			[]string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 	}...)
 }
@@ -119,7 +120,7 @@ func operations() []operation {
 func (q *request) operation() (*operation, error) {
 	if q.reservesRepeatable() {
 		serve := (*request).confirmRepeatable
-		return &operation{name: "BatonReserve", method: http.MethodPost, need: needsWrite, serve: serve}, nil
+		return &operation{name: "BatonReserve", method: http.MethodPost, need: access.Write, serve: serve}, nil
 	}
 	op := q.match(q.r.Method)
 	if op == nil {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/json"
 	"encoding/xml"
 	"io"
@@ -57,10 +58,11 @@ type request struct {
 	date        time.Time     // the answer's, once something has needed it
 
 	// caller is what the backends are told of the request. Like access, it is set once the request is authenticated.
-	caller access.Caller
-	access *config.Key
-	config *config.Config
-	found  *config.Bucket // the bucket in that config, or nil
+	caller   access.Caller
+	access   *config.Key
+	admitted config.Time // when that was
+	config   *config.Config
+	found    *config.Bucket // the bucket in that config, or nil
 
 	// values backs the response's header values, which would otherwise cost an allocation each.
 	values [11]string
@@ -130,6 +132,9 @@ func (q *request) serve() (err error) {
 	}
 	q.setCORSHeaders()
 	if err := q.authenticate(); err != nil {
+		return err
+	}
+	if err := cmp.Or(q.may(access.SignIn, nil, ""), q.refuseSessionToken()); err != nil {
 		return err
 	}
 	connlimit.Keep(q.r)

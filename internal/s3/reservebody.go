@@ -49,7 +49,7 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 	var group errgroup.Group
 	group.SetLimit(parallelLooks)
 	for i, file := range order.Objects {
-		if file.Key == "" || checkKey(file.Key) != nil {
+		if q.checkDeleted(file.Key) != nil {
 			continue
 		}
 		group.Go(func() (err error) {

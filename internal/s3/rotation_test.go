@@ -63,11 +63,11 @@ func TestAKeyThatReadsAllChangesNothing(t *testing.T) {
 		t.Errorf("its buckets: %s", r.body)
 	}
 	for _, op := range operations() {
-		if op.method == http.MethodGet || op.method == http.MethodHead || op.need == needsKey {
+		if op.method == http.MethodGet || op.method == http.MethodHead || op.need == access.SignIn {
 			continue
 		}
 		for _, to := range []string{bucket, "absent"} {
-			if r := reader.try(op, to, bucket); r.code != "AccessDenied" && (op.need != needsCreate || to != bucket) {
+			if r := reader.try(op, to, bucket); r.code != "AccessDenied" && (op.need != access.Administer || to != bucket) {
 				t.Errorf("%s %s on %s: %d %s", op.method, op.selector, to, r.status, r.body)
 			}
 		}

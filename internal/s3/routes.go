@@ -5,6 +5,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 )
 
 // setStamp lets a routing client see, at no cost in requests, that its copy of the key's route is out of date.
@@ -27,7 +28,7 @@ func (q *request) getRoutes() error {
 		}
 	}
 	cfg := q.Backend.Config()
-	b, err := q.bucketIn(cfg, needsRoutes)
+	b, err := q.bucketIn(cfg, access.Route)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (h *handler) voucherOf(accessKey string) *extension.Voucher {
 		return h.rootVouchers[accessKey]
 	}
 	key := h.Backend.Config().Key(id)
-	if key == nil || !isGateways(key) || h.SecretOf[key.Secret] == nil {
+	if key == nil || !isGateways(key) || key.HasExpired(config.TimeOf(h.Now())) || h.SecretOf[key.Secret] == nil {
 		return nil
 	}
 	voucher, cached := h.vouchers.Load(key)

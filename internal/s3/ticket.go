@@ -62,7 +62,8 @@ func (q *request) redeemTicket(op *operation) {
 		q.resumes = &ticket{t, string(content[n:])}
 	}
 	if q.resumes != nil && q.access.ReadsRoutes {
-		q.access = &config.Key{ID: q.access.ID, Grants: []config.Grant{{Bucket: q.found.ID, Right: config.Read}}}
+		q.access = new(*q.access)
+		q.access.Grants = []config.Grant{{Bucket: q.found.ID, Right: config.Read}}
 		q.caller.Key = q.access
 	}
 }

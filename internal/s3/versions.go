@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -76,7 +77,7 @@ func (q *request) latestBucket() (*config.Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return q.bucketIn(cfg, needsRead)
+	return q.bucketIn(cfg, access.Read)
 }
 
 // getBucketVersioning needs no control plane. A change of mode fences the owners, whom HeadBucket asks.
@@ -84,7 +85,7 @@ func (q *request) getBucketVersioning() error {
 	if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
 		return err
 	}
-	b, err := q.bucketIn(q.Backend.Config(), needsRead)
+	b, err := q.bucketIn(q.Backend.Config(), access.Find)
 	if err != nil {
 		return err
 	}

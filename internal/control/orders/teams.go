@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
@@ -23,8 +24,13 @@ func (d *Draft) CreateKey(order *api.CreateKey) (*api.Key, error) {
 		return new(api.KeyOf(d.Config, k)), nil
 	}
 	k, err := d.draftKey(order)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case k.Expires != 0 && !d.Timed:
+		return nil, core.ErrUnmeasured
+	case k.HasExpired(d.Now):
+		return nil, fmt.Errorf("--expires has passed: the cluster's time is %s", d.Now.Std().Format(time.RFC3339))
 	}
 	return new(api.KeyOf(d.Config, &k)), d.addKey(k)
 }
@@ -38,20 +44,20 @@ func (d *Draft) keyWithToken(token uint64) *config.Key {
 }
 
 // draftKey returns the key that an order asks for.
-func (d *Draft) draftKey(order *api.CreateKey) (config.Key, error) {
+func (d *Draft) draftKey(order *api.CreateKey) (_ config.Key, err error) {
 	k := config.Key{
 		ID:   config.KeyID{Born: d.Config.Version + 1, Token: order.Token},
 		Name: order.Name, Created: d.Now, Admin: order.Admin, ReadsAll: order.ReadAll, Secret: order.Secret,
-		ReadsRoutes: order.Gateway, NoDestroy: order.NoDestroy,
+		ReadsRoutes: order.Gateway, NoDestroy: order.NoDestroy, Prefix: *cmp.Or(order.Prefix, new("")),
 	}
 	if err := order.Check(); err != nil {
 		return k, err
 	}
-	if order.Gateway && d.Config.Format < format.Five {
-		return k, errors.New("a gateway's key needs format 5: finish the upgrade first")
+	if order.IsNew() && d.Config.Format < format.Five {
+		return k, api.ErrKeyTooNew
 	}
-	if order.NoDestroy && d.Config.Format < format.Five {
-		return k, errors.New("--no-destroy needs format 5: finish the upgrade first")
+	if k.Expires, err = order.ExpiresAt(d.Now); err != nil {
+		return k, err
 	}
 	rights := map[record.BucketID]config.Right{}
 	for right, names := range [][]string{config.Read: order.Read, config.Write: order.Write} {
@@ -98,6 +104,28 @@ func (d *Draft) RevokeKey(order *api.RevokeKey) (*api.Revoked, error) {
 	return &api.Revoked{Version: d.Config.Version + 1}, nil
 }
 
+// expiredPage is how many keys one change of the config revokes.
+const expiredPage = 1000
+
+// RevokeExpired removes a page of the access keys that have expired.
+func (d *Draft) RevokeExpired(order *api.RevokeExpired) (*api.KeysPage, error) {
+	if !d.Timed {
+		return nil, core.ErrUnmeasured
+	}
+	page, size := &api.KeysPage{}, 0
+	for k := range d.Config.KeysFrom(order.From) {
+		if len(page.Keys) == expiredPage || size >= keysPage {
+			page.Next = k.ID.Token
+			break
+		}
+		if k.HasExpired(d.Now) {
+			d.removeKey(k.ID)
+			page.Keys, size = append(page.Keys, api.KeyOf(d.Config, k)), size+1+len(k.Grants)
+		}
+	}
+	return page, nil
+}
+
 // ListKeys returns a page of access keys.
 func ListKeys(c *config.Config, query api.KeysQuery) (_ *api.KeysPage, err error) {
 	var bucket *config.Bucket
@@ -114,6 +142,10 @@ func ListKeys(c *config.Config, query api.KeysQuery) (_ *api.KeysPage, err error
 		if size >= keysPage {
 			page.Next = k.ID.Token
 			break
+		}
+		if k.IsNarrowed() && query.Format < format.Five {
+			// Its export would hold a wider key.
+			return nil, errors.New("some keys have limits that this program does not know: upgrade it")
 		}
 		if k.Role == config.NoRole && (query.Name == "" || k.Name == query.Name) && (bucket == nil || k.RightOn(bucket) != config.NoRight) {
 			page.Keys, size = append(page.Keys, api.KeyOf(c, k)), size+1+len(k.Grants)

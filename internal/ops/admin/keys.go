@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // CreateKey returns a key that works on every server at once.
@@ -14,13 +15,42 @@ func (c *Client) CreateKey(k api.CreateKey) (*api.Key, error) {
 	if err := k.Check(); err != nil {
 		return nil, Refusal(err.Error())
 	}
+	if err := c.checkFormat(k.IsNew()); err != nil {
+		return nil, err
+	}
 	k.Token = c.token(k.Token)
 	return call[api.Key](c, api.CommandCreateKey, k, patience)
+}
+
+// checkFormat keeps a new kind of key from an older controller, which would make a wider key of it.
+func (c *Client) checkFormat(keyIsNew bool) error {
+	if !keyIsNew {
+		return nil
+	}
+	status, err := c.Status()
+	if err == nil && status.Format < format.Five {
+		return Refusal(api.ErrKeyTooNew.Error())
+	}
+	return err
+}
+
+// RevokeExpired revokes every key that has expired, and returns those. Servers refuse them already, so it asks none.
+func (c *Client) RevokeExpired() ([]api.Key, error) {
+	keys := []api.Key{}
+	for order, more := (api.RevokeExpired{}), true; more; {
+		page, err := call[api.KeysPage](c, api.CommandRevokeExpired, order, patience)
+		if err != nil {
+			return nil, err
+		}
+		keys, order.From, more = append(keys, page.Keys...), page.Next, page.Next != 0
+	}
+	return keys, nil
 }
 
 // Keys lists keys in order of name, and then of age.
 func (c *Client) Keys(query api.KeysQuery) ([]api.Key, error) {
 	keys := []api.Key{}
+	query.Format = format.Newest
 	for more := true; more; {
 		page, err := call[api.KeysPage](c, api.CommandKeys, query, patience)
 		if err != nil {

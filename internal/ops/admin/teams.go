@@ -123,6 +123,10 @@ func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 	if err := t.check(export); err != nil {
 		return nil, err
 	}
+	isNew := func(k api.Key) bool { return (*api.ImportKey)(&k).Order().IsNew() }
+	if err := t.Client.checkFormat(slices.ContainsFunc(export.Keys, isNew)); err != nil {
+		return nil, err
+	}
 	ofBuckets, err := importAll(export.Buckets, t.Client.importBucket)
 	if err != nil {
 		return nil, err

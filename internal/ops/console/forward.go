@@ -74,7 +74,7 @@ func roleFor(command string, payload []byte) (config.Role, error) {
 			return config.Watch, nil
 		}
 		return config.ManageTeams, nil
-	case api.CommandKeys, api.CommandRevokeKey, api.CommandRevoked:
+	case api.CommandKeys, api.CommandRevokeKey, api.CommandRevokeExpired, api.CommandRevoked:
 		return config.ManageTeams, nil
 	// A holder who could make credentials would outlast their own revocation. Keys are made by serveTeams.
 	case api.CommandCreateCredential, api.CommandCreateKey, api.CommandImportKey, api.CommandImportBucket:

@@ -49,6 +49,7 @@ func inFormsWords(problem string) string {
 		"say what to move, with --routes N, --bucket B or --from SERVER", "say what to move",
 		": see drain --undo", "", "--routes", "“How many”", "--bucket", "“Bucket”", "--from", "“Server”", "--to", "“To server”",
 		"--replace", "“Owners to replace”", "--gateway", "gateway",
+		"--prefix", "prefix", "--expires", "expires", "--no-destroy", "no_destroy",
 		"--read-all", "read_all", "--read BUCKET", "read", "--write BUCKET", "write", "--read", "read", "--write", "write", "--admin", "admin",
 	).Replace(problem)
 }

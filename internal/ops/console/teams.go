@@ -37,6 +37,11 @@ func (c *Console) serveTeams(mux *http.ServeMux) {
 		}
 		relay(w, revoked, err)
 	}))
+	revokeExpired := func(w http.ResponseWriter, _ *http.Request, v visitor) {
+		revoked, err := v.RevokeExpired()
+		relay(w, revoked, err)
+	}
+	mux.Handle("DELETE /api/v1/keys/expired", c.allow(config.ManageTeams, revokeExpired))
 	mux.Handle("GET /api/v1/export", c.allow(config.ManageTeams, func(w http.ResponseWriter, _ *http.Request, v visitor) {
 		export, err := admin.Teams{Client: v.Client, Secret: c.secret, HasNewest: c.HasNewestSecret}.Export()
 		relay(w, export, err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -158,10 +159,17 @@ type ImportKey Key
 
 // Order returns the order that would create a key with the same rights.
 func (k *ImportKey) Order() *CreateKey {
-	return &CreateKey{
+	order := &CreateKey{
 		Name: k.Name, Secret: k.Secret, NoDestroy: k.NoDestroy,
 		Admin: k.Admin, ReadAll: k.ReadAll, Gateway: k.Gateway, Read: k.Read, Write: k.Write,
 	}
+	if k.Prefix != "" {
+		order.Prefix = &k.Prefix
+	}
+	if !k.Expires.IsZero() {
+		order.Expires = new(k.Expires.Format(time.RFC3339Nano))
+	}
+	return order
 }
 
 // Arguments implements Logged.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"unicode/utf8"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/sys/typed"
 )
 
 // The commands on access keys.
@@ -17,6 +20,8 @@ const (
 	CommandCreateKey = "key create"
 	CommandRevokeKey = "key revoke"
 	CommandKeys      = "key list"
+	// CommandRevokeExpired takes a RevokeExpired, and returns a KeysPage of what it has revoked.
+	CommandRevokeExpired = "key revoke --expired"
 )
 
 // CreateKey orders an access key. A bucket in both lists may be written.
@@ -33,6 +38,10 @@ type CreateKey struct {
 	Gateway bool `json:"gateway,omitempty"`
 	// NoDestroy lets it write only where versioning is enabled, and remove no version.
 	NoDestroy bool `json:"no_destroy,omitempty"`
+	// Prefix confines it to the files whose names begin so. Expires is a duration from now, or a time.
+	// An empty one is refused, since a script's unset variable must not widen a key.
+	Prefix  *string `json:"prefix,omitempty"`
+	Expires *string `json:"expires,omitempty"`
 	// Secret is the digest of the cluster's secret from which the key's is to derive.
 	Secret uint64 `json:"secret_digest,string,omitempty"`
 }
@@ -54,14 +63,59 @@ func (k *CreateKey) Check() error {
 	case grants > config.MaxGrants:
 		return fmt.Errorf("a key can name at most %d buckets", config.MaxGrants)
 	}
+	_, err := k.ExpiresAt(config.TimeOf(time.Unix(1, 0)))
+	return cmp.Or(k.checkPrefix(), err)
+}
+
+func (k *CreateKey) checkPrefix() error {
+	switch {
+	case k.Prefix == nil:
+	case k.Admin || k.ReadAll || k.Gateway:
+		return errors.New("--prefix limits --read and --write, and cannot be combined with another right")
+	case *k.Prefix == "" || len(*k.Prefix) > config.MaxPrefix || !utf8.ValidString(*k.Prefix):
+		return fmt.Errorf("--prefix is 1 to %d bytes of UTF-8", config.MaxPrefix)
+	case strings.HasSuffix(*k.Prefix, "*"):
+		return errors.New("--prefix is the start of a file's name, and no pattern: leave out the *")
+	}
 	return nil
 }
+
+// lastExpiryYear keeps an expiry within what a config.Time can hold.
+const lastExpiryYear = 2200
+
+// ExpiresAt returns zero for a key that lasts.
+func (k *CreateKey) ExpiresAt(now config.Time) (config.Time, error) {
+	if k.Expires == nil {
+		return 0, nil
+	}
+	at, err := typed.Time(*k.Expires)
+	if span, notSpan := typed.Duration(*k.Expires); notSpan == nil && span > 0 {
+		at, err = now.Std().Add(span), nil
+	}
+	switch {
+	case err != nil:
+		return 0, errors.New("--expires is a duration above 0, such as 1h or 30d, or a time such as 2030-01-31T04:00Z")
+	case at.Unix() <= 0 || at.Year() > lastExpiryYear:
+		return 0, fmt.Errorf("--expires must lie between the years 1970 and %d", lastExpiryYear)
+	}
+	return config.TimeOf(at), nil
+}
+
+// IsNew reports whether the order has a part that programs before format 5 would ignore.
+func (k *CreateKey) IsNew() bool {
+	return k.Gateway || k.NoDestroy || k.Prefix != nil || k.Expires != nil
+}
+
+// ErrKeyTooNew refuses an order that IsNew.
+var ErrKeyTooNew = errors.New("a key with --gateway, --no-destroy, --prefix or --expires needs format 5: " +
+	"finish the upgrade first")
 
 // Arguments implements Logged.
 func (k *CreateKey) Arguments() (string, bool) {
 	return k.Name + flagText("admin", k.Admin) + flagText("read-all", k.ReadAll) + flagText("gateway", k.Gateway) +
 		flagText("read", strings.Join(k.Read, ",")) + flagText("write", strings.Join(k.Write, ",")) +
-		flagText("no-destroy", k.NoDestroy), true
+		flagText("no-destroy", k.NoDestroy) + flagText("prefix", *cmp.Or(k.Prefix, new(""))) +
+		flagText("expires", *cmp.Or(k.Expires, new(""))), true
 }
 
 // Key describes an access key. It holds no secret. Buckets that have been deleted are left out.
@@ -75,6 +129,8 @@ type Key struct {
 	ReadAll   bool      `json:"read_all"`
 	Gateway   bool      `json:"gateway,omitempty"`
 	NoDestroy bool      `json:"no_destroy,omitempty"`
+	Prefix    string    `json:"prefix,omitempty"`
+	Expires   time.Time `json:"expires,omitzero"`
 	Secret    uint64    `json:"secret_digest,string,omitempty"` // as in a config.Key
 }
 
@@ -83,7 +139,10 @@ func KeyOf(c *config.Config, k *config.Key) Key {
 	key := Key{
 		AccessKey: k.ID.String(), Name: k.Name, Created: k.Created.Std(), Secret: k.Secret,
 		Admin: k.Admin, ReadAll: k.ReadsAll, Gateway: k.ReadsRoutes, Read: []string{}, Write: []string{},
-		NoDestroy: k.NoDestroy,
+		NoDestroy: k.NoDestroy, Prefix: k.Prefix,
+	}
+	if k.Expires != 0 {
+		key.Expires = k.Expires.Std()
 	}
 	for _, g := range k.Grants {
 		if b := c.Bucket(g.Bucket); b != nil && g.Right == config.Write {
@@ -103,6 +162,8 @@ type KeysQuery struct {
 	Bucket string `json:"bucket,omitempty"` // those that can read it
 	From   uint64 `json:"from,omitempty"`   // the Next of the page before
 	Only   bool   `json:"only,omitempty"`   // no key but the one at From
+	// Format is the newest that the asker knows. One before format 5 sends none.
+	Format format.Level `json:"format,omitempty"`
 }
 
 // KeysPage is the answer to a KeysQuery.
@@ -118,6 +179,11 @@ type RevokeKey struct {
 
 // Arguments implements Logged.
 func (r RevokeKey) Arguments() (string, bool) { return r.Key.String(), true }
+
+// RevokeExpired orders that a page of the keys which have expired no longer exist.
+type RevokeExpired struct {
+	From uint64 `json:"from,omitempty"` // the Next of the page before
+}
 
 // KeysTrustedFor is how long a server takes access keys after it has last heard from the controller, or from most servers.
 const KeysTrustedFor = 20 * time.Second

@@ -13,7 +13,7 @@ const grantBytes = 7
 var ErrTooBulky = errors.New("the cluster's access keys, CORS rules and lifecycle rules would take over 48 MiB together: remove some, or give keys fewer buckets")
 
 // Bulk returns what the key adds to a config's.
-func (k *Key) Bulk() int { return len(k.Name) + grantBytes*len(k.Grants) }
+func (k *Key) Bulk() int { return len(k.Name) + len(k.Prefix) + grantBytes*len(k.Grants) }
 
 // BulkOf returns what CORS rules add to a config's.
 func BulkOf(rules []CORSRule) (n int) {

@@ -18,6 +18,7 @@ const (
 	MaxKeys    = 500_000
 	MaxGrants  = 1000 // of one key
 	MaxKeyName = 128  // bytes
+	MaxPrefix  = 1024 // bytes, as many as a file's name can have
 )
 
 // Right is what a key may do with a bucket. Each includes those before it.
@@ -85,7 +86,17 @@ type Key struct {
 	ReadsRoutes bool
 	// NoDestroy lets the key add versions, and remove none. It is false until the cluster has format 5.
 	NoDestroy bool
+	// Prefix begins the name of every file that the key can reach. Expires is zero for a key that lasts.
+	// An older server would ignore both, so they are zero until the cluster has format 5.
+	Prefix  string
+	Expires Time
 }
+
+// HasExpired goes by the cluster's time, which can jump. So an expired key stays in the config until it is revoked.
+func (k *Key) HasExpired(now Time) bool { return k.Expires != 0 && now >= k.Expires }
+
+// IsNarrowed reports whether the key has a limit that programs before format 5 do not know.
+func (k *Key) IsNarrowed() bool { return k.NoDestroy || k.Prefix != "" || k.Expires != 0 }
 
 // Role is what a credential may do with the cluster. Each includes those before it.
 type Role uint8

@@ -70,8 +70,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, uint64(z.ID.Born))
@@ -97,6 +97,8 @@ func (z *Key) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Proof)
 	o = msgp.AppendBool(o, z.ReadsRoutes)
 	o = msgp.AppendBool(o, z.NoDestroy)
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendInt64(o, int64(z.Expires))
 	return
 }
 
@@ -306,6 +308,26 @@ func (z *Key) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 int64
+			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expires")
+				return
+			}
+			z.Expires = Time(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,7 +346,7 @@ func (z *Key) Msgsize() (s int) {
 	for za0001 := range z.Grants {
 		s += 1 + z.Grants[za0001].Bucket.Msgsize() + msgp.Uint8Size
 	}
-	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Proof) + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Proof) + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.Int64Size
 	return
 }
 

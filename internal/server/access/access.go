@@ -18,6 +18,10 @@ var (
 	ErrDenied = errors.New("the access key does not allow this")
 	// ErrRevoked is the ErrDenied of a key that has been revoked.
 	ErrRevoked = fmt.Errorf("%w: it has been revoked", ErrDenied)
+	// ErrExpired is the ErrDenied of a key whose time has run out.
+	ErrExpired = fmt.Errorf("%w: it has expired", ErrDenied)
+	// ErrOutsidePrefix is the ErrDenied of a key that has the bucket, but not all of it.
+	ErrOutsidePrefix = fmt.Errorf("%w: it reaches only the files under its prefix", ErrDenied)
 	// ErrNoDestroy is the ErrDenied of a key that may only add versions.
 	ErrNoDestroy = fmt.Errorf("%w: it may write only where versioning is enabled, and may remove no version", ErrDenied)
 	// ErrRestoreEnded refuses a restore's write to a bucket that takes deletes, one of which it could undo.
@@ -66,23 +70,28 @@ type Pass struct {
 	// its bucket's name since.
 	Records *coord.Coordinator
 	gate    *Gate
+	name    string // as in an Ask
 }
 
-// Pass returns the Pass of one request.
-func (g *Gate) Pass(c Caller) *Pass {
-	p := &Pass{Caller: c, gate: g}
-	p.Records = g.records.Guarded(func(cfg *config.Config, b *config.Bucket) error { return p.check(cfg, b, config.Read) })
+// Pass returns the Pass of a request that is about a bucket itself.
+func (g *Gate) Pass(c Caller) *Pass { return g.PassTo(c, Find, "") }
+
+// PassTo returns the Pass of a request that is about a record's file, or the files under a prefix.
+func (g *Gate) PassTo(c Caller, action Action, name string) *Pass {
+	p := &Pass{Caller: c, gate: g, name: record.ParseName(name).File}
+	p.Records = g.records.Guarded(func(cfg *config.Config, b *config.Bucket) error { return p.check(cfg, b, action) })
 	return p
 }
 
 // check says why the caller may not use a bucket, which is nil if it does not exist.
-func (p *Pass) check(cfg *config.Config, b *config.Bucket, needed config.Right) error {
-	switch key := p.Caller.Key; {
-	case key == nil:
-	case cfg.Key(key.ID) == nil:
-		return ErrRevoked
-	case key.RightOn(b) < needed:
-		return ErrDenied
+func (p *Pass) check(cfg *config.Config, b *config.Bucket, action Action) error {
+	if key := p.Caller.Key; key != nil {
+		if cfg.Key(key.ID) == nil {
+			return ErrRevoked
+		}
+		if err := Decide(key, config.TimeOf(p.Records.Now()), Ask{action, b, p.name}); err != nil {
+			return err
+		}
 	}
 	return p.checkSame(b)
 }
@@ -109,14 +118,14 @@ func (p *Pass) checkSame(b *config.Bucket) error {
 
 // Allows is the last check before a change to a bucket or its files. The bucket is zero if it has yet to be made.
 // The request may have begun hours ago, and this server may have been paused or cut off since.
-func (p *Pass) Allows(bucket record.BucketID, needed config.Right) (err error) {
+func (p *Pass) Allows(bucket record.BucketID, action Action) (err error) {
 	cfg := p.Records.Config()
 	if p.Caller.Key != nil {
 		if cfg, err = p.gate.Recent(); err != nil {
 			return err
 		}
 	}
-	return p.check(cfg, cfg.Bucket(bucket), needed)
+	return p.check(cfg, cfg.Bucket(bucket), action)
 }
 
 // Gated makes a write one of the caller's, which has to pass the gate.
@@ -126,7 +135,7 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 		if err := p.checkFill(bucket); err != nil {
 			return err
 		}
-		return p.Allows(bucket, config.Write)
+		return p.Allows(bucket, Write)
 	}
 	if !p.MayDestroy() {
 		w.Under = requireVersions

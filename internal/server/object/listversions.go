@@ -31,7 +31,7 @@ type VersionPage struct {
 
 // ListVersions shows each key's versions as they were at one instant (rule V9).
 func (s *Service) ListVersions(c access.Caller, bucket string, q VersionSelection) (VersionPage, error) {
-	records := s.Gate.Pass(c).Records
+	records := s.Gate.PassTo(c, access.List, q.Prefix).Records
 	q.Markers = true
 	var l versionLister
 	err := untilSteady(records, func() error {

@@ -28,7 +28,8 @@ type opener struct {
 
 // Read returns a file's record.
 func (s *Service) Read(c access.Caller, req Read) (*File, error) {
-	r := &opener{Locator: s.Locator(s.Gate.Pass(c).Records), rt: s.rt, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
+	records := s.Gate.PassTo(c, access.Read, req.Key).Records
+	r := &opener{Locator: s.Locator(records), rt: s.rt, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
 	r.file = &File{Opener: r}
 	if err := r.readRecord(); err != nil {
 		return nil, err

@@ -92,7 +92,7 @@ type Removal struct {
 
 // RemoveVersion succeeds also if there is no such version. It reports whether it has removed a delete marker.
 func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ error) {
-	p := s.Gate.Pass(c)
+	p := s.Gate.PassTo(c, access.Write, req.Key)
 	if !p.MayDestroy() {
 		return false, access.ErrNoDestroy
 	}

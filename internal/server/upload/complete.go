@@ -42,7 +42,7 @@ var (
 // It takes effect once. It may be repeated until a write with no condition has replaced the file. If others have,
 // the record has only its Origin and ETag. As with a Write, it has no Origin if a concurrent write has replaced it unseen.
 func (s *Service) Complete(c access.Caller, req Completion) (file record.Record, err error) {
-	pass := s.files.Gate.Pass(c)
+	pass := s.files.Gate.PassTo(c, access.Write, req.Upload.File)
 	waited := pass.Waited()
 	m, _, err := s.findUpload(pass, req.Bucket, req.Upload)
 	var sight *coord.Sight
@@ -254,7 +254,7 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 
 // Abort ends an upload. If it returns nil, no file was or will be made of the upload.
 func (s *Service) Abort(c access.Caller, bucket string, u record.Upload) error {
-	pass := s.files.Gate.Pass(c)
+	pass := s.files.Gate.PassTo(c, access.Write, u.File)
 	waited := pass.Waited()
 	m, _, err := s.findUpload(pass, bucket, u)
 	if err != nil {

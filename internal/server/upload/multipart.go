@@ -123,7 +123,7 @@ type InProgress interface {
 
 // Resume finds an open upload. It waits for the outcome of a Complete that has claimed it.
 func (s *Service) Resume(c access.Caller, bucket string, u record.Upload) (InProgress, error) {
-	m, state, err := s.findUpload(s.files.Gate.Pass(c), bucket, u)
+	m, state, err := s.findUpload(s.files.Gate.PassTo(c, access.Write, u.File), bucket, u)
 	if err == nil && claimOf(&state).Claimed() {
 		state, err = m.awaitOpen()
 	}
@@ -308,7 +308,7 @@ func (m *multipart) parts(from uint16, limit int, named PartETags) (parts []Part
 
 // Parts returns up to limit parts from a number on, and the upload's headers.
 func (s *Service) Parts(c access.Caller, bucket string, u record.Upload, from uint16, limit int) ([]Part, []record.Header, error) {
-	m, _, err := s.findUpload(s.files.Gate.Pass(c), bucket, u)
+	m, _, err := s.findUpload(s.files.Gate.PassTo(c, access.Write, u.File), bucket, u)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -318,7 +318,7 @@ func (s *Service) Parts(c access.Caller, bucket string, u record.Upload, from ui
 
 // Uploads returns the first uploads, up to a limit above 0, whose files have a prefix, in order of file and then of id from one on.
 func (s *Service) Uploads(c access.Caller, bucket, prefix string, from record.Upload, limit int) (uploads []Open, err error) {
-	records := s.files.Gate.Pass(c).Records
+	records := s.files.Gate.PassTo(c, access.List, prefix).Records
 	err = records.Each(coord.Named(bucket, ""), record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f coord.Listed) bool {
 		uploads = append(uploads, Open{record.ParseName(f.Name).Upload, record.UploadStateOf(&f.Record).Headers})
 		return len(uploads) < limit
