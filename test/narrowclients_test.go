@@ -3,6 +3,8 @@
 package test
 
 import (
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -49,5 +51,47 @@ func TestStockClientsKeepWithinAPrefix(t *testing.T) {
 			t.Errorf("a listing of the whole bucket ends with %v", err)
 		}
 		must(t, root.expect(w.bucket, "bob/a", []byte("his")))
+	})
+}
+
+func TestStockClientsTagAndPublishFiles(t *testing.T) {
+	share(t)
+	directlyAndThroughAGateway(t, func(w *workplace) {
+		mc := "baton/" + w.bucket
+		says := func(want string, args ...string) {
+			out, err := w.command(args[0], args[1:]...).CombinedOutput()
+			if err != nil || !strings.Contains(string(out), want) {
+				t.Fatalf("%v says %s: %v", args, out, err)
+			}
+		}
+		strangerGets := func(want int, path string) {
+			w.c.eventually(func() error {
+				r, err := http.NewRequestWithContext(w.ctx, http.MethodGet, w.endpoint+"/"+w.bucket+path, nil)
+				must(t, err)
+				if status, answer := send(r); status != want {
+					return fmt.Errorf("%s gets %d %s", path, status, answer)
+				}
+				return nil
+			})
+		}
+		says("", "python3", "clients/tags.py", w.bucket)
+		says("", "mc", "cp", "--tags", "by=mc", w.tree, mc+"/pub/logo")
+		says(`"Value": "mc"`, "aws", "s3api", "get-object-tagging", "--bucket", w.bucket, "--key", "pub/logo")
+		says("", "mc", "tag", "set", mc+"/pub/logo", "state=final")
+		says("final", "mc", "tag", "list", mc+"/pub/logo")
+		for _, public := range []string{mc + "/pub/", mc} {
+			says("", "mc", "anonymous", "set", "download", public)
+			says("download", "mc", "anonymous", "get", public)
+			strangerGets(http.StatusOK, "/pub/logo")
+			strangerGets(http.StatusForbidden, "?prefix=pub/")
+			if public != mc {
+				strangerGets(http.StatusForbidden, "/a")
+			}
+			if n := w.c.status().Public; n != 1 {
+				t.Errorf("the status counts %d public buckets", n)
+			}
+			says("", "mc", "anonymous", "set", "none", public)
+			strangerGets(http.StatusForbidden, "/pub/logo")
+		}
 	})
 }

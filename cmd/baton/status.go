@@ -81,7 +81,7 @@ func showStatus(w io.Writer, s *api.Status) {
 	for _, name := range slices.Sorted(maps.Keys(s.Settings)) {
 		fmt.Fprintf(w, "%s=%s ", name, s.Settings[name])
 	}
-	fmt.Fprintf(w, "\nBuckets:\t%d\n", s.Buckets)
+	fmt.Fprintf(w, "\nBuckets:\t%d, of which %d public\n", s.Buckets, s.Public)
 	fmt.Fprintf(w, "Routes:\t%d: %d complete, %d settled, %d open, %d fixed; %d with a plan pending\n",
 		r.Total, r.Complete, r.Settled, r.Open, r.Fixed, r.Planned)
 	g := s.Groups

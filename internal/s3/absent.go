@@ -7,7 +7,7 @@ import (
 	"baton.example/baton/internal/server/access"
 )
 
-// Baton has no tags or policies. These calls answer as S3 does for a bucket that has never used them.
+// These calls are about features that Baton lacks. They answer as S3 does for a bucket that has never used those.
 
 // requireTarget fails unless the file or bucket in the request's path exists.
 func (q *request) requireTarget() error {
@@ -55,7 +55,6 @@ func absentSettings() []operation {
 	}
 	return []operation{
 		read("GetObjectAcl", onKey, "acl", (*request).getACL),
-		read("GetObjectTagging", onKey, "tagging", fixed("Tagging", "<TagSet></TagSet>")),
 		read("GetBucketAccelerateConfiguration", onBucket, "accelerate", fixed("AccelerateConfiguration", "")),
 		read("GetBucketAcl", onBucket, "acl", (*request).getACL),
 		read("GetBucketEncryption", onBucket, "encryption", unset("ServerSideEncryptionConfigurationNotFoundError")),
@@ -64,13 +63,9 @@ func absentSettings() []operation {
 		read("GetObjectLockConfiguration", onBucket, "object-lock", unset("ObjectLockConfigurationNotFoundError")),
 		read("GetBucketOwnershipControls", onBucket, "ownershipControls",
 			fixed("OwnershipControls", "<Rule><ObjectOwnership>"+ownerEnforced+"</ObjectOwnership></Rule>")),
-		read("GetBucketPolicy", onBucket, "policy", unset("NoSuchBucketPolicy")),
-		read("GetBucketPolicyStatus", onBucket, "policyStatus", unset("NoSuchBucketPolicy")),
-		read("GetPublicAccessBlock", onBucket, "publicAccessBlock", unset("NoSuchPublicAccessBlockConfiguration")),
 		read("GetBucketReplication", onBucket, "replication", unset("ReplicationConfigurationNotFoundError")),
 		read("GetBucketRequestPayment", onBucket, "requestPayment",
 			fixed("RequestPaymentConfiguration", "<Payer>BucketOwner</Payer>")),
-		read("GetBucketTagging", onBucket, "tagging", unset("NoSuchTagSet")),
 		read("GetBucketWebsite", onBucket, "website", unset("NoSuchWebsiteConfiguration")),
 	}
 }

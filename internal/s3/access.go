@@ -24,7 +24,11 @@ type source struct {
 // authorize is the gate between a request and its operation. It is also the only place that reads a copy's source,
 // so an operation can name no bucket but those that have passed here.
 func (q *request) authorize(op *operation) error {
-	err := q.may(op.need, q.found, q.nameFor(op))
+	need := op.need
+	if need == access.Download && q.query.Has(versionParam) {
+		need = access.Read
+	}
+	err := q.may(need, q.found, q.nameFor(op))
 	// rclone creates a bucket before it uploads, so a key that has the bucket is told that it exists.
 	if err != nil && op.name == "CreateBucket" && q.found != nil && q.may(access.Find, q.found, "") == nil {
 		return object.ErrBucketExists

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 )
 
@@ -48,6 +49,7 @@ func (q *request) createBucket() error {
 	var settings struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
+		Tags               *tagSet
 		Unknown            *xml.Name `xml:",any"`
 	}
 	if err := decodeXML(b, maxXMLTags, &settings); err != nil {
@@ -61,6 +63,11 @@ func (q *request) createBucket() error {
 	}
 	if name := q.caller.Snapshot; len(name) > maxSnapshotName || !httpguts.ValidHeaderFieldValue(name) {
 		return invalidArgument("A snapshot's name is at most 128 bytes, with no control character.")
+	}
+	if settings.Tags != nil {
+		if q.caller.Tags, err = q.tagsIn(tagging{TagSet: settings.Tags}, record.MaxBucketTags); err != nil {
+			return err
+		}
 	}
 	act := q.Backend.CreateBucket
 	switch q.query.Get(extension.RestoreParam) {

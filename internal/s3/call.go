@@ -41,7 +41,7 @@ func (q *request) call(match string) coord.Call {
 }
 
 // copyCall is call for a copy that stores some headers. Its name has all that the copy asks for, whatever its source holds by now.
-func (q *request) copyCall(stored []record.Header) coord.Call {
+func (q *request) copyCall(stored []record.Header, tags *record.Tags) coord.Call {
 	call := q.call(q.header("If-Match"))
 	if call.Name == "" {
 		return call
@@ -49,6 +49,9 @@ func (q *request) copyCall(stored []record.Header) coord.Call {
 	call.Name, call.Whole = call.Name+fmt.Sprintf(" %q", stored), true
 	for _, name := range append(sourceConditions().all(), copySourceHeader, directiveHeader, algorithmHeader) {
 		call.Name += fmt.Sprintf(" %q", q.r.Header[name])
+	}
+	if tags != nil {
+		call.Name += fmt.Sprintf(" %q", *tags)
 	}
 	return call
 }

@@ -28,6 +28,9 @@ func (q *request) authenticate() (err error) {
 		return err
 	}
 	q.claimed = q.accessKey()
+	if q.asksForPublicFile() {
+		return q.admitStranger()
+	}
 	id, named := config.ParseKeyID(q.claimed)
 	if !named {
 		return q.authenticateRoot()

@@ -149,6 +149,7 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 	d.set("Content-Type", "binary/octet-stream")
 	d.setStored(file.Meta.Headers)
 	d.setStored(overrides)
+	d.setTags(file.Meta.Tags())
 	if d.header(checksumModeHeader) == "ENABLED" {
 		d.setChecksum(d.checksum(&file.Record, status), file.Meta)
 	}

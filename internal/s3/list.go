@@ -52,6 +52,7 @@ type fileForm struct {
 	element string
 	owner   *owner // if it is shown
 	more    string // further XML for each file
+	tags    bool
 }
 
 func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
@@ -62,6 +63,13 @@ func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
 		b = exactText(r.Meta.ETag).appendTo(append(b, "<ETag>&#34;"...))
 		b = strconv.AppendInt(concat.Append(b, "&#34;</ETag><Size>"), r.Size, 10)
 		b = concat.Append(b, "</Size><StorageClass>", storageClass, "</StorageClass>")
+	}
+	if sum := storedChecksum(r.Meta.Headers); sum.Name != "" {
+		b = concat.Append(b, "<ChecksumAlgorithm>", strings.ToUpper(sum.Name[len(checksumPrefix):]),
+			"</ChecksumAlgorithm><ChecksumType>", checksumTypeOf(r.Meta), "</ChecksumType>")
+	}
+	if f.tags && r.Meta.Tags() != "" {
+		b = append(exactText(r.Meta.Tags()).appendTo(append(b, "<BatonTags>"...)), "</BatonTags>"...)
 	}
 	if f.owner != nil {
 		b = concat.Append(b, "<Owner><ID>", f.owner.ID, "</ID><DisplayName>", f.owner.DisplayName, "</DisplayName></Owner>")
@@ -138,7 +146,7 @@ func (q *request) listObjects(after, from string, form fileForm) (*objectList, *
 	if err != nil {
 		return nil, nil, err
 	}
-	l.IsTruncated = w.truncated
+	l.IsTruncated, form.tags = w.truncated, q.wantsTags()
 	l.Files = make([]byte, 0, 256*len(w.files))
 	for _, f := range w.files {
 		l.Files = form.appendFile(l.Files, l.encode(f.Name), &f.Record)

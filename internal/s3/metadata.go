@@ -22,6 +22,16 @@ func contentHeaders() [6]string {
 	return [...]string{"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires"}
 }
 
+// headersOfNewFile returns the request's metadata and its tags.
+func (q *request) headersOfNewFile() ([]record.Header, error) {
+	headers, err := q.headersToStore()
+	if err != nil {
+		return nil, err
+	}
+	tags, err := q.tagsOfNewFile()
+	return record.WithTags(headers, tags), err
+}
+
 // headersToStore returns the request's metadata, spelled as responses spell it: x-amz-* in lower case.
 func (q *request) headersToStore() ([]record.Header, error) {
 	var headers []record.Header
@@ -90,6 +100,9 @@ func (q *request) overrides() ([]record.Header, error) {
 		if !ok {
 			continue
 		}
+		if q.isPublicsOnly() { // or a link could have any file shown as a page
+			return nil, badRequest("InvalidRequest", "The parameter "+p.Name+" needs a key that may read the file.")
+		}
 		if !httpguts.ValidHeaderFieldValue(p.Value) {
 			return nil, invalidArgument("The parameter " + p.Name + " is not valid as a header.")
 		}
@@ -102,12 +115,12 @@ func (q *request) overrides() ([]record.Header, error) {
 	return headers, nil
 }
 
-// setStored sets a file's stored headers on the response, but for its checksum.
+// setStored sets a file's stored headers on the response, but for its checksum and its tags.
 func (q *request) setStored(headers []record.Header) {
 	for _, h := range headers {
 		if isMetadata(h) {
 			q.set(h.Name, inASCII(h.Value))
-		} else if !isChecksum(h) {
+		} else if !isChecksum(h) && !h.IsOfTags() {
 			q.set(h.Name, h.Value)
 		}
 	}

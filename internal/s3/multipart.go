@@ -103,7 +103,7 @@ func (q *request) parseScheme() (scheme, error) {
 }
 
 func (q *request) createUpload() error {
-	headers, err := q.headersToStore()
+	headers, err := q.headersOfNewFile()
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/access"
 )
 
@@ -53,6 +54,31 @@ func operations() []operation {
 	}
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
 	return append(absentSettings(), []operation{
+		{"GetObjectTagging", onKey, http.MethodGet, "tagging", access.Read, (*request).getObjectTagging, version, nil},
+		{"PutObjectTagging", onKey, http.MethodPut, "tagging", access.Write,
+			(*request).putObjectTagging, version, digests},
+		{"DeleteObjectTagging", onKey, http.MethodDelete, "tagging", access.Write,
+			(*request).deleteObjectTagging, version, nil},
+		{"GetBucketTagging", onBucket, http.MethodGet, "tagging", access.Read,
+			(*request).getBucketTagging, nil, nil},
+		{"PutBucketTagging", onBucket, http.MethodPut, "tagging", access.Administer,
+			(*request).putBucketTagging, nil, digests},
+		{"DeleteBucketTagging", onBucket, http.MethodDelete, "tagging", access.Administer,
+			removing(config.ItsTags), nil, nil},
+		{"GetBucketPolicy", onBucket, http.MethodGet, "policy", access.Read,
+			(*request).getBucketPolicy, nil, nil},
+		{"PutBucketPolicy", onBucket, http.MethodPut, "policy", access.Administer,
+			(*request).putBucketPolicy, nil, digests},
+		{"DeleteBucketPolicy", onBucket, http.MethodDelete, "policy", access.Administer,
+			removing(config.ItsPolicy), nil, nil},
+		{"GetPublicAccessBlock", onBucket, http.MethodGet, "publicAccessBlock", access.Read,
+			(*request).getPublicBlock, nil, nil},
+		{"PutPublicAccessBlock", onBucket, http.MethodPut, "publicAccessBlock", access.Administer,
+			(*request).putPublicBlock, nil, digests},
+		{"DeletePublicAccessBlock", onBucket, http.MethodDelete, "publicAccessBlock", access.Administer,
+			removing(config.ItsPublicBlock), nil, nil},
+		{"GetBucketPolicyStatus", onBucket, http.MethodGet, "policyStatus", access.Read,
+			(*request).getPolicyStatus, nil, nil},
 		{"ListParts", onKey, http.MethodGet, uploadIDParam, access.Write, (*request).listParts,
 			[]string{"max-parts", "part-number-marker"}, nil},
 		{"GetObjectAttributes", onKey, http.MethodGet, "attributes", access.Read, (*request).getAttributes,
@@ -72,8 +98,8 @@ func operations() []operation {
 		{"UploadPartCopy", onCopy, http.MethodPut, uploadIDParam, access.Write, (*request).copyPart,
 			partNumber, slices.Concat(sourceHeaders, reservation, []string{copyRangeHeader})},
 		{"CopyObject", onCopy, http.MethodPut, "", access.Write, (*request).copyObject, nil, copyHeaders},
-		{"GetObject", onKey, http.MethodGet, "", access.Read, (*request).getObject, readParams, readHeaders},
-		{"HeadObject", onKey, http.MethodHead, "", access.Read, (*request).getObject, readParams, readHeaders},
+		{"GetObject", onKey, http.MethodGet, "", access.Download, (*request).getObject, readParams, readHeaders},
+		{"HeadObject", onKey, http.MethodHead, "", access.Download, (*request).getObject, readParams, readHeaders},
 		{"PutObject", onKey, http.MethodPut, "", access.Write, (*request).putObject, nil, putHeaders},
 		{"DeleteObject", onKey, http.MethodDelete, "", access.Write, (*request).deleteObject, version, writeConditions},
 		{"BatonRoutes", onBucket, http.MethodGet, extension.RoutesParam, access.Route, (*request).getRoutes, nil, nil},

@@ -79,7 +79,7 @@ func (q *request) tellTiming() {
 	for i := range steps {
 		metrics = append(metrics, fmt.Sprintf("%v;dur=%.2f", i, float64(t.watch.spent[i].Load())/1e6))
 	}
-	if q.Delays != nil && q.r.Method != http.MethodOptions { // which needs no signature
+	if q.Delays != nil && q.claimed != "" { // strangers learn no server's name
 		if delays := q.Delays(t.Wait); delays != "" {
 			metrics = append(metrics, fmt.Sprintf("waited-for;desc=%q", delays))
 		}

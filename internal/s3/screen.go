@@ -99,7 +99,7 @@ func refuseFeature(op *operation, name, value string) error {
 	case in("Object-Ownership") && value != ownerEnforced:
 	case in("Object-Lock-") && value != "OFF":
 	case in("Checksum-") && !knownChecksumHeader(name):
-	case amz && feature == "Tagging", in("Copy-Source", "If-", "Object-If-", "Rename-", "Website-", "Write-Offset-"):
+	case in("Copy-Source", "If-", "Object-If-", "Rename-", "Website-", "Write-Offset-"):
 	default:
 		return nil
 	}

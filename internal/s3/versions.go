@@ -40,16 +40,23 @@ func (q *request) readFile(toOpen bool) (*object.File, error) {
 		return nil, err
 	}
 	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key, Version: version, ToOpen: toOpen})
-	if marker, found := errors.AsType[*object.MarkerError](err); found {
-		q.set(markerHeader, "true")
-		q.set(versionHeader, marker.Version.String())
-		if !version.IsZero() {
-			q.setLastModified(&record.Record{Meta: record.Meta{Modified: marker.Modified}})
-			q.set("Allow", http.MethodDelete)
-			return nil, &apiError{http.StatusMethodNotAllowed, "MethodNotAllowed", "The version is a delete marker."}
-		}
+	return file, q.explainMarker(err, version)
+}
+
+// explainMarker returns the error of a call about a version, and tells of the delete marker that it may have found.
+func (q *request) explainMarker(err error, asked record.VersionRef) error {
+	marker, found := errors.AsType[*object.MarkerError](err)
+	if !found || q.isPublicsOnly() {
+		return err
 	}
-	return file, err
+	q.set(markerHeader, "true")
+	q.set(versionHeader, marker.Version.String())
+	if asked.IsZero() {
+		return err
+	}
+	q.setLastModified(&record.Record{Meta: record.Meta{Modified: marker.Modified}})
+	q.set("Allow", http.MethodDelete)
+	return &apiError{http.StatusMethodNotAllowed, "MethodNotAllowed", "The version is a delete marker."}
 }
 
 // setVersion names the version that was read from a bucket, which may be nil, unless that has never had versioning.
@@ -181,8 +188,8 @@ func (q *request) listVersions() error {
 }
 
 func versionForm(v *object.Version) fileForm {
-	form := fileForm{"Version", soleOwner(),
-		fmt.Sprintf("<VersionId>%s</VersionId><IsLatest>%t</IsLatest>", v.Ref, v.Latest)}
+	form := fileForm{element: "Version", owner: soleOwner(),
+		more: fmt.Sprintf("<VersionId>%s</VersionId><IsLatest>%t</IsLatest>", v.Ref, v.Latest)}
 	if v.Record.IsMarker() {
 		form.element = "DeleteMarker"
 	}

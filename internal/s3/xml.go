@@ -18,13 +18,8 @@ const (
 // decodeXML verifies a whole body and then decodes it into a struct. An empty body leaves the struct as it is.
 // maxTags bounds its elements, its depth and its namespaces, and so the memory that decoding it takes.
 func decodeXML(b *body, maxTags int, into any) error {
-	whole, err := b.Next(nil, b.size) // from no pool, so it needs no release
-	if err != nil {
-		return err
-	}
-	text := whole.Bytes()
-	b.md5.Write(text)
-	if _, err := b.finish(); err != nil || len(text) == 0 {
+	text, err := b.readVerified()
+	if err != nil || len(text) == 0 {
 		return err
 	}
 	if bytes.Count(text, []byte("<")) > maxTags || bytes.Count(text, []byte("xmlns")) > maxTags || hasCrowdedTag(text) {
@@ -34,6 +29,17 @@ func decodeXML(b *body, maxTags int, into any) error {
 		return badRequest("MalformedXML", "The XML cannot be read: "+err.Error()+".")
 	}
 	return nil
+}
+
+// readVerified returns a whole body, once it has passed its digests.
+func (b *body) readVerified() ([]byte, error) {
+	whole, err := b.Next(nil, b.size) // from no pool, so it needs no release
+	if err != nil {
+		return nil, err
+	}
+	b.md5.Write(whole.Bytes())
+	_, err = b.finish()
+	return whole.Bytes(), err
 }
 
 // hasCrowdedTag reports whether a tag may have far more attributes than a key has bytes. A tag holds no "<" but its first.

@@ -44,6 +44,8 @@ const (
 	TicketHeader = "Baton-Ticket"
 	// TicketWanted asks for a ticket.
 	TicketWanted = "wanted"
+	// TagsHeader has a read answer with the file's tags in X-Amz-Tagging, and a listing with each file's in BatonTags.
+	TagsHeader = "Baton-Tags"
 	// LeadBytes is how much of a body may be read before its caller is known. A form's fields end within it.
 	LeadBytes = 32 << 10
 	// StoppingHeader comes with the 503 at ReadyPath of a server that will still finish its requests.

@@ -96,7 +96,38 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 	if cors {
 		d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = order.Rules() })
 	}
-	return result, nil
+	return result, d.importTagsAndAccess(b, order, takes)
+}
+
+// importTagsAndAccess sets the policy ahead of the export's block, which may have come after it.
+// A block that the bucket has already keeps the policy out.
+func (d *Draft) importTagsAndAccess(
+	b *config.Bucket, order *api.Bucket, takes func(what config.Removable, name string, has bool) bool,
+) error {
+	from, err := order.TagsAndAccess()
+	if err != nil {
+		return err
+	}
+	blocks := b.PublicBlock != nil && b.PublicBlock.BlockPublicPolicy
+	for _, o := range []struct {
+		what         config.Removable
+		differs, has bool
+	}{
+		{config.ItsTags, b.Tags != from.Tags, b.Tags != ""},
+		{config.ItsPolicy, !reflect.DeepEqual(b.Policy, from.Policy), b.Policy != nil || blocks},
+		{config.ItsPublicBlock, !reflect.DeepEqual(b.PublicBlock, from.PublicBlock), b.PublicBlock != nil},
+	} {
+		if !o.differs || !takes(o.what, string(o.what), o.has) {
+			continue
+		}
+		if err := d.checkKnowsRemovals("a setting of " + b.Name); err != nil {
+			return err
+		}
+		if err := d.Delta.TakeOption(d.Config, b, o.what, &from); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *Draft) importVersioning(b *config.Bucket, mode record.Versioning) error {

@@ -54,7 +54,7 @@ func (d *Draft) draftKey(order *api.CreateKey) (_ config.Key, err error) {
 		return k, err
 	}
 	if order.IsNew() && d.Config.Format < format.Five {
-		return k, api.ErrKeyTooNew
+		return k, api.ErrTooNew
 	}
 	if k.Expires, err = order.ExpiresAt(d.Now); err != nil {
 		return k, err

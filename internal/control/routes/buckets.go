@@ -39,6 +39,9 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	if req.Action == wire.SetLifecycle {
 		return d.setOnce(b, req, d.setLifecycle)
 	}
+	if req.Action == wire.SetOption && req.From != nil {
+		return d.setOnce(b, req, d.setOption)
+	}
 	if req.Action == wire.SetVersioning {
 		return d.setOnce(b, req, d.setVersioning)
 	}
@@ -185,6 +188,18 @@ func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Rep
 	return &wire.Reply{}
 }
 
+func (d *Draft) setOption(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
+	switch err := d.Delta.TakeOption(d.Config, b, req.Option, req.From); {
+	case errors.Is(err, config.ErrPolicyBlocked):
+		return &wire.Reply{Status: wire.Conflict, Problem: wire.PolicyBlocked}
+	case errors.Is(err, config.ErrTooBulky):
+		return &wire.Reply{Status: wire.Full}
+	case err != nil:
+		return wire.Fail(err)
+	}
+	return &wire.Reply{}
+}
+
 // setVersioning is rule V1.
 func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
 	routes := OfBucket(d.Config, b)
@@ -224,6 +239,9 @@ func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.R
 	if refusal := d.refusePassed(name, began); refusal != nil {
 		return refusal
 	}
+	if err := d.Config.CheckBulk(&d.Delta, len(req.Tags)); err != nil {
+		return &wire.Reply{Status: wire.Full, Problem: err.Error()}
+	}
 	owners, ok := d.Placement().ForNew()
 	if !ok {
 		return core.NotReady("a new bucket needs three servers, of which two are up")
@@ -236,7 +254,7 @@ func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.R
 		return core.NotReady("a new bucket needs three servers besides those that are being redeployed")
 	}
 	d.created[name] = true
-	bucket := config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token}
+	bucket := config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token, Tags: req.Tags}
 	bucket.Restoring = req.Action == wire.BeginRestore
 	if bucket.Restoring && d.Config.Format >= format.Five {
 		bucket.Snapshot = req.Snapshot

@@ -21,6 +21,9 @@ func CountRoute(s *api.Status, c *config.Config, r *config.Route, now config.Tim
 	s.Routes.Total++
 	if r.Span.From == 0 {
 		s.Buckets++
+		if c.Bucket(r.Span.Bucket).IsPublic() {
+			s.Public++
+		}
 	}
 	for _, id := range last.Owners {
 		s.Servers[id-1].Routes++

@@ -22,14 +22,14 @@ func (c *Client) CreateKey(k api.CreateKey) (*api.Key, error) {
 	return call[api.Key](c, api.CommandCreateKey, k, patience)
 }
 
-// checkFormat keeps a new kind of key from an older controller, which would make a wider key of it.
-func (c *Client) checkFormat(keyIsNew bool) error {
-	if !keyIsNew {
+// checkFormat keeps a new kind of order from an older controller, which would drop its limits.
+func (c *Client) checkFormat(orderIsNew bool) error {
+	if !orderIsNew {
 		return nil
 	}
 	status, err := c.Status()
 	if err == nil && status.Format < format.Five {
-		return Refusal(api.ErrKeyTooNew.Error())
+		return Refusal(api.ErrTooNew.Error())
 	}
 	return err
 }

@@ -124,7 +124,9 @@ func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 		return nil, err
 	}
 	isNew := func(k api.Key) bool { return (*api.ImportKey)(&k).Order().IsNew() }
-	if err := t.Client.checkFormat(slices.ContainsFunc(export.Keys, isNew)); err != nil {
+	hasNew := func(b api.Bucket) bool { return b.Tags != "" || b.Policy != "" || b.PublicBlock != nil }
+	anyNew := slices.ContainsFunc(export.Keys, isNew) || slices.ContainsFunc(export.Buckets, hasNew)
+	if err := t.Client.checkFormat(anyNew); err != nil {
 		return nil, err
 	}
 	ofBuckets, err := importAll(export.Buckets, t.Client.importBucket)
@@ -151,6 +153,9 @@ func (t Teams) check(export *api.Export) error {
 	named, secrets := map[string]bool{}, t.Secret.ByDigest()
 	for _, b := range export.Buckets {
 		if err := s3.CheckBucket(b.Bucket, b.Rules()); err != nil {
+			return err
+		}
+		if _, err := b.TagsAndAccess(); err != nil {
 			return err
 		}
 		if b.MaxBytes < 0 || b.MaxFiles < 0 || named[b.Bucket] {

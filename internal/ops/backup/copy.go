@@ -59,7 +59,7 @@ func (f *fileCopy) try(ctx context.Context, last bool) (*entry, error) {
 		return remote.IsStored(name) || whole && remote.IsChecksum(name)
 	})
 	e := &entry{
-		Key: f.key, ETag: download.ETag, Size: download.Size, Modified: download.Modified,
+		Key: f.key, ETag: download.ETag, Size: download.Size, Modified: download.Modified, Tags: download.Tags,
 		Unripe: !download.Ripe(), Headers: url.Values(kept).Encode(),
 	}
 	if !whole {

@@ -131,6 +131,8 @@ type entry struct {
 	Unripe bool `json:"unripe,omitempty"`
 	// Headers are encoded like a URL's query, since they need not be UTF-8.
 	Headers string `json:"headers"`
+	// Tags are as a listing shows them. A restore takes them from Headers.
+	Tags string `json:"tags,omitempty"`
 	// Parts has the sizes of a multipart file's parts, which give it the same ETag again.
 	Parts  []int64 `json:"parts,omitempty"`
 	Chunks []chunk `json:"chunks,omitempty"`
@@ -145,7 +147,7 @@ func md5In(etag string) []byte {
 }
 
 func (e *entry) look() remote.Look {
-	return remote.Look{ETag: e.ETag, Size: e.Size, Modified: e.Modified}
+	return remote.Look{ETag: e.ETag, Size: e.Size, Modified: e.Modified, Tags: e.Tags}
 }
 
 func (e *entry) header() (http.Header, error) {

@@ -70,11 +70,19 @@ func decoded(value string) string {
 	return text
 }
 
+func headWithTags(ctx context.Context, store *remote.Store, bucket, key string) (remote.File, error) {
+	file, err := store.Head(ctx, bucket, key)
+	if err == nil {
+		err = store.AddTags(ctx, bucket, key, file)
+	}
+	return file, err
+}
+
 func (m *Mirror) headBoth(ctx context.Context, file api.File) (original, present remote.File, err error) {
-	if original, err = m.From.Head(ctx, file.Bucket, file.Key); err != nil {
+	if original, err = headWithTags(ctx, m.From, file.Bucket, file.Key); err != nil {
 		return original, present, fmt.Errorf("reading: %w", err)
 	}
-	if present, err = m.To.Head(ctx, file.Bucket, file.Key); err != nil {
+	if present, err = headWithTags(ctx, m.To, file.Bucket, file.Key); err != nil {
 		return original, present, fmt.Errorf("reading the destination: %w", err)
 	}
 	return original, present, nil

@@ -59,7 +59,7 @@ func (t *transfer) run(ctx context.Context) (remote.File, error) {
 	if !t.sent.Exists() {
 		return remote.File{}, err
 	}
-	after, headErr := t.To.Head(ctx, t.write.Bucket, t.write.Key)
+	after, headErr := headWithTags(ctx, t.To, t.write.Bucket, t.write.Key)
 	switch {
 	case headErr != nil:
 		return after, fmt.Errorf("%w, and %w", cmp.Or(err, headErr), errUnread)
@@ -88,6 +88,9 @@ func (t *transfer) try(ctx context.Context) error {
 	defer download.Close()
 	if err := t.identify(ctx, download.File); err != nil {
 		return err
+	}
+	if err := t.From.AddTags(ctx, t.write.Bucket, t.write.Key, t.original); err != nil {
+		return fmt.Errorf("reading: %w", err)
 	}
 	parts, err := t.layoutOf(ctx, t.original.Look, http.MethodHead)
 	if err != nil {

@@ -17,6 +17,8 @@ type Look struct {
 	ETag     string // without quotes
 	Size     int64
 	Modified int64 // in seconds, by its own store's clock
+	// Tags is empty unless the store is Baton, since no other lists them.
+	Tags string `json:",omitempty"`
 }
 
 // Exists reports whether there is such a file.
@@ -46,6 +48,7 @@ type listPage struct {
 		Key, ETag    string
 		Size         *int64
 		LastModified time.Time
+		BatonTags    string
 	}
 }
 
@@ -77,7 +80,8 @@ func (p *listPage) mayBeEncoded() bool {
 func (p *listPage) files() (_ []Listed, err error) {
 	files := make([]Listed, len(p.Contents))
 	for i, file := range p.Contents {
-		files[i] = Listed{file.Key, Look{strings.Trim(file.ETag, `"`), *file.Size, file.LastModified.Unix()}}
+		look := Look{strings.Trim(file.ETag, `"`), *file.Size, file.LastModified.Unix(), file.BatonTags}
+		files[i] = Listed{file.Key, look}
 		if p.EncodingType != "url" {
 			continue
 		}
@@ -112,7 +116,8 @@ func (s *Store) Pages(ctx context.Context, l Listing) iter.Seq2[[]Listed, error]
 
 // page returns no token with the last page, or with an error.
 func (s *Store) page(ctx context.Context, bucket string, query url.Values) (_ []Listed, next string, _ error) {
-	page, _, err := fetch[listPage](ctx, s, Call{Method: http.MethodGet, Bucket: bucket, Query: query})
+	c := Call{Method: http.MethodGet, Bucket: bucket, Query: query, Header: wantingTags()}
+	page, _, err := fetch[listPage](ctx, s, c)
 	if err != nil {
 		return nil, "", err
 	}

@@ -33,6 +33,7 @@ func fileIn(header http.Header) File {
 	}
 	modified, _ := http.ParseTime(header.Get("Last-Modified")) // a file without a date never ripens
 	f := File{Look{ETag: strings.Trim(header.Get("Etag"), `"`), Modified: modified.Unix()}, header}
+	f.Tags = header.Get(tagsHeader)
 	var err error
 	if f.Size, err = strconv.ParseInt(size, 10, 64); err != nil {
 		f.Size = -1
@@ -52,7 +53,7 @@ func IsStored(name string) bool {
 	case "Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires":
 		return true
 	}
-	return strings.HasPrefix(name, "X-Amz-Meta-")
+	return name == tagsHeader || strings.HasPrefix(name, "X-Amz-Meta-")
 }
 
 // IsChecksum reports whether the header of this canonical name has a checksum of the bytes that came with it.
@@ -73,7 +74,7 @@ func (f File) Headers(wanted func(name string) bool) http.Header {
 
 // Head returns no error for an absent file.
 func (s *Store) Head(ctx context.Context, bucket, key string) (File, error) {
-	header, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Key: key})
+	header, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Key: key, Header: wantingTags()})
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusNotFound {
 		return File{Header: refusal.Header}, nil
 	} else if err != nil {
@@ -109,7 +110,7 @@ type Download struct {
 
 // Get begins a download, which the caller closes. It fails if the store does not send the range that was asked for.
 func (s *Store) Get(ctx context.Context, r Read) (*Download, error) {
-	c := Call{Method: http.MethodGet, Bucket: r.Bucket, Key: r.Key, Header: http.Header{}}
+	c := Call{Method: http.MethodGet, Bucket: r.Bucket, Key: r.Key, Header: wantingTags()}
 	if r.Part > 0 {
 		c.Query = url.Values{"partNumber": {strconv.Itoa(r.Part)}}
 	}

@@ -92,16 +92,10 @@ func (s *Store) KeepsVersions(ctx context.Context, bucket string) (bool, error) 
 
 // StoredWith returns the headers that a version was written with.
 func (s *Store) StoredWith(ctx context.Context, bucket string, v *Version) (http.Header, error) {
+	query := url.Values{"versionId": {v.ID}}
 	all, err := s.Ask(ctx,
-		Call{Method: http.MethodHead, Bucket: bucket, Key: v.Key, Query: url.Values{"versionId": {v.ID}}})
-	stored := http.Header{}
-	for name, values := range all {
-		content := strings.HasPrefix(name, "Content-") && name != "Content-Length"
-		if content || name == "Cache-Control" || name == "Expires" || strings.HasPrefix(name, "X-Amz-Meta-") {
-			stored[name] = values
-		}
-	}
-	return stored, err
+		Call{Method: http.MethodHead, Bucket: bucket, Key: v.Key, Query: query, Header: wantingTags()})
+	return File{Header: all}.Headers(IsStored), err
 }
 
 type copied struct{ ETag string }

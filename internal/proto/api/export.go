@@ -121,16 +121,36 @@ type Bucket struct {
 	CORS       []CORSRule             `json:"cors,omitempty"`
 	Versioning record.Versioning      `json:"versioning,omitempty"`
 	Lifecycle  []config.LifecycleRule `json:"lifecycle,omitempty"`
+
+	Tags        record.Tags         `json:"tags,omitempty"`
+	Policy      string              `json:"policy,omitempty"`
+	PublicBlock *config.PublicBlock `json:"public_access_block,omitempty"`
 }
 
 // BucketOf describes a bucket.
 func BucketOf(b *config.Bucket) Bucket {
 	described := Bucket{Quota: Quota{Bucket: b.Name, MaxBytes: b.Quota.Bytes, MaxFiles: b.Quota.Files}}
 	described.Versioning, described.Lifecycle = b.Versioning, b.Lifecycle
+	described.Tags, described.PublicBlock = b.Tags, b.PublicBlock
+	if b.Policy != nil {
+		described.Policy = b.Policy.Text
+	}
 	for _, rule := range b.CORS {
 		described.CORS = append(described.CORS, CORSRule(rule))
 	}
 	return described
+}
+
+// TagsAndAccess returns the bucket's tags, policy and public access block, unless S3 would refuse them.
+func (b *Bucket) TagsAndAccess() (o config.Options, err error) {
+	o.PublicBlock = b.PublicBlock
+	if o.Tags, err = record.ParseTags(string(b.Tags), record.MaxBucketTags); err == nil && b.Policy != "" {
+		o.Policy, err = config.NewPolicy(b.Bucket, b.Policy)
+	}
+	if err != nil {
+		return o, fmt.Errorf("bucket %s: %w", b.Bucket, err)
+	}
+	return o, nil
 }
 
 // Arguments implements Logged.

@@ -106,9 +106,9 @@ func (k *CreateKey) IsNew() bool {
 	return k.Gateway || k.NoDestroy || k.Prefix != nil || k.Expires != nil
 }
 
-// ErrKeyTooNew refuses an order that IsNew.
-var ErrKeyTooNew = errors.New("a key with --gateway, --no-destroy, --prefix or --expires needs format 5: " +
-	"finish the upgrade first")
+// ErrTooNew refuses an order that IsNew.
+var ErrTooNew = errors.New("keys with --gateway, --no-destroy, --prefix or --expires, and buckets' tags and " +
+	"public access, need format 5: finish the upgrade first")
 
 // Arguments implements Logged.
 func (k *CreateKey) Arguments() (string, bool) {

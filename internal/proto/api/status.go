@@ -34,6 +34,7 @@ type Status struct {
 	Servers  []Server          `json:"servers"`
 	Plans    []Plan            `json:"plans"` // oldest first
 	Buckets  int               `json:"buckets"`
+	Public   int               `json:"public_buckets"` // of those, how many have public files
 	Routes   RouteCounts       `json:"routes"`
 	Groups   GroupCounts       `json:"groups"`
 	Storage  Storage           `json:"storage"`

@@ -78,7 +78,7 @@ func (e *editor) createBucket(n NewBucket) error {
 	e.LastRoute++
 	e.addBucket(&Bucket{
 		ID: e.LastBucket, Name: n.Name, Created: n.Created, Token: n.Token, Routes: []RouteRef{{ID: e.LastRoute}},
-		Options: Options{Restoring: n.Restoring, Snapshot: n.Snapshot},
+		Options: Options{Restoring: n.Restoring, Snapshot: n.Snapshot, Tags: n.Tags},
 	})
 	if n.Restoring {
 		e.forgetRemovals(n.Name)

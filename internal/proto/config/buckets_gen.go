@@ -10,8 +10,8 @@ import (
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -36,6 +36,18 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Lifecycle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Tags.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Policy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.PublicBlock == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -114,6 +126,43 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Lifecycle[za0003].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Lifecycle", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Tags"
+			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
+			o, err = z.Tags.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Policy"
+			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+			if z.Policy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Policy.Text)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Policy.Public)))
+				for za0004 := range z.Policy.Public {
+					o = msgp.AppendString(o, z.Policy.Public[za0004])
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "PublicBlock"
+			o = append(o, 0xab, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+			if z.PublicBlock == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.PublicBlock.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PublicBlock")
 					return
 				}
 			}
@@ -325,6 +374,89 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Tags":
+			bts, err = z.Tags.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
+		case "Policy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Policy = nil
+			} else {
+				if z.Policy == nil {
+					z.Policy = new(Policy)
+				}
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Policy")
+					return
+				}
+				for zb0010 > 0 {
+					z.Policy.Text, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Policy", "Text")
+						return
+					}
+					if zb0010--; zb0010 == 0 {
+						break
+					}
+					var zb0011 uint32
+					zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Policy", "Public")
+						return
+					}
+					if zb0011 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.Policy.Public) >= int(zb0011) {
+						z.Policy.Public = (z.Policy.Public)[:zb0011]
+					} else {
+						z.Policy.Public = make([]string, zb0011)
+					}
+					for za0004 := range z.Policy.Public {
+						z.Policy.Public[za0004], bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Policy", "Public", za0004)
+							return
+						}
+					}
+					if zb0010--; zb0010 == 0 {
+						break
+					}
+					for ; zb0010 > 0; zb0010-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "PublicBlock":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PublicBlock = nil
+			} else {
+				if z.PublicBlock == nil {
+					z.PublicBlock = new(PublicBlock)
+				}
+				bts, err = z.PublicBlock.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PublicBlock")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -346,6 +478,21 @@ func (z *Bucket) Msgsize() (s int) {
 	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize() + 10 + msgp.ArrayHeaderSize
 	for za0003 := range z.Lifecycle {
 		s += z.Lifecycle[za0003].Msgsize()
+	}
+	s += 5 + z.Tags.Msgsize() + 7
+	if z.Policy == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Policy.Text) + msgp.ArrayHeaderSize
+		for za0004 := range z.Policy.Public {
+			s += msgp.StringPrefixSize + len(z.Policy.Public[za0004])
+		}
+	}
+	s += 12
+	if z.PublicBlock == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PublicBlock.Msgsize()
 	}
 	return
 }

@@ -10,7 +10,8 @@ const maxBulk = 48 << 20
 const grantBytes = 7
 
 // ErrTooBulky refuses an order that would pass maxBulk.
-var ErrTooBulky = errors.New("the cluster's access keys, CORS rules and lifecycle rules would take over 48 MiB together: remove some, or give keys fewer buckets")
+var ErrTooBulky = errors.New("the cluster's access keys and its buckets' rules, tags and policies would take " +
+	"over 48 MiB together: remove some, or give keys fewer buckets")
 
 // Bulk returns what the key adds to a config's.
 func (k *Key) Bulk() int { return len(k.Name) + len(k.Prefix) + grantBytes*len(k.Grants) }
@@ -32,11 +33,14 @@ func (c *Config) CheckBulk(d *Delta, more int) error {
 	for i := range d.CreateKeys {
 		more += d.CreateKeys[i].Bulk()
 	}
+	for i := range d.CreateBuckets {
+		more += len(d.CreateBuckets[i].Tags)
+	}
 	for _, change := range d.CORS {
 		more += BulkOf(change.Rules)
 	}
 	for i := range d.Options {
-		if change := &d.Options[i]; change.Of == ItsCORS || change.Of == ItsLifecycle {
+		if change := &d.Options[i]; change.Of != NotExported && change.Of != ItsQuota {
 			more += change.Options.Bulk()
 		}
 	}

@@ -91,9 +91,10 @@ type NewBucket struct {
 	Name      string
 	Created   Time
 	Owners    Owners
-	Token     Token  `msg:",omitempty"`
-	Restoring bool   `msg:",omitempty"`
-	Snapshot  string `msg:",omitempty"`
+	Token     Token       `msg:",omitempty"`
+	Restoring bool        `msg:",omitempty"`
+	Snapshot  string      `msg:",omitempty"`
+	Tags      record.Tags `msg:",omitzero"`
 }
 
 // Progress names a window that has reached a state.

@@ -3122,8 +3122,8 @@ func (z Leaving) Msgsize() (s int) {
 func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -3136,6 +3136,10 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Snapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Tags.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3168,6 +3172,15 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.Snapshot)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Tags"
+			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
+			o, err = z.Tags.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
 		}
 	}
 	return
@@ -3255,6 +3268,12 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "Tags":
+			bts, err = z.Tags.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3269,7 +3288,7 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewBucket) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot)
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 5 + z.Tags.Msgsize()
 	return
 }
 

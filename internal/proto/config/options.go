@@ -22,6 +22,10 @@ type Options struct {
 	// Versioning is the mode of the windows that are fixed from now on.
 	Versioning record.Versioning `msg:",omitempty"`
 	Lifecycle  []LifecycleRule   `msg:",omitempty"`
+
+	Tags        record.Tags  `msg:",omitzero"`
+	Policy      *Policy      `msg:",omitempty"`
+	PublicBlock *PublicBlock `msg:",omitempty"`
 }
 
 // Quota limits what a bucket holds. Zero is no limit.
@@ -39,11 +43,18 @@ func (q Quota) check() error {
 }
 
 // Bulk returns what the options add to a config's.
-func (o *Options) Bulk() int { return BulkOf(o.CORS) + BulkOfLifecycle(o.Lifecycle) }
+func (o *Options) Bulk() int {
+	n := BulkOf(o.CORS) + BulkOfLifecycle(o.Lifecycle) + len(o.Tags)
+	if o.Policy != nil {
+		n += o.Policy.Msgsize()
+	}
+	return n
+}
 
 func (o *Options) lacks(what Removable) bool {
 	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0 ||
-		what == ItsLifecycle && len(o.Lifecycle) == 0
+		what == ItsLifecycle && len(o.Lifecycle) == 0 || what == ItsTags && o.Tags == "" ||
+		what == ItsPolicy && o.Policy == nil || what == ItsPublicBlock && o.PublicBlock == nil
 }
 
 // OptionsChange replaces a bucket's options.

@@ -214,8 +214,8 @@ func (z *CORSRule) Msgsize() (s int) {
 func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Quota == (Quota{}) {
 		zb0001Len--
@@ -236,6 +236,18 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Lifecycle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Tags.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Policy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.PublicBlock == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -287,6 +299,43 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Lifecycle[za0002].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Lifecycle", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Tags"
+			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
+			o, err = z.Tags.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Policy"
+			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+			if z.Policy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Policy.Text)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Policy.Public)))
+				for za0003 := range z.Policy.Public {
+					o = msgp.AppendString(o, z.Policy.Public[za0003])
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "PublicBlock"
+			o = append(o, 0xab, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+			if z.PublicBlock == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.PublicBlock.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PublicBlock")
 					return
 				}
 			}
@@ -413,6 +462,89 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Tags":
+			bts, err = z.Tags.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
+		case "Policy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Policy = nil
+			} else {
+				if z.Policy == nil {
+					z.Policy = new(Policy)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Policy")
+					return
+				}
+				for zb0005 > 0 {
+					z.Policy.Text, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Policy", "Text")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Policy", "Public")
+						return
+					}
+					if zb0006 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.Policy.Public) >= int(zb0006) {
+						z.Policy.Public = (z.Policy.Public)[:zb0006]
+					} else {
+						z.Policy.Public = make([]string, zb0006)
+					}
+					for za0003 := range z.Policy.Public {
+						z.Policy.Public[za0003], bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Policy", "Public", za0003)
+							return
+						}
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "PublicBlock":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PublicBlock = nil
+			} else {
+				if z.PublicBlock == nil {
+					z.PublicBlock = new(PublicBlock)
+				}
+				bts, err = z.PublicBlock.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PublicBlock")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -434,6 +566,21 @@ func (z *Options) Msgsize() (s int) {
 	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize() + 10 + msgp.ArrayHeaderSize
 	for za0002 := range z.Lifecycle {
 		s += z.Lifecycle[za0002].Msgsize()
+	}
+	s += 5 + z.Tags.Msgsize() + 7
+	if z.Policy == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Policy.Text) + msgp.ArrayHeaderSize
+		for za0003 := range z.Policy.Public {
+			s += msgp.StringPrefixSize + len(z.Policy.Public[za0003])
+		}
+	}
+	s += 12
+	if z.PublicBlock == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PublicBlock.Msgsize()
 	}
 	return
 }

@@ -10,11 +10,14 @@ type Removable string
 
 // The values of Removable are hashed into stored configs.
 const (
-	NotExported  Removable = ""
-	WholeBucket  Removable = "bucket"
-	ItsQuota     Removable = "quota"
-	ItsCORS      Removable = "cors"
-	ItsLifecycle Removable = "lifecycle"
+	NotExported    Removable = ""
+	WholeBucket    Removable = "bucket"
+	ItsQuota       Removable = "quota"
+	ItsCORS        Removable = "cors"
+	ItsLifecycle   Removable = "lifecycle"
+	ItsTags        Removable = "tags"
+	ItsPolicy      Removable = "policy"
+	ItsPublicBlock Removable = "public access block"
 )
 
 func removal(what Removable, bucket string) uint64 { return record.Hash(string(what) + "/" + bucket) }
@@ -38,7 +41,8 @@ func (e *editor) rememberRemoved(what Removable, bucket string) {
 // forgetRemovals is for a bucket that a restore creates, which is the export's own again.
 func (e *editor) forgetRemovals(bucket string) {
 	if e.KnowsEveryRemoval() { // a full set must stay full
-		for _, what := range []Removable{WholeBucket, ItsQuota, ItsCORS, ItsLifecycle} {
+		// A policy that was removed stays so: a restore must not publish files again.
+		for _, what := range []Removable{WholeBucket, ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPublicBlock} {
 			e.removed.edit(e.Config).Delete(removal(what, bucket))
 		}
 	}

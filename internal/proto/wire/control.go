@@ -174,6 +174,8 @@ const (
 	// SetVersioning renews each of the bucket's routes in a mode. It answers Conflict if the cluster cannot yet.
 	SetVersioning
 	SetLifecycle
+	// SetOption is as config.Options.Take. It is from format 5.
+	SetOption
 )
 
 // HasToken reports whether an action needs a Token to take effect only once.
@@ -198,6 +200,11 @@ type BucketChange struct {
 	// These come with SetVersioning and SetLifecycle.
 	Versioning record.Versioning
 	Lifecycle  []config.LifecycleRule `msg:",omitempty"`
+	// These come with SetOption.
+	Option config.Removable `msg:",omitempty"`
+	From   *config.Options  `msg:",omitempty"`
+	// Tags come with CreateBucket, from format 5.
+	Tags record.Tags `msg:",omitzero"`
 }
 
 // The Problems that a sender acts on.
@@ -206,6 +213,8 @@ const (
 	ControllerBusy = "the controller is busy"
 	// CallPassed comes with Conflict: the change was held up, and would undo one that began after it.
 	CallPassed = "a later call has changed the bucket"
+	// PolicyBlocked comes with Conflict, and stands for config.ErrPolicyBlocked.
+	PolicyBlocked = "the policy is blocked"
 	// WriteInDoubt comes with NotLeader: the change may be in the ledger all the same.
 	WriteInDoubt = "the ledger did not confirm the change"
 )

@@ -174,8 +174,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -188,6 +188,14 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Lifecycle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.From == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Tags.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -262,6 +270,35 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Lifecycle", za0002)
 					return
 				}
+			}
+		}
+		// string "Option"
+		o = append(o, 0xa6, 0x4f, 0x70, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Option.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Option")
+			return
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "From"
+			o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+			if z.From == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.From.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "From")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Tags"
+			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
+			o, err = z.Tags.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
 			}
 		}
 	}
@@ -388,6 +425,35 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Option":
+			bts, err = z.Option.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Option")
+				return
+			}
+		case "From":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.From = nil
+			} else {
+				if z.From == nil {
+					z.From = new(config.Options)
+				}
+				bts, err = z.From.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From")
+					return
+				}
+			}
+		case "Tags":
+			bts, err = z.Tags.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -410,6 +476,13 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0002 := range z.Lifecycle {
 		s += z.Lifecycle[za0002].Msgsize()
 	}
+	s += 7 + z.Option.Msgsize() + 5
+	if z.From == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.From.Msgsize()
+	}
+	s += 5 + z.Tags.Msgsize()
 	return
 }
 

@@ -30,7 +30,7 @@ var (
 
 // Caller is what a front end knows of one request. The zero Caller is the root, who has just called and is waiting.
 type Caller struct {
-	Key *config.Key // nil for the root
+	Key *config.Key // nil for the root. A stranger has the zero Key.
 	// Bucket is the name that the request was let in for, and Found is the bucket that had it then, or zero.
 	Bucket string
 	Found  record.BucketID
@@ -44,6 +44,8 @@ type Caller struct {
 	Born int64
 	// Snapshot is the one for whose restore the caller creates a bucket.
 	Snapshot string
+	// Tags are those of the bucket that the caller creates.
+	Tags record.Tags
 	// Abandoned is as in a coord.Write.
 	Abandoned func() bool
 	// Call, when set, is the same in all requests that reserve one write.
@@ -86,7 +88,7 @@ func (g *Gate) PassTo(c Caller, action Action, name string) *Pass {
 // check says why the caller may not use a bucket, which is nil if it does not exist.
 func (p *Pass) check(cfg *config.Config, b *config.Bucket, action Action) error {
 	if key := p.Caller.Key; key != nil {
-		if cfg.Key(key.ID) == nil {
+		if stranger := key.ID == (config.KeyID{}); !stranger && cfg.Key(key.ID) == nil {
 			return ErrRevoked
 		}
 		if err := Decide(key, config.TimeOf(p.Records.Now()), Ask{action, b, p.name}); err != nil {
@@ -126,6 +128,17 @@ func (p *Pass) Allows(bucket record.BucketID, action Action) (err error) {
 		}
 	}
 	return p.check(cfg, cfg.Bucket(bucket), action)
+}
+
+// AllowsWaiting is Allows, and then makes sure that the client still waits.
+func (p *Pass) AllowsWaiting(bucket record.BucketID, action Action) error {
+	if err := p.Allows(bucket, action); err != nil {
+		return err
+	}
+	if p.Caller.Abandoned != nil && p.Caller.Abandoned() {
+		return coord.ErrAbandoned
+	}
+	return nil
 }
 
 // Gated makes a write one of the caller's, which has to pass the gate.

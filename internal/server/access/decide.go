@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 // This file has the one decision on what a key may do. It sends nothing, and reads no clock.
@@ -19,7 +20,9 @@ const (
 	Route
 	// Find shows only what clients ask before they use any file: that a bucket exists, its region and its versioning.
 	Find
-	// Read shows a file. With no name it shows what concerns a whole bucket, or with no bucket all of them.
+	// Download shows the bytes and headers of a file's current version. It is all that a policy can allow everybody.
+	Download
+	// Read shows all of a file. With no name it shows what concerns a whole bucket, or with no bucket all of them.
 	Read
 	// List shows the files whose names begin with a prefix.
 	List
@@ -30,6 +33,14 @@ const (
 	// Administer creates, sets up or deletes a bucket.
 	Administer
 )
+
+// ToDownload returns the action that reading a version needs. The zero version is the current one.
+func ToDownload(version record.VersionRef) Action {
+	if version.IsZero() {
+		return Download
+	}
+	return Read
+}
 
 // Ask is what a call is about to do.
 type Ask struct {
@@ -53,6 +64,11 @@ func Decide(key *config.Key, now config.Time, ask Ask) error {
 			needed = config.NoRight
 		}
 	case Find:
+	case Download:
+		if ask.Bucket.Publishes(ask.Name) {
+			return nil
+		}
+		named = true
 	case Read, List:
 		named = true
 	case Write:

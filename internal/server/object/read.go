@@ -28,7 +28,7 @@ type opener struct {
 
 // Read returns a file's record.
 func (s *Service) Read(c access.Caller, req Read) (*File, error) {
-	records := s.Gate.PassTo(c, access.Read, req.Key).Records
+	records := s.Gate.PassTo(c, access.ToDownload(req.Version), req.Key).Records
 	r := &opener{Locator: s.Locator(records), rt: s.rt, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
 	r.file = &File{Opener: r}
 	if err := r.readRecord(); err != nil {
@@ -40,17 +40,22 @@ func (s *Service) Read(c access.Caller, req Read) (*File, error) {
 func (r *opener) readRecord() error {
 	r.began = r.rt.Elapsed()
 	found, err := findVersion(r.records, coord.Named(r.req.Bucket, r.req.Key), r.req.Version, r.req.ToOpen)
-	switch {
-	case err != nil:
+	if err := cmp.Or(err, found.requireFile()); err != nil {
 		return err
-	case found.Record.IsMarker():
-		return &MarkerError{found.ref(), found.Record.Meta.Modified}
-	case !found.Record.Live:
-		return ErrNoSuchKey
 	}
 	r.key, r.file.Record, r.file.Version = found.Key, found.Record, r.req.Version
 	if found.head.Record.History != nil {
 		r.file.Version = found.ref()
+	}
+	return nil
+}
+
+func (v *version) requireFile() error {
+	switch {
+	case v.Record.IsMarker():
+		return &MarkerError{v.ref(), v.Record.Meta.Modified}
+	case !v.Record.Live:
+		return ErrNoSuchKey
 	}
 	return nil
 }

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+func tagging(v record.VersionRef, tags record.Tags) func(*session) error {
+	return func(c *session) error {
+		_, err := c.SetTags(access.Caller{}, object.Read{Bucket: "b", Key: "k", Version: v}, tags)
+		return err
+	}
+}
+
+func (s *versionScene) expectTags(v record.VersionRef, etag string, tags record.Tags) {
+	s.t.Helper()
+	s.do(s.t, s.other, func(c *session) error {
+		file, err := c.Read(object.Read{Bucket: "b", Key: "k", Version: v})
+		if err == nil && (file.Meta.ETag != etag || file.Meta.Tags() != tags) {
+			s.t.Errorf("the file is %s with the tags %q, want %s with %q", file.Meta.ETag, file.Meta.Tags(), etag, tags)
+		}
+		return err
+	})
+}
+
+func roundsBeginning() requests {
+	return func(p *world.Packet) bool { return p.Request.Query != nil && p.Request.Query.Intent == wire.Turn }
+}
+
+func TestARetagUndoesNothingThatCameAfterItsRead(t *testing.T) {
+	var current record.VersionRef
+	s := newUnversionedScene(t)
+	overtakenBy := func(rival func(*session) error) {
+		s.block(roundsBeginning().from(s.n))
+		end := s.begin(tagging(current, "held=up"))
+		s.do(t, s.other, rival)
+		s.Run(2 * coord.Prompt)
+		succeeds(t, end())
+	}
+	s.save("first")
+	overtakenBy(saving("k", "second", 1, nil))
+	s.expectTags(current, "second", "")
+	overtakenBy(tagging(current, ""))
+	s.expectTags(current, "second", "")
+	overtakenBy(saving("k", "", -1, nil))
+	s.expect("")
+}
+
+func TestARetagThatReadsLateIsRefused(t *testing.T) {
+	var current record.VersionRef
+	s := newUnversionedScene(t)
+	s.save("first")
+	s.block(queries().from(s.n))
+	end := s.begin(tagging(current, "given=up"))
+	s.Run(2 * coord.Prompt)
+	s.do(t, s.other, tagging(current, "later=1"))
+	if err := end(); !errors.Is(err, coord.ErrLate) {
+		t.Errorf("the late call ends with %v", err)
+	}
+	s.expectTags(current, "first", "later=1")
+}
+
+func TestARetagSpoilsNoReservationAndFreesNoBytes(t *testing.T) {
+	var current record.VersionRef
+	for _, s := range []*versionScene{newUnversionedScene(t), newVersionScene(t)} {
+		for _, conditional := range []bool{true, false} {
+			s.do(t, s.other, saving("k", "first", 2*record.InlineLimit, nil))
+			w := object.Write{Reserved: new(coord.Reservation)}
+			s.do(t, s.n, func(c *session) (err error) {
+				if conditional {
+					w.If = func(*record.Record) error { return nil }
+					*w.Reserved, err = c.ReserveSwap("b", "k", w.If)
+				} else {
+					*w.Reserved, err = c.Reserve("b", "k")
+				}
+				return err
+			})
+			s.do(t, s.other, tagging(current, "a=1"))
+			s.Run(2 * aWhile)
+			s.do(t, s.other, reading(current))
+			s.expectTags(current, "first", "a=1")
+			s.do(t, s.n, writeK(w))
+		}
+	}
+}
+
+func TestARemovalBringsNoOldTagsBack(t *testing.T) {
+	s := newVersionScene(t)
+	v := s.save("first", "second")
+	s.block(roundsBeginning().from(s.n))
+	end := s.begin(removing(v[1])) // it has read its heir
+	s.do(t, s.other, tagging(v[0], "a=1"))
+	succeeds(t, end())
+	s.expectTags(v[0], "first", "a=1")
+
+	// The version is current for a while, between the retag's round and its row.
+	third := s.save("third")[0]
+	ofRows := func(p *world.Packet) bool { return p.Request.Commit != nil && record.IsRow(p.Request.Commit.Key.Name) }
+	s.block(requests(ofRows).from(s.n))
+	end = s.begin(tagging(v[0], "a=2"))
+	s.do(t, s.other, removing(third))
+	s.save("fourth")
+	succeeds(t, end())
+	s.expectTags(v[0], "first", "a=2")
+
+	s.block(requests(ofRows).from(s.n))
+	end = s.begin(tagging(v[0], "a=3"))
+	s.do(t, s.other, removing(v[0]))
+	succeeds(t, end())
+	s.expect("fourth")
+}
+
+// One version keeps becoming current and noncurrent, while requests are lost and the route moves.
+func TestEveryAcknowledgedRetagIsReadBack(t *testing.T) {
+	s := newVersionScene(t)
+	first, running, working, checked := s.save("first")[0], 2, true, 0
+	s.block(func(p *world.Packet) bool { return (commits()(p) || queries()(p)) && s.Chance(0.05) })
+	s.on(s.other, func(c *session) {
+		defer func() { running-- }()
+		for working {
+			var made record.VersionRef
+			if saving("k", "other", 1, &made)(c) == nil {
+				_ = removing(made)(c)
+			}
+		}
+	})
+	s.on(s.n, func(c *session) {
+		defer func() { running-- }()
+		for working {
+			tags := record.Tags(fmt.Sprint("n=", checked))
+			succeeds(t, tagging(first, tags)(c))
+			for range 3 {
+				file, err := c.Read(object.Read{Bucket: "b", Key: "k", Version: first})
+				if err != nil || file.Meta.Tags() != tags {
+					t.Errorf("after %q, a read gives %+v: %v", tags, file, err)
+					return
+				}
+			}
+			checked++
+		}
+	})
+	for replace := range config.Copies {
+		s.commandAndRun(t, 2*aWhile, func(c *admin.Client) error {
+			_, err := c.Move(api.Move{Bucket: "b", Replace: 1 + replace, In: time.Second})
+			return err
+		})
+	}
+	working = false
+	s.awaitOrFail(t, "the last calls", func() bool { return running == 0 })
+	if checked < 20 {
+		t.Errorf("only %d retags were checked", checked)
+	}
+	t.Log(checked, "retags")
+}

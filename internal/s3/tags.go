@@ -1,0 +1,157 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/object"
+)
+
+const (
+	tagsHeader          = "X-Amz-Tagging"
+	tagsDirectiveHeader = "X-Amz-Tagging-Directive"
+	maxTaggingBytes     = 128 << 10
+)
+
+type tagging struct {
+	XMLName   xml.Name  `xml:"Tagging"`
+	Namespace string    `xml:"xmlns,attr"`
+	TagSet    *tagSet   `xml:"TagSet"`
+	Unknown   *xml.Name `xml:",any"`
+}
+
+type tagSet struct {
+	Tags    []record.Tag `xml:"Tag"`
+	Unknown *xml.Name    `xml:",any"`
+}
+
+// taken puts the refusal of some tags in S3's words. A server before format 5 would show tags to every reader.
+func (q *request) taken(tags record.Tags, err error) (record.Tags, error) {
+	switch {
+	case err != nil:
+		return "", badRequest("InvalidTag", "Nothing was changed, because "+err.Error()+".")
+	case tags != "" && q.config.Format < format.Five:
+		return "", object.ErrUpgrading
+	}
+	return tags, nil
+}
+
+func (q *request) tagsIn(document tagging, most int) (record.Tags, error) {
+	if document.TagSet == nil || document.Unknown != nil || document.TagSet.Unknown != nil {
+		return "", badRequest("MalformedXML", "Tagging must hold only a TagSet, and that only Tag elements.")
+	}
+	return q.taken(record.NewTags(document.TagSet.Tags, most))
+}
+
+func (q *request) tagsInBody(most int) (record.Tags, error) {
+	var document tagging
+	if err := q.readDocument(maxTaggingBytes, &document); err != nil {
+		return "", err
+	}
+	return q.tagsIn(document, most)
+}
+
+// tagsOfNewFile returns the tags that a write brings. A form has them as XML.
+func (q *request) tagsOfNewFile() (record.Tags, error) {
+	text := q.header(tagsHeader)
+	switch {
+	case text == "":
+		return "", nil
+	case q.form == nil || q.form.fields["Tagging"] == nil:
+		return q.taken(record.ParseTags(text, record.MaxFileTags))
+	}
+	var document tagging
+	if err := xml.Unmarshal([]byte(text), &document); err != nil {
+		return "", badRequest("MalformedXML", "The field tagging cannot be read: "+err.Error()+".")
+	}
+	return q.tagsIn(document, record.MaxFileTags)
+}
+
+// tagsOfCopy returns nil if the copy gets its source's.
+func (q *request) tagsOfCopy() (*record.Tags, error) {
+	switch q.header(tagsDirectiveHeader) {
+	case "", "COPY":
+		return nil, nil
+	case "REPLACE":
+		tags, err := q.tagsOfNewFile()
+		return &tags, err
+	}
+	return nil, invalidArgument("x-amz-tagging-directive must be COPY or REPLACE.")
+}
+
+func (q *request) wantsTags() bool { return q.r.Header[extension.TagsHeader] != nil }
+
+// setTags tells of a file's tags in the answer to a download.
+func (q *request) setTags(tags record.Tags) {
+	if tags == "" || q.isPublicsOnly() {
+		return
+	}
+	q.set("X-Amz-Tagging-Count", strconv.Itoa(1+strings.Count(string(tags), "&")))
+	if q.wantsTags() {
+		q.set(tagsHeader, string(tags))
+	}
+}
+
+func (q *request) respondTags(tags record.Tags) error {
+	return q.respondXML(http.StatusOK, tagging{Namespace: s3Namespace, TagSet: &tagSet{Tags: tags.List()}})
+}
+
+func (q *request) getObjectTagging() error {
+	file, err := q.readFile(false)
+	if err != nil {
+		return err
+	}
+	q.setVersion(versionHeader, q.found, file.Version)
+	return q.respondTags(file.Meta.Tags())
+}
+
+func (q *request) putObjectTagging() error {
+	tags, err := q.tagsInBody(record.MaxFileTags)
+	if err != nil {
+		return err
+	}
+	return q.retag(tags, http.StatusOK)
+}
+
+func (q *request) deleteObjectTagging() error { return q.retag("", http.StatusNoContent) }
+
+func (q *request) retag(tags record.Tags, status int) error {
+	asked, err := q.versionAsked()
+	if err != nil {
+		return err
+	}
+	if q.config.Format < format.Five {
+		return object.ErrUpgrading
+	}
+	version, err := q.Backend.SetTags(q.caller, object.Read{Bucket: q.bucket, Key: q.key, Version: asked}, tags)
+	if err != nil {
+		return q.explainMarker(err, asked)
+	}
+	q.setVersion(versionHeader, q.found, version)
+	return q.respond(status)
+}
+
+func (q *request) getBucketTagging() error {
+	b, err := q.latestBucket()
+	if err != nil {
+		return err
+	}
+	if b.Tags == "" {
+		return &apiError{http.StatusNotFound, "NoSuchTagSet", "The bucket has no tags."}
+	}
+	return q.respondTags(b.Tags)
+}
+
+func (q *request) putBucketTagging() error {
+	tags, err := q.tagsInBody(record.MaxBucketTags)
+	if err != nil {
+		return err
+	}
+	return q.setOption(config.ItsTags, config.Options{Tags: tags}, http.StatusNoContent)
+}
