@@ -65,8 +65,7 @@ func (c *Client) CheckGatewayKey(ctx context.Context) error {
 // placeForwarded gives a forwarded write its place among its sender's writes (rule L7). That is a reservation which
 // came in time, or else the date of the write's arrival. It returns a response only if that ends the write.
 func (k *call) placeForwarded(state *writeState) (*http.Response, error) {
-	placedBySender := k.request.Header[extension.OnceHeader] != nil || k.request.Header[extension.TimeHeader] != nil
-	if !state.unreserved && !placedBySender {
+	if !state.unreserved && !k.placedBySender() {
 		if refusal, err := k.reserveByHead(state); refusal != nil || err != nil {
 			return refusal, err
 		}
@@ -80,6 +79,11 @@ func (k *call) placeForwarded(state *writeState) (*http.Response, error) {
 		return nil, errAbandoned
 	}
 	return nil, nil
+}
+
+// placedBySender reports whether a write has come with a place that a proxy must leave as it is.
+func (k *call) placedBySender() bool {
+	return k.request.Header[extension.OnceHeader] != nil || k.request.Header[extension.TimeHeader] != nil
 }
 
 // reserveByHead asks a server, under the write's own signature, how the write may be sent.

@@ -13,6 +13,7 @@ import (
 
 // A write that is sent only once gives way to all that came after its reservation, since the network may have held it back.
 // So the client reserves again when it has sent the body, and sends that token last.
+// A gateway's dated upload would be late after a second, though its sender is still sending. Its tail is a newer date.
 
 const (
 	// freshFor is how long a reservation is too new to be worth replacing.
@@ -26,12 +27,20 @@ func (k *call) mayHaveTail(response *http.Response) bool {
 	return k.request.Method == http.MethodPut && k.request.ContentLength > 0 && response.Header[extension.TailHeader] != nil
 }
 
+// mayHaveDatedTail is for a write that has got a date in a response.
+func (k *call) mayHaveDatedTail(response *http.Response) bool {
+	uploads := k.request.Method == http.MethodPut || k.isForm()
+	long := k.size() < 0 || k.size() > hugeUpload
+	return k.sender != nil && uploads && long && response.Header[extension.TailHeader] != nil
+}
+
 // tail reads as the bytes that follow a body.
 type tail struct {
-	reserving  reserving
-	ctx        context.Context //nolint:containedctx // that of the attempt, whose Read has none
-	reservedAt time.Time
-	rest       io.Reader
+	// renew returns a newer token or date, or "" if the write has to make do with the one that it has.
+	renew    func(context.Context) string
+	placedAt time.Time
+	ctx      context.Context //nolint:containedctx // that of the attempt, whose Read has none
+	rest     io.Reader
 }
 
 // follow appends the tail to an attempt's request. Whatever the body has beyond its length comes last, for the transport to complain of.
@@ -41,30 +50,52 @@ func (t tail) follow(r *http.Request, u *upload) {
 		io.Reader
 		io.Closer
 	}{io.MultiReader(io.LimitReader(u.source, u.size), &t, u.source), u.source}
-	u.size += extension.TailBytes
-	r.ContentLength = u.size
+	if r.ContentLength > 0 {
+		r.ContentLength += extension.TailBytes
+	}
+	if r.Header[extension.OnceHeader] != nil { // a dated call may be of a kind that acts without its tail
+		u.size += extension.TailBytes
+	}
 }
 
 func (t *tail) Read(p []byte) (int, error) {
 	if t.rest == nil {
-		t.rest = strings.NewReader(fmt.Sprintf("%-*s", extension.TailBytes, t.newerToken()))
+		t.rest = strings.NewReader(fmt.Sprintf("%-*s", extension.TailBytes, t.text()))
 	}
 	return t.rest.Read(p)
 }
 
-// newerToken returns "" if the write has to make do with the one that it has.
-func (t *tail) newerToken() string {
-	if time.Since(t.reservedAt) < freshFor {
+func (t *tail) text() string {
+	if time.Since(t.placedAt) < freshFor {
 		return ""
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, tailPatience)
 	defer cancel()
-	response, _, err := t.reserving.run(ctx)
+	return t.renew(ctx)
+}
+
+// newerDate is a tail's renew. It dates the sender's last byte.
+func (k *call) newerDate(ctx context.Context) string {
+	response, _, err := k.askTime(ctx)
 	if err != nil {
 		return ""
 	}
 	_ = response.Body.Close()
-	if s := t.reserving.sender; s != nil && (s.HungUp() || !extension.InTime(s.Waited())) {
+	now := response.Header.Get(extension.TimeHeader)
+	if now == "" || k.sender.HungUp() {
+		return ""
+	}
+	return backdated(now, k.sender.Waited())
+}
+
+// newerToken is a tail's renew.
+func (r reserving) newerToken(ctx context.Context) string {
+	response, _, err := r.run(ctx)
+	if err != nil {
+		return ""
+	}
+	_ = response.Body.Close()
+	if s := r.sender; s != nil && (s.HungUp() || !extension.InTime(s.Waited())) {
 		return "" // the sender may have left before this reservation was made (rule L7)
 	}
 	return response.Header.Get(extension.ReservationHeader)

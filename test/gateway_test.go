@@ -105,6 +105,64 @@ func TestAPausedGatewayUndoesNoLaterWriteAndStoresTheRest(t *testing.T) {
 	}
 }
 
+// The ends of two bodies wait in the sockets of a paused gateway, which sees no close. Their servers stay healthy.
+func TestAGatewayThatPausesInMidBodyUndoesNoConditionalWrite(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	u, gateway := c.user("s1"), c.addGateway()
+	must(t, u.createBucket("ink"))
+	save := func(key, text string) {
+		r := c.signed("s1", http.MethodPut, "ink/"+key, strings.NewReader(text))
+		r.Header.Set("If-Match", "*")
+		if status, answer := send(r); status != http.StatusOK {
+			t.Fatalf("a save got %d: %s", status, answer)
+		}
+	}
+	large := content(1, 2<<20)
+	begin := func(key string) (sendRest func(), status func() int) {
+		must(t, u.put("ink", key, nil))
+		save(key, "draft") // so the PUT gets a date, and no reservation
+		r := c.signed(gateway, http.MethodPut, "ink/"+key, bytes.NewReader(large))
+		r.Header.Set("Expect", "100-continue")
+		var unsent bytes.Buffer
+		must(t, r.Write(&unsent))
+		conn, err := net.Dial("tcp", r.Host)
+		must(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		answers := bufio.NewReader(conn)
+		status = func() int {
+			response, err := http.ReadResponse(answers, r)
+			must(t, err)
+			must(t, response.Body.Close())
+			return response.StatusCode
+		}
+		_, err = conn.Write(unsent.Next(unsent.Len() - 1000))
+		must(t, err)
+		if got := status(); got != http.StatusContinue {
+			t.Fatalf("the start of %s got %d", key, got)
+		}
+		return func() {
+			_, err := unsent.WriteTo(conn)
+			must(t, err)
+		}, status
+	}
+	endFollowed, followed := begin("followed")
+	endAlone, alone := begin("alone")
+
+	must(t, c.Pause(gateway))
+	endFollowed()
+	endAlone()
+	time.Sleep(coord.Prompt + 100*time.Millisecond) // the promise's bound
+	save("followed", "later")
+	must(t, c.Resume(gateway))
+
+	if a, b := followed(), alone(); a != http.StatusServiceUnavailable || b != http.StatusOK {
+		t.Errorf("the PUT that a save followed got %d, and the other %d", a, b)
+	}
+	must(t, u.expect("ink", "followed", []byte("later")))
+	must(t, u.expect("ink", "alone", large))
+}
+
 // The answer to the first try is taken for lost, as when its gateway is killed.
 func TestAnSDKsRetryThroughAGatewayKnowsItsOwnConditionalWrite(t *testing.T) {
 	share(t)

@@ -159,6 +159,9 @@ func (q *request) postObject() error {
 	if err != nil {
 		return err
 	}
+	if err := q.readTail(nil); err != nil {
+		return err
+	}
 	q.r.ContentLength = size
 	etag, err := q.storeFile(file)
 	if err != nil {

@@ -85,6 +85,7 @@ func (q *request) probe() bool {
 		status = http.StatusServiceUnavailable
 	}
 	q.tellTime()
+	q.set(extension.TailHeader, "true")
 	_ = q.respond(status)
 	return true
 }

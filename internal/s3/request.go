@@ -3,7 +3,6 @@ package s3
 import (
 	"encoding/json"
 	"encoding/xml"
-	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -40,12 +39,13 @@ type request struct {
 	payload     sigv4.Payload
 	form        *form // nil unless the request is a browser's form
 
-	trace      trace
-	seat       admission.Seat
-	turn       turn
-	arrival    *arrival.Request  // nil unless the request is a write
-	beforeTail *io.LimitedReader // nil unless a tail follows the body
-	answer     *backlog          // what the client has yet to take of a large document, or nil
+	trace   trace
+	seat    admission.Seat
+	turn    turn
+	arrival *arrival.Request       // nil unless the request is a write
+	tail    func() ([]byte, error) // reads the tail that follows the body, if one does
+	dated   *datedWrite            // nil unless the request has come with a date
+	answer  *backlog               // what the client has yet to take of a large document, or nil
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
 	answerBegun bool
 	moved       chan struct{} // by which a copy tells keepWaiting that it is not stuck

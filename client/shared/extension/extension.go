@@ -33,6 +33,7 @@ const (
 	CallHeader = "Baton-Call"
 	// TailHeader comes with OnceHeader, if it came with the reservation. The body is then followed by TailBytes more, which Content-Length
 	// counts and the signature does not. They are spaces, after a newer token if the client has one. That shows that it had not given up.
+	// It comes with TimeHeader if it came with that date. The body may then be chunked, and the tail has a newer date.
 	TailHeader = "X-Baton-Tail"
 	// TailBytes is the length of what TailHeader announces.
 	TailBytes = 512

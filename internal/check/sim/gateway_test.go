@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -53,6 +56,49 @@ func TestAWriteThatAGatewayHeldBackUndoesNoLaterOne(t *testing.T) {
 			err := s.throughAGateway(serverPauses, "later")
 			if got := s.metaOfK().ETag; got != "later" || !errors.Is(err, coord.ErrLate) {
 				t.Errorf("the write ends with %v, and a read finds %q", err, got)
+			}
+		})
+	}
+}
+
+// A dated PUT's server is healthy throughout, and a conditional save comes while it waits for the body's end.
+func TestADatedPutOutlastsASaveUnlessItsGatewayHasPaused(t *testing.T) {
+	for name, test := range map[string]struct {
+		gap, newerDate bool
+		want           string
+	}{
+		"the gateway pauses": {gap: true, want: "save"},
+		"the client is slow": {gap: true, newerDate: true, want: "put"},
+		"the server is slow": {want: "put"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSlowWriter(t)
+			s.do(t, s.n, saveK("first", nil))
+			caller, sent, gapEnded := s.arrive(s.n, nil), s.Elapsed(), time.Duration(0)
+			caller.Waited = func() time.Duration { return s.Elapsed() - sent }
+			caller.Flowing = func() time.Duration { return s.Elapsed() - gapEnded }
+			var staged object.Staged
+			s.do(t, s.n, func(c *session) (err error) {
+				const size = record.MaxBlobSize + 1
+				body := blob.From(bytes.NewReader(make([]byte, size)))
+				staged, err = c.For(caller).Stage(object.Write{Bucket: "b", Key: "k", Body: body, Size: size})
+				return err
+			})
+			s.Run(coord.Prompt + 100*ms)
+			s.do(t, s.nonOwners()[1], saveK("save", ifAnything))
+			if test.gap {
+				gapEnded = s.Elapsed()
+			}
+			if test.newerDate {
+				sent = s.Elapsed()
+			}
+			err := s.try(s.n, func(*session) error {
+				defer staged.Close()
+				_, err := staged.Commit(record.Meta{ETag: "put"})
+				return err
+			})
+			if got := s.metaOfK().ETag; got != test.want || errors.Is(err, coord.ErrLate) != (got == "save") {
+				t.Errorf("the PUT ends with %v, and a read finds %q", err, got)
 			}
 		})
 	}

@@ -30,6 +30,8 @@ type Caller struct {
 	Found  record.BucketID
 	// Age says how long ago the request's first bytes reached this machine, and Waited how long ago its last did.
 	Age, Waited func() time.Duration
+	// Flowing, when set, says for how long a gateway has passed the request's body on without a gap.
+	Flowing func() time.Duration
 	// Unmetered exempts the request from quotas. It is for the root's restore, of files that have had their room before.
 	Unmetered bool
 	// Fills is set for a restore's write, which only a bucket that is being restored takes.
