@@ -276,7 +276,7 @@ func (s *sim) copy(n *node, from, to *key) {
 		if file.Body != nil {
 			_, err = file.Body.SendTo(blob.Into(&copied))
 		}
-		if err == nil && read.Value != history.Garbled && s.storming && s.mayWrite(to) {
+		if err == nil && read.Value != history.Garbled && s.storming && s.mayWrite(to) && n.serving() {
 			c := s.newWrite(to, false, false)
 			c.content, c.size, c.source = s.contentOf(read.Value), file.Size, &copied
 			s.write(n, c, func(ok bool) { s.reachIf(fileCopied, ok && file.Manifest != nil) })
