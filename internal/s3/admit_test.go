@@ -7,8 +7,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/admission"
 )
 
@@ -43,4 +45,31 @@ func TestAShedUploadStoresNothingAndKeepsItsConnection(t *testing.T) {
 	}
 	g.shut.Store(false)
 	f.holds("k", "old")
+}
+
+// reroutedGate remembers what the last seat said of its route.
+type reroutedGate struct {
+	switchedGate
+	rerouted atomic.Bool
+}
+
+func (g *reroutedGate) Enter(_ context.Context, t *admission.Seat, _ string) bool {
+	g.rerouted.Store(t.Rerouted)
+	return true
+}
+
+func TestTheGateIsToldOfARouteThatChangesHands(t *testing.T) {
+	var g reroutedGate
+	f := start(t, func(f *fixture) { f.limits.gate = &g })
+	f.put("k", "text")
+	if g.rerouted.Load() {
+		t.Error("a route that has never moved is said to change hands")
+	}
+	for _, age := range []time.Duration{time.Hour, 0, -time.Minute} {
+		f.backend.Fix("files", config.Time(time.Now().Add(-age).UnixNano()), config.Owners{3, 2, 1})
+		f.holds("k", "text")
+		if got := g.rerouted.Load(); got != (age <= 0) {
+			t.Errorf("%v after a window's start, the gate was told %v", age, got)
+		}
+	}
 }

@@ -2,16 +2,31 @@ package s3
 
 import (
 	"strconv"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
+
+// clientsFollowIn is how long after a window's start its clients may still be turning to its owners, each by its own clock.
+const clientsFollowIn = 10 * time.Second
+
+// route returns the route of the request's key. Its bucket must have been found.
+func (q *request) route() *config.Route {
+	return q.config.RouteOf(record.Key{Bucket: q.found.ID, Name: q.key})
+}
+
+// changesHands reports whether a route is about to get other owners, or may just have got them.
+func changesHands(r *config.Route, now time.Time) bool {
+	last := r.Last()
+	return last.Num > 1 && !last.Periodic && now.Sub(last.Start.Std()) < clientsFollowIn
+}
 
 // setStamp lets a routing client see, at no cost in requests, that its copy of the key's route is out of date.
 func (q *request) setStamp() {
 	if q.found != nil {
-		route := q.config.RouteOf(record.Key{Bucket: q.found.ID, Name: q.key})
-		q.set(extension.StampHeader, strconv.FormatUint(uint64(route.Last().FixedAt), 10))
+		q.set(extension.StampHeader, strconv.FormatUint(uint64(q.route().Last().FixedAt), 10))
 	}
 }
 

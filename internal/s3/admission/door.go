@@ -23,6 +23,7 @@ type bucket struct {
 		waiting int
 		turn    int64 // of the last
 	}
+	steady bool // at its last arrival, it neither surged nor flooded
 	floods bool
 	// heldBack is when a request of its flood last had to wait.
 	heldBack time.Duration
@@ -59,8 +60,7 @@ func (d *door) arrive(t *Seat, id uint64, now time.Duration) {
 		b = &bucket{id: id}
 		d.buckets[id] = b
 	}
-	b.present++
-	d.restraint.arrive(b, d.now)
+	d.restraint.arrive(b, t.Rerouted, d.now)
 	l, weight := &d.lanes[reads], int(d.readWeight+0.5)
 	if t.Write {
 		l, weight = &d.lanes[writes], weigh(t.Bytes)
@@ -97,7 +97,7 @@ func (d *door) refuse(t *Seat) {
 func (d *door) forget(t *Seat) {
 	b := t.bucket
 	t.bucket = nil
-	b.present--
+	d.restraint.recount(b, b.present-1, b.steady)
 	if b.present == 0 && !b.floods {
 		delete(d.buckets, b.id)
 	}

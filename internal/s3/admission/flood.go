@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// A bucket floods if it has surge times as many requests here as all buckets usually have, and leastFlood more,
-	// and if its part of the latest arrivals, at most recentArrivals, is as far above its part of the last habitArrivals.
-	// A hiccup meets the first test, and not the second.
+	// A bucket surges if its part of the latest arrivals, at most recentArrivals, is surge times its part of the last
+	// habitArrivals. It floods if it also has surge times as many requests here as all buckets usually have, and leastFlood
+	// more, while the surging buckets outnumber the steady ones by as much. A hiccup piles up every bucket's requests
+	// alike, so it makes no flood of a bucket that has grown to be a part of the load.
 	surge, leastFlood             = 3, 8
 	recentArrivals, habitArrivals = 256, 16384
 
@@ -51,12 +52,20 @@ func (h *habit) surges(all habit) bool {
 	return h.lead >= leastFlood*(1+2*surge*odds) // chance gives a larger bucket longer leads
 }
 
+// adopt counts the last of all arrivals, and takes the recent part of them as the habit.
+func (h *habit) adopt(all habit) {
+	h.count(all.at)
+	h.usual, h.lead = max(h.usual, all.usual*h.recent/all.recent), 0
+}
+
 // restraint finds the buckets that flood, and how many of their requests may run without slowing the others.
 // A fair queue is not enough for that, since most of the harm is done inside the servers.
 type restraint struct {
-	all          habit
-	habits       [4096]habit
-	usualPresent float64
+	all    habit
+	habits [4096]habit
+	// present counts the requests that are here, and steady those of the buckets that neither surge nor flood.
+	present, steady int
+	usualPresent    float64
 
 	// waits is a ring of the last waits before there was a flood.
 	waits [128]time.Duration
@@ -84,18 +93,42 @@ func (r *restraint) hear(b *bucket, now time.Duration) {
 	r.heard = now
 }
 
-// arrive marks a bucket that begins to flood. By the time that harm could be seen, it would have filled the server.
-func (r *restraint) arrive(b *bucket, now time.Duration) {
+// recount sets how many requests a bucket has here, and whether they count as steady.
+func (r *restraint) recount(b *bucket, present int, steady bool) {
+	if b.steady {
+		r.steady -= b.present
+	}
+	r.present += present - b.present
+	b.present, b.steady = present, steady
+	if b.steady {
+		r.steady += b.present
+	}
+}
+
+// surges counts an arrival. What a bucket sent here before its route changed hands says nothing of what it sends in all.
+func (r *restraint) surges(b *bucket, rerouted bool) bool {
 	r.all.count(r.all.at + 1)
-	surges := r.habits[b.id%uint64(len(r.habits))].surges(r.all)
+	h := &r.habits[b.id%uint64(len(r.habits))]
+	if rerouted {
+		h.adopt(r.all)
+		return false
+	}
+	return h.surges(r.all)
+}
+
+// arrive marks a bucket that begins to flood. By the time that harm could be seen, it would have filled the server.
+func (r *restraint) arrive(b *bucket, rerouted bool, now time.Duration) {
+	surges := r.surges(b, rerouted)
+	r.recount(b, b.present+1, !surges && !b.floods)
 	if b.floods {
 		return
 	}
 	r.hear(b, now)
 	alone := len(r.floods) == 0 && now-r.heardBefore > lonely
+	outnumber := r.present-r.steady >= leastFlood+surge*r.steady
 	// Of buckets that surge together, the last would not pile up, since the first are restrained by then.
 	piled := float64(b.present) >= leastFlood+surge*r.usualPresent || len(r.floods) > 1 && now-r.began < tick
-	if alone || r.usual == 0 || !piled || !surges {
+	if alone || r.usual == 0 || !piled || !surges || !outnumber {
 		return
 	}
 	b.floods, b.heldBack = true, now

@@ -44,6 +44,7 @@ type team struct {
 	pool           int     // if not 0, the open loop sends nothing while so many are in flight
 	hangs          float64 // the share of its requests that never end
 	writes         int64   // if not 0, its requests are writes of so many bytes
+	rerouted       bool
 	due            time.Duration
 
 	refused, delayed int
@@ -107,7 +108,8 @@ func (m *model) run(d time.Duration) {
 
 func (m *model) send(t *team) {
 	t.busy++
-	m.outside = append(m.outside, &job{Seat: Seat{Write: t.writes > 0, Bytes: t.writes}, team: t, due: m.clock})
+	seat := Seat{Write: t.writes > 0, Bytes: t.writes, Rerouted: t.rerouted}
+	m.outside = append(m.outside, &job{Seat: seat, team: t, due: m.clock})
 }
 
 func (m *model) serve() {

@@ -18,11 +18,14 @@ const (
 	running
 )
 
-// Seat is one request's place. The caller provides it, and sets its first two fields.
+// Seat is one request's place. The caller provides it, and sets its exported fields.
 type Seat struct {
 	Write bool
 	// Bytes is the length of the body. A read sets it once it is known, and so tells the gate what the next reads will weigh.
 	Bytes int64
+	// Rerouted says that the request's route is changing hands. Clients that follow routes then bring a bucket's whole load
+	// to its new owners at once, and that is no flood.
+	Rerouted bool
 
 	state            state
 	bucket           *bucket
