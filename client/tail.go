@@ -46,13 +46,15 @@ type tail struct {
 // follow appends the tail to an attempt's request. Whatever the body has beyond its length comes last, for the transport to complain of.
 func (t tail) follow(r *http.Request, u *upload) {
 	t.ctx = r.Context()
+	body := io.Reader(u.source)
+	if r.ContentLength > 0 {
+		body = io.LimitReader(body, r.ContentLength)
+		r.ContentLength += extension.TailBytes
+	}
 	u.source = struct {
 		io.Reader
 		io.Closer
-	}{io.MultiReader(io.LimitReader(u.source, u.size), &t, u.source), u.source}
-	if r.ContentLength > 0 {
-		r.ContentLength += extension.TailBytes
-	}
+	}{io.MultiReader(body, &t, u.source), u.source}
 	if r.Header[extension.OnceHeader] != nil { // a dated call may be of a kind that acts without its tail
 		u.size += extension.TailBytes
 	}
