@@ -45,21 +45,40 @@ func (c *Client) Forward(r *http.Request, from Sender) (*http.Response, error) {
 // ErrKeyRefused means that the client's key may not read the routes of every bucket.
 var ErrKeyRefused = errors.New("the key is wrong, or may not read every bucket's routes")
 
-// CheckGatewayKey asks a server whether the client's key is fit for Forward.
+// ErrKeyTooStrong means that the client's key may read files, which a proxy's must not.
+var ErrKeyTooStrong = errors.New("the key may read every bucket's files, and a gateway's must read none")
+
+// CheckGatewayKey asks a server whether the client's key is fit for Forward, and for nothing more.
 func (c *Client) CheckGatewayKey(ctx context.Context) error {
-	k, err := c.ownCall(ctx, http.MethodGet, "/-", extension.RoutesParam, nil) // no bucket has this name
+	readsRoutes, err := c.mayGetAnyBucket(ctx, extension.RoutesParam)
 	if err != nil {
 		return err
+	}
+	if !readsRoutes {
+		return ErrKeyRefused
+	}
+	lists, err := c.mayGetAnyBucket(ctx, "")
+	if lists {
+		return ErrKeyTooStrong
+	}
+	return err
+}
+
+// mayGetAnyBucket asks for a bucket that cannot exist. Only a key with a right to every bucket is told so.
+func (c *Client) mayGetAnyBucket(ctx context.Context, query string) (bool, error) {
+	k, err := c.ownCall(ctx, http.MethodGet, "/-", query, nil)
+	if err != nil {
+		return false, err
 	}
 	response, err := k.run()
 	if err != nil {
-		return err
+		return false, err
 	}
 	_ = response.Body.Close()
-	if response.StatusCode == http.StatusForbidden {
-		return ErrKeyRefused
+	if response.StatusCode >= http.StatusInternalServerError {
+		return false, errors.New("baton: the server answered " + response.Status)
 	}
-	return nil
+	return response.StatusCode != http.StatusForbidden, nil
 }
 
 // placeForwarded gives a forwarded write its place among its sender's writes (rule L7). That is a reservation which

@@ -134,6 +134,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
 - [A gateway for stock clients](a-gateway-for-stock-clients.md)
+- [A gateway that pauses in mid-body](a-pause-in-mid-body.md)
 - [What a gateway costs](what-a-gateway-costs.md)
 - [The longest waits behind a gateway](the-longest-waits-behind-a-gateway.md)
 

@@ -96,5 +96,4 @@ A reviewer (a model) read the code after the fault tests had passed.
 
 - **A held-back body looked fresh until its first read**, and the gateway judges a reservation before it reads. The tests' bodies fitted into a socket, where the kernel's date hid this. `TestABodyThatWasHeldUpIsLateBeforeItsFirstRead`
 - **The reservation of a call on a bucket needed only a valid key**, and its answer showed whether the bucket existed. That operation is outside the table over which the tests of rights range. `TestAReservationDoesNotTellAStrangerThatABucketExists`
-- **Open: a server's pulse cannot see a gateway's pause.** So rule L5 may put a dated PUT of over 1 MiB on top of later conditional writes. A gateway that has stalled for a second should withhold the body's end.
-- **Open, and only suspected:** a dated upload is late after 1 s though its client is still sending, so one of over 64 MiB may get 503 across a handover.
+- **A server's pulse could not see a gateway's pause**, and a dated upload was late while its client was still sending. [Both are fixed](a-pause-in-mid-body.md).

@@ -3,15 +3,20 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"encoding/base64"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"net"
 	"net/http"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/server/coord"
@@ -48,11 +53,18 @@ func TestAGatewaysKeyReadsRoutesAndNothingElse(t *testing.T) {
 	if keys := ask[api.Export](c, "export").Keys; len(keys) != 1 || !keys[0].Gateway {
 		t.Errorf("the export has %+v", keys)
 	}
-	teams := c.gatewayFile(ask[keyPair](c, "key", "create", "ink", "--write", "ink"))
-	out, err := exec.CommandContext(t.Context(), binary, "gateway", "--listen", "127.0.0.1:0", "--cluster", teams).
-		CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "--gateway") {
-		t.Errorf("with a team's key, a gateway ends with %v: %s", err, out)
+	for whose, file := range map[string]string{
+		"a team's":   c.gatewayFile(ask[keyPair](c, "key", "create", "ink", "--write", "ink")),
+		"a backup's": c.gatewayFile(ask[keyPair](c, "key", "create", "backup", "--read-all")),
+		"an admin's": c.gatewayFile(ask[keyPair](c, "key", "create", "chief", "--admin")),
+		"the root's": c.File,
+	} {
+		// A gateway that takes the key ends too, since it cannot listen at that port.
+		out, err := exec.CommandContext(t.Context(), binary, "gateway", "--listen", "127.0.0.1:-1", "--cluster", file).
+			CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "NAME --gateway") {
+			t.Errorf("with %s key, a gateway ends with %v: %s", whose, err, out)
+		}
 	}
 }
 
@@ -161,6 +173,55 @@ func TestAGatewayThatPausesInMidBodyUndoesNoConditionalWrite(t *testing.T) {
 	}
 	must(t, u.expect("ink", "followed", []byte("later")))
 	must(t, u.expect("ink", "alone", large))
+}
+
+// The body is too large to keep, so it gets a date. Handovers end while its client is still sending.
+func TestADatedUploadThroughAGatewayOutlastsHandovers(t *testing.T) {
+	share(t)
+	options := forgetful()
+	options.Servers = 4
+	c := startCluster(t, options)
+	u, gateway := c.user("s1"), c.addGateway()
+	must(t, u.createBucket("ink"))
+	const size = 65 << 20
+	body, feed := io.Pipe()
+	r := c.signedChunks(gateway, "ink/k", body, size)
+	answer := make(chan string, 1)
+	go func() { _, text := send(r); answer <- text }()
+	large := make([]byte, size)
+	_, err := fmt.Fprintf(feed, "%x\r\n%s\r\n", size, large)
+	must(t, err)
+
+	must(t, u.put("ink", "other", nil))
+	if status, text := send(c.signed("s1", http.MethodDelete, "ink/other", nil)); status != http.StatusNoContent {
+		t.Fatalf("the delete got %d: %s", status, text)
+	}
+	time.Sleep(coord.Prompt) // after which the first date is late
+	for range 2 {
+		c.move(api.Move{Bucket: "ink", Replace: 1, In: time.Second})
+		c.awaitComplete()
+	}
+
+	sum := crc32.NewIEEE()
+	_, _ = sum.Write(large)
+	_, _ = fmt.Fprintf(feed, "0\r\nx-amz-checksum-crc32:%s\r\n\r\n", base64.StdEncoding.EncodeToString(sum.Sum(nil)))
+	_ = feed.Close()
+	if text := <-answer; text != "" {
+		t.Fatalf("the upload got %s", text)
+	}
+	must(t, u.expect("ink", "k", large))
+}
+
+// signedChunks returns a PUT of a new file, whose body has the chunks that SDKs send over TLS.
+func (c *cluster) signedChunks(server, path string, body io.Reader, size int) *http.Request {
+	r, err := http.NewRequestWithContext(c.t.Context(), http.MethodPut, c.Process(server).Endpoint+"/"+path, body)
+	must(c.t, err)
+	r.Header.Set("If-None-Match", "*")
+	r.Header.Set("X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+	r.Header.Set("X-Amz-Trailer", "x-amz-checksum-crc32")
+	r.Header.Set("X-Amz-Decoded-Content-Length", strconv.Itoa(size))
+	must(c.t, sigv4.NewKeyring(sigv4.Credentials{AccessKey: c.AccessKey, SecretKey: c.SecretKey}).Sign(r, time.Now()))
+	return r
 }
 
 // The answer to the first try is taken for lost, as when its gateway is killed.

@@ -73,7 +73,8 @@ func routingClient(ctx context.Context, file string, log *slog.Logger) (*client.
 	}
 	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
 	defer cancel()
-	if err := routing.CheckGatewayKey(ctx); errors.Is(err, client.ErrKeyRefused) {
+	err = routing.CheckGatewayKey(ctx)
+	if errors.Is(err, client.ErrKeyRefused) || errors.Is(err, client.ErrKeyTooStrong) {
 		routing.Close()
 		return nil, fmt.Errorf("%s: %w; make one with baton key create NAME --gateway", file, err)
 	} else if err != nil {

@@ -185,3 +185,25 @@ func TestABidThatOnlyAnOwnerBehindGrantsLeavesNoPromise(t *testing.T) {
 		t.Errorf("a promise is left: %v", left)
 	}
 }
+
+func TestAWonBidFreesThePartsOfTheFileThatItReplaces(t *testing.T) {
+	settings := config.Settings{RenewEvery: time.Hour, Grace: time.Hour, ReplaceAfter: time.Hour}
+	s := scriptedWith(t, 3, settings, filesBucket)
+	n := s.nodes[0]
+	s.do(t, n, putInParts("k"))
+	s.Run(time.Second)
+	s.do(t, n, func(c *session) error {
+		file, err := c.Read(object.Read{Bucket: filesBucket, Key: "k"})
+		if err != nil {
+			return err
+		}
+		w := object.Write{Bucket: filesBucket, Key: "k", If: ifAnything}
+		w.Expects.ETag = file.Meta.ETag
+		_, err = s3test.Write(c.Stage, w, record.Meta{})
+		return err
+	})
+	s.Run(time.Second)
+	if s.keepsStrayPart(n) {
+		t.Error("a part is still live a second after its file was deleted")
+	}
+}

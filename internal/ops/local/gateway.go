@@ -9,6 +9,16 @@ import (
 	"baton.example/baton/internal/sys/certs"
 )
 
+// WriteGatewayFile writes a cluster file that has only a key and the servers' endpoints, and returns its path.
+func (r *Running) WriteGatewayFile(accessKey, secretKey string) (string, error) {
+	c := &Cluster{Format: format, AccessKey: accessKey, SecretKey: secretKey, CAFile: r.CAFile}
+	for _, endpoint := range r.Endpoints() {
+		c.Servers = append(c.Servers, Process{Endpoint: endpoint})
+	}
+	path := filepath.Join(filepath.Dir(r.File), "gateway.json")
+	return path, writeJSON(path, c)
+}
+
 // AddGateway runs a program as a gateway with a cluster file, and returns its name once it is serving.
 // The gateway is one of the cluster's processes until the cluster stops.
 func (r *Running) AddGateway(ctx context.Context, binary, file string) (string, error) {

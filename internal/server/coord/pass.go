@@ -18,6 +18,7 @@ func (w *writer) pass() error {
 	if w.Bytes != nil && asked != looking {
 		w.Bytes.Send()
 	}
+	inRound := asked == promising // a bid that wins counts as a round too, but has found another write's value
 	asked, ballot, t, err := w.ask(asked)
 	outbid := asked == promising && w.If == nil && errors.Is(err, errBelowPromise)
 	if err != nil && !outbid {
@@ -27,7 +28,7 @@ func (w *writer) pass() error {
 	w.Sight.note(w.op, t, waited, w.If != nil || w.versioned())
 	w.noteDecided(t)
 	w.heard = true
-	if asked != promising { // a round may find the write's own value
+	if !inRound { // a round may find the write's own value
 		w.replaced = t.winner.Manifest
 	}
 	s := w.situation(&t.winner, waited)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"os"
 
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/sys/secret"
 )
 
 const maxGateways = 64
@@ -15,12 +18,34 @@ func startGateways(ctx context.Context, cluster *local.Running, count int) (urls
 	if err != nil {
 		return nil, nil, err
 	}
+	file, err := gatewayFile(cluster)
+	if err != nil {
+		return nil, nil, err
+	}
 	for range count {
-		name, err := cluster.AddGateway(ctx, program, cluster.File)
+		name, err := cluster.AddGateway(ctx, program, file)
 		if err != nil {
 			return nil, nil, err
 		}
 		urls, pids = append(urls, cluster.Process(name).Endpoint), append(pids, cluster.PID(name))
 	}
 	return urls, pids, nil
+}
+
+// gatewayFile makes a key for gateways, and returns the path of a cluster file that has it.
+func gatewayFile(cluster *local.Running) (string, error) {
+	operator, hangUp, err := Operator(cluster.Cluster)
+	if err != nil {
+		return "", err
+	}
+	defer hangUp()
+	s, err := secret.Load(cluster.SecretFile)
+	if err != nil {
+		return "", err
+	}
+	key, err := admin.Teams{Client: operator, Secret: s}.CreateKey(api.CreateKey{Name: "gateway", Gateway: true})
+	if err != nil {
+		return "", err
+	}
+	return cluster.WriteGatewayFile(key.AccessKey, key.SecretKey)
 }
