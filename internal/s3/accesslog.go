@@ -73,7 +73,8 @@ func (q *request) loggedKey() string {
 	if claimed == "" {
 		claimed = q.accessKey()
 	}
-	if _, named := config.ParseKeyID(claimed); named || q.rootVouchers[claimed] != nil {
+	isRoots := claimed == q.Credentials.AccessKey || q.Next != nil && claimed == q.Next.Credentials.AccessKey
+	if _, named := config.ParseKeyID(claimed); named || isRoots {
 		return claimed
 	}
 	return ""

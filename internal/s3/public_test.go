@@ -41,6 +41,9 @@ func TestStrangersOnlyDownloadWhatIsPublic(t *testing.T) {
 	} {
 		expect(status, http.MethodGet, "/files/"+target)
 	}
+	if r := f.do(http.MethodGet, "/files/logo", "", "Baton-Tags: wanted"); r.header["X-Amz-Tagging"] != nil {
+		t.Error("a header that nobody has signed shows the tags")
+	}
 	otherTeam := f.as(f.issueKey(config.Key{}))
 	for _, op := range operations() {
 		status := http.StatusForbidden

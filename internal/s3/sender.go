@@ -27,17 +27,11 @@ func (h *handler) senderOf(r *http.Request) sender {
 	return sender{Via: extension.Via{Call: rand.Uint64(), Client: h.Proxies.Client(r)}}
 }
 
-// isGateways reports whether a key's holder is believed as a gateway.
-func isGateways(key *config.Key) bool { return key.ReadsRoutes || key.Admin }
-
-// voucherOf returns nil for a key whose holder is not believed.
+// voucherOf returns nil unless an access key is a gateway's.
 func (h *handler) voucherOf(accessKey string) *extension.Voucher {
-	id, named := config.ParseKeyID(accessKey)
-	if !named {
-		return h.rootVouchers[accessKey]
-	}
+	id, _ := config.ParseKeyID(accessKey) // other text gives an id that no key has
 	key := h.Backend.Config().Key(id)
-	if key == nil || !isGateways(key) || key.HasExpired(config.TimeOf(h.Now())) || h.SecretOf[key.Secret] == nil {
+	if key == nil || !key.ReadsRoutes || key.HasExpired(config.TimeOf(h.Now())) || h.SecretOf[key.Secret] == nil {
 		return nil
 	}
 	voucher, cached := h.vouchers.Load(key)
@@ -46,14 +40,4 @@ func (h *handler) voucherOf(accessKey string) *extension.Voucher {
 		h.vouchers.Store(key, voucher)
 	}
 	return voucher.(*extension.Voucher)
-}
-
-func rootVouchers(o Options) map[string]*extension.Voucher {
-	root := o.Credentials
-	vouchers := map[string]*extension.Voucher{root.AccessKey: extension.NewVoucher(root.AccessKey, root.SecretKey)}
-	if o.Next != nil {
-		root = o.Next.Credentials
-		vouchers[root.AccessKey] = extension.NewVoucher(root.AccessKey, root.SecretKey)
-	}
-	return vouchers
 }

@@ -85,7 +85,10 @@ func (q *request) tagsOfCopy() (*record.Tags, error) {
 	return nil, invalidArgument("x-amz-tagging-directive must be COPY or REPLACE.")
 }
 
-func (q *request) wantsTags() bool { return q.r.Header[extension.TagsHeader] != nil }
+// wantsTags needs the signer's word, or the holder of a URL for a download could read the file's tags too.
+func (q *request) wantsTags() bool {
+	return q.r.Header[extension.TagsHeader] != nil && q.payload.Signs(strings.ToLower(extension.TagsHeader))
+}
 
 // setTags tells of a file's tags in the answer to a download.
 func (q *request) setTags(tags record.Tags) {

@@ -48,8 +48,7 @@ func (q *request) giveTicket(etag string, offset, length int64) {
 // redeemTicket lets a request read its bucket, if it asks for nothing but bytes that its ticket covers.
 func (q *request) redeemTicket(op *operation) {
 	downloads := op.target == onKey && op.method == http.MethodGet && op.selector == ""
-	if !isGateways(q.access) || q.r.Header["If-Match"] == nil || !downloads ||
-		q.found == nil || q.r.Header["If-Range"] != nil {
+	if !q.access.ReadsRoutes || !downloads || q.found == nil || q.r.Header["If-Range"] != nil {
 		return
 	}
 	content, ok := q.unseal(forTicket, ticketScope(q.found.ID, q.header("If-Match")), q.header(extension.TicketHeader))
@@ -60,8 +59,6 @@ func (q *request) redeemTicket(op *operation) {
 	}
 	if span, err := parseRange(q.header("Range")); err == nil && t.covers(span, q.Now()) {
 		q.resumes = &ticket{t, string(content[n:])}
-	}
-	if q.resumes != nil && q.access.ReadsRoutes {
 		q.access = new(*q.access)
 		q.access.Grants = []config.Grant{{Bucket: q.found.ID, Right: config.Read}}
 		q.caller.Key = q.access

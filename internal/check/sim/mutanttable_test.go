@@ -128,9 +128,10 @@ func multipartMutants() []mutant {
 // teamMutants break the promises of docs/operate/teams.md.
 func teamMutants() []mutant {
 	return []mutant{
-		{"teams-right-goes-by-name", teams, usual, one("server/access/access.go", "key.RightOn(b) < needed",
-			"key.RightOn(b) < needed && (b == nil || b.ID <= 2)")},
-		{"teams-key-checked-only-at-the-door", teams, usual, one("server/access/access.go", "case cfg.Key(key.ID) == nil:", "case false:")},
+		{"teams-right-goes-by-name", teams, usual, one("server/access/decide.go", "right < needed",
+			"right < needed && (ask.Bucket == nil || ask.Bucket.ID <= 2)")},
+		{"teams-key-checked-only-at-the-door", teams, usual,
+			one("server/access/access.go", "cfg.Key(key.ID) == nil", "false")},
 		{"teams-configs-never-compared", teams, usual, one("server/access/recency.go", "case left > recentFor/2:", "case true:")},
 		{"teams-parts-counted-twice", teams, usual,
 			one("proto/record/hold.go", "Weight{Files: 1, Records:", "Weight{Files: 1, Bytes: r.Size, Records:")},

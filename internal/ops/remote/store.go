@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/sys/certs"
@@ -138,7 +139,7 @@ func (s *Store) leastBusy() int {
 
 func (s *Store) attempt(ctx context.Context, to *endpoint, c Call, take func(*http.Response) error) error {
 	request := c.request(ctx, to.url)
-	if err := s.keys.SignIn(s.region, request, time.Now(), "Content-Md5"); err != nil {
+	if err := s.keys.SignIn(s.region, request, time.Now(), "Content-Md5", extension.TagsHeader); err != nil {
 		return err
 	}
 	to.waiting.Add(1)
