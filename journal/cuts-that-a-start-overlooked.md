@@ -1,13 +1,36 @@
-# Two cuts that a start overlooked
+# Cuts that a start overlooked
 
-A start that finds pieces beyond the end of a data file ends the disk's history, so that its groups count a fault. The simulator found two ways past that, once other changes had shifted its seeds. Both were old.
+A start that finds a data file cut short ends the disk's history, so that its groups count a fault. Three cuts got past that. The simulator found the first two, and reading the second fix showed the third.
 
-**A write in the middle.** The store looked at the file's size only before a write at its end. A write into a free extent beyond a cut made the file longer again, and the next start kept the rows of the pieces in the hole. Now every write looks first, which costs one `lseek`. The test is `TestAWriteInTheMiddleDoesNotHideACut`.
+| Cut | Why it was overlooked | The fix that it had |
+|---|---|---|
+| One that a write in the middle follows | The write made the file longer again, and the start kept the rows of the pieces in the hole | An `lseek` before every write. A cut between the two calls still passed. |
+| Of only the last frame's pieces | A power loss can undo a file's growth, so the start excused those pieces. The controller then gave up on the member with the other copy. | Ask the machine's tip whether the frame was synced |
+| The same, and a reboot | A reboot forgets the tip | None |
 
-**A cut of only the last pieces.** A crash may tear the pieces of the last frame, so a start excused those. In one seed a cut took just such a piece, which had been acknowledged. The disk passed for whole, and the controller gave up on the member that had the other copy.
-The machine's tip is set only after a sync, so it tells the two apart: a frame that it has reached was not torn. The test is `TestACutOfOnlyTheLastSyncedPieceDoesNotPassForATornWrite`.
+All three have one cause: the start inferred the file's right length from where the pieces were.
 
-**What is left.** A reboot forgets the tip. A cut of only the last frame's pieces then still passes for a torn write: the pieces are listed as lost and fetched again, but the disk counts no fault. An empty frame after a pause, as the record store writes, would narrow that to a moment. We did not build it.
+## The rule
+
+**Each frame records a length that was synced before the frame was written, and names no page beyond that length.** No power loss makes a file shorter than that, so a shorter file has been cut (`pieces/length.go`).
+
+- The writer keeps a hole of 8 to 16 MiB after the last piece, with one `ftruncate` for each 8 MiB. The syncs of ordinary commits cover the new length before a piece needs it. Only a commit whose pieces outrun the hole syncs twice.
+- No piece reaches the end of the file, so no piece restores the length after a cut. Only growth could, so the writer looks at the size before it grows a file, and until a frame has the new length.
+- A start that finds a cut rebuilds the index, as for any index that it cannot trust. That drops the rows of pieces in holes, too.
+
+This deleted `cut.go` (79 lines), the question to the tip, the `lseek` of each write, and the excuse for a torn piece that lacks only zeros. It added `length.go` (100 lines).
+
+| Option | Why not |
+|---|---|
+| An empty frame after a pause, as in the record store | It narrows the gap to a moment, by a timer |
+| Sync the pieces, and then the frame | Two syncs for each put |
+| Give each file its full 8 TiB at once | The simplest rule, but `cp`, `tar` and a rebuild would read terabytes of zeros |
+| `fallocate` in place of a hole | It takes room that a full disk lacks, and the eraser would punch it again |
+
+**Costs.** A start after a cut reads the whole disk, where it read only the index. A cut that takes only the hole counts as a fault too. A running store notices a cut at its next probe, within 2 s, and no longer at its next write.
+Format 4 recorded the length before its sync. So if a disk loses power under that release, and is first started by this one, a torn last write can count as a fault. No piece is dropped for that.
+
+**Tests.** `TestACutAtAnyPageIsNoticed`, `TestNoLaterPutHidesACut` and `TestNoPowerLossPassesForACut`. Five mutants each break one clause.
 
 ## The opposite: a fault that was none
 

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -204,9 +205,9 @@ func TestADataFileThatIsCutShortIsNotCountedAsCopies(t *testing.T) {
 				c.kill("s1")
 			}
 			path := filepath.Join(c.dirs[1], "pieces", "data-0")
-			info, err := os.Stat(path)
+			content, err := os.ReadFile(path)
 			must(t, err)
-			must(t, os.Truncate(path, info.Size()-used/2))
+			must(t, os.Truncate(path, int64(len(bytes.TrimRight(content, "\x00")))-used/2))
 			if when == "running" {
 				c.checkOnlyOneDiskWasLost(c.dirs[1])
 				return

@@ -7,6 +7,7 @@ func piecesMutants() []scriptedMutant {
 	const (
 		pkg                 = "store/pieces"
 		parts, mover, homes = pkg + "/parts.go", pkg + "/mover.go", pkg + "/homes.go"
+		length              = pkg + "/length.go"
 		asAMap, crashes     = "TestGroupsThatKeepMovingActAsAMap", "TestCrashAtEverySyncOfAMove"
 		rolledBack          = "TestAGroupThatLacksPiecesAfterADiskIsMissingOrRolledBackHasNoValue"
 		unseen              = "was never shown"
@@ -26,8 +27,16 @@ func piecesMutants() []scriptedMutant {
 			one(mover, "g.parts.without(v), v\n\t\treturn s.record(g, true)", "g.parts.without(v), v\n\t\treturn nil")},
 		{"disks-hide-what-has-returned", pkg, "TestAGroupThatLosesOneOfItsDisksGoesOnWithTheRest", unseen,
 			one(homes, "s.reorder(nil, append(returned, g.parts...))", "append(returned, g.parts...)")},
-		{"disks-keep-their-history-when-cut", pkg, "TestAStartFindsADataFileThatWasCutShort", "want 3 pieces",
-			one(pkg+"/cut.go", "if count == 0 {", "if count < 0 {")},
+		{"disks-keep-their-history-when-cut", pkg, "TestAStartFindsADataFileThatWasCutShort", "Damaged:",
+			one(length, "if err == nil && (!inside ||", "if err != nil && (!inside ||")},
+		{"disks-overlook-a-cut-behind-a-put", pkg, "TestNoLaterPutHidesACut", "10 bytes, the disk passes for whole",
+			one(length, " || v.data.length() < last.Written", "")},
+		{"disks-grow-over-a-cut", pkg, "TestNoLaterPutHidesACut", "80000 bytes, the disk passes for whole",
+			one(length, "err := d.check()", "err := error(nil)")},
+		{"disks-log-pieces-beyond-the-synced-length", pkg, "TestNoPowerLossPassesForACut", "history has ended",
+			one(length, "return o.Kind == opPut &&", "return o.Kind == 0 &&")},
+		{"disks-log-an-unsynced-length", pkg, "TestNoPowerLossPassesForACut", "history has ended",
+			one(pkg+"/history.go", "v.data.syncedLength()", "v.data.length()")},
 		{"disks-commit-puts-that-a-refused-sync-lost", pkg, "TestADeviceThatRefusesAnythingForRoomCostsOnlyPuts", "piece ",
 			one(pkg+"/commit.go", "v.shedPuts()", "")},
 		{"disks-refill-from-under-a-reader", pkg, "TestASearchOfTheIndexLeavesAReadersPagesAlone", "has two users",

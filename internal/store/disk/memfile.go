@@ -65,6 +65,16 @@ func (n *inode) holesIn(e extent) (pages []int) {
 	return pages
 }
 
+// noteHoles makes holes of the whole pages within e.
+func (n *inode) noteHoles(e extent) {
+	if n.holes == nil {
+		n.holes = map[int]bool{}
+	}
+	for page := (e.from + PageSize - 1) / PageSize; page < e.to/PageSize; page++ {
+		n.holes[page] = true
+	}
+}
+
 // forgetFalseHoles follows a truncation, or a power loss that may have undone a punch.
 func (n *inode) forgetFalseHoles() {
 	var zeros [PageSize]byte
@@ -176,12 +186,7 @@ func (f memFile) Punch(off, length int64) error {
 		e := extent{min(int(off), len(n.cached)), min(int(off+length), len(n.cached))}
 		n.noteWrite(e)
 		clear(n.cached[e.from:e.to])
-		if n.holes == nil {
-			n.holes = map[int]bool{}
-		}
-		for page := (e.from + PageSize - 1) / PageSize; page < e.to/PageSize; page++ {
-			n.holes[page] = true
-		}
+		n.noteHoles(e)
 		return nil
 	})
 }
@@ -189,6 +194,7 @@ func (f memFile) Punch(off, length int64) error {
 func (f memFile) Truncate(size int64) error {
 	return f.mount.do(func(*Mem) error {
 		f.inode.noteWrite(extent{int(size), len(f.inode.cached)})
+		f.inode.noteHoles(extent{len(f.inode.cached), int(size)})
 		f.inode.cached = resized(f.inode.cached, int(size))
 		f.inode.forgetFalseHoles()
 		return nil

@@ -118,6 +118,11 @@ func (v *volume) nothingToDrop(id record.BlobID, earlier []op) bool {
 
 // commit only syncs if there are no ops.
 func (v *volume) commit(ops []op) error {
+	if slices.ContainsFunc(ops, v.data.outruns) {
+		if err := v.commit(nil); err != nil {
+			return err
+		}
+	}
 	f := v.nextFrame(ops)
 	err := v.watched(func() error {
 		if len(ops) > 0 {
@@ -130,6 +135,7 @@ func (v *volume) commit(ops []op) error {
 	if err != nil || len(ops) == 0 {
 		return err
 	}
+	v.data.logged.Store(uint64(f.Written))
 	v.noteTip(f)
 	return v.watched(func() error { return v.apply(f) })
 }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/tip"
 )
 
@@ -18,7 +18,7 @@ func TestACutOfOnlyTheLastSyncedPieceDoesNotPassForATornWrite(t *testing.T) {
 }
 
 func TestACutOfOnlyTheLastSyncedPieceIsNoticedAfterAReboot(t *testing.T) {
-	known.Bug(t, cutLastPiece(t, func(machine *tipInMemory) { *machine = tipInMemory{} }))
+	must(t, cutLastPiece(t, func(machine *tipInMemory) { *machine = tipInMemory{} }))
 }
 
 func cutLastPiece(t *testing.T, meanwhile func(*tipInMemory)) error {
@@ -33,4 +33,63 @@ func cutLastPiece(t *testing.T, meanwhile func(*tipInMemory)) error {
 		return errors.New("the disk has lost an acknowledged piece, and passes for whole")
 	}
 	return nil
+}
+
+// The large piece outruns the length that was synced before it.
+func TestACutAtAnyPageIsNoticed(t *testing.T) {
+	for _, size := range []int{9000, 80_000} {
+		for at, end := page(0), page(1); at < end; at++ {
+			r, last := started(t, 1), piece(1, 2, size)
+			r.put(piece(1, 1, 9000), last)
+			mark := r.Shelves()[0].Mark
+			end = r.firstPage(last) + pagesFor(size)
+			must(t, errors.Join(r.volumes[0].data.files[0].Truncate(at.bytes()), r.boot()))
+			if r.Shelves()[0].Continues(mark) {
+				t.Fatalf("cut at page %d of %d, the disk passes for whole", at, end)
+			}
+			r.getFails(ErrNotFound, last)
+		}
+	}
+}
+
+// The small piece fits within the file's length, and the large one makes the file grow.
+func TestNoLaterPutHidesACut(t *testing.T) {
+	for _, size := range []int{10, 80_000} {
+		r, gone := started(t, 1), piece(1, 1, 9000)
+		r.put(gone)
+		mark := r.Shelves()[0].Mark
+		must(t, r.volumes[0].data.files[0].Truncate(r.firstPage(gone).bytes()))
+		_ = r.do(func() error { return r.Put(piece(1, 2, size)) }) // it may notice the cut
+		must(t, r.boot())
+		if r.Shelves()[0].Continues(mark) {
+			t.Fatalf("after a put of %d bytes, the disk passes for whole", size)
+		}
+		r.getFails(ErrNotFound, gone)
+	}
+}
+
+// The piece is all zeros, so that it reads well however much of it is lacking.
+func TestNoPowerLossPassesForACut(t *testing.T) {
+	for seed := range uint64(60) {
+		r, last := newRig(t, seed, 1), piece(1, 2, int(1+seed/2)*pageSize)
+		t.Cleanup(r.world.Close)
+		must(t, r.boot())
+		r.put(piece(1, 1, 9000))
+		head, err := r.Head(1)
+		clear(last.Data.Bytes())
+		last.Sums = record.SumBlob(last.ID, last.Data.Bytes())
+		var syncs uint64
+		r.mems[0].OnSync(func() {
+			syncs++
+			if syncs > seed%2 {
+				r.mems[0].PowerLoss()
+			}
+		})
+		_ = r.do(func() error { return r.Put(last) }) // the power may go
+		r.mems[0].OnSync(nil)
+		must(t, errors.Join(err, r.boot(), r.boot()))
+		if !r.Continues(1, head) {
+			t.Fatalf("seed %d: the disk's history has ended", seed)
+		}
+	}
 }

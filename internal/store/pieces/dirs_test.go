@@ -87,14 +87,14 @@ func TestDamageToAnythingButAPieceLosesNoPiece(t *testing.T) {
 }
 
 func TestACutDataFileCostsOnlyWhatWasCut(t *testing.T) {
-	folder, all, _ := filled(t)
+	folder, all, head := filled(t)
 	path := filepath.Join(folder, dataName(0))
-	info, err := os.Stat(path)
-	must(t, errors.Join(err, os.Truncate(path, info.Size()-2*pageSize)))
+	b, err := os.ReadFile(path)
+	must(t, errors.Join(err, os.Truncate(path, int64(len(bytes.TrimRight(b, "\x00"))-2*pageSize))))
 	s := openReal(t, Small(), time.Hour, filepath.Dir(folder))
 	must(t, holds(s, all[:19]...))
-	if lost, err := s.Lost(1, record.BlobID{}, 9); err != nil || len(lost) != 1 || lost[0] != all[19].ID {
-		t.Fatalf("lost %x: %v", lost, err)
+	if _, err := s.Get(all[19].ID); !errors.Is(err, ErrNotFound) || s.Continues(1, head) {
+		t.Fatalf("the disk still claims the last piece: %v", err)
 	}
 }
 

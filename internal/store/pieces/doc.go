@@ -53,8 +53,8 @@
 //   - A piece fails its checksums: It is discarded, and listed as lost.
 //   - The device fails to read a piece: It is kept, and listed as unreadable. If that is the end of the log, or comes while
 //     the index is rebuilt, the disk is out of use until the next start.
-//   - A start finds pieces beyond the end of a file: They are forgotten, and the disk's history ends, so its groups count
-//     as lost.
+//   - A start finds a file shorter than the log says (length.go): The index is rebuilt, and the disk's history ends, so
+//     its groups count as lost.
 //   - A write, a sync or the index is refused for room: The puts under way fail as full. Everything else is written again
 //     once there is room.
 //   - A damaged, missing or stale index at a start: It is rebuilt from the pieces' headers. Dropped pieces that were not

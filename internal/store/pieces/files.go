@@ -19,6 +19,9 @@ type dataFiles struct {
 	label
 	files   []*dataFile
 	buffers *buffer.Pool
+	// ahead is how far a file grows beyond a piece, and logged the length in the last synced frame. See length.go.
+	ahead  page
+	logged atomic.Uint64
 	// warnOfHoles is called whenever the file system refuses to punch.
 	warnOfHoles func()
 }
@@ -31,6 +34,8 @@ type dataFile struct {
 	dirty atomic.Bool
 	// least is a size that the file has had. Nothing here ever makes it shorter.
 	least atomic.Int64
+	// synced is a size that a sync has covered.
+	synced atomic.Int64
 }
 
 // path is the way that a read takes to the device.
@@ -51,17 +56,23 @@ func (f *dataFile) read(b []byte, offset int64, by path) (int, error) {
 	return f.ReadAt(b, offset)
 }
 
-// write looks at the size first. A write beyond a cut would make the file longer again, and hide the pieces in between.
 func (f *dataFile) write(offset, length int64, buffers [][]byte) error {
-	if err := disk.CheckSize(f, f.least.Load()); err != nil {
-		return err
-	}
 	err := f.WriteAt(offset, buffers...)
 	f.dirty.Store(true)
 	for least := f.least.Load(); err == nil && least < offset+length; least = f.least.Load() {
 		f.least.CompareAndSwap(least, offset+length)
 	}
 	return err
+}
+
+func (f *dataFile) sync() error {
+	size := f.least.Load()
+	if err := f.Sync(); err != nil {
+		f.dirty.Store(true) // after a refusal for room, the size still needs a sync
+		return err
+	}
+	f.synced.Store(size)
+	return nil
 }
 
 func dataName(n int) string { return fmt.Sprintf("data-%d", n) }
@@ -221,7 +232,9 @@ func (d *dataFiles) zero(e extent) error {
 	for at := e.Start; at < e.end(); at += scanPages {
 		part := extent{at, min(scanPages, e.end()-at)}
 		b, err := d.readAround(part)
-		if err == nil && bytes.Count(b, []byte{0}) < len(b) {
+		part.Pages = pagesFor(len(bytes.TrimRight(b, "\x00")))
+		if err == nil && part.Pages > 0 {
+			b = b[:part.Pages.bytes()]
 			clear(b)
 			err = d.write([]extent{part}, b)
 		}
@@ -250,11 +263,11 @@ func (d *dataFiles) uncacheLog() { d.files[0].Uncache(0, (logStart + d.LogPages)
 func (d *dataFiles) sync(rt env.Runtime) error {
 	dirty := slices.DeleteFunc(slices.Clone(d.files), func(f *dataFile) bool { return !f.dirty.Swap(false) })
 	if len(dirty) == 1 {
-		return dirty[0].Sync()
+		return dirty[0].sync()
 	}
 	results := env.NewMailbox[error](rt)
 	for _, f := range dirty {
-		rt.Go(func() { results.Put(f.Sync()) })
+		rt.Go(func() { results.Put(f.sync()) })
 	}
 	var failures error
 	for range dirty {

@@ -1,6 +1,9 @@
 package pieces
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -10,7 +13,8 @@ import (
 // FolderIn returns the folder to which the store keeps, in a directory.
 func FolderIn(dir string) string { return filepath.Join(dir, piecesDir) }
 
-// IsUnused reports whether a folder that is not open has a store that has never taken a piece: no data file reaches beyond the log.
+// IsUnused reports whether a folder that is not open has a store that has never taken a piece:
+// the data files have at most one blank page beyond the log.
 func IsUnused(folder string) bool {
 	var l label
 	if unseal(labelMagic, 0, 0, PeekFile(folder, labelName), &l) == 0 {
@@ -18,9 +22,13 @@ func IsUnused(folder string) bool {
 	}
 	return promptly(func() bool {
 		for n, empty := 0, (logStart + l.LogPages).bytes(); ; n, empty = n+1, 0 {
-			info, err := os.Stat(filepath.Join(folder, dataName(n)))
-			if err != nil || info.Size() > empty {
+			f, err := os.Open(filepath.Join(folder, dataName(n)))
+			if err != nil {
 				return os.IsNotExist(err)
+			}
+			rest, err := io.ReadAll(io.NewSectionReader(f, empty, pageSize+1))
+			if errors.Join(err, f.Close()) != nil || !bytes.HasPrefix(make([]byte, pageSize), rest) {
+				return false
 			}
 		}
 	})

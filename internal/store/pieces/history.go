@@ -19,7 +19,7 @@ type Tip interface {
 
 // nextFrame adds to some ops what a rebuild needs to know of the disk.
 func (v *volume) nextFrame(ops []op) frame {
-	f := frame{Number: v.state.Applied + 1, Ops: ops, Head: v.state.Head, Used: v.state.Used, Written: v.data.writtenPages()}
+	f := frame{Number: v.state.Applied + 1, Ops: ops, Head: v.state.Head, Used: v.state.Used, Written: v.data.syncedLength()}
 	if len(v.runs) > 0 {
 		f.Run = v.runs.Current()
 	}
@@ -38,23 +38,11 @@ func (v *volume) nextFrame(ops []op) frame {
 	return f
 }
 
-func (d *dataFiles) writtenPages() (pages page) {
-	for n := range d.files {
-		pages += d.usable(n).Pages - d.unwritten(n).Pages
-	}
-	return pages
-}
-
 // noteTip comes once a frame is synced, and before anything shows it.
 func (v *volume) noteTip(f frame) {
 	if v.tip != nil {
 		v.tip.Set(tip.Mark{Run: v.data.Salt, Step: uint64(f.Head)})
 	}
-}
-
-// sawSynced reports whether this machine has seen the pieces of a frame synced. Each of those raises the head.
-func (v *volume) sawSynced(f frame) bool {
-	return v.tip != nil && v.tip.Last().Run == v.data.Salt && v.tip.Last().Step >= uint64(f.Head)
 }
 
 // checkTip ends the history if this machine has seen the disk go further than its last frame.
@@ -67,12 +55,20 @@ func (v *volume) checkTip(last frame) error {
 	return v.change((*txn).endHistory)
 }
 
+func (t *txn) endHistory() {
+	t.runs = nil
+	t.rows.Delete(runTable.start())
+	for g := range t.v.groups {
+		t.group(g).Value = nil
+	}
+}
+
 // keepHistory follows a rebuild. The disk keeps the runs that its log shows, unless the log has a gap, the files are shorter than
 // they were, or the pieces that were found take less room than the index knew of. A lack that garbage hides is no worse than rot:
 // the groups' cursors have gone with the index, so each is compared from the start.
 func (v *volume) keepHistory(frames []frame) error {
 	last := lastOf(frames)
-	if last.Head == 0 || last.Number-frames[0].Number >= uint64(len(frames)) || v.data.writtenPages() < last.Written || v.state.Used < last.leastUsed() {
+	if last.Head == 0 || last.Number-frames[0].Number >= uint64(len(frames)) || v.data.length() < last.Written || v.state.Used < last.leastUsed() {
 		return nil
 	}
 	var runs record.Runs

@@ -17,7 +17,9 @@ func TestARebuiltIndexKeepsTheHistoryOfAWholeDiskOnly(t *testing.T) {
 			r.mems[0].RotIn(first.Data.Bytes()[:32])
 			return nil
 		}, false},
-		"cut short": {func(r *rig, _ []byte) error { return r.volumes[0].data.files[0].Truncate(r.fileSize() - pageSize) }, false},
+		"cut short": {func(r *rig, _ []byte) error {
+			return r.volumes[0].data.files[0].Truncate((r.firstPage(last) + 2).bytes())
+		}, false},
 		"gone back": {func(r *rig, older []byte) error { return r.volumes[0].data.files[0].WriteAt(0, older) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {

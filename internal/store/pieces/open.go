@@ -31,9 +31,6 @@ func (v *volume) open(tuning Tuning) error {
 	if err != nil {
 		return err
 	}
-	if err := v.forgetCut(torn, lastOf(frames)); err != nil {
-		return err
-	}
 	if err := v.checkTip(lastOf(frames)); err != nil {
 		return err
 	}
@@ -65,6 +62,7 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	v.space.reserve, v.space.slack, v.space.limit = v.tuning.Reserve, v.tuning.Slack, v.tuning.Extents
 	v.mu.Unlock()
 	v.newcomers, v.data.buffers = newNewcomers(v.tuning.Newcomers), v.rt.Buffers()
+	v.data.ahead = pagesFor(int(v.tuning.Ahead))
 	if v.data.label, err = v.loadLabel(); err != nil {
 		return err
 	}
@@ -121,6 +119,9 @@ func (v *volume) recover(frames []frame) ([]op, error) {
 	if len(frames) == 0 || frames[len(frames)-1].Number != v.state.Applied {
 		return nil, fmt.Errorf("%w: the index has applied frame %d, and the log does not lead on from there", ErrCorrupt, v.state.Applied)
 	}
+	if err := v.watched(func() error { return v.checkLength(lastOf(frames)) }); err != nil {
+		return nil, err
+	}
 	return v.tornPieces(frames[len(frames)-1])
 }
 
@@ -135,8 +136,7 @@ func (v *volume) tornPieces(last frame) (torn []op, _ error) {
 			if held, err = getRow(v.index, pieceTable.piece(g.Born, o.ID), &row); err != nil || !held {
 				return err
 			}
-			// One that lacks only zeros reads well, but would pass for a sign that the file was cut short.
-			if err = v.data.checkPiece(o.ID, row); errors.Is(err, ErrCorrupt) || slices.ContainsFunc(row.Extents, v.data.lacks) {
+			if err = v.data.checkPiece(o.ID, row); errors.Is(err, ErrCorrupt) {
 				torn, err = append(torn, loseOp(o.ID, row)), nil
 			} else if errors.Is(err, ErrUnreadable) {
 				v.noteRead(o.ID, err)
@@ -211,6 +211,9 @@ func (v *volume) onIndexFailure(err error) {
 // last frame. They fit, because they came from one frame and their ops are shorter than puts.
 func (v *volume) begin(torn []op) error {
 	left, listed := v.loadLeftovers()
+	if err := disk.Insist(v.awaitRoom, func() error { return v.watched(v.lengthenIfEmpty) }); err != nil {
+		return err
+	}
 	start := op{Kind: opStart, Run: v.newRun(), Files: len(v.data.files)}
 	for _, ops := range [][]op{torn, {start}} {
 		if len(ops) == 0 {

@@ -90,9 +90,14 @@ func TestAWriteInTheMiddleDoesNotHideACut(t *testing.T) {
 	r.put(p, gap, piece(1, 3, 9000))
 	r.must(func() error { return r.Drop(gap.ID).Wait() })
 	must(t, r.volumes[0].data.files[0].Truncate(r.firstPage(p).bytes()))
-	r.fails(ErrDiskFailed, func() error { return r.Put(piece(1, 4, 9000)) })
+	mark := r.Shelves()[0].Mark
+	r.put(piece(1, 4, 9000))
 	must(t, r.boot())
 	r.getFails(ErrNotFound, p)
+	r.holds(piece(1, 4, 9000))
+	if r.Shelves()[0].Continues(mark) {
+		t.Fatal("the disk passes for whole")
+	}
 }
 
 func TestAStartFindsADataFileThatWasCutShort(t *testing.T) {
@@ -186,19 +191,5 @@ func TestErasingThatIsLateIsReported(t *testing.T) {
 	r.world.Run(30 * time.Second)
 	if r.Disks()[0].EraseLate {
 		t.Fatal("it is still late")
-	}
-}
-
-func TestAPowerLossThatTakesOnlyZerosOffTheLastPieceIsNoCut(t *testing.T) {
-	r, last := started(t, 1), piece(1, 2, 3*pageSize)
-	r.put(piece(1, 1, 9000))
-	head, err := r.Head(1)
-	clear(last.Data.Bytes())
-	last.Sums = record.SumBlob(last.ID, last.Data.Bytes())
-	r.put(last)
-	file := r.volumes[0].data.files[0]
-	must(t, errors.Join(err, file.Truncate(file.least.Load()-pageSize), r.boot(), r.boot()))
-	if !r.Continues(1, head) {
-		t.Fatal("the disk's history has ended")
 	}
 }

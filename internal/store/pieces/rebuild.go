@@ -19,6 +19,7 @@ const (
 // Pieces that were dropped and not yet erased come back. One of them can share pages with a live piece, if both have
 // the same bytes there. Nothing tells which is which, so the second is returned, to be put again.
 func (v *volume) rebuild(frames []frame, cause error) (displaced []Piece, _ error) {
+	known := v.pieceCount()
 	state := stateRow{Salt: v.data.Salt, Applied: lastOf(frames).Number, Head: lastOf(frames).Head}
 	if err := v.watched(func() error { return v.emptyIndex(state) }); err != nil {
 		return nil, err
@@ -42,6 +43,7 @@ func (v *volume) rebuild(frames []frame, cause error) (displaced []Piece, _ erro
 			}
 		}
 	}
+	v.locked(func() { v.damaged += max(known-v.pieceCount(), 0) })
 	if len(displaced) == 0 { // a crash would lose those
 		if err := v.keepHistory(frames); err != nil {
 			return nil, err
@@ -51,6 +53,13 @@ func (v *volume) rebuild(frames []frame, cause error) (displaced []Piece, _ erro
 		return nil, err
 	}
 	return displaced, v.watched(func() error { return errors.Join(v.dir.Remove(rebuildName), v.dir.SyncDir()) })
+}
+
+func (v *volume) pieceCount() (count int64) {
+	for _, g := range v.groups {
+		count += g.Pieces
+	}
+	return count
 }
 
 func (v *volume) emptyIndex(state stateRow) (err error) {

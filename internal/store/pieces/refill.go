@@ -28,7 +28,7 @@ func (v *volume) refillFor(pages page) error {
 		hole, cold := v.space.cold.fit(pages)
 		knowsAll := v.space.known() == v.data.usablePages()-v.state.Used
 		v.mu.Unlock()
-		if warm || knowsAll || cold && (refills > 0 || !v.data.lacks(hole)) {
+		if warm || knowsAll || cold && (refills > 0 || !v.data.inTail(hole)) {
 			break
 		}
 		if err := v.withFree(v.nextStride(), v.space.remember); err != nil {

@@ -40,7 +40,7 @@ type frame struct {
 	Run record.Run
 	// Head is the disk's after the frame.
 	Head record.Seq
-	// Used is what pieces took before the frame, and Written what the files had for them.
+	// Used is what pieces took before the frame, and Written what the files had for them, as far as that was synced.
 	Used, Written page
 }
 

@@ -11,6 +11,8 @@ type Tuning struct {
 	LogSize int64
 	// FileSize is the most that one data file of a new disk holds: 8 TiB, which is half of what ext4 allows.
 	FileSize int64
+	// Ahead is the hole by which a data file is longer than its pieces need: at most 16 MiB, and at least half of that.
+	Ahead int64
 	// Reserve is the free space that pieces leave on a device: 1/20 of it, between 48 MiB and 3 GiB.
 	// That is half as much again as the record store leaves, so records go on when pieces have stopped.
 	Reserve int64
@@ -31,13 +33,17 @@ type Tuning struct {
 
 // Small returns a tuning for a disk in memory, on which opening should cost next to nothing.
 func Small() Tuning {
-	return Tuning{LogSize: 8 * pageSize, Reserve: 64 << 10, Ballast: -1, Slack: 256 << 10, Extents: 16, Newcomers: 32}
+	return Tuning{
+		LogSize: 8 * pageSize, Ahead: 8 * pageSize, Reserve: 64 << 10, Ballast: -1, Slack: 256 << 10,
+		Extents: 16, Newcomers: 32,
+	}
 }
 
 func (t Tuning) withDefaults(capacity int64) Tuning {
 	return Tuning{
 		LogSize:    cmp.Or(t.LogSize, min(max(capacity/128, 8*pageSize), 16<<20)),
 		FileSize:   cmp.Or(t.FileSize, 8<<40),
+		Ahead:      cmp.Or(t.Ahead, 16<<20),
 		Reserve:    cmp.Or(t.Reserve, min(max(capacity/20, 48<<20), 3<<30)),
 		Ballast:    cmp.Or(t.Ballast, min(capacity/64, 16<<20)),
 		Slack:      cmp.Or(t.Slack, 32<<20),

@@ -105,8 +105,11 @@ func (d *dataFiles) usablePages() (pages page) {
 }
 
 // unwritten returns the usable pages of which the file lacks all or part.
-func (d *dataFiles) unwritten(n int) extent {
+func (d *dataFiles) unwritten(n int) extent { return d.beyond(n, d.files[n].least.Load()) }
+
+// beyond returns the usable pages that a file of some size lacks.
+func (d *dataFiles) beyond(n int, size int64) extent {
 	all := d.usable(n)
-	start := min(max(page(n)*d.FilePages+page(d.files[n].least.Load()/pageSize), all.Start), all.end())
+	start := min(max(page(n)*d.FilePages+page(size/pageSize), all.Start), all.end())
 	return extent{start, all.end() - start}
 }

@@ -61,7 +61,10 @@ func (v *volume) writePiece(c *change) error {
 		return err
 	}
 	sealed := seal(headerMagic, v.data.Salt, h.Extents[0].Start, &h)
-	if err = v.data.renew(h.Extents); err == nil {
+	if err = v.data.lengthenFor(h.Extents...); err == nil {
+		err = v.data.renew(h.Extents)
+	}
+	if err == nil {
 		err = v.data.write(h.Extents, sealed, p.Data.Bytes(), v.padding[:int(pages.bytes())-len(sealed)-p.Data.Len()])
 	}
 	if errors.Is(err, disk.ErrNoSpace) {
