@@ -10,6 +10,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [No file's order rests on a date](late-writes-without-dates.md)
 - [A trail that proved too much](a-trail-that-proved-too-much.md)
 - [A conditional write in two round trips](a-conditional-write-in-two-trips.md)
+- [Versions](versions.md)
 - [A write's decisions are one pure function](a-writes-decisions-as-one-function.md)
 - [Other keys' writes shared a file's second](a-second-shared-with-other-keys.md)
 - [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
@@ -36,7 +37,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
 - [A redeploy behind a whole repair](a-redeploy-behind-a-repair.md)
 - [Who waits for garbage on full disks](who-waits-for-garbage.md)
-- [Two cuts that a start overlooked](cuts-that-a-start-overlooked.md)
+- [Cuts that a start overlooked](cuts-that-a-start-overlooked.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)

@@ -3,7 +3,6 @@ package s3
 import (
 	"encoding/json"
 	"encoding/xml"
-	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/sys/arrival"
@@ -40,12 +40,13 @@ type request struct {
 	payload     sigv4.Payload
 	form        *form // nil unless the request is a browser's form
 
-	trace      trace
-	seat       admission.Seat
-	turn       turn
-	arrival    *arrival.Request  // nil unless the request is a write
-	beforeTail *io.LimitedReader // nil unless a tail follows the body
-	answer     *backlog          // what the client has yet to take of a large document, or nil
+	trace   trace
+	seat    admission.Seat
+	turn    turn
+	arrival *arrival.Request       // nil unless the request is a write
+	tail    func() ([]byte, error) // reads the tail that follows the body, if one does
+	dated   *datedWrite            // nil unless the request has come with a date
+	answer  *backlog               // what the client has yet to take of a large document, or nil
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
 	answerBegun bool
 	moved       chan struct{} // by which a copy tells keepWaiting that it is not stuck
@@ -60,6 +61,8 @@ type request struct {
 	// values backs the response's header values, which would otherwise cost an allocation each.
 	values [11]string
 	used   int
+	// made is the version that the request has written, and copied the one that it has copied.
+	made, copied record.VersionRef
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -18,6 +18,8 @@ var (
 	ErrDenied = errors.New("the access key does not allow this")
 	// ErrRevoked is the ErrDenied of a key that has been revoked.
 	ErrRevoked = fmt.Errorf("%w: it has been revoked", ErrDenied)
+	// ErrNoDestroy is the ErrDenied of a key that may only add versions.
+	ErrNoDestroy = fmt.Errorf("%w: it may write only where versioning is enabled, and may remove no version", ErrDenied)
 	// ErrRestoreEnded refuses a restore's write to a bucket that takes deletes, one of which it could undo.
 	ErrRestoreEnded = errors.New("the bucket is not being restored")
 )
@@ -30,6 +32,8 @@ type Caller struct {
 	Found  record.BucketID
 	// Age says how long ago the request's first bytes reached this machine, and Waited how long ago its last did.
 	Age, Waited func() time.Duration
+	// Flowing, when set, says for how long a gateway has passed the request's body on without a gap.
+	Flowing func() time.Duration
 	// Unmetered exempts the request from quotas. It is for the root's restore, of files that have had their room before.
 	Unmetered bool
 	// Fills is set for a restore's write, which only a bucket that is being restored takes.
@@ -126,10 +130,23 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 		}
 		return p.Allows(bucket, config.Write)
 	}
+	if !p.MayDestroy() {
+		w.Under = requireVersions
+	}
 	if w.Abandoned == nil {
 		w.Abandoned = p.Caller.Abandoned
 	}
 	return w
+}
+
+// MayDestroy reports whether the caller may remove a version, or write where that replaces one.
+func (p *Pass) MayDestroy() bool { return p.Caller.Key == nil || !p.Caller.Key.NoDestroy }
+
+func requireVersions(mode record.Versioning) error {
+	if mode != record.Enabled {
+		return ErrNoDestroy
+	}
+	return nil
 }
 
 // Waited returns the caller's Waited. If there is none, the call arrives now.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/env"
 )
@@ -85,9 +84,10 @@ type uploadWalk struct {
 	reading time.Duration
 
 	// The upload last looked at, and what this server has of it.
-	upload      record.Upload
-	state, file record.Entry
-	done        bool
+	upload record.Upload
+	state  record.Entry
+	files  []record.Entry // the key's head, and its rows that name the upload
+	done   bool
 }
 
 func (w *uploadWalk) walk(bucket record.BucketID) (err error) {
@@ -96,7 +96,11 @@ func (w *uploadWalk) walk(bucket record.BucketID) (err error) {
 		began, cfg := w.Runtime.Elapsed(), w.Feed.Current()
 		seen = 0
 		err = w.Owner.LocalEntries(from, func(e *record.Entry) bool {
-			if e.Record.Live && inCharge(cfg, e.Key) == w.Self {
+			if record.IsRow(e.Key.Name) {
+				from.Name, seen = record.PastFolder(record.RowsPrefix("")), pageKeys
+				return false
+			}
+			if e.Record.Live && cfg.InCharge(e.Key) == w.Self {
 				keys = append(keys, e.Key)
 			}
 			from, seen = e.Key.Next(), seen+1
@@ -110,16 +114,6 @@ func (w *uploadWalk) walk(bucket record.BucketID) (err error) {
 	return err
 }
 
-// inCharge picks one of the floor's owners for each key, so that the three do not repeat each other's work.
-func inCharge(cfg *config.Config, k record.Key) config.ServerID {
-	route := cfg.RouteOf(k)
-	if route == nil {
-		return 0
-	}
-	owners := route.Windows[0].Owners
-	return owners[record.Hash(k.Name)%uint64(len(owners))]
-}
-
 func (w *uploadWalk) visit(k record.Key) (err error) {
 	name := record.ParseName(k.Name)
 	u, part := name.Upload, name.Part
@@ -127,12 +121,12 @@ func (w *uploadWalk) visit(k record.Key) (err error) {
 		if w.state, err = w.Owner.LocalEntry(record.Key{Bucket: k.Bucket, Name: u.Name()}, false); err != nil {
 			return err
 		}
-		if w.file, err = w.Owner.LocalEntry(record.Key{Bucket: k.Bucket, Name: u.File}, false); err != nil {
+		if w.files, err = w.filesOf(record.Key{Bucket: k.Bucket, Name: u.File}, u.ID); err != nil {
 			return err
 		}
 		w.upload, w.done = u, false
 	}
-	needed := w.file.Record.Manifest.Names(u.ID, part)
+	needed := slices.ContainsFunc(w.files, func(f record.Entry) bool { return f.Record.Manifest.Names(u.ID, part) })
 	if w.state.Record.Live {
 		needed = !w.Expired(u.ID, &w.state.Record)
 	}
@@ -148,4 +142,13 @@ func (w *uploadWalk) visit(k record.Key) (err error) {
 			return err
 		}
 	}
+}
+
+func (w *uploadWalk) filesOf(k record.Key, id record.UploadID) ([]record.Entry, error) {
+	head, err := w.Owner.LocalEntry(k, false)
+	if err != nil || head.Record.History == nil {
+		return []record.Entry{head}, err
+	}
+	rows, err := w.Owner.LocalRowsNaming(k, id)
+	return append(rows, head), err
 }
