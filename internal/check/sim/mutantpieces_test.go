@@ -27,7 +27,7 @@ func piecesMutants() []scriptedMutant {
 			one(mover, "g.parts.without(v), v\n\t\treturn s.record(g, true)", "g.parts.without(v), v\n\t\treturn nil")},
 		{"disks-hide-what-has-returned", pkg, "TestAGroupThatLosesOneOfItsDisksGoesOnWithTheRest", unseen,
 			one(homes, "s.reorder(nil, append(returned, g.parts...))", "append(returned, g.parts...)")},
-		{"disks-keep-their-history-when-cut", pkg, "TestAStartFindsADataFileThatWasCutShort", "Damaged:",
+		{"disks-keep-their-history-when-cut", pkg, "TestAStartFindsADataFileThatWasCutShort", "has arrivals",
 			one(length, "if err == nil && (!inside ||", "if err != nil && (!inside ||")},
 		{"disks-overlook-a-cut-behind-a-put", pkg, "TestNoLaterPutHidesACut", "10 bytes, the disk passes for whole",
 			one(length, " || v.data.length() < last.Written", "")},

@@ -278,6 +278,7 @@ func TestTheLogWaitsForASlowIndex(t *testing.T) {
 
 func TestWhatAFailedSyncLeftInThePageCacheIsStoredBeforeItIsShown(t *testing.T) {
 	r, p := started(t, 1), piece(1, 1, 9000)
+	r.put(piece(1, 2, 9)) // a disk's first put syncs the file's length before its frame
 	r.world.Run(tick)
 	r.mems[0].FailSync()
 	r.fails(ErrDiskFailed, func() error { return r.Put(p) })
