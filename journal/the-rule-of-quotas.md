@@ -70,8 +70,22 @@ In one rolling upgrade of six servers with moves, 24 clients made 16,000 writes 
 
 The simulator used to check quotas only in a calm cluster. `TestQuotas` now checks the bound at every acknowledgement in a storm, and every 403 against all that the bucket may have held during the call.
 
-## What is not proven
+## Beside 0.4.0
 
-These come from reading the rules. No test has shown them.
+Reading the rules showed that a new server which counts through old owners had two of the faults above. Scripts that hide what such owners cannot answer then reproduced both (`quotaformat4_test.go`).
 
-- Servers of 0.4.0 keep their faults while they run. A count through their owners does not see a lone delete, or a file that moves between routes, and those owners forget a split bucket's holds with their own route's floor.
+- **A lone delete made room.** The base had merged the others' logs, but nobody had merged the base's. Its weight now counts only once a quorum has merged up to the head at which it was weighed. That is one more wait for a scan.
+- **A file that moved between routes counted twice,** and a write that fitted got 403. The first fix let no split bucket refuse until format 5. `TestQuotasHoldWhileTwoReleasesServe` failed on it: a full bucket gave 503, and its usage stayed an estimate.
+  Weighing twice proves nothing, since a file can move back. But an old owner answers a scan of its log for anybody. So a route now helps to refuse only if a quorum shows no change to it during the count.
+
+Both cost something only until the format is 5, and only for a bucket beyond a third of its quota.
+
+**What could not be ended.** A server of 0.4.0 still admits writes by its own rule, and as an owner it forgets a split bucket's holds with its own route's floor.
+
+| Attempt | Result |
+|---|---|
+| New owners store an old server's holds, and answer its counts with proven ones | Built. It protects a write only if the old server happens to hear a new owner. |
+| New owners refuse an old server's commits to a bucket with a quota | Not built. Every such write would fail from the day that two of its owners are upgraded, which breaks the promise of an upgrade under load. |
+| The new controller takes quotas away from old servers, or sets them to nothing | Not built. All servers read one config, so that ends quotas, or all writes, for the length of the upgrade. |
+
+No change can do better in general. At the start of an upgrade a write's server and all its owners run 0.4.0, and no line of this program sees the write.

@@ -27,7 +27,10 @@ func (s *sim) commandAndRun(t *testing.T, wait time.Duration, command func(*admi
 
 // splitWithQuota returns a cluster whose bucket "b" has been split so many times, and has a quota. Zero is no limit.
 func splitWithQuota(t *testing.T, splits int, files, bytes int64) *sim {
-	s := scripted(t, 6, time.Hour, "b")
+	return scripted(t, 6, time.Hour, "b").splitWithQuota(t, splits, files, bytes)
+}
+
+func (s *sim) splitWithQuota(t *testing.T, splits int, files, bytes int64) *sim {
 	for range splits {
 		s.commandAndRun(t, 20*time.Second, func(c *admin.Client) error { _, err := c.Split(api.Split{Bucket: "b"}); return err })
 	}

@@ -107,8 +107,10 @@ func errandsOf(routes []*route, servers func(*route) []config.ServerID) errands 
 	return all
 }
 
-func (r *route) memberIDs() (ids []config.ServerID) {
-	for _, a := range r.members {
+func (r *route) memberIDs() []config.ServerID { return serversOf(r.members) }
+
+func serversOf(answers []*answer) (ids []config.ServerID) {
+	for _, a := range answers {
 		ids = append(ids, a.from.Server)
 	}
 	return ids
