@@ -45,28 +45,46 @@ func (c *Client) Forward(r *http.Request, from Sender) (*http.Response, error) {
 // ErrKeyRefused means that the client's key may not read the routes of every bucket.
 var ErrKeyRefused = errors.New("the key is wrong, or may not read every bucket's routes")
 
-// CheckGatewayKey asks a server whether the client's key is fit for Forward.
+// ErrKeyTooStrong means that the client's key may read files, which a proxy's must not.
+var ErrKeyTooStrong = errors.New("the key may read every bucket's files, and a gateway's must read none")
+
+// CheckGatewayKey asks a server whether the client's key is fit for Forward, and for nothing more.
 func (c *Client) CheckGatewayKey(ctx context.Context) error {
-	k, err := c.ownCall(ctx, http.MethodGet, "/-", extension.RoutesParam, nil) // no bucket has this name
+	readsRoutes, err := c.mayGetAnyBucket(ctx, extension.RoutesParam)
 	if err != nil {
 		return err
+	}
+	if !readsRoutes {
+		return ErrKeyRefused
+	}
+	lists, err := c.mayGetAnyBucket(ctx, "")
+	if lists {
+		return ErrKeyTooStrong
+	}
+	return err
+}
+
+// mayGetAnyBucket asks for a bucket that cannot exist. Only a key with a right to every bucket is told so.
+func (c *Client) mayGetAnyBucket(ctx context.Context, query string) (bool, error) {
+	k, err := c.ownCall(ctx, http.MethodGet, "/-", query, nil)
+	if err != nil {
+		return false, err
 	}
 	response, err := k.run()
 	if err != nil {
-		return err
+		return false, err
 	}
 	_ = response.Body.Close()
-	if response.StatusCode == http.StatusForbidden {
-		return ErrKeyRefused
+	if response.StatusCode >= http.StatusInternalServerError {
+		return false, errors.New("baton: the server answered " + response.Status)
 	}
-	return nil
+	return response.StatusCode != http.StatusForbidden, nil
 }
 
 // placeForwarded gives a forwarded write its place among its sender's writes (rule L7). That is a reservation which
 // came in time, or else the date of the write's arrival. It returns a response only if that ends the write.
 func (k *call) placeForwarded(state *writeState) (*http.Response, error) {
-	placedBySender := k.request.Header[extension.OnceHeader] != nil || k.request.Header[extension.TimeHeader] != nil
-	if !state.unreserved && !placedBySender {
+	if !state.unreserved && !k.placedBySender() {
 		if refusal, err := k.reserveByHead(state); refusal != nil || err != nil {
 			return refusal, err
 		}
@@ -80,6 +98,11 @@ func (k *call) placeForwarded(state *writeState) (*http.Response, error) {
 		return nil, errAbandoned
 	}
 	return nil, nil
+}
+
+// placedBySender reports whether a write has come with a place that a proxy must leave as it is.
+func (k *call) placedBySender() bool {
+	return k.request.Header[extension.OnceHeader] != nil || k.request.Header[extension.TimeHeader] != nil
 }
 
 // reserveByHead asks a server, under the write's own signature, how the write may be sent.

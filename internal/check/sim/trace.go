@@ -37,6 +37,12 @@ func (r recordText) String() string {
 	if r.Origin != r.Ballot {
 		text += fmt.Sprint(" origin ", ballotText(r.Origin))
 	}
+	if h := r.History; h != nil {
+		text += fmt.Sprint(" version ", ballotText(h.ID))
+		for _, id := range h.Gone {
+			text += fmt.Sprint(" without ", ballotText(id))
+		}
+	}
 	for _, b := range r.Blobs {
 		text += " blob " + blobText(b.ID)
 	}
@@ -207,6 +213,9 @@ func describeReply(r *wire.Reply) string {
 	text := strings.TrimSpace(fmt.Sprint(r.Status, " ", r.Problem))
 	if r.Since != 0 {
 		text += fmt.Sprint(" since ", r.Since)
+	}
+	if r.Promised {
+		text += " granted"
 	}
 	for i := range r.Entries {
 		text += fmt.Sprint(" ", recordText{&r.Entries[i].Record})

@@ -34,13 +34,13 @@ func (t *findings) counter() uint64 {
 }
 
 func (t *findings) add(voter config.Voter, e *record.Entry) {
-	t.promise, t.sawFile = t.promise.Max(e.Promise), t.sawFile || e.Record.Live
+	t.promise, t.sawFile = t.promise.Max(e.Promise), t.sawFile || e.Record.IsKept()
 	switch order := e.Record.Ballot.Compare(t.winner.Ballot); {
 	case order > 0:
 		t.winner, t.holders = e.Record, append(t.holders[:0], voter)
 	case order == 0:
 		t.holders = append(t.holders, voter)
-		if t.winner.LacksInline() {
+		if t.winner.LacksInline() || !e.Record.LacksInline() && len(e.Record.CarriedBody()) > 0 {
 			t.winner = e.Record
 		}
 	}
@@ -83,7 +83,10 @@ func (o *op) consult(request func(spare, best bool) wire.Request, take func(conf
 	assert.That(len(windows) > 0, "a request under window %d is behind the settled one, %d, and would hear from nobody", o.window.Num, o.chain.Settled)
 	servers := config.OwnersOf(windows)
 	o.Peers.RankOwners(servers, o.chain)
-	eager := o.bringForward(servers, windows)
+	eager := len(servers)
+	if !o.asksAll {
+		eager = o.bringForward(servers, windows)
+	}
 
 	voters := make([]config.Voter, 0, len(servers))
 	p := o.start(servers, eager, func(rank int) wire.Request { return request(rank >= eager, rank == 0) })
@@ -166,6 +169,7 @@ func (o *op) query(q question) (*findings, error) {
 		return wire.Request{Query: &wire.Query{
 			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
 			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten, Bid: q.bid,
+			Carry: q.inline == fromAll || q.intent == wire.Promise,
 		}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.unheard--

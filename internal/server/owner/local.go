@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"strings"
+
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/records"
 )
@@ -78,3 +80,25 @@ func (o *Owner) ChangedKeys(after record.Seq, yield func(record.Key) bool) (end 
 
 // Full reports whether the disk has reached its reserve.
 func (o *Owner) Full() bool { return o.Store.Full() }
+
+// LocalRowsNaming returns a file's rows that name an upload.
+func (o *Owner) LocalRowsNaming(k record.Key, id record.UploadID) ([]record.Entry, error) {
+	return o.Store.RowsNaming(k, id)
+}
+
+// Unfinished yields the keys whose heads are unfinished, from a key on and across buckets.
+func (o *Owner) Unfinished(from record.Key, yield func(record.Key) bool) error {
+	return o.Store.Unfinished(from, yield)
+}
+
+// LocalHistory yields a head, and then the rows that it covers, newest first.
+func (o *Owner) LocalHistory(head *record.Entry, yield func(*record.Record) bool) error {
+	history, prefix := head.Record.History, record.RowsOf(head.Key.Name)
+	if !yield(&head.Record) || history == nil {
+		return nil
+	}
+	return o.Store.Entries(head.Key.Row(history.ID), func(row *record.Entry) bool {
+		kept := row.Record.HasVersion() && history.Covers(row.Record.Origin)
+		return strings.HasPrefix(row.Key.Name, prefix) && (!kept || yield(&row.Record))
+	})
+}
