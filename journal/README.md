@@ -115,6 +115,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 ## S3, teams and the Go client
 
+- [Keys with a prefix and an expiry](narrow-keys.md)
+- [Tags and public files](tags-and-public-files.md)
 - [The S3 front end](s3-front-end.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)

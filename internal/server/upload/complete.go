@@ -42,7 +42,7 @@ var (
 // It takes effect once. It may be repeated until a write with no condition has replaced the file. If others have,
 // the record has only its Origin and ETag. As with a Write, it has no Origin if a concurrent write has replaced it unseen.
 func (s *Service) Complete(c access.Caller, req Completion) (file record.Record, err error) {
-	pass := s.files.Gate.PassTo(c, access.Write, req.Upload.File)
+	pass := s.files.Gate.PassTo(c, access.Write, req.File)
 	waited := pass.Waited()
 	m, _, err := s.findUpload(pass, req.Bucket, req.Upload)
 	var sight *coord.Sight
