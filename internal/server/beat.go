@@ -36,7 +36,7 @@ func (s *Server) repeat(last *wire.Request) bool {
 	report, asked := *last.Report, s.Runtime.Elapsed()
 	report.Progress, report.Groups, report.Loads = nil, nil, nil
 	report.Clock, report.Time = config.TimeOf(s.Runtime.Now()), s.clock.Read()
-	reply, err := s.control.Call(&wire.Request{From: last.From, Report: &report}, reportTimeout, reportTimeout)
+	reply, err := s.sendReport(&wire.Request{From: last.From, Report: &report})
 	if err != nil || reply.Report == nil || reply.Report.Term != report.Term {
 		return false
 	}

@@ -9,9 +9,7 @@ import (
 )
 
 const (
-	reportEvery   = 250 * time.Millisecond
-	reportTimeout = 400 * time.Millisecond
-	measureEvery  = 2 * time.Second
+	measureEvery = 2 * time.Second
 	// reportGap lets the progress of a boundary gather into few reports.
 	reportGap = 20 * time.Millisecond
 )
@@ -25,7 +23,12 @@ func (s *Server) report(r *running, progressed env.Signal) {
 	measured, allLoads := s.Runtime.Elapsed(), true
 	// The next report goes at the next tick, or soon after there is progress.
 	var soon bool
-	wait := func() { soon = progressed.Wait(env.UntilTick(s.Runtime, reportEvery)) }
+	wait := func() {
+		if rest := s.cadence.rest(); rest > 0 {
+			s.tasks.Sleep(rest)
+		}
+		soon = progressed.Wait(env.UntilTick(s.Runtime, reportEvery))
+	}
 	for all := true; !soon && !s.tasks.Stopped() || s.tasks.Sleep(reportGap); {
 		soon = true
 		standing := rollCalls.current() // first, so that the rest of the report is no older
@@ -66,7 +69,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		asked := s.Runtime.Elapsed()
 		report.Clock, report.Time = config.TimeOf(s.Runtime.Now()), s.clock.Read()
 		req := &wire.Request{From: r.peers.Sender(), Report: report}
-		reply, err := s.control.Call(req, reportTimeout, reportTimeout)
+		reply, err := s.sendReport(req)
 		if err != nil || reply.Report == nil {
 			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy
 			s.askTime(r.peers.Self, unanswered, func() {})

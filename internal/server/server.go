@@ -75,6 +75,7 @@ type Server struct {
 	Options
 	tasks    *env.Group
 	control  *wire.ControlPlane
+	cadence  cadence // of the reports, whose task alone uses it
 	follower *follower
 	clock    *peers.ClusterClock
 	// loadErr is why the stored config could not be read. Boot reports it.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -14,11 +15,20 @@ import (
 // Silence is how long a server may go unheard before it is taken to be down. Servers report about six times as often.
 const Silence = 1500 * time.Millisecond
 
+// In a fleet that is short of CPU all reports come late. A server that is up then stays so for missedReports of the
+// fleet's usual gaps, up to longestSilence. Or its routes would be lent out, which is more work for everybody.
+const (
+	missedReports  = 5
+	longestSilence = 10 * time.Second
+)
+
 // Heartbeat is a server's last report under its latest boot, without the news on routes and groups.
 type Heartbeat struct {
 	wire.Report
 	Furthest wire.Sender
 	at       time.Duration
+	// gap is the shorter of the last two gaps between heartbeats. One long gap is an outage, and no overload.
+	gap, lastGap time.Duration
 }
 
 // Heartbeats holds the heartbeats. It outlives terms, because the disk check wants the furthest that anyone has seen.
@@ -49,16 +59,35 @@ func (r *Heartbeats) Hear(from wire.Sender, report *wire.Report) {
 		}
 	}
 	// A server that cannot hear the answers is of no use to its routes, so only a report that echoes a term is a heartbeat.
-	at := r.rt.Elapsed()
-	if report.Term == 0 {
-		at = r.latest[from.Server].at
+	b := r.latest[from.Server]
+	if now := r.rt.Elapsed(); report.Term != 0 {
+		b.at, b.gap, b.lastGap = now, min(b.lastGap, now-b.at), now-b.at
 	}
 	for _, id := range report.Heard {
 		r.overheard[id] = r.rt.Elapsed()
 	}
-	b := Heartbeat{*report, from, at}
+	b.Report, b.Furthest = *report, from
 	b.Progress, b.Loads, b.Groups = nil, nil, nil
 	r.latest[from.Server] = b
+}
+
+// patience returns how long a server that is up may go unheard. Dead servers leave their last gaps behind,
+// so however many die, they are missed as soon.
+func (r *Heartbeats) patience() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var long []time.Duration
+	for _, b := range r.latest {
+		if missedReports*b.gap > Silence {
+			long = append(long, b.gap)
+		}
+	}
+	if len(long) <= len(r.latest)/2 {
+		return Silence
+	}
+	slices.Sort(long)
+	median := long[len(long)-len(r.latest)/2-1]
+	return min(missedReports*median, longestSilence)
 }
 
 func (r *Heartbeats) overheardAt(id config.ServerID) time.Duration {

@@ -159,12 +159,12 @@ func (t *Term) index(r *config.Route, sign int) {
 // CheckHealth judges every server, and marks the routes of those whose health has changed.
 // It reports whether a server has gone down.
 func (t *Term) CheckHealth() (wentDown bool) {
-	now := t.Rt.Elapsed()
+	now, patience := t.Rt.Elapsed(), t.Heartbeats.patience()
 	all := make(place.Healths, len(t.Servers))
 	for s := range t.Config.Servers() {
 		state := &t.Servers[s.ID]
 		b, reported := t.Heartbeats.Last(s)
-		reporting := reported && now-b.at < Silence
+		reporting := reported && (now-b.at < Silence || state.health == place.Up && now-b.at < patience)
 		if reporting {
 			state.loop.noteUp(b.at)
 		}

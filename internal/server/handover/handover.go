@@ -43,6 +43,7 @@ type Handover struct {
 	Options
 	self     config.ServerID
 	inFlight inFlight
+	turns    *turns
 	behind   atomic.Bool
 
 	mu          sync.Mutex
@@ -64,6 +65,7 @@ type start struct {
 // New returns a Handover with no assignments. It learns of routes through Changed.
 func New(o Options) *Handover {
 	h := &Handover{Options: o, self: o.Peers.Self, finisher: o.Tasks.NewSignal()}
+	h.turns = &turns{rt: o.Runtime, send: o.Peers.Send, ended: o.Tasks.Stopped}
 	h.inFlight.keys = map[record.Key]*env.Latch{}
 	h.starts = btree.NewBTreeGOptions(func(a, b start) bool {
 		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.route, b.route)) < 0

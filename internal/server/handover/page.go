@@ -38,7 +38,7 @@ func (h *Handover) read(p *page) error {
 	if err := h.prepare(p); err != nil || len(p.links) == 0 {
 		return err
 	}
-	reply, err := h.Peers.Call(p.source.id, wire.Request{Scan: &p.request}, scanTimeout)
+	reply, err := h.callInTurn(p.source, wire.Request{Scan: &p.request})
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ const (
 // pinger decides when a source is pinged.
 type pinger struct {
 	changing atomic.Bool // the source's entries may be changing
+	queued   atomic.Bool // a ping waits for its turn
 	// Only the source's task touches these. mine is how far it has looked through this server's log.
 	mine              record.Seq
 	pinged, refreshed time.Duration
@@ -40,6 +41,9 @@ type pinger struct {
 // and an idle source next to nothing. It returns when to call it again.
 // It does not wait for the answer, which would keep a pull waiting behind a silent source.
 func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
+	if s.pinger.queued.Load() {
+		return now.Truncate(repairEvery) + repairEvery
+	}
 	p, busy := &s.pinger, h.hasNewsFor(s)
 	// The quiet sources share their wake-ups, and their pings.
 	quiet, nextTick := !p.changing.Swap(false) && !busy, now.Truncate(repairEvery)+repairEvery
@@ -55,7 +59,7 @@ func (h *Handover) ping(s *source, now time.Duration) (next time.Duration) {
 	since := p.heard
 	h.mu.Unlock()
 	request := wire.Request{Ping: &wire.Ping{Busy: busy, Since: &since}}
-	h.Peers.Send(s.id, request, scanTimeout, func(reply *wire.Reply, err error) {
+	h.turns.post(s, request, func(reply *wire.Reply, err error) {
 		if err != nil || reply.Status != wire.OK {
 			p.changing.Store(true)
 			return

@@ -100,6 +100,7 @@ func (h *Handover) source(id config.ServerID) *source {
 		s.pinger.mine = h.Owner.LogEnd()
 		s.pinger.changing.Store(true)
 		h.sources.Set(id, s)
+		h.turns.needed.Store(h.sources.Len() > fewSources)
 		h.Tasks.Go(func() { h.follow(s) })
 	}
 	return s

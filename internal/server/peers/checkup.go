@@ -20,8 +20,12 @@ const (
 	idleRest  = 3 * time.Second
 )
 
-// neighbours is how many servers a checkup pings. The first answer counts: if even that is late, the fault is here.
-const neighbours = 3
+const (
+	// neighbours is how many servers a checkup may ping. The first answer counts: if even that is late, the fault is here.
+	neighbours = 3
+	// secondOpinionAfter is how long the nearest has to answer before the others are pinged too.
+	secondOpinionAfter = lagSlack / 4
+)
 
 // trial is one measurement of this server's lag.
 type trial struct {
@@ -46,10 +50,11 @@ func (p *Peers) Aside() bool {
 // CheckUp keeps Aside up to date until stopped reports true.
 func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 	var trials []*trial
+	var allSlow bool // the peers lag, and this server's last checkup was no worse
 	for due := p.Runtime.Elapsed(); !stopped(); {
 		p.watch()
 		cfg, down := p.Newest.Current(), p.Fleet().Down
-		t := p.try(due, cfg, down)
+		t := p.try(due, cfg, down, allSlow)
 		trials = append(trials[max(len(trials)+1-keptLags, 0):], t)
 
 		own, now := make(lags, len(trials)), p.Runtime.Elapsed()
@@ -66,20 +71,24 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 			log.Info("this server keeps up with its peers again")
 		}
 		lagging := t.lag(now) >= lagSlack
-		// If the peers are slow too, more checkups would only feed the overload.
+		// If the peers are slow too, more checkups and more pings would only feed the overload.
+		allSlow = !aside && limit > 2*lagSlack && own.worst(1) <= limit
 		due = p.rest(aside || lagging && limit <= 2*lagSlack, slices.Max(own) < lagSlack)
 	}
 }
 
 // try pings the neighbours, and waits a little for the first answer. A later one still counts.
-func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerID) *trial {
+func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerID, allSlow bool) *trial {
 	others := p.sightings(cfg, down)
 	t := &trial{due: due, least: routeLag(cfg, down, others)}
 	if len(others) == 0 {
 		t.answered.Store(int64(due)) // there is nobody to make way for
 	}
 	var answered env.Latch
-	for _, s := range nearest(cfg.Server(p.Self), others) {
+	for i, s := range nearest(cfg.Server(p.Self), others) {
+		if i == 1 && (allSlow || answered.Wait(p.Runtime, secondOpinionAfter)) {
+			break
+		}
 		p.Send(s.ID, wire.Request{Ping: &wire.Ping{}}, pingTimeout, func(_ *wire.Reply, err error) {
 			if err == nil && t.answered.CompareAndSwap(0, int64(p.Runtime.Elapsed())) {
 				answered.Open()
@@ -109,6 +118,7 @@ func (p *Peers) rest(alert, mayIdle bool) (due time.Duration) {
 func (p *Peers) sightings(cfg *config.Config, down []config.ServerID) (others []sighting) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	others = make([]sighting, 0, len(p.known)+neighbours)
 	for s := range cfg.Servers() {
 		if s.ID == p.Self || s.Leaves != 0 || slices.Contains(down, s.ID) {
 			continue
@@ -131,7 +141,15 @@ func nearest(self *config.Server, others []sighting) []sighting {
 		}
 		return 1
 	}
-	return slices.SortedFunc(slices.Values(others), func(a, b sighting) int {
+	nearer := func(a, b sighting) int {
 		return cmp.Or(cmp.Compare(a.silence, b.silence), foreign(a)-foreign(b), cmp.Compare(a.ID-self.ID, b.ID-self.ID))
-	})[:min(len(others), neighbours)]
+	}
+	best := make([]sighting, 0, neighbours+1)
+	for _, s := range others {
+		if i, _ := slices.BinarySearchFunc(best, s, nearer); i < neighbours {
+			best = slices.Insert(best, i, s)
+			best = best[:min(len(best), neighbours)]
+		}
+	}
+	return best
 }

@@ -27,7 +27,8 @@ const (
 // reasons. It does not block.
 func (p *Peers) watch() {
 	now, down, cfg := p.Runtime.Elapsed(), p.Fleet().Down, p.Newest.Current()
-	pingEvery := max(probeEvery, p.QueryHedge()) // an overloaded cluster gets fewer
+	// On an overloaded cluster every call is long, and a ping for each would double the load.
+	pingEvery, pingAfter := max(probeEvery, p.QueryHedge()), min(p.QueryHedge(), unreachedAfter/2)
 	var doubted []config.ServerID
 	p.mu.Lock()
 	if step := min(now-p.watched, watchStep); step >= watchEvery {
@@ -38,6 +39,9 @@ func (p *Peers) watch() {
 				continue
 			}
 			k.silence = min(k.silence+step, now-k.unansweredSince)
+			if now-k.unansweredSince < pingAfter {
+				continue
+			}
 			if now-k.pinged >= pingEvery && s.Leaves == 0 && !slices.Contains(down, s.ID) {
 				k.pinged, doubted = now, append(doubted, s.ID)
 			}
