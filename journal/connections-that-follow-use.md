@@ -37,7 +37,7 @@ At `--rate 200`, with the rest of this release, the move was complete after 20 s
 | f375ef6 | 0 of 21,960, but one key had no answer for 61 s | 6.0 s | 61 s | ran |
 | These rules, with the rest of this release | 43 of 8,082 | 1.1 s | 21 s | its order got no answer, which ended the load early |
 
-That run was not profiled. At 100 servers and 200 calls a second, handshakes took 0.2% of the CPU and S3's handlers 2.5%. Following other servers' logs took 16%, and the servers' checkups of themselves 6%, without the answers to their pings. The checkups quickened as the machine slowed. The controller found a server down 206 times. So the bottleneck is now the work that a server does whatever its load, which 4% of a core does not cover.
+That run was not profiled. At 100 servers and 200 calls a second, handshakes took 0.2% of the CPU and S3's handlers 2.5%. Following other servers' logs took 16%, and the servers' checkups of themselves 6%, without the answers to their pings. The checkups quickened as the machine slowed. The controller found a server down 206 times. So the bottleneck is now the work that a server does whatever its load, which 4% of a core does not cover. [That was mended later](an-overload-must-not-feed-itself.md).
 
 A partition heals as soon as it did. In a network namespace where `nft` dropped everything for 0.5, 1, 1.4, 2, 3.3 and 7.7 s, the first call got through 59, 428, 26, 639, 486 and 275 ms after the heal. Before, it was 79, 399, 26, 617, 507 and 274.
 

@@ -19,6 +19,13 @@ import (
 // rivalPoll is how often a controller that writes nothing looks whether another one has.
 const rivalPoll = 250 * time.Millisecond
 
+const (
+	// crowd is how many requests at once show that their callers will be back with more.
+	crowd = 8
+	// longestGather bounds how long they are waited for, and so how late all else can be decided.
+	longestGather = 500 * time.Millisecond
+)
+
 // controller is a member for the term in which it leads. Handlers use its view, requests and advice.
 type controller struct {
 	status.View
@@ -108,6 +115,7 @@ func (t *controller) round() {
 	t.stepCalendar(d.Draft)
 	d.NoteStrays()
 
+	began := m.rt.Elapsed()
 	err := m.commit(d.Draft, len(decided) > 0)
 	if err != nil {
 		m.note(err)
@@ -116,6 +124,7 @@ func (t *controller) round() {
 		}
 		t.polled = m.rt.Elapsed() - rivalPoll
 	}
+	took, callers := m.rt.Elapsed()-began, t.requests.count()+len(decided)
 	for _, r := range decided {
 		if frozen, is := errors.AsType[FrozenError](err); is {
 			r.reply = core.NotReady(frozen.Error())
@@ -127,7 +136,15 @@ func (t *controller) round() {
 		}
 		r.answer(r.reply)
 	}
-	if len(deferred) > 0 && t.Config != d.Config {
+	if t.Config == d.Config {
+		return
+	}
+	// Every server pays for each version. Callers who have just been answered would miss the next one by a little, and
+	// need one of their own. What a version costs shows in how long it took, so a small cluster hardly waits.
+	if callers >= crowd {
+		t.requests.gather(callers, min(2*took, longestGather))
+	}
+	if len(deferred) > 0 {
 		m.wake.Notify()
 	}
 }

@@ -1,12 +1,15 @@
 package control
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 func (c *cluster) countDown() (n int) {
@@ -28,8 +31,8 @@ func TestAFleetWhoseReportsAllComeLateIsNotTakenForDead(t *testing.T) {
 			time.Sleep(gap)
 		}
 		c.silence(true, all...)
-		for _, seconds := range []time.Duration{1, 1, 1, 2, 3, 3} {
-			reportThenWait(all, seconds*time.Second)
+		for _, seconds := range []int{1, 1, 1, 2, 3, 3} {
+			reportThenWait(all, time.Duration(seconds)*time.Second)
 			equal(c, "servers down under overload", c.countDown(), 0)
 		}
 		for range 3 {
@@ -41,5 +44,27 @@ func TestAFleetWhoseReportsAllComeLateIsNotTakenForDead(t *testing.T) {
 		time.Sleep(core.Silence)
 		c.kill(all[1:]...)
 		equal(c, "servers down once most of a sound fleet has died", c.countDown(), 5)
+	})
+}
+
+func TestCallersWhoComeBackShareAVersion(t *testing.T) {
+	const callers, each = 32, 20
+	withCluster(t, 6, Options{}, func(c *cluster) {
+		c.create(1)
+		time.Sleep(core.Silence)
+		before := c.config().Version
+		var all sync.WaitGroup
+		for caller := range callers {
+			all.Go(func() {
+				for i := range each {
+					c.change(wire.BucketChange{Name: fmt.Sprint("c", caller, "-", i)})
+					time.Sleep(appendTime * time.Duration(caller+1) / callers) // the answer's way, and the next call's
+				}
+			})
+		}
+		all.Wait()
+		if versions := c.config().Version - before; versions > each*3/2 {
+			t.Errorf("%d calls by each caller took %d versions", each, versions)
+		}
 	})
 }

@@ -81,6 +81,21 @@ func (q *queue) withdraw(r *request) bool {
 	return i >= 0
 }
 
+func (q *queue) count() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
+}
+
+// gather returns once n requests wait, or after the timeout. The controller's next wait then ends at once.
+func (q *queue) gather(n int, timeout time.Duration) {
+	deadline := q.rt.Elapsed() + timeout
+	for left := timeout; left > 0 && q.count() < n; left = deadline - q.rt.Elapsed() {
+		q.wake.Wait(left)
+	}
+	q.wake.Notify()
+}
+
 func (q *queue) take() []*request {
 	q.mu.Lock()
 	defer q.mu.Unlock()

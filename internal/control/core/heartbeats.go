@@ -59,8 +59,8 @@ func (r *Heartbeats) Hear(from wire.Sender, report *wire.Report) {
 		}
 	}
 	// A server that cannot hear the answers is of no use to its routes, so only a report that echoes a term is a heartbeat.
-	b := r.latest[from.Server]
-	if now := r.rt.Elapsed(); report.Term != 0 {
+	b, now := r.latest[from.Server], r.rt.Elapsed()
+	if report.Term != 0 {
 		b.at, b.gap, b.lastGap = now, min(b.lastGap, now-b.at), now-b.at
 	}
 	for _, id := range report.Heard {
