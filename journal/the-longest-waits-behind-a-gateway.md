@@ -40,6 +40,11 @@ overtaken that one, or it steps aside. That can take over 250 ms, so **the goal 
 faults at 65f29d1a no attempt failed, but a Complete took 271 ms and a DeleteObjects 256. Every other call took at most
 200. A DeleteObjects of a few keys is now hedged like any write. A Complete is not, since its attempts hinder each other.
 
+A later run had four faults, on two cores of a busy machine. DeleteObjects took at most 142 ms, but a Complete took 342
+and a part 304. By the code, such a call leaves a paused server only after 50 ms of silence, 50 ms for a probe, and four
+times a witness's probe, and then does all of its work again. That was not traced. A small Complete could be hedged by
+its own percentile, but two equal Completes beside a save can both get 500, so that must be mended first.
+
 ## When every server stalls
 One storm on the busy machine had waits of 15 s and 704 failed attempts, and two repeats had none. I feared that late
 writes kept each other late, and stopped all six servers for 2 s under 300 calls a second. The load recovered within

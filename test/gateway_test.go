@@ -196,10 +196,9 @@ func TestADatedUploadThroughAGatewayOutlastsHandovers(t *testing.T) {
 	if status, text := send(c.signed("s1", http.MethodDelete, "ink/other", nil)); status != http.StatusNoContent {
 		t.Fatalf("the delete got %d: %s", status, text)
 	}
-	time.Sleep(coord.Prompt) // after which the first date is late
-	for range 2 {
-		c.move(api.Move{Bucket: "ink", Replace: 1, In: time.Second})
-		c.awaitComplete()
+	c.move(api.Move{Bucket: "ink", Replace: 1, In: time.Second})
+	for range 3 { // so that the owners have forgotten the delete
+		c.awaitFloorRise("ink")
 	}
 
 	sum := crc32.NewIEEE()
