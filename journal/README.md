@@ -162,6 +162,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The tail of a calm cluster](a-calm-tail.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)
 - [One control of load, which sees the disks](one-control-of-load.md)
+- [A busy bucket that moved was taken for a flood](a-busy-bucket-that-moved.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)
 - [What 60 servers and 100 million records showed](sixty-servers.md)

@@ -42,6 +42,9 @@ func newRefusals() *refusals {
 func (q *request) serveInTurn(op *operation) error {
 	q.trace.enter(stepQueue)
 	q.seat.Write, q.seat.Bytes = op.method != http.MethodGet && op.method != http.MethodHead, q.announcedBytes()
+	if q.r.Method == http.MethodPost && q.query.Has(extension.ReserveParam) {
+		q.seat.Reserves, q.seat.Bytes = true, q.clientsBytes()
+	}
 	q.seat.Rerouted = q.found != nil && changesHands(q.route(), q.Now())
 	if !q.limits.gate.Enter(q.r.Context(), &q.seat, q.bucket) {
 		q.shed()

@@ -48,8 +48,11 @@ func (d *door) init(cores int, admitted func(*Seat)) {
 	}
 }
 
-func (d *door) waiting() int {
-	return len(d.lanes[reads].waiting) + len(d.lanes[writes].waiting) + len(d.lanes[floods].waiting)
+func (d *door) waiting() (n int) {
+	for id := range d.lanes {
+		n += len(d.lanes[id].waiting)
+	}
+	return n
 }
 
 // arrive leaves the seat running, waiting, or outside if it is refused.
@@ -69,7 +72,14 @@ func (d *door) arrive(t *Seat, id uint64, now time.Duration) {
 		l = &d.lanes[floods]
 	}
 	t.bucket, t.lane, t.weight, t.arrived = b, l, weight, d.now
-	l.arrivals += weight
+	if t.Reserves && l.id == writes && !d.sheds(t) { // a write that is shed by its reservation sends no body
+		l = &d.lanes[reservations]
+		t.lane, t.weight = l, 1
+	}
+	l.arrivals += t.weight
+	if t.Rerouted {
+		l.rerouted += t.weight
+	}
 	switch {
 	case len(l.waiting) == 0 && d.mayStart(t):
 		l.start(t, d.now)

@@ -22,9 +22,11 @@ const (
 )
 
 // The lanes. Reads do not wait behind writes, so they are served while the disks are overloaded.
+// Nor do reservations. A write that has one may wait for any time, but one that gets it late may have to be refused.
 const (
 	reads = iota
 	writes
+	reservations
 	floods
 	lanes
 )

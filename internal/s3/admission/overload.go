@@ -28,6 +28,8 @@ type overload struct {
 	// These are weights: of this tick, and then for each second.
 	arrivals, completions int
 	offered, served, peak float64
+	// rerouted is the part of arrivals whose routes change hands. The cluster has been serving that load, so it is no rise.
+	rerouted int
 	// excused is the weight that may have piled up outside while the server was paused or cut off.
 	excused float64
 
@@ -47,7 +49,7 @@ func (l *lane) takes(d time.Duration) bool { return float64(l.waitingWeight) > l
 func (l *lane) endTick(now, span time.Duration) {
 	seconds := span.Seconds()
 	arriving, serving := float64(l.arrivals)/seconds, float64(l.completions)/seconds
-	excess := max(arriving-clearly*max(l.peak, serving), 0) * seconds
+	excess := max(arriving-float64(l.rerouted)/seconds-clearly*max(l.peak, serving), 0) * seconds
 	risen := excess > l.excused
 	l.excused = max(l.excused-excess, 0) * peakKept
 	if span > 2*tick {
@@ -56,7 +58,7 @@ func (l *lane) endTick(now, span time.Duration) {
 	l.offered += (arriving - l.offered) / 3
 	l.served += (serving - l.served) / 3
 	l.peak = max(l.peak, l.served)
-	l.arrivals, l.completions = 0, 0
+	l.arrivals, l.rerouted, l.completions = 0, 0, 0
 
 	stalled := l.served < min(l.peak, l.offered)/4
 	swamped := !stalled && l.excused < crowded && min(l.offered, arriving) > clearly*max(l.served, serving) && l.takes(longWait)

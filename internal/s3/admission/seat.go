@@ -21,6 +21,8 @@ const (
 // Seat is one request's place. The caller provides it, and sets its exported fields.
 type Seat struct {
 	Write bool
+	// Reserves says that the request only reserves a write, which follows by itself. Bytes is then that write's.
+	Reserves bool
 	// Bytes is the length of the body. A read sets it once it is known, and so tells the gate what the next reads will weigh.
 	Bytes int64
 	// Rerouted says that the request's route is changing hands. Clients that follow routes then bring a bucket's whole load
