@@ -142,7 +142,7 @@ func (t *controller) round() {
 	// Every server pays for each version. Callers who have just been answered would miss the next one by a little, and
 	// need one of their own. What a version costs shows in how long it took, so a small cluster hardly waits.
 	if callers >= crowd {
-		t.requests.gather(callers, min(2*took, longestGather))
+		t.requests.gather(callers, min(took, longestGather))
 	}
 	if len(deferred) > 0 {
 		m.wake.Notify()

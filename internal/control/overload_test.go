@@ -58,7 +58,7 @@ func TestCallersWhoComeBackShareAVersion(t *testing.T) {
 			all.Go(func() {
 				for i := range each {
 					c.change(wire.BucketChange{Name: fmt.Sprint("c", caller, "-", i)})
-					time.Sleep(appendTime * time.Duration(caller+1) / callers) // the answer's way, and the next call's
+					time.Sleep(appendTime * time.Duration(caller) / callers) // the answer's way, and the next call's
 				}
 			})
 		}

@@ -19,6 +19,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 	var term uint64
 	var unanswered int
 	var last *wire.Request
+	var unsent backlog
 	rollCalls := s.startRollCalls(r, progressed)
 	measured, allLoads := s.Runtime.Elapsed(), true
 	// The next report goes at the next tick, or soon after there is progress.
@@ -41,7 +42,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			continue
 		}
 		// The disks are read first. A report that shows one as failed must show its groups' losses too, or they would pass for complete.
-		report := &wire.Report{Term: term, Progress: progress, Disks: r.holder.Disks()}
+		report := &wire.Report{Term: term, Disks: r.holder.Disks()}
 		report.Groups = r.holder.Progress(all)
 		report.HasNotes = r.reclaim.HoldsUpDrain()
 		report.Usage.Releasing, report.Usage.Garbage = r.reclaim.Releasing()
@@ -52,9 +53,13 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.OldestEra = r.blobs.OldestEra()
 		report.Heard = r.peers.TakeHeard()
 		allLoads = allLoads || all
-		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {
-			report.Loads = r.owner.Loads(now-measured, allLoads, s.Busy)
+		if now := s.Runtime.Elapsed(); now-measured >= measureEvery && len(unsent.loads) == 0 {
+			unsent.loads = r.owner.Loads(now-measured, allLoads, s.Busy)
 			measured, allLoads = now, false
+		}
+		unsent.addProgress(progress, all)
+		if unsent.fill(report) {
+			progressed.Notify()
 		}
 		s.Store.Measure() // or a report could call a disk full for pieces, and still offer its room to routes
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
