@@ -12,7 +12,8 @@ func TestALoadThatComesWithItsRoutesIsShedOnlyIfItDoesNotFit(t *testing.T) {
 	refused := own.refused + inherited.refused
 	m.speed = 1
 	m.run(3 * second)
-	if refused += own.refused + inherited.refused; refused > 0 {
+	refused += own.refused + inherited.refused
+	if refused > 0 {
 		t.Fatalf("%d were refused", refused)
 	}
 	inherited.rate = 2 * capacity
