@@ -27,7 +27,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
 - [A write in doubt when its bucket goes](a-doubt-outlasts-its-bucket.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
-- [A lone damaged write stops its route (open)](a-lone-damaged-write.md)
+- [A lone damaged write stopped its route](a-lone-damaged-write.md)
 - [Stand-ins: serving through a second fault](stand-ins.md)
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
 - [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)

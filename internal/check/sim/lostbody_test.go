@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
-	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
@@ -142,27 +141,111 @@ func TestASmallFileOnBadSectorsIsReadAndReplaced(t *testing.T) {
 	}
 }
 
-// The two cannot pull the record without its body, and nothing displaces it until they have pulled.
+// putSmallOn leaves a small file on some owners alone. Its coordinator dies.
+func (s *script) putSmallOn(owners ...*node) *call {
+	n, put := s.outsider(), s.newWrite(s.key, false, false)
+	s.block(commits().from(n).notTo(owners...))
+	put.size = 100
+	s.write(n, put, func(bool) {})
+	for _, owner := range owners {
+		s.until("the write", func() bool { return s.valueOf(s.shows(owner)) == put.Value })
+	}
+	s.wait(100 * ms) // for its answer, if it gets one
+	s.kill(n)
+	return put
+}
+
+func (s *script) rotSmallFile(n *node) {
+	e, err := n.store.Get(s.storedKey(), true)
+	n.rotten = n.disk.RotIn(e.Record.Inline)
+	if err != nil || !n.rotten {
+		s.t.Fatalf("the body was not damaged: %v", err)
+	}
+}
+
+// Nothing can displace the record until the two have pulled.
 func TestALoneDamagedWriteHoldsUpNoOwnersThatRestart(t *testing.T) {
 	s, owners, _ := newSmallFileScript(t)
-	lone, dying := owners[0], s.outsider()
+	acknowledged := s.valueOf(s.shows(owners[0]))
 	repair := s.block(scans())
-	s.block(commits().from(dying).notTo(lone))
-	put := s.newWrite(s.key, false, false)
-	put.size = 100
-	s.write(dying, put, func(bool) {})
-	s.until("the lone write", func() bool { return s.valueOf(s.shows(lone)) == put.Value })
-	s.kill(dying)
-	e, err := lone.store.Get(s.storedKey(), true)
-	lone.rotten = lone.disk.RotIn(e.Record.Inline)
-	if err != nil || !lone.rotten {
-		t.Fatalf("the body was not damaged: %v", err)
-	}
+	s.putSmallOn(owners[0])
+	s.rotSmallFile(owners[0])
 	for _, n := range owners[1:] {
 		s.cutPower(n)
 		s.boot(n)
 	}
 	repair()
 	s.wait(aWhile)
-	known.Bug(t, only(t, coord.ErrUnavailable, s.try(s.outsider(), putOf(filesBucket, "another", 1))))
+	if err := s.try(s.outsider(), putOf(filesBucket, "another", 1)); err != nil {
+		t.Fatalf("the route refuses a write: %v", err)
+	}
+	s.awaitComplete()
+	if got := s.read(); got != acknowledged {
+		t.Fatalf("a read finds value %v, want %v", got, acknowledged)
+	}
+}
+
+// A and B are a quorum, and neither can show the acknowledged value.
+func TestAPullFindsWhatALoneDamagedWriteHasReplaced(t *testing.T) {
+	s, owners, _ := newSmallFileScript(t)
+	a, c := owners[0], owners[2]
+	repair, hearC := s.block(scans()), s.block(scans().to(c))
+	displace := s.block(queries().from(a))
+	s.plan(api.Move{Replace: 3})
+	acknowledged := s.putSmallOn(a, c)
+	s.putSmallOn(a)
+	s.rotSmallFile(a)
+	repair()
+	s.until("fixing the window", func() bool { return len(s.chain().Planned) == 0 })
+	moved := s.chain().Last()
+	s.Run(moved.Start.Std().Sub(s.Now()) + aWhile)
+	if s.chain().Settled >= moved.Num {
+		t.Fatal("the window has settled without the acknowledged value")
+	}
+	hearC()
+	s.awaitSettled()
+	displace()
+	s.mustRead(acknowledged)
+}
+
+func TestAPullPassesOverNothingThatALostDiskMayHaveHad(t *testing.T) {
+	s, owners, _ := newSmallFileScript(t)
+	a, b := owners[0], owners[1]
+	repair := s.block(scans())
+	s.putSmallOn(a, b)
+	s.kill(b)
+	s.replaceDisk(b, nil)
+	s.rotSmallFile(a)
+	s.boot(b)
+	repair()
+	s.wait(aWhile)
+	get := s.beginGet(s.outsider())
+	s.Run(aWhile)
+	if get.Outcome == history.OK {
+		t.Fatal("a read finds an older value")
+	}
+}
+
+// The body can be read again once the others have pulled, so nothing displaces its record.
+func TestOwnersAgreeOnARecordThatTheirPullsPassedOver(t *testing.T) {
+	s, owners, _ := newSmallFileScript(t)
+	lone := owners[0]
+	repair := s.block(scans())
+	s.block(queries().from(lone))
+	s.putSmallOn(lone)
+	mend := s.failReadsOfSmallFile(lone)
+	for _, n := range owners[1:] {
+		s.cutPower(n)
+		s.boot(n)
+	}
+	repair()
+	s.Run(aWhile)
+	mend()
+	s.await("completing", settleLimit, func() bool { return s.chain().Floor() == s.chain().Last().Num })
+	for _, n := range owners[1:] {
+		if s.shows(n).Ballot != s.shows(lone).Ballot {
+			t.Fatalf("%s and %s disagree", n.name, lone.name)
+		}
+	}
+	s.failOnBreach()
 }

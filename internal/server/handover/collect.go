@@ -186,11 +186,10 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 	case reply.Scan == nil || len(reply.Scan.Routes) != len(places) || len(reply.Entries) == 0 || len(reply.Entries) > len(req.Keys):
 		return nil, errMalformed
 	}
-	if slices.ContainsFunc(reply.Entries, h.isMoot) {
-		// The source has failed those entries' routes for want of a body, which may be gone for good. So it is asked again without them.
-		return slices.DeleteFunc(keys, func(k record.Key) bool {
-			return slices.ContainsFunc(reply.Entries, func(e record.Entry) bool { return e.Key == k && h.isMoot(e) })
-		}), nil
+	if needless := h.needless(p, reply.Entries); len(needless) > 0 {
+		// The source has failed those entries' routes for want of a body, which may be gone for good.
+		// So it is asked again without them.
+		return slices.DeleteFunc(keys, func(k record.Key) bool { return slices.Contains(needless, k) }), nil
 	}
 	h.suspect(reply.Entries)
 	for slot, v := range reply.Scan.Routes {
@@ -205,6 +204,21 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 		}
 	}
 	return keys[sources[len(reply.Entries)-1]+1:], h.mergeAll(p, places, entries)
+}
+
+// needless returns the keys of the entries that have come without their bodies, and that the page can do without.
+func (h *Handover) needless(p *page, entries []record.Entry) (keys []record.Key) {
+	for _, e := range entries {
+		i, ok := p.place(e.Key)
+		switch {
+		case h.isMoot(e):
+			keys = append(keys, e.Key)
+		case ok && e.Record.LacksInline() && h.mayPassOver(p, i):
+			p.links[i].passedOver = true
+			keys = append(keys, e.Key)
+		}
+	}
+	return keys
 }
 
 // isMoot reports whether an entry is a small file that has come without its body, and that this server has since replaced.

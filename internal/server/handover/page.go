@@ -77,7 +77,7 @@ func (h *Handover) prepare(p *page) error {
 		p.byBucket[r.Span.Bucket], p.spans = append(p.byBucket[r.Span.Bucket], len(p.links)), append(p.spans, r.Span)
 		p.links, tickets = append(p.links, l), append(tickets, ticket)
 		l.diskFull = l.diskFull && h.Owner.Full()
-		if !l.diskFull {
+		if !l.diskFull && !l.passedOver {
 			l.readAhead = h.Owner.Cursor(u.Route, p.source.id)
 		}
 		p.request.Routes = append(p.request.Routes, wire.ScanRoute{Under: u, Cursor: l.readAhead})
@@ -131,7 +131,7 @@ func (h *Handover) conclude(p *page) {
 			if v.Done {
 				p.source.setDue(l, h.Runtime.Elapsed()+repairEvery)
 			}
-		case v.Status != wire.OK || !h.Owner.Advance(a.under, p.source.id, v.Cursor):
+		case v.Status != wire.OK || !h.readOn(p.source, l, v.Cursor):
 			a.opened = max(a.opened, v.Fence)
 			h.setBack(p.source, l)
 		case a.state == ended || !v.Done:
@@ -147,6 +147,15 @@ func (h *Handover) conclude(p *page) {
 		}
 		h.mu.Unlock()
 	}
+}
+
+// readOn sets where a link's next page begins. It reports false if the scan must be discarded.
+func (h *Handover) readOn(s *source, l *link, to wire.Cursor) bool {
+	under := l.assignment.under
+	if l.passedOver {
+		l.readAhead, to = to, h.Owner.Cursor(under.Route, s.id)
+	}
+	return h.Owner.Advance(under, s.id, to)
 }
 
 // setBack tries a refused link again later, and has its assignment looked at meanwhile. The caller holds the lock.

@@ -60,9 +60,12 @@ type link struct {
 	lookedBack bool
 	// diskFull is true while there is no room for the source's entries. The link keeps reading its log, so that deletes
 	// still arrive. It does so from readAhead, while the route's cursor stays before the first entry that was turned away.
-	// Only the source's task touches these two.
+	// Only the source's task touches these three.
 	diskFull  bool
 	readAhead wire.Cursor
+	// passedOver is set once a pull has done without an entry. The link then reads ahead too, so the route's next
+	// assignment meets the entry again, and the window does not complete on owners that disagree.
+	passedOver bool
 }
 
 // setDue ignores a link whose assignment has ended. The caller holds the lock.
