@@ -69,3 +69,25 @@ and news of shards that carries their ids. Listing arrivals was 2.6% of all CPU 
 
 ## Not done
 `Census` and `HasPieces` still ask who has a piece, for audits and operators. They answer outside an epoch, before a boot, or after reading the bytes, and 0.4.0 sends both. Repair uses neither.
+
+## A review: a lost disk, followed through the holder
+
+A model that did not write the holder read it from `loss.go` to `checkFinished`. It found no way to lose a piece, and one way to delay repair.
+
+**Why a group cannot complete on a disk that lacks its pieces**
+
+| What could go wrong | What prevents it |
+|---|---|
+| The empty disk answers under the old epoch, and passes for a whole member | `lose` notes the epoch, and `isSilent` holds until a later epoch lists the server as wiped. `within` checks again after each answer. The store refuses the group until `reconcile` rehomes it, which is after that epoch. |
+| An old cursor skips pieces | `lose` ends the group's value, so a task that is under way changes nothing that counts. `configure` reads no stored cursor during a loss, and `save` refuses an ended group under the same lock. |
+| A cursor passes a piece that is not here | `restore` succeeds only if each piece is synced, dead or not called for. A piece that a silent member may have is first listed on the disk as owed, and `checkFinished` waits for that list to empty. |
+| A blob is coded between two answers, so that neither its copy nor k shards show | The copy goes only after every shard is synced. So those shards arrived after the answers, and `needAllAgain` has every member read to its end once more. |
+| A member rebuilds a wrong shard | `recode` decodes to the writer's checksums before it encodes, and the store checks the shard's sums. |
+| A coder drops copies on the word of a disk that has since gone | Each holder answered under the epoch, so the loss is one fault of m, and begins a new epoch. `dropCoded` refuses once it knows of that one. |
+| A former holder drops the last piece | `planSurplus` needs the piece, or the whole stripe, to be shown. `dropShed` checks the epoch in one step with the drop. |
+
+**The delay.** A blob that the members show and cannot supply, as when its remaining pieces cannot be read, failed its whole page. No cursor passed that page, so the group's later blobs were not repaired: 33 of 40 still had two copies after a minute of fake time.
+
+**On processes.** Nine servers with three disks each coded after 1 s, under a checked load, on two cores of a busy VM. Five losses came in turn: a data file cut while its server ran, a folder removed, a file cut after its server was killed and its tip forgotten, and twice a whole server wiped.
+Within about 3 s of each loss a second server was killed for 1 s, and then the repairing one. Each time, that one fetched more pieces after its restart, and all was complete within 8 s.
+The history of 12,394 calls was right, and `baton audit --read` found none of 1,255 files short, unreachable or lost. That is one run, with small disks, and no real power cut.
