@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/server/audit"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/blob/holder"
+	"baton.example/baton/internal/server/changes"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/format1"
 	"baton.example/baton/internal/server/handover"
@@ -102,6 +103,7 @@ type running struct {
 	handover *handover.Handover
 	objects  *object.Service
 	uploads  *upload.Service
+	changes  *changes.Service
 	blobs    *blob.Client
 	holder   *holder.Holder
 	coord    *coord.Coordinator
@@ -165,6 +167,7 @@ func (s *Server) Boot() error {
 		FreeParts: func(bucket record.BucketID, u record.Upload) { r.uploads.TidySoon(bucket, u) },
 	})
 	r.uploads = upload.New(r.objects)
+	r.changes = changes.New(r.coord, r.objects.Gate)
 	r.handover = handover.New(handover.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Peers: r.peers, Changed: r.changed,
 		Displace: r.coord.Displace, MarkBodyLost: r.coord.MarkBodyLost, Log: s.Log,
@@ -241,6 +244,9 @@ func (s *Server) Objects() *object.Service { return s.running.Load().objects }
 
 // Uploads may be called once Boot has succeeded.
 func (s *Server) Uploads() *upload.Service { return s.running.Load().uploads }
+
+// Changes may be called once Boot has succeeded.
+func (s *Server) Changes() *changes.Service { return s.running.Load().changes }
 
 // Holder may be called once Boot has succeeded.
 func (s *Server) Holder() *holder.Holder { return s.running.Load().holder }

@@ -71,6 +71,9 @@ const (
 	RoutesParam = "baton-routes"
 	// UsageParam makes a GET of a bucket return what it holds, and its quota.
 	UsageParam = "baton-usage"
+	// ChangesParam makes a POST to the service run a pass of the change feed, and ResyncParam list a page for a resync.
+	ChangesParam = "baton-changes"
+	ResyncParam  = "baton-resync"
 	// ExportParam makes a GET of the service return the teams' buckets, rules and keys, for a backup.
 	ExportParam = "baton-export"
 	// ReserveParam makes a POST to a key reserve one write. It has that write's conditions, source and multipart parameters.

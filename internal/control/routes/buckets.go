@@ -29,6 +29,9 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	if req.Action == wire.MarkHistory {
 		return d.markHistory(token)
 	}
+	if req.Action == wire.RenewRoutes {
+		return d.renewEarly(req.Floors)
+	}
 	b := d.Config.Bucket(req.ID)
 	if b == nil {
 		return &wire.Reply{Status: wire.Absent}

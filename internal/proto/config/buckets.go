@@ -67,6 +67,9 @@ func (c *Config) BucketNamed(name string) *Bucket { return c.names.Get(name) }
 // Buckets yields the buckets in order of name.
 func (c *Config) Buckets() iter.Seq[*Bucket] { return c.BucketsFrom("") }
 
+// BucketsByID yields the buckets in order of id.
+func (c *Config) BucketsByID() iter.Seq[*Bucket] { return c.buckets.From(0) }
+
 // BucketsFrom yields the buckets in order of name, from the given name on.
 func (c *Config) BucketsFrom(name string) iter.Seq[*Bucket] { return c.names.From(name) }
 

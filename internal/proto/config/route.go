@@ -105,6 +105,10 @@ type Route struct {
 	FormerFloor Time `msg:",omitempty"`
 	// VersionedFrom is the first versioned window, or zero.
 	VersionedFrom record.WindowNum `msg:",omitempty"`
+	// FloorAt is the version that raised the floor. It is zero for a bucket's first, and for one from before format 5.
+	FloorAt Version `msg:",omitempty"`
+	// HeldFrom is the FloorAt of the oldest floor since which the present floor's owners have every hint (rule F5).
+	HeldFrom Version `msg:",omitempty"`
 }
 
 // Floor returns the last window that completed.

@@ -160,8 +160,8 @@ func (z *Planned) Msgsize() (s int) {
 func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Upgrade == nil {
 		zb0001Len--
@@ -179,8 +179,16 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
+	if z.FloorAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
+	if z.HeldFrom == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -282,6 +290,16 @@ func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "VersionedFrom")
 			return
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "FloorAt"
+			o = append(o, 0xa7, 0x46, 0x6c, 0x6f, 0x6f, 0x72, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.FloorAt))
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "HeldFrom"
+			o = append(o, 0xa8, 0x48, 0x65, 0x6c, 0x64, 0x46, 0x72, 0x6f, 0x6d)
+			o = msgp.AppendUint64(o, uint64(z.HeldFrom))
 		}
 	}
 	return
@@ -475,6 +493,26 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "VersionedFrom")
 				return
 			}
+		case "FloorAt":
+			{
+				var zb0010 uint64
+				zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FloorAt")
+					return
+				}
+				z.FloorAt = Version(zb0010)
+			}
+		case "HeldFrom":
+			{
+				var zb0011 uint64
+				zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HeldFrom")
+					return
+				}
+				z.HeldFrom = Version(zb0011)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -489,7 +527,7 @@ func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Route) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + z.Span.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	s = 3 + 3 + msgp.Uint64Size + 5 + z.Span.Msgsize() + 5 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Windows {
 		s += z.Windows[za0001].Msgsize()
 	}
@@ -507,7 +545,7 @@ func (z *Route) Msgsize() (s int) {
 	} else {
 		s += z.Upgrade.Msgsize()
 	}
-	s += 10 + msgp.Int64Size + 11 + msgp.Int64Size + 12 + msgp.Int64Size + 14 + z.VersionedFrom.Msgsize()
+	s += 10 + msgp.Int64Size + 11 + msgp.Int64Size + 12 + msgp.Int64Size + 14 + z.VersionedFrom.Msgsize() + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	return
 }
 

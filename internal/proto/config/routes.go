@@ -113,6 +113,9 @@ func (e *editor) complete(p Progress) error {
 		if e.Format >= SettledAtFormat && p.Window > r.Floor() {
 			r.FormerFloor, r.FloorSince = r.floorSince(), r.SettledAt
 		}
+		if e.Format >= format.Five && p.Window > r.Floor() {
+			r.HeldFrom, r.FloorAt = e.heldFrom(r), e.Version
+		}
 		r.Windows = []Window{*r.Last()}
 		return nil
 	})

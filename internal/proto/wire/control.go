@@ -176,11 +176,13 @@ const (
 	SetLifecycle
 	// SetOption is as config.Options.Take. It is from format 5.
 	SetOption
+	// RenewRoutes names no bucket. It asks for new floors ahead of their time (rule F5), and is from format 5.
+	RenewRoutes
 )
 
 // HasToken reports whether an action needs a Token to take effect only once.
 func (a BucketAction) HasToken() bool {
-	return a != CloseBucket && a != ReopenBucket && a != DeleteBucket && a != EndRestore
+	return a != CloseBucket && a != ReopenBucket && a != DeleteBucket && a != EndRestore && a != RenewRoutes
 }
 
 // BucketChange asks the controller to act on a bucket. The reply's Version is a config that shows the outcome.
@@ -205,6 +207,8 @@ type BucketChange struct {
 	From   *config.Options  `msg:",omitempty"`
 	// Tags come with CreateBucket, from format 5.
 	Tags record.Tags `msg:",omitzero"`
+	// Floors come with RenewRoutes: each route, with the floor that it is to leave behind.
+	Floors []config.Progress `msg:",omitempty"`
 }
 
 // The Problems that a sender acts on.

@@ -174,8 +174,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -196,6 +196,10 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Tags.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Floors == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -299,6 +303,18 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Tags")
 				return
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Floors"
+			o = append(o, 0xa6, 0x46, 0x6c, 0x6f, 0x6f, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Floors)))
+			for za0003 := range z.Floors {
+				o, err = z.Floors[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Floors", za0003)
+					return
+				}
 			}
 		}
 	}
@@ -454,6 +470,29 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tags")
 				return
 			}
+		case "Floors":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Floors")
+				return
+			}
+			if zb0005 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Floors) >= int(zb0005) {
+				z.Floors = (z.Floors)[:zb0005]
+			} else {
+				z.Floors = make([]config.Progress, zb0005)
+			}
+			for za0003 := range z.Floors {
+				bts, err = z.Floors[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Floors", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -482,7 +521,10 @@ func (z *BucketChange) Msgsize() (s int) {
 	} else {
 		s += z.From.Msgsize()
 	}
-	s += 5 + z.Tags.Msgsize()
+	s += 5 + z.Tags.Msgsize() + 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Floors {
+		s += z.Floors[za0003].Msgsize()
+	}
 	return
 }
 

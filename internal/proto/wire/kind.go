@@ -29,6 +29,7 @@ const (
 	KindCover
 	KindAskTime
 	KindAudit
+	KindHints
 	KindInspect
 	KindDownloads
 	KindNotes
@@ -101,6 +102,7 @@ var kinds = [kindCount]traits{
 	KindCover:      {name: "Cover", bulk: true},
 	KindAskTime:    {name: "AskTime", prompt: true},
 	KindAudit:      {name: "Audit", bulk: true},
+	KindHints:      {name: "Hints", bulk: true},
 	KindInspect:    {name: "Inspect", bulk: true, errand: Reclaiming},
 	KindDownloads:  {name: "Downloads"},
 	KindNotes:      {name: "Notes", bulk: true},
@@ -197,6 +199,8 @@ func (r *Request) Kind() Kind {
 		return KindAskTime
 	case r.Audit != nil:
 		return KindAudit
+	case r.Hints != nil:
+		return KindHints
 	case r.Inspect != nil:
 		return KindInspect
 	case r.Downloads != nil:

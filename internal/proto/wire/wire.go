@@ -99,6 +99,7 @@ type Request struct {
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
 	Audit    *Audit    `msg:",omitempty"`
+	Hints    *Hints    `msg:",omitempty"`
 
 	// To an owner, about what may be garbage.
 	Inspect   *Inspect   `msg:",omitempty"`
@@ -190,6 +191,7 @@ type Reply struct {
 
 	Scan    *ScanReply    `msg:",omitempty"`
 	List    *ListReply    `msg:",omitempty"`
+	Hints   *HintsReply   `msg:",omitempty"`
 	Watch   *WatchReply   `msg:",omitempty"`
 	Witness *Sender       `msg:",omitempty"`
 	Touched *Touched      `msg:",omitempty"`

@@ -46,8 +46,8 @@ func (z Lag) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(46)
+	var zb0001Mask uint64 /* 46 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -101,109 +101,113 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Watch == nil {
+	if z.Hints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Witness == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Touched == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Report == nil {
+	if z.Touched == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Locate == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Held == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Usage == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Counts == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.OldHolds == nil {
+	if z.Counts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Inspect == nil {
+	if z.OldHolds == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Cover == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Time == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Cluster.IsZero() {
+	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Arrivals == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Key == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Has == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Codes == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Shown == nil {
+	if z.Codes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Sizes == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.CaughtUp == false {
+	if z.Sizes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Pieces == nil {
+	if z.CaughtUp == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Stored == nil {
+	if z.Pieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Lags == nil {
+	if z.Stored == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Presence == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Audit == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Disk == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -341,6 +345,19 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Hints"
+			o = append(o, 0xa5, 0x48, 0x69, 0x6e, 0x74, 0x73)
+			if z.Hints == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Hints.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Hints")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -358,7 +375,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Watch.Snapshot)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -371,7 +388,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Touched"
 			o = append(o, 0xa7, 0x54, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
 			if z.Touched == nil {
@@ -384,7 +401,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -397,7 +414,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -410,7 +427,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Held"
 			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -422,7 +439,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
@@ -434,7 +451,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Counts"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
@@ -446,7 +463,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Claimed"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			if z.OldHolds == nil {
@@ -459,7 +476,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -472,7 +489,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -487,7 +504,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -506,7 +523,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -515,7 +532,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -528,7 +545,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -541,7 +558,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -549,7 +566,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0007])
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
@@ -571,7 +588,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Shown"
 			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
@@ -583,7 +600,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Sizes"
 			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
@@ -591,12 +608,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Sizes[za0010])
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "CaughtUp"
 			o = append(o, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 			o = msgp.AppendBool(o, z.CaughtUp)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Pieces"
 			o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
@@ -608,7 +625,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Stored"
 			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
@@ -616,7 +633,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Stored[za0012]))
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -628,7 +645,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
@@ -636,7 +653,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Presence[za0014]))
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -649,7 +666,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -842,6 +859,23 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.List.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "List")
+					return
+				}
+			}
+		case "Hints":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Hints = nil
+			} else {
+				if z.Hints == nil {
+					z.Hints = new(HintsReply)
+				}
+				bts, err = z.Hints.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hints")
 					return
 				}
 			}
@@ -1566,6 +1600,12 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.List.Msgsize()
 	}
 	s += 6
+	if z.Hints == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Hints.Msgsize()
+	}
+	s += 6
 	if z.Watch == nil {
 		s += msgp.NilSize
 	} else {
@@ -1682,8 +1722,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(49)
-	var zb0001Mask uint64 /* 49 bits */
+	zb0001Len := uint32(50)
+	var zb0001Mask uint64 /* 50 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -1761,117 +1801,121 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Inspect == nil {
+	if z.Hints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Downloads == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Notes == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Compare == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.FetchPiece == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Arrived == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.HasPieces == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.CatchUp == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Census == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Mend == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Retire == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Show == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.PutShard == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Coded == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.ShardRoom == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.PutShards == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.FetchPieces == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.MakeShards == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FetchOld == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.DropOld == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Watch == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Witness == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Register == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Report == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Bucket == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Latest == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Admin == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.PassOnFor == 0 {
+	if z.Admin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2212,6 +2256,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Hints"
+			o = append(o, 0xa5, 0x48, 0x69, 0x6e, 0x74, 0x73)
+			if z.Hints == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Hints.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Hints")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -2224,7 +2281,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -2237,7 +2294,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -2256,7 +2313,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -2286,7 +2343,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -2309,7 +2366,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -2328,7 +2385,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -2347,7 +2404,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2360,7 +2417,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2373,7 +2430,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2392,7 +2449,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2410,7 +2467,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2423,7 +2480,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2436,7 +2493,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2449,7 +2506,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2468,7 +2525,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "PutShards"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.PutShards == nil {
@@ -2481,7 +2538,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "FetchPieces"
 			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.FetchPieces == nil {
@@ -2494,7 +2551,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "MakeShards"
 			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.MakeShards == nil {
@@ -2507,7 +2564,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2520,7 +2577,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2536,7 +2593,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2549,7 +2606,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2565,7 +2622,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2588,7 +2645,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2601,7 +2658,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2614,7 +2671,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2625,7 +2682,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2640,7 +2697,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -3350,6 +3407,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Audit.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Audit")
+					return
+				}
+			}
+		case "Hints":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Hints = nil
+			} else {
+				if z.Hints == nil {
+					z.Hints = new(Hints)
+				}
+				bts, err = z.Hints.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hints")
 					return
 				}
 			}
@@ -4423,6 +4497,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Audit.Msgsize()
+	}
+	s += 6
+	if z.Hints == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Hints.Msgsize()
 	}
 	s += 8
 	if z.Inspect == nil {

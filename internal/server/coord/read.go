@@ -63,3 +63,13 @@ func (c *Coordinator) Confirmed(k record.Key, timeout time.Duration) (record.Rec
 	r := reader{op: c.newOp(ByID(k)).within(timeout)}
 	return r.resolve()
 }
+
+// Glance is Confirmed for a reader that must not hold up the deletion of a bucket.
+func (c *Coordinator) Glance(k record.Key, timeout time.Duration) (winner record.Record, err error) {
+	r := reader{op: c.newOp(ByID(k)).within(timeout)}
+	err = r.peeking(func() (_ bool, err error) {
+		winner, err = r.resolve()
+		return winner.HasVersion(), err
+	})
+	return winner, err
+}

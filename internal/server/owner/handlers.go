@@ -13,5 +13,6 @@ func (o *Owner) Register(m *wire.Mux) {
 	m.On(wire.KindInspect, func(req *wire.Request) *wire.Reply { return o.Inspect(req.Inspect) })
 	m.On(wire.KindDownloads, func(req *wire.Request) *wire.Reply { return o.RenewHolds(req.Downloads) })
 	m.On(wire.KindCount, func(req *wire.Request) *wire.Reply { return o.Count(req.Count) })
+	m.On(wire.KindHints, func(req *wire.Request) *wire.Reply { return o.Hints(req.Hints) })
 	m.On(wire.KindChanges, func(req *wire.Request) *wire.Reply { return o.Changes(req.Changes) })
 }

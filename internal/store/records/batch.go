@@ -24,6 +24,8 @@ type Batch struct {
 	// Merge keeps the higher record and the higher promise of each key. A record of equal ballot changes nothing.
 	// A record that lacks its inline body is kept, and is listed as Missing.
 	Merge []record.Entry
+	// Floor is that of the scan which brought Merge. A record that was stamped before it leaves no hint (rule F1).
+	Floor record.WindowNum
 	// Commit is a merge of a record that is refused if its ballot is below the key's promise.
 	Commit *record.Entry
 	// Essential lets the batch use the reserve, all but its last segment. It is for what reads wait on, never for new files.
@@ -44,7 +46,7 @@ func (s *Store) Submit(b Batch) *Ticket {
 		return s.lanes[journalLane].submit(&write{barrier: true})
 	}
 	w := &write{batch: &journalOp{RangeDeletes: append([]record.Span(nil), b.RangeDeletes...), Commit: b.Commit != nil}}
-	w.batch.Notes, w.batch.BucketDeleted = b.Notes, b.BucketDeleted
+	w.batch.Notes, w.batch.BucketDeleted, w.batch.Floor = b.Notes, b.BucketDeleted, b.Floor
 	for _, v := range b.Values {
 		w.batch.Values = append(w.batch.Values, valueOp{v.Name, v.Data, v.Data == nil})
 	}
@@ -169,7 +171,7 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 		if e.Record.History != nil && e.Record.Ballot.Above(old.Record.Ballot) {
 			seq = t.mergeCarry(e, rowBody, seq)
 		}
-		t.merge(old, e, op.body(i, f), seq)
+		t.merge(old, e, op.body(i, f), seq, op.Floor)
 	}
 	if op.Forget != nil {
 		t.forget(op.Forget.Key, op.Forget.Floor)

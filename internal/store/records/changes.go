@@ -48,6 +48,26 @@ func (s *Store) SeqBefore(d time.Duration) record.Seq {
 // Changes yields each change to an entry in (after, upTo], in order, with the entry's digest after it.
 // Each change has a Seq of its own. It fails with ErrTrimmed if part of that range has been trimmed.
 func (s *Store) Changes(after, upTo record.Seq, yield func(record.Seq, record.Digest) bool) error {
+	return s.eachChange(after, upTo, func(seq record.Seq, c *changeRow) bool { return yield(seq, c.Digest) })
+}
+
+// Hints is Changes for the change feed. For a line that is no hint, it yields one with a zero Ballot.
+// The Stamp is zero in a line that a program of format 4 wrote.
+func (s *Store) Hints(after, upTo record.Seq, yield func(record.Seq, record.Hint) bool) error {
+	return s.eachChange(after, upTo, func(seq record.Seq, c *changeRow) bool {
+		if c.NoHint {
+			return yield(seq, record.Hint{})
+		}
+		return yield(seq, record.Hint{Key: c.Digest.Key, Ballot: c.Digest.Ballot, Stamp: c.Stamp})
+	})
+}
+
+// isHint is rule F1. The floor is that of the scan which brought the next record, or zero for a commit.
+func isHint(k record.Key, old, next *record.Record, floor record.WindowNum) bool {
+	return !record.Internal(k.Name) && next.Ballot != old.Ballot && next.Stamp >= floor
+}
+
+func (s *Store) eachChange(after, upTo record.Seq, yield func(record.Seq, *changeRow) bool) error {
 	if after >= upTo {
 		return nil
 	}
@@ -57,7 +77,7 @@ func (s *Store) Changes(after, upTo record.Seq, yield func(record.Seq, record.Di
 	}
 	from, to := changes.number(uint64(after)+1), prefixEnd(changes.number(uint64(upTo)))
 	v, err := scan(s, from, to, func(v *view, key []byte, c *changeRow) bool {
-		return after >= v.trimmed && yield(record.Seq(numberOf(key)), c.Digest)
+		return after >= v.trimmed && yield(record.Seq(numberOf(key)), c)
 	})
 	if err == nil && after < v.trimmed {
 		return ErrTrimmed
@@ -65,12 +85,12 @@ func (s *Store) Changes(after, upTo record.Seq, yield func(record.Seq, record.Di
 	return err
 }
 
-func (t *txn) logChange(seq record.Seq, d record.Digest) {
-	t.put(changes.number(uint64(seq)), &changeRow{d})
-	t.s.gaps.cut(d.Key)
+func (t *txn) logChange(seq record.Seq, c changeRow) {
+	t.put(changes.number(uint64(seq)), &c)
+	t.s.gaps.cut(c.Digest.Key)
 	t.s.state.Changes++
 	t.s.changed.Store(uint64(seq))
-	t.s.recent.add(change{seq, d}, t.s.tuning.recentChanges())
+	t.s.recent.add(change{seq, c}, t.s.tuning.recentChanges())
 }
 
 func (s *Store) showRecent() {

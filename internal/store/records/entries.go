@@ -78,7 +78,7 @@ func (t *txn) entry(k record.Key) *entryRow {
 	return r
 }
 
-func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) {
+func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq, floor record.WindowNum) {
 	next := *old
 	next.Promise = old.Promise.Max(e.Promise)
 	switch order := e.Record.Ballot.Compare(old.Record.Ballot); {
@@ -95,7 +95,8 @@ func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq) 
 	}
 	if next.Promise != old.Promise || next.Record.Ballot != old.Record.Ballot {
 		next.Seq = seq
-		t.logChange(seq, record.Digest{Key: e.Key, Ballot: next.Record.Ballot, Promise: next.Promise})
+		digest := record.Digest{Key: e.Key, Ballot: next.Record.Ballot, Promise: next.Promise}
+		t.logChange(seq, changeRow{digest, !isHint(e.Key, &old.Record, &next.Record, floor), next.Record.Stamp})
 	} else if next.Body == old.Body {
 		return
 	}

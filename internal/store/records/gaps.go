@@ -104,7 +104,8 @@ func (s *Store) rememberGaps(found []gap, since record.Seq) {
 		return
 	}
 	changed := make([][]record.Key, len(found))
-	s.recent.each(since, math.MaxUint64, func(_ record.Seq, d record.Digest) bool {
+	s.recent.each(since, math.MaxUint64, func(_ record.Seq, c *changeRow) bool {
+		d := &c.Digest
 		for i, g := range found {
 			if d.Key.Bucket == g.bucket && g.from <= d.Key.Name && d.Key.Name < g.to {
 				changed[i] = append(changed[i], d.Key)

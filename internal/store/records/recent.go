@@ -15,8 +15,8 @@ type recentChanges struct {
 }
 
 type change struct {
-	seq    record.Seq
-	digest record.Digest
+	seq record.Seq
+	row changeRow
 }
 
 // add keeps at least the last kept changes, and at most twice as many.
@@ -28,10 +28,10 @@ func (r *recentChanges) add(c change, kept int) {
 }
 
 // each yields the changes in (after, upTo], where after >= r.after.
-func (r *recentChanges) each(after, upTo record.Seq, yield func(record.Seq, record.Digest) bool) {
+func (r *recentChanges) each(after, upTo record.Seq, yield func(record.Seq, *changeRow) bool) {
 	from, _ := slices.BinarySearchFunc(r.changes, after+1, func(c change, seq record.Seq) int { return cmp.Compare(c.seq, seq) })
 	for i := from; i < len(r.changes) && r.changes[i].seq <= upTo; i++ {
-		if !yield(r.changes[i].seq, r.changes[i].digest) {
+		if !yield(r.changes[i].seq, &r.changes[i].row) {
 			return
 		}
 	}

@@ -43,6 +43,8 @@ type journalOp struct {
 	BucketDeleted bool
 	// CarriedBodies is as Bodies, with an element for each entry that carries a row.
 	CarriedBodies []place
+	// Floor is that of the Batch.
+	Floor record.WindowNum
 }
 
 type valueOp struct {
@@ -104,7 +106,13 @@ type entryRow struct {
 	Body    place      // zero if the record has no inline body, or that is lost
 }
 
-type changeRow struct{ Digest record.Digest }
+type changeRow struct {
+	Digest record.Digest
+	// NoHint marks a line that the change feed passes over (rule F1). Stamp is that of the line's record.
+	// A program of format 4 wrote neither, so each of its lines is a hint whose stamp is unknown.
+	NoHint bool
+	Stamp  record.WindowNum
+}
 
 // markRow is the state of the change log just before the first batch of a tick.
 type markRow struct {

@@ -11,11 +11,17 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *changeRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Digest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Digest")
+		return
+	}
+	o = msgp.AppendBool(o, z.NoHint)
+	o, err = z.Stamp.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
 		return
 	}
 	return
@@ -38,6 +44,22 @@ func (z *changeRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NoHint, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoHint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Stamp.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -52,7 +74,7 @@ func (z *changeRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *changeRow) Msgsize() (s int) {
-	s = 1 + z.Digest.Msgsize()
+	s = 1 + z.Digest.Msgsize() + msgp.BoolSize + z.Stamp.Msgsize()
 	return
 }
 
@@ -301,8 +323,8 @@ func (z *forgetOp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *journalOp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendDuration(o, z.Clock)
 	o, err = z.Run.MarshalMsg(o)
 	if err != nil {
@@ -374,6 +396,11 @@ func (z *journalOp) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "CarriedBodies", za0006)
 			return
 		}
+	}
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
 	}
 	return
 }
@@ -624,6 +651,14 @@ func (z *journalOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -667,6 +702,7 @@ func (z *journalOp) Msgsize() (s int) {
 	for za0006 := range z.CarriedBodies {
 		s += z.CarriedBodies[za0006].Msgsize()
 	}
+	s += z.Floor.Msgsize()
 	return
 }
 

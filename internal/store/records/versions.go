@@ -10,7 +10,7 @@ import (
 // the next.
 func (t *txn) mergeCarry(head *record.Entry, body place, seq record.Seq) record.Seq {
 	for row := range head.Record.Carry(head.Key) {
-		t.merge(t.entry(row.Key), &row, body, seq)
+		t.merge(t.entry(row.Key), &row, body, seq, 0)
 		body, seq = place{}, seq+1 // only the first can hold a version
 	}
 	return seq

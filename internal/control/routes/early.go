@@ -1,0 +1,32 @@
+package routes
+
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// earlyAfter is how long a window lasts before it is renewed early. It bounds what a team's passes can cause.
+const earlyAfter = 10 * time.Second
+
+// renewEarly renews routes whose change feed cannot resolve until they have a new floor (rule F5).
+// It passes over those for which that would not help now. Their consumer asks again.
+func (d *Draft) renewEarly(floors []config.Progress) *wire.Reply {
+	if !d.Timed {
+		return nil
+	}
+	for _, floor := range floors {
+		r := d.Config.Route(floor.Route)
+		if _, claimed := d.Claimed[floor.Route]; claimed || r == nil || r.Last().Num != floor.Window {
+			continue
+		}
+		last := r.Last()
+		canComplete := !last.Closed && d.Health.CountUp(last.Owners) == len(last.Owners)
+		if canComplete && len(d.Delta.Fix) < RenewalBatch && !planIsNear(d.Config, r, d.Now) && d.lastedFor(r, earlyAfter) {
+			d.Claimed[r.ID] = struct{}{}
+			d.Delta.Fix = append(d.Delta.Fix, config.Fix{Route: r.ID, Start: d.Now, Owners: last.Owners, Periodic: true})
+		}
+	}
+	return &wire.Reply{}
+}

@@ -1,0 +1,199 @@
+// Package events follows a cluster's change feed, and posts the changes to a webhook in S3's form.
+//
+// It saves a checkpoint only once the webhook has taken that pass's events, so each is posted at least once.
+package events
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+)
+
+const (
+	// passEvery is the pause after a pass that has left nothing to read.
+	passEvery = 200 * time.Millisecond
+	// saveEvery is how often a checkpoint is saved that follows no event. The logs must still have its cursors after a restart.
+	saveEvery = 10 * time.Second
+	// listFor is how long resyncs may hold up the next pass.
+	listFor = 500 * time.Millisecond
+	// lagWarning is the lag from which the log tells of it, and how often.
+	lagWarning = time.Minute
+
+	firstRetry, longestRetry = 200 * time.Millisecond, 10 * time.Second
+)
+
+// Feed is a *remote.Store.
+type Feed interface {
+	Pass(context.Context, api.Pass) (*api.Passed, error)
+	Resync(context.Context, api.Resync) (*api.Resynced, error)
+}
+
+// Options describe one follower.
+type Options struct {
+	Feed    Feed
+	Follow  api.Follow
+	Webhook *Webhook
+	Region  string
+	// StateDir keeps the checkpoint. If it has none yet, Existing also posts the files that are there already.
+	StateDir string
+	Existing bool
+	Log      *slog.Logger
+}
+
+type follower struct {
+	Options
+	*state
+	posted        recent
+	saved, warned time.Time
+}
+
+// Run posts events until the context ends, or the cluster refuses the key or the checkpoint.
+// It outlasts any outage of the cluster or the webhook.
+func Run(ctx context.Context, o Options) error {
+	st, err := openState(o.StateDir, o.Follow)
+	if err != nil {
+		return err
+	}
+	defer st.lock.Close()
+	f := &follower{Options: o, state: st, warned: time.Now()}
+	for first := true; ; first = false {
+		more, err := f.round(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case remote.HasCode(err, "InvalidCheckpoint"):
+			return fmt.Errorf("%w Remove %s to begin again, with --existing if no file may be missed", err, o.StateDir)
+		case err != nil:
+			return err
+		case first:
+			o.Log.Info("following the changes")
+		}
+		if !more {
+			pause(ctx, passEvery)
+		}
+	}
+}
+
+// round runs one pass, and some pages of the resyncs that are owed. It reports whether more work is waiting.
+func (f *follower) round(ctx context.Context) (more bool, _ error) {
+	var passed *api.Passed
+	if err := f.persist(ctx, "read the changes", func() (err error) {
+		pass := api.Pass{Follow: f.Follow, Checkpoint: f.Checkpoint, FromNow: !f.Existing, Sent: time.Now()}
+		passed, err = f.Feed.Pass(ctx, pass)
+		return err
+	}); err != nil {
+		return false, err
+	}
+	if err := f.learnBuckets(passed); err != nil {
+		return false, err
+	}
+	if err := f.post(ctx, f.recordsOf(passed.Changes)); err != nil {
+		return false, err
+	}
+	isFirst := len(f.Checkpoint) == 0
+	f.Checkpoint = passed.Checkpoint
+	f.owe(passed.Resync)
+	if len(passed.Resync) > 0 {
+		f.Log.Warn("listing files, since the change logs do not reach back far enough", "routes", len(passed.Resync))
+	}
+	worked := len(passed.Changes)+len(f.Owed) > 0
+	for began := time.Now(); len(f.Owed) > 0 && time.Since(began) < listFor; {
+		if err := f.resync(ctx); err != nil {
+			return false, err
+		}
+	}
+	if isFirst || worked || time.Since(f.saved) >= saveEvery {
+		if err := f.save(); err != nil {
+			return false, err
+		}
+		f.saved = time.Now()
+	}
+	if passed.Behind > 0 && min(time.Since(passed.Resolved), time.Since(f.warned)) >= lagWarning {
+		f.warned = time.Now()
+		f.Log.Warn("some changes may be delayed", "routes", passed.Behind, "complete_until", passed.Resolved)
+	}
+	if f.Follow.Bucket != "" && f.allDeleted() && !passed.More {
+		return false, fmt.Errorf("the bucket %s has been deleted. Remove %s to follow a new one of that name",
+			f.Follow.Bucket, f.StateDir)
+	}
+	return passed.More || len(f.Owed) > 0, nil
+}
+
+// resync posts the next page of the first listing that is owed.
+func (f *follower) resync(ctx context.Context) error {
+	owed, page := &f.Owed[0], new(api.Resynced)
+	if err := f.persist(ctx, "list files", func() (err error) {
+		if page, err = f.Feed.Resync(ctx, *owed); remote.HasCode(err, "NoSuchBucket") {
+			page, err = new(api.Resynced), nil
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	var records []Record
+	if len(owed.From) == 0 {
+		records = append(records, resyncRecord(f.Region, f.buckets[owed.Range.Bucket].Name))
+	}
+	if err := f.post(ctx, append(records, f.recordsOf(page.Files)...)); err != nil {
+		return err
+	}
+	if owed.From = page.Next; len(page.Next) == 0 {
+		f.Owed = f.Owed[1:]
+	}
+	return nil
+}
+
+// recordsOf leaves out the changes that have just been posted, and those of files that the webhook cannot know:
+// one that was never stored, or one whose bucket has come and gone between two passes.
+func (f *follower) recordsOf(changes []api.FileChange) (records []Record) {
+	for _, c := range changes {
+		if b, known := f.buckets[c.Bucket]; known && c.Sequencer != "" && f.posted.add(c) {
+			records = append(records, recordOf(f.Region, b.Name, c))
+		}
+	}
+	return records
+}
+
+func (f *follower) post(ctx context.Context, records []Record) error {
+	for len(records) > 0 {
+		batch := records[:min(len(records), maxBatch)]
+		if err := f.persist(ctx, "post to the webhook", func() error { return f.Webhook.post(ctx, batch) }); err != nil {
+			return err
+		}
+		records = records[len(batch):]
+	}
+	return nil
+}
+
+// persist repeats an attempt until it succeeds, the context ends, or the cluster refuses it for good.
+func (f *follower) persist(ctx context.Context, what string, attempt func() error) error {
+	for wait := firstRetry; ; wait = min(2*wait, longestRetry) {
+		err := attempt()
+		if err == nil || ctx.Err() != nil || isFinal(err) {
+			return errors.Join(err, ctx.Err())
+		}
+		f.Log.Warn("could not "+what+", and will try again", "error", err)
+		pause(ctx, wait)
+	}
+}
+
+func isFinal(err error) bool {
+	switch remote.StatusOf(err) {
+	case http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound, http.StatusNotImplemented:
+		return !remote.HasCode(err, "RequestTimeout") && !remote.HasCode(err, "RequestTimeTooSkewed")
+	}
+	return false
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,91 @@
+package s3
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/changes"
+)
+
+// maxPassBytes has room for a checkpoint that is full of open hints, in base64.
+const maxPassBytes = 8 << 20
+
+// Changes is what the front end needs of a changes.Service, which states each method's contract.
+type Changes interface {
+	Pass(access.Caller, api.Pass) (*api.Passed, error)
+	Resync(access.Caller, api.Resync) (*api.Resynced, error)
+}
+
+func (q *request) runPass() error {
+	var pass api.Pass
+	if err := q.readJSON(maxPassBytes, &pass); err != nil {
+		return err
+	}
+	if pass.Part >= max(pass.Parts, 1) {
+		return invalidArgument("part counts from 0, and must be less than parts.")
+	}
+	if err := checkKey(pass.Prefix); err != nil {
+		return err
+	}
+	// A checkpoint has passed over the changes outside its scope, so it is good for no other.
+	scope := fmt.Appendf(nil, "%#v %q", pass.Follow, q.access.Prefix)
+	if pass.Bucket == "" && q.may(access.Read, nil, "") != nil {
+		scope = fmt.Append(scope, q.access.ID)
+	}
+	if len(pass.Checkpoint) > 0 {
+		var ok bool
+		if pass.Checkpoint, ok = decrypt(q.reservationKeys, scope, pass.Checkpoint); !ok {
+			return invalidCheckpoint("it is of other files, another cluster, or a secret that has been retired")
+		}
+	}
+	passed, err := q.Changes.Pass(q.caller, pass)
+	switch {
+	case errors.Is(err, changes.ErrCheckpoint):
+		return invalidCheckpoint("the cluster's config has gone back since")
+	case errors.Is(err, changes.ErrUpgrading):
+		return &apiError{http.StatusConflict, "InvalidBucketState", "Try again later: " + err.Error() + "."}
+	case err != nil:
+		return err
+	}
+	passed.Checkpoint = encrypt(q.reservationKeys, scope, passed.Checkpoint)
+	return q.respondJSON(passed)
+}
+
+func invalidCheckpoint(why string) error {
+	return badRequest("InvalidCheckpoint", "The checkpoint cannot be used: "+why+".")
+}
+
+func (q *request) listForResync() error {
+	var resync api.Resync
+	if err := q.readJSON(maxHeaderBytes, &resync); err != nil {
+		return err
+	}
+	page, err := q.Changes.Resync(q.caller, resync)
+	if err != nil {
+		return err
+	}
+	return q.respondJSON(page)
+}
+
+func (q *request) readJSON(most int64, document any) error {
+	b, err := q.openBody(most)
+	if err != nil {
+		return err
+	}
+	defer b.close()
+	text, err := b.readVerified()
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF"))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(document); err != nil {
+		return invalidArgument("The body is not the expected JSON: " + err.Error() + ".")
+	}
+	return nil
+}
