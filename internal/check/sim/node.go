@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/server/changes"
 	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
@@ -46,6 +47,7 @@ type node struct {
 	store      *records.Store
 	pieces     *pieces.Store
 	coord      *session
+	changes    *changes.Service
 	leave      func()
 	awaitReady func()
 	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
@@ -145,6 +147,7 @@ func (s *sim) boot(n *node) {
 		if err := srv.Boot(); err != nil {
 			s.exit(n, err)
 		}
+		n.changes = srv.Changes()
 		n.coord, n.leave = &session{Service: srv.Objects(), Multipart: srv.Uploads()}, srv.Leave
 		n.awaitReady = srv.AwaitReady
 		if s.ownClocks {

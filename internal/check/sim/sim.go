@@ -57,6 +57,7 @@ type sim struct {
 	teams   []*team
 
 	versioning *versioning // nil except in RunVersions
+	consumer   *consumer   // nil except in RunFeed
 	quotaWatch *quotaWatch // nil except in RunQuotas
 
 	orders   int // the commands on keys and quotas that have not returned
@@ -100,7 +101,7 @@ func run(seed uint64, trace io.Writer, draw func(*world.World) profile, phases f
 	s.Logf("seed %d: %+v", seed, s.profile)
 	s.net.Meddle, s.Stall = s.meddle, s.stall
 
-	for _, phase := range append(phases(s), s.checkBuffers) {
+	for _, phase := range append(phases(s), s.awaitFeed, s.checkBuffers) {
 		if s.Err() == nil {
 			phase()
 		}
@@ -128,6 +129,7 @@ func (s *sim) begin() {
 		p.everyKey(p.put)
 	}
 	s.beginVersioning()
+	s.beginFeed()
 	if s.pMultipart > 0 && !s.isDrill { // in a storm, few uploads get as far as their last part
 		for range 4 {
 			s.beginUpload(world.Pick(s.World, s.keys...), func(u *multipart) { s.prepared = append(s.prepared, u) })

@@ -1,0 +1,181 @@
+package events
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+)
+
+// fixture is a feed whose checkpoint counts its passes, and a webhook.
+type fixture struct {
+	t      *testing.T
+	dir    string
+	follow api.Follow
+
+	passes []api.Passed
+	pages  []api.Resynced
+	// failures are returned by the next passes.
+	failures []error
+
+	// status, if set, answers each post by its last record.
+	status func(Record) int
+	taken  []string
+}
+
+func newFixture(t *testing.T, passes ...api.Passed) *fixture {
+	first := api.Passed{Created: map[record.BucketID]string{1: "ink"}}
+	return &fixture{t: t, dir: t.TempDir(), passes: append([]api.Passed{first}, passes...)}
+}
+
+func (f *fixture) Pass(_ context.Context, p api.Pass) (*api.Passed, error) {
+	if len(f.failures) > 0 {
+		err := f.failures[0]
+		f.failures = f.failures[1:]
+		return nil, err
+	}
+	if len(p.Checkpoint) == len(f.passes) {
+		return &api.Passed{Checkpoint: p.Checkpoint}, nil
+	}
+	passed := f.passes[len(p.Checkpoint)]
+	passed.Checkpoint = make([]byte, len(p.Checkpoint)+1)
+	return &passed, nil
+}
+
+func (f *fixture) Resync(_ context.Context, r api.Resync) (*api.Resynced, error) {
+	time.Sleep(listFor)
+	return &f.pages[len(r.From)], nil
+}
+
+func (f *fixture) RoundTrip(r *http.Request) (*http.Response, error) {
+	var m Message
+	err, status := json.NewDecoder(r.Body).Decode(&m), http.StatusNoContent
+	if f.status != nil && err == nil {
+		status = f.status(m.Records[len(m.Records)-1])
+	}
+	for _, e := range m.Records {
+		if status == http.StatusNoContent {
+			f.taken = append(f.taken, e.S3.Bucket.Name+"/"+e.S3.Object.Key)
+		}
+	}
+	return &http.Response{StatusCode: status, Header: http.Header{"Location": {"/login"}}, Body: http.NoBody}, nil
+}
+
+func (f *fixture) refuse(key string, status int) {
+	f.status = func(r Record) int {
+		if r.S3.Object.Key == key {
+			return status
+		}
+		return http.StatusNoContent
+	}
+}
+
+// run follows for a minute of fake time.
+func (f *fixture) run() (err error) {
+	synctest.Test(f.t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var hook *Webhook
+		if hook, err = NewWebhook("http://127.0.0.1", ""); err == nil {
+			hook.Client.Transport = f
+			log := slog.New(slog.DiscardHandler)
+			err = Run(ctx, Options{Feed: f, Follow: f.follow, Webhook: hook, StateDir: f.dir, Log: log})
+		}
+	})
+	return err
+}
+
+func (f *fixture) mustPost(want ...string) {
+	f.t.Helper()
+	f.taken = nil
+	if err := f.run(); err != nil || !slices.Equal(f.taken, want) {
+		f.t.Errorf("the webhook has taken %q, want %q; the error is %v", f.taken, want, err)
+	}
+}
+
+func stored(keys ...string) (changes []api.FileChange) {
+	for _, key := range keys {
+		changes = append(changes, api.FileChange{Bucket: 1, Key: key, State: api.FileStored, Sequencer: "01"})
+	}
+	return changes
+}
+
+func TestOnlyWhatTheWebhookHasTakenIsPassedOver(t *testing.T) {
+	for _, status := range []int{http.StatusFound, http.StatusForbidden, http.StatusInternalServerError} {
+		f := newFixture(t, api.Passed{Changes: stored("a")}, api.Passed{Changes: stored("b")},
+			api.Passed{Changes: stored("b", "c")})
+		f.refuse("b", status)
+		f.mustPost("ink/a")
+		f.status = nil
+		f.mustPost("ink/b", "ink/c")
+		f.mustPost()
+	}
+}
+
+func TestAResyncLetsChangesFlowAndOutlastsARestart(t *testing.T) {
+	f := newFixture(t, api.Passed{Resync: []api.KeyRange{{Bucket: 1}}}, api.Passed{Changes: stored("new")})
+	f.pages = []api.Resynced{{Files: stored("a"), Next: []byte("1")}, {Files: stored("b"), Next: []byte("22")},
+		{Files: stored("c")}}
+	f.refuse("c", http.StatusBadGateway)
+	f.mustPost("ink/", "ink/a", "ink/new", "ink/b")
+	f.status = nil
+	f.mustPost("ink/c")
+}
+
+func TestADeletedBucketsLastChangesKeepItsName(t *testing.T) {
+	f := newFixture(t, api.Passed{Remaining: []record.BucketID{}})
+	f.mustPost()
+	f.passes = append(f.passes, api.Passed{Changes: stored("a")})
+	f.mustPost("ink/a")
+}
+
+func TestAnOutageIsOutlastedAndARefusalEndsTheRun(t *testing.T) {
+	f := newFixture(t, api.Passed{Changes: stored("a")})
+	f.failures = []error{errors.New("connection refused"), &remote.Error{Status: http.StatusServiceUnavailable}}
+	f.mustPost("ink/a")
+	f.failures = []error{&remote.Error{Status: http.StatusBadRequest, Code: "InvalidCheckpoint"}}
+	if err := f.run(); !strings.Contains(fmt.Sprint(err), "--existing") {
+		t.Errorf("a checkpoint that is refused gives %v", err)
+	}
+}
+
+func TestAStateOfOtherFilesOrADamagedOneIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.mustPost()
+	f.follow.Prefix = "a/"
+	if err := f.run(); !strings.Contains(fmt.Sprint(err), "give the same") {
+		t.Errorf("another prefix gives %v", err)
+	}
+	for _, text := range []string{"", "{}"} {
+		err := errors.Join(os.WriteFile(filepath.Join(f.dir, placeFile), []byte(text), 0o600), f.run())
+		if !strings.Contains(fmt.Sprint(err), "is damaged") {
+			t.Errorf("the state %q gives %v", text, err)
+		}
+	}
+}
+
+func TestAnEventHasS3sForm(t *testing.T) {
+	got, err := json.Marshal(recordOf("us-east-1", "ink", api.FileChange{
+		Key: "a b/c+é", State: api.FileStored, Sequencer: "0A", ETag: "e", VersionID: "v", Time: time.Unix(1, 0),
+	}))
+	const want = `{"eventVersion":"2.1","eventSource":"aws:s3","awsRegion":"us-east-1",` +
+		`"eventTime":"1970-01-01T00:00:01.000Z","eventName":"ObjectCreated:Put","s3":{"s3SchemaVersion":"1.0",` +
+		`"bucket":{"name":"ink","arn":"arn:aws:s3:::ink"},` +
+		`"object":{"key":"a+b/c%2B%C3%A9","size":0,"eTag":"e","versionId":"v","sequencer":"0A"}}}`
+	if string(got) != want || err != nil {
+		t.Errorf("the event is %s, with the error %v", got, err)
+	}
+}
