@@ -37,8 +37,18 @@ The slower the answers, the fewer the calls.
 | 6 | Before | 1 | 1,060 | 8.2 s | 33 s | 678 | 5 | Its order got no answer |
 | 6 | After | 0 | 85 | 0.46 s | 6.0 s | 64, of which 58 at the start | 1 | Complete after 32 s |
 | 10 | Before | 0 | 190 | 68 ms | 8.1 s | 340 | 1 | Complete after 14.5 s |
+| 10 | After | 0 | 69 | 195 ms | 11.7 s | 9 | 1 | Complete after 32 s |
 
-Of those 85 attempts, 52 went to the server that the demo kills.
+Of those 85 attempts, 52 went to the server that the demo kills. The two rows for 10 cores do not compare well: during the second, the simulator and other tests filled the whole machine.
+So it is not known how much of the slower move is the price of the turns. The five changes were measured only together.
+
+## A report that could never arrive
+
+Six servers with 400,000 buckets were restarted on 4 cores (`baton bench --buckets 400000 --keys 1 --preload 0 --rate 1`, then `baton up` again).
+All six counted as down for as long as they were watched. A third of the members' CPU went to reports: each told the loads of 200,000 routes, took over 400 ms, and was sent again. A report now tells of 8,192 routes at most, and the next follows at once.
+
+**That restart is still not good.** In four restarts on 4 and 6 cores no controller gave way, one of them before that change. But servers still counted as down for 15 to 30 s, and `baton wait` got no answer to `status` within 75 s.
+The likely causes are walks over all routes: a server's for a whole report, and the controller's for `status`, which the client gives up after 3 s and asks for again. Neither was shown by a profile.
 
 ## Rejected on reasoning
 
