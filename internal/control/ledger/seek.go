@@ -19,6 +19,8 @@ const (
 	quietWait = 2 * time.Second
 	// turnWait is how long a member that could found an epoch leaves that to each member before it. It is several of their attempts.
 	turnWait = 5 * time.Second
+	// turnInquiries is the least number of its own inquiries that such a turn lasts.
+	turnInquiries = 5
 )
 
 // seek waits until the member is in an epoch. It returns nil once the member must stop.
@@ -103,6 +105,13 @@ func (m *member) joinOrFound(waiting nonce, waited time.Duration) error {
 
 var errNotItsTurn = errors.New("this member will if that lasts")
 
+// isItsTurn reports whether a member has left the founding to those before it for long enough. A founder makes two
+// inquiries, each of which replays the config and can take seconds. A member that did not allow for that would fence
+// the epoch that the first has just begun, and so again in every epoch.
+func isItsTurn(before int, waited, inquiry time.Duration) bool {
+	return waited >= time.Duration(before)*max(turnWait, turnInquiries*inquiry)
+}
+
 // found begins a new epoch with the members that are present, who are a majority and are all waiting.
 func (m *member) found(present, absent []answer[status]) error {
 	best := slices.MaxFunc(present, func(a, b answer[status]) int { return a.value.Rank.compare(b.value.Rank) })
@@ -120,6 +129,7 @@ func (m *member) found(present, absent []answer[status]) error {
 		net: m.net, members: m.Members, witnesses: m.Witnesses, archived: h.Members,
 		present: present, absent: absent, moved: movedServers(present),
 	}
+	began := time.Now()
 	h, c, err := q.confirm(h)
 	if err != nil {
 		return err
@@ -128,7 +138,7 @@ func (m *member) found(present, absent []answer[status]) error {
 	if own < 0 {
 		return errHangs
 	}
-	if time.Since(m.unable) < time.Duration(own)*turnWait {
+	if !isItsTurn(own, time.Since(m.unable), time.Since(began)) {
 		return errNotItsTurn
 	}
 	next := max(h.Epoch, epoch(q.noted.LastEpoch())+1)
