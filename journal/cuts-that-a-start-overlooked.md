@@ -18,7 +18,7 @@ All three have one cause: the start inferred the file's right length from where 
 - No piece reaches the end of the file, so no piece restores the length after a cut. Only growth could, so the writer looks at the size before it grows a file, and until a frame has the new length.
 - A start that finds a cut rebuilds the index, as for any index that it cannot trust. That drops the rows of pieces in holes, too.
 
-This deleted `cut.go` (79 lines), the question to the tip, the `lseek` of each write, and the excuse for a torn piece that lacks only zeros. It added `length.go` (100 lines).
+This deleted `cut.go` (79 lines), the question to the tip, and the `lseek` of each write. It added `length.go` (120 lines).
 
 | Option | Why not |
 |---|---|
@@ -28,9 +28,9 @@ This deleted `cut.go` (79 lines), the question to the tip, the `lseek` of each w
 | `fallocate` in place of a hole | It takes room that a full disk lacks, and the eraser would punch it again |
 
 **Costs.** A start after a cut reads the whole disk, where it read only the index. A cut that takes only the hole counts as a fault too. A running store notices a cut at its next probe, within 2 s, and no longer at its next write.
-Format 4 recorded the length before its sync. So if a disk loses power under that release, and is first started by this one, a torn last write can count as a fault. No piece is dropped for that.
+Format 4 recorded the length before its sync. We first took its torn writes for cuts, but a site that lost power and then upgraded would have counted a fault on many disks at once. So a frame says which kind of length it has, and the first start after an upgrade still excuses the last frame's pieces.
 
-**Tests.** `TestACutAtAnyPageIsNoticed`, `TestNoLaterPutHidesACut` and `TestNoPowerLossPassesForACut`. Five mutants each break one clause.
+**Tests.** `TestACutAtAnyPageIsNoticed`, `TestNoLaterPutHidesACut` and `TestNoPowerLossPassesForACut`. Six mutants each break one clause.
 
 ## The opposite: a fault that was none
 

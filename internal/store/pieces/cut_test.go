@@ -93,3 +93,25 @@ func TestNoPowerLossPassesForACut(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatWasTornUnderFormat4IsNoCut(t *testing.T) {
+	first, last := piece(1, 1, 9000), piece(1, 2, 9000)
+	clear(last.Data.Bytes())
+	last.Sums = record.SumBlob(last.ID, last.Data.Bytes())
+	for _, endsIn := range []Piece{first, last} {
+		r := started(t, 1)
+		r.put(first)
+		mark := r.Shelves()[0].Mark
+		r.put(last)
+		data := &r.volumes[0].data
+		frames, err := data.readLog()
+		old := lastOf(frames)
+		old.LengthSynced = false
+		must(t, errors.Join(err, data.writeFrame(old), data.files[0].Truncate((r.firstPage(endsIn)+1).bytes())))
+		must(t, errors.Join(r.boot(), r.boot()))
+		if whole, torn := r.Shelves()[0].Continues(mark), endsIn.ID == last.ID; whole != torn {
+			t.Fatalf("only the last write was torn: %v, and the disk passes for whole: %v", torn, whole)
+		}
+		r.getFails(ErrNotFound, last)
+	}
+}

@@ -19,7 +19,10 @@ type Tip interface {
 
 // nextFrame adds to some ops what a rebuild needs to know of the disk.
 func (v *volume) nextFrame(ops []op) frame {
-	f := frame{Number: v.state.Applied + 1, Ops: ops, Head: v.state.Head, Used: v.state.Used, Written: v.data.syncedLength()}
+	f := frame{
+		Number: v.state.Applied + 1, Ops: ops, Head: v.state.Head, Used: v.state.Used,
+		Written: v.data.syncedLength(), LengthSynced: true,
+	}
 	if len(v.runs) > 0 {
 		f.Run = v.runs.Current()
 	}

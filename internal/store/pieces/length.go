@@ -83,13 +83,32 @@ func (d *dataFiles) lengthBy(size func(*dataFile) int64) (pages page) {
 // checkLength fails with ErrCorrupt if a file has been cut. Later writes may have left a hole in place of any piece,
 // so the index is rebuilt, and that ends the disk's history.
 func (v *volume) checkLength(last frame) error {
-	var beyond []extent // frames before format 4 record no length
-	for n := range v.state.Files {
-		beyond = append(beyond, v.data.unwritten(n))
+	whole, err := v.data.length() >= last.Written, error(nil)
+	if !last.LengthSynced {
+		whole, err = v.endsAfterPieces(last.Ops)
+	} else if whole { // one file's growth could make up for another's cut
+		whole, err = v.endsAfterPieces(nil)
 	}
-	inside, err := allFree(v.index, beyond...)
-	if err == nil && (!inside || v.data.length() < last.Written) {
+	if err == nil && !whole {
 		return fmt.Errorf("%w: a data file has been cut short", ErrCorrupt)
 	}
 	return err
+}
+
+// endsAfterPieces reports whether the files reach beyond every piece, but for those of some puts.
+// Before format 5, a power loss could undo the growth for the last frame's puts.
+func (v *volume) endsAfterPieces(excused []op) (bool, error) {
+	beyond := newExtentSet()
+	for n := range v.state.Files {
+		beyond.include(v.data.unwritten(n))
+	}
+	for _, o := range excused {
+		if o.Kind != opPut {
+			continue
+		}
+		for _, e := range o.Row.Extents {
+			beyond.exclude(e)
+		}
+	}
+	return allFree(v.index, beyond.byStart.Items()...)
 }

@@ -13,7 +13,7 @@ import (
 // A frame is written only once the one before it is synced, so only the last can name pieces that a crash tore.
 const (
 	logStart page = 1 // after the label
-	// frameRoom is what a frame has for ops, after its seal, its five numbers and their count.
+	// frameRoom is what a frame has for ops, after its seal, its six other fields and their count.
 	frameRoom = pageSize - sealSize - 52
 )
 

@@ -136,7 +136,9 @@ func (v *volume) tornPieces(last frame) (torn []op, _ error) {
 			if held, err = getRow(v.index, pieceTable.piece(g.Born, o.ID), &row); err != nil || !held {
 				return err
 			}
-			if err = v.data.checkPiece(o.ID, row); errors.Is(err, ErrCorrupt) {
+			// Before format 5 a torn piece could lie beyond its file's end, and still read well if it lacked only zeros.
+			err = v.data.checkPiece(o.ID, row)
+			if errors.Is(err, ErrCorrupt) || slices.ContainsFunc(row.Extents, v.data.lacks) {
 				torn, err = append(torn, loseOp(o.ID, row)), nil
 			} else if errors.Is(err, ErrUnreadable) {
 				v.noteRead(o.ID, err)

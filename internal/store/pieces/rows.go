@@ -40,8 +40,10 @@ type frame struct {
 	Run record.Run
 	// Head is the disk's after the frame.
 	Head record.Seq
-	// Used is what pieces took before the frame, and Written what the files had for them, as far as that was synced.
+	// Used is what pieces took before the frame, and Written what the files had for them.
 	Used, Written page
+	// LengthSynced says that Written was synced before the frame was written. It is false before format 5.
+	LengthSynced bool
 }
 
 type opKind uint8

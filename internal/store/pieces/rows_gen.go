@@ -70,8 +70,8 @@ func (z extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *frame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ops)))
 	for za0001 := range z.Ops {
@@ -93,6 +93,7 @@ func (z *frame) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.Used))
 	o = msgp.AppendUint64(o, uint64(z.Written))
+	o = msgp.AppendBool(o, z.LengthSynced)
 	return
 }
 
@@ -174,6 +175,14 @@ func (z *frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LengthSynced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LengthSynced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -192,7 +201,7 @@ func (z *frame) Msgsize() (s int) {
 	for za0001 := range z.Ops {
 		s += z.Ops[za0001].Msgsize()
 	}
-	s += z.Run.Msgsize() + z.Head.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s += z.Run.Msgsize() + z.Head.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
