@@ -115,6 +115,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 ## S3, teams and the Go client
 
+- [The access log](access-log.md)
 - [Keys with a prefix and an expiry](narrow-keys.md)
 - [Tags and public files](tags-and-public-files.md)
 - [The S3 front end](s3-front-end.md)

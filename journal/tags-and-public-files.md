@@ -34,3 +34,9 @@ The first version honoured that header unsigned, so the holder of a presigned do
 A policy becomes a list of names and prefixes, and anything else is refused by name. `encoding/json` keeps the last of two fields with one name, which could drop a Deny, so repeats are refused.
 
 `mc anonymous set download` also grants `s3:GetBucketLocation` and `s3:ListBucket`, and listings are never public. Refusing that pair breaks mc. Dropping it from the stored text would stop mc from recognizing its own policy. So the pair is stored, and grants nothing: the one case in which a policy says more than holds.
+
+## Other people's tests
+
+- OpenTofu 1.11.5 with the AWS provider 6.46.0 created, changed and destroyed a tagged bucket with versioning, a policy, a public access block and a tagged file, directly and through a gateway. Each plan after an apply was empty. This is not in CI.
+- Of [ceph/s3-tests](runs-of-the-checks.md#cephs3-tests), the 288 that passed before still do. Of 40 on tags, the public access block and a policy's status, 18 pass. Those on lifecycle rules and logging were left out.
+  Of the other 22, 14 need a policy that does more than publish, and 5 need ACLs or their error codes. Three want a status for a bucket with no policy, where Baton answers `NoSuchBucketPolicy` as before.

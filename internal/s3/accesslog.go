@@ -54,7 +54,8 @@ func (q *request) logAccess() {
 	if q.form != nil {
 		line.Key = cut(q.form.fields.Get("Key"), maxKeyBytes)
 	}
-	if asked, _ := q.versionAsked(); !cmp.Or(q.made, asked).IsZero() {
+	if !q.made.IsZero() || q.query.Has(versionParam) {
+		asked, _ := q.versionAsked() // what is no version's id is left out
 		line.Version = cmp.Or(q.made, asked).String()
 	}
 	if header := q.header(copySourceHeader); header != "" {
@@ -69,10 +70,10 @@ func cut(text string, most int) string { return text[:min(len(text), most)] }
 
 // loggedKey leaves out what is no access key, since that may be a secret which was typed in its place.
 func (q *request) loggedKey() string {
-	claimed := q.claimed
-	if claimed == "" {
-		claimed = q.accessKey()
+	if q.access != nil {
+		return q.claimed
 	}
+	claimed := cmp.Or(q.claimed, q.accessKey())
 	isRoots := claimed == q.Credentials.AccessKey || q.Next != nil && claimed == q.Next.Credentials.AccessKey
 	if _, named := config.ParseKeyID(claimed); named || isRoots {
 		return claimed

@@ -16,7 +16,7 @@ import (
 
 const (
 	// batchEvery is how long a line waits for others. It bounds what a crash of the process loses.
-	batchEvery = 20 * time.Millisecond
+	batchEvery = 100 * time.Millisecond
 	// mostWaiting is how many bytes are kept while the file takes none. Later lines are only counted.
 	mostWaiting = 8 << 20
 	// lastWait is how long the file has to catch up at Close.
