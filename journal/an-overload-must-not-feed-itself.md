@@ -47,8 +47,15 @@ So it is not known how much of the slower move is the price of the turns. The fi
 Six servers with 400,000 buckets were restarted on 4 cores (`baton bench --buckets 400000 --keys 1 --preload 0 --rate 1`, then `baton up` again).
 All six counted as down for as long as they were watched. A third of the members' CPU went to reports: each told the loads of 200,000 routes, took over 400 ms, and was sent again. A report now tells of 8,192 routes at most, and the next follows at once.
 
-**That restart is still not good.** In four restarts on 4 and 6 cores no controller gave way, one of them before that change. But servers still counted as down for 15 to 30 s, and `baton wait` got no answer to `status` within 75 s.
-The likely causes are walks over all routes: a server's for a whole report, and the controller's for `status`, which the client gives up after 3 s and asks for again. Neither was shown by a profile.
+## Founders that fenced each other
+
+On a busier machine the same restart, on 6 cores, never ended. Replaying the config took a member over 5 s, which is also how long the second member leaves the founding to the first.
+So the others fenced each epoch just after the first had begun it, and its controller gave way within two seconds. A member now waits for five times its own inquiry, if that is longer.
+In one run with that rule there was one controller, and all routes were complete after 128 s. Two members still founded at once, since one had missed the other in its poll. The loser joined 24 s later.
+
+**That restart is still not good.** In other runs servers counted as down for 15 to 30 s, and `baton wait` had no answer when it gave up after 75 s.
+Stack dumps found five of the six reporters in `Owner.Backups`, which walks all routes twice for each report while a disk is in doubt. A salvage relies on that list being whole, so it was left alone.
+`status` walks all routes too, and the client asks again after 3 s. That is the likely cause of its timeouts, and was not shown.
 
 ## Rejected on reasoning
 
