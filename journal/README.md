@@ -163,6 +163,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Shedding load when a refusal is not cheap](shedding-load.md)
 - [One control of load, which sees the disks](one-control-of-load.md)
 - [A busy bucket that moved was taken for a flood](a-busy-bucket-that-moved.md)
+- [Nine faults at 70% of capacity](nine-faults-at-seventy-percent.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)
 - [What 60 servers and 100 million records showed](sixty-servers.md)
