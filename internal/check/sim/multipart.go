@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -186,6 +187,7 @@ func (s *sim) complete(n *node, u *multipart) {
 		}
 		if s.putOf(&file) == c {
 			s.noteFormer(c, n.id, process)
+			s.wroteVersion(c, cmp.Or(file.VersionID(), file.Origin), file.Version())
 			s.checkSynced(c, bucket, file.Origin, began)
 			s.reach(uploadCompleted)
 		} else { // another attempt wrote the file, and this one has only read it
@@ -274,7 +276,7 @@ func (s *sim) copy(n *node, from, to *key) {
 		if file.Body != nil {
 			_, err = file.Body.SendTo(blob.Into(&copied))
 		}
-		if err == nil && read.Value != history.Garbled && s.storming && s.mayWrite(to) {
+		if err == nil && read.Value != history.Garbled && s.storming && s.mayWrite(to) && n.serving() {
 			c := s.newWrite(to, false, false)
 			c.content, c.size, c.source = s.contentOf(read.Value), file.Size, &copied
 			s.write(n, c, func(ok bool) { s.reachIf(fileCopied, ok && file.Manifest != nil) })
