@@ -10,16 +10,13 @@
 // # The handshake
 //
 // A connection begins with mutual TLS 1.3. Inside it each end sends the bytes "baton", then the oldest and the newest
-// format.Level that it speaks, each a uint32. If both ends offered the protocol sealedProtocol, TLS has then done its
-// job, and frames follow on the bare socket under keys that were exported from it (seal.go). Otherwise the peer is of
-// format 4, and frames follow inside TLS with no tags.
+// format.Level that it speaks, each a uint32. Frames follow, inside TLS too.
 //
 // # Frames
 //
-//	call id: uint64 | message length: uint32 | payload length: uint32 | tag | msgp message | tag | payload | tag
+//	call id: uint64 | message length: uint32 | payload length: uint32 | msgp message | payload
 //
-// Numbers are big-endian. Each of the three parts is sealed by itself, and an empty part has no tag. So a length is
-// authentic before any memory is taken for it, and a payload is opened in the buffer in which it then lives.
+// Numbers are big-endian.
 //
 // A reply repeats its request's id, and replies come in any order. A server also sends frames with no message: with
 // id 0 to show that it is alive, and with a call's id to say that it dropped the reply.

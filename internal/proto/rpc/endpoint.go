@@ -15,15 +15,15 @@ type endpoint struct {
 	open         context.Context
 	close        context.CancelFunc
 	writeBuffers sync.Pool // of *writeBuffer
-	tlsBuffers   *tlsBuffers
+	readBuffers  sync.Pool // of *[transferBytes]byte
 	handshakes   turnstile
 	watchlist    watchlist
 }
 
 func newEndpoint(config *tls.Config, limits Limits) *endpoint {
 	assert.True(limits.Connections > 0, "a client or server may have a connection")
-	e := &endpoint{config: config.Clone(), limits: limits, tlsBuffers: newTLSBuffers(), handshakes: newTurnstile()}
-	e.config.NextProtos = []string{sealedProtocol}
+	e := &endpoint{config: config, limits: limits, handshakes: newTurnstile()}
+	e.readBuffers.New = func() any { return new([transferBytes]byte) }
 	e.writeBuffers.New = func() any { return &writeBuffer{} }
 	e.open, e.close = context.WithCancel(context.Background())
 	return e

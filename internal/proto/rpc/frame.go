@@ -54,9 +54,9 @@ func tooLarge(n int) error {
 }
 
 // appendHead appends all of the frame but its payload.
-func (f *outgoing) appendHead(b []byte, s *sealer) (_ []byte, err error) {
+func (f *outgoing) appendHead(b []byte) (_ []byte, err error) {
 	header := len(b)
-	b = append(b, make([]byte, s.sealedLen(headerBytes))...)
+	b = append(b, make([]byte, headerBytes)...)
 	message := len(b)
 	if f.message != nil {
 		if b, err = f.message.MarshalMsg(b); err != nil {
@@ -66,8 +66,7 @@ func (f *outgoing) appendHead(b []byte, s *sealer) (_ []byte, err error) {
 	binary.BigEndian.PutUint64(b[header:], uint64(f.id))
 	binary.BigEndian.PutUint32(b[header+8:], uint32(len(b)-message))
 	binary.BigEndian.PutUint32(b[header+12:], uint32(f.payload.Len()))
-	s.seal(b[:header], b[header:][:headerBytes])
-	return s.seal(b[:message], b[message:]), nil
+	return b, nil
 }
 
 // frame is a received frame. Its message is good until the next is read. Its payload is given to the receiver.
@@ -92,11 +91,10 @@ func (f frame) decode(into msgp.Unmarshaler) error {
 	return nil
 }
 
-// frameReader yields a frame only once all of it has opened. It must not be used after an error.
+// frameReader yields a frame only once all of it has arrived. It must not be used after an error.
 type frameReader struct {
-	from   io.Reader
-	sealer *sealer
-	pool   *buffer.Pool
+	from io.Reader
+	pool *buffer.Pool
 	// arriving is the length of a large message that is being read.
 	arriving atomic.Int64
 
@@ -106,7 +104,7 @@ type frameReader struct {
 
 func (r *frameReader) next() (f frame, err error) {
 	r.release()
-	header := r.small[:r.sealer.sealedLen(headerBytes)]
+	header := r.small[:headerBytes]
 	if err = r.fill(header); err != nil {
 		return frame{}, err
 	}
@@ -130,19 +128,17 @@ func (r *frameReader) release() {
 	r.large = buffer.Buffer{}
 }
 
-func (r *frameReader) fill(sealed []byte) error {
-	if _, err := io.ReadFull(r.from, sealed); err != nil {
-		return err
-	}
-	return r.sealer.open(sealed)
+func (r *frameReader) fill(b []byte) error {
+	_, err := io.ReadFull(r.from, b)
+	return err
 }
 
 func (r *frameReader) readMessage(n int) (_ []byte, err error) {
 	if n == 0 {
 		return nil, nil
 	}
-	if sealed := r.sealer.sealedLen(n); sealed <= smallBytes {
-		return r.small[:n], r.fill(r.small[:sealed])
+	if n <= smallBytes {
+		return r.small[:n], r.fill(r.small[:n])
 	}
 	r.arriving.Store(int64(n))
 	defer r.arriving.Store(0)
@@ -157,24 +153,24 @@ func (r *frameReader) readPart(n int) (buffer.Buffer, error) {
 	if n > trustedBytes {
 		return r.readHuge(n)
 	}
-	b := r.pool.Get(r.sealer.sealedLen(n))
+	b := r.pool.Get(n)
 	if err := r.fill(b.Bytes()); err != nil {
 		b.Release()
 		return buffer.Buffer{}, err
 	}
-	return b.Slice(0, n), nil
+	return b, nil
 }
 
 func (r *frameReader) readHuge(n int) (buffer.Buffer, error) {
-	b, sealed := make([]byte, trustedBytes), r.sealer.sealedLen(n)
+	b := make([]byte, trustedBytes)
 	_, err := io.ReadFull(r.from, b)
-	for have := len(b); err == nil && have < sealed; have = len(b) {
-		more := min(have, sealed-have)
+	for have := len(b); err == nil && have < n; have = len(b) {
+		more := min(have, n-have)
 		b = slices.Grow(b, more)[:have+more]
 		_, err = io.ReadFull(r.from, b[have:])
 	}
 	if err != nil {
 		return buffer.Buffer{}, err
 	}
-	return buffer.Of(b[:n]), r.sealer.open(b)
+	return buffer.Of(b), nil
 }

@@ -14,9 +14,9 @@ import (
 )
 
 // encode returns a whole frame.
-func encode(s *sealer, id callID, message msgp.MarshalSizer, payload []byte) []byte {
+func encode(id callID, message msgp.MarshalSizer, payload []byte) []byte {
 	f := outgoing{id: id, message: message, payload: buffer.Of(payload)}
-	return s.seal(must(f.appendHead(nil, s)), payload)
+	return append(must(f.appendHead(nil)), payload...)
 }
 
 func rawFrame(messageBytes, payloadBytes uint32, rest ...byte) []byte {
@@ -55,7 +55,7 @@ func TestMalformedRequestFailsAlone(t *testing.T) {
 		input msgp.MarshalSizer
 		want  wire.Status
 	}{{msgp.Raw{0xc1, 0xc1}, wire.Failed}, {ping(), wire.OK}} {
-		must(l.Write(encode(l.sealer, 1, c.input, nil)))
+		must(l.stream.Write(encode(1, c.input, nil)))
 		f := must(frames.next())
 		for f.id == heartbeatID {
 			f = must(frames.next())
@@ -78,7 +78,7 @@ func FuzzFrames(f *testing.F) {
 		&wire.Reply{Entries: make([]record.Entry, 2), Scan: &wire.ScanReply{Digests: make([]record.Digest, 1)}},
 		&wire.Reply{Watch: &wire.WatchReply{Deltas: [][]byte{{1}}, Snapshot: []byte{2}}},
 	} {
-		f.Add(encode(nil, 7, m, []byte("abc")))
+		f.Add(encode(7, m, []byte("abc")))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frames := frameReader{from: bytes.NewReader(input)}

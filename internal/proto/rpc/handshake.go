@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
@@ -42,10 +41,6 @@ type side bool
 
 const clientSide, serverSide side = false, true
 
-// readAheadBytes lets one system call fetch several small frames, or a small file's record.
-// It is also the most of a payload that is copied before it is opened.
-const readAheadBytes = 8 << 10
-
 // greet authenticates the peer, checks that they have a format in common, and readies the link for frames.
 // It has no deadline: the ticks end it.
 func (l *link) greet(as side) error {
@@ -53,64 +48,42 @@ func (l *link) greet(as side) error {
 	l.keepAlive(time.Second)
 	defer l.keepAlive(time.Minute)
 
-	stream, err := l.authenticate(as)
-	if err != nil {
+	if err := l.authenticate(as); err != nil {
 		return err
 	}
-	if err := exchangeHellos(stream, as); err != nil {
+	if err := exchangeHellos(l.stream); err != nil {
 		return err
 	}
-	l.frames.pool = l.endpoint.limits.Pool
-	state := stream.ConnectionState()
-	if state.NegotiatedProtocol != sealedProtocol {
-		l.stream, l.frames.from, stream.socket.buffers = stream, stream, l.endpoint.tlsBuffers
-		return nil
-	}
-	sent, received := fromClient, fromServer
-	if as == serverSide {
-		sent, received = fromServer, fromClient
-	}
-	if l.sealer, err = exportSealer(&state, sent); err != nil {
-		return err
-	}
-	l.frames.from = bufio.NewReaderSize(l, readAheadBytes)
-	l.frames.sealer, err = exportSealer(&state, received)
-	return err
+	l.frames.from, l.frames.pool = l.stream, l.endpoint.limits.Pool
+	l.underTLS.readBuffers = &l.endpoint.readBuffers
+	return nil
 }
 
-func (l *link) authenticate(as side) (*tlsStream, error) {
+func (l *link) authenticate(as side) error {
 	paced := &pacedConn{Conn: l, turns: l.endpoint.handshakes}
 	defer paced.stop()
-	socket := &tlsSocket{Conn: l.endpoint.tlsBuffers.writing.Wrap(paced)}
+	l.underTLS.Conn = paced
 	begin := tls.Client
 	if as == serverSide {
 		begin = tls.Server
 	}
-	stream := &tlsStream{begin(socket, l.endpoint.config), socket}
-	err := stream.Handshake()
+	l.stream = begin(&l.underTLS, l.endpoint.config)
+	err := l.stream.Handshake()
 	if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); foreign {
-		return nil, errors.New("it belongs to a cluster with another secret")
+		return errors.New("it belongs to a cluster with another secret")
 	} else if err != nil {
-		return nil, fmt.Errorf("TLS handshake: %w", err)
+		return fmt.Errorf("TLS handshake: %w", err)
 	}
-	return stream, nil
+	return nil
 }
 
-// exchangeHellos has the server speak second. A client sends no frame before it has the server's hello, and a server
-// none before it has a client's frame. So TLS, which reads ahead, never swallows the start of a sealed frame.
-func exchangeHellos(stream io.ReadWriter, as side) (err error) {
+func exchangeHellos(stream io.ReadWriter) error {
 	ours := hello(format.Spoken())
+	if _, err := stream.Write(ours); err != nil {
+		return err
+	}
 	theirs := make([]byte, len(ours))
-	if as == clientSide {
-		_, err = stream.Write(ours)
-	}
-	if err == nil {
-		_, err = io.ReadFull(stream, theirs)
-	}
-	if err == nil && as == serverSide {
-		_, err = stream.Write(ours)
-	}
-	if err != nil {
+	if _, err := io.ReadFull(stream, theirs); err != nil {
 		return err
 	}
 	return checkHello(theirs)

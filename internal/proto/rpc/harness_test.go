@@ -35,34 +35,15 @@ func must[T any](v T, err error) T {
 
 func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
 
-// pairing says which ends are of format 4, and so offer no protocol.
-type pairing struct {
-	name                 string
-	oldClient, oldServer bool
-}
-
-func pairings() []pairing {
-	return []pairing{{name: "sealed"}, {name: "old client", oldClient: true}, {name: "old server", oldServer: true}}
-}
-
-func newRig(tb testing.TB, handler wire.Handler) *rig { return pairing{}.rig(tb, handler) }
-
-// rig fails a test that leaks a buffer, or uses one that it has released.
-func (p pairing) rig(tb testing.TB, handler wire.Handler) *rig {
+// newRig fails a test that leaks a buffer, or uses one that it has released.
+func newRig(tb testing.TB, handler wire.Handler) *rig {
 	l, limits := listen(), defaultLimits()
 	limits.Pool = buffer.NewChecked()
 	if _, timed := tb.(*testing.B); timed {
 		limits.Pool = buffer.NewPool(64 << 20)
 	}
 	r := &rig{tb: tb, config: secret.Generate().TLS(), address: l.Addr().String(), pool: limits.Pool}
-	serverConfig := r.config.Clone()
-	if p.oldServer {
-		serverConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return r.config, nil }
-	}
-	r.client, r.server = limits.NewClient(r.config), limits.Serve(l, serverConfig, handler)
-	if p.oldClient {
-		r.client.config.NextProtos = nil
-	}
+	r.client, r.server = limits.NewClient(r.config), limits.Serve(l, r.config, handler)
 	if _, timed := tb.(*testing.B); !timed {
 		tb.Cleanup(r.expectNoLeak)
 	}

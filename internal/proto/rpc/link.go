@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"crypto/tls"
 	"net"
 	"sync/atomic"
 
@@ -20,9 +21,9 @@ type link struct {
 	beforeRead func()
 
 	// The handshake sets these.
-	frames frameReader
-	sealer *sealer    // of what is sent
-	stream *tlsStream // nil unless the peer is of format 4
+	frames   frameReader
+	stream   *tls.Conn
+	underTLS tlsSocket
 }
 
 func newLink(conn net.Conn, e *endpoint) *link {

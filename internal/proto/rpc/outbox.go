@@ -3,17 +3,20 @@ package rpc
 import (
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
 
 const (
-	// entryBytes is charged for each frame on top of its contents. It covers the header and the tags.
+	// entryBytes is charged for each frame on top of its contents. It covers the header.
 	entryBytes = 128
 	// keptFrames is the longest queue whose memory is kept for reuse.
 	keptFrames = 256
 	// Frames are gathered into one write until it has transferBytes, so that they are still in the processor's cache.
 	transferBytes = 256 << 10
+	// stepBytes is the most of a frame that is encrypted before some is written. So a snapshot's receiver hears bytes.
+	stepBytes = 512 << 10
 	// keptBytes is the largest write buffer that is kept for reuse.
 	keptBytes = 2 << 20
 )
@@ -36,12 +39,13 @@ type outbox struct {
 
 	// Only the writer uses these.
 	batch  []outgoing
-	sealed *writeBuffer // nil unless some bytes have yet to be written
+	unsent *writeBuffer // nil unless some bytes have yet to be written
 }
 
-// writeBuffer has frames that are sealed. They have used up their nonces, so they are written or the connection ends.
+// writeBuffer has frames on their way through TLS. Its records are written, or the connection ends.
 type writeBuffer struct {
-	frames  []byte
+	plain   []byte // small frames that will share the next record
+	records []byte
 	written int
 	charged int64 // what the frames count in outbox.bytes
 }
@@ -92,19 +96,23 @@ func (o *outbox) flushNow(limit int64) {
 	if !o.becomeWriter(limit) {
 		return
 	}
-	if err := o.eachInBatch(o.seal); err != nil {
+	err := o.eachInBatch(o.gather)
+	if err == nil {
+		err = o.encrypt(nil)
+	}
+	if err != nil {
 		o.failed(err)
 		return
 	}
-	if b := o.sealed; b != nil {
-		b.written = o.link.tryWrite(b.frames)
-		if b.written == len(b.frames) {
+	if b := o.unsent; b != nil {
+		b.written = o.link.tryWrite(b.records)
+		if b.written == len(b.records) {
 			o.recycle()
 		}
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.writing = o.sealed != nil || len(o.frames) > 0
+	o.writing = o.unsent != nil || len(o.frames) > 0
 	if o.writing {
 		o.handOver()
 	}
@@ -118,7 +126,7 @@ func (o *outbox) becomeWriter(limit int64) bool {
 		return false
 	}
 	o.writing = true
-	if o.link.stream != nil || o.bytes.Load() > limit {
+	if o.bytes.Load() > limit {
 		o.handOver()
 		return false
 	}
@@ -146,7 +154,7 @@ func (o *outbox) drain(wake <-chan struct{}) {
 		for more := true; more; more = o.takeBatch() {
 			err := o.eachInBatch(o.send)
 			if err == nil {
-				err = o.write(nil)
+				err = o.write()
 			}
 			if err != nil {
 				o.failed(err)
@@ -184,58 +192,110 @@ func (o *outbox) eachInBatch(pass func(*outgoing) error) (err error) {
 	return err
 }
 
-// seal adds a frame to the write buffer. The cipher is what moves the payload there: others may be reading its
-// buffer, which therefore cannot be sealed in place. Inside TLS the payload is left for write.
-func (o *outbox) seal(f *outgoing) (err error) {
-	if o.sealed == nil {
-		o.sealed = o.link.endpoint.writeBuffers.Get().(*writeBuffer)
+// addHead adds all of a frame but its payload to the write buffer.
+func (o *outbox) addHead(f *outgoing) (err error) {
+	if o.unsent == nil {
+		o.unsent = o.link.endpoint.writeBuffers.Get().(*writeBuffer)
 	}
-	b, sealer := o.sealed, o.link.sealer
+	b := o.unsent
 	b.charged += f.bytes
-	if need := len(b.frames) + int(f.bytes); need > cap(b.frames) {
-		// Unlike append, make leaves fresh pages untouched. No heartbeat can be sent while a snapshot's buffer is cleared.
-		b.frames = append(make([]byte, 0, max(need, min(2*cap(b.frames), keptBytes))), b.frames...)
-	}
-	b.frames, err = f.appendHead(b.frames, sealer)
-	if err == nil && sealer != nil {
-		b.frames = sealer.seal(b.frames, f.payload.Bytes())
-	}
+	b.plain, err = f.appendHead(withRoom(b.plain, int(f.bytes)-f.payload.Len()))
 	return err
 }
 
-// send is seal for a writer that may block, and so can keep the write buffer small.
-func (o *outbox) send(f *outgoing) error {
-	switch err := o.seal(f); {
-	case err != nil:
-		return err
-	case o.link.stream != nil && f.payload.Len() > 0:
-		return o.write(f.payload.Bytes())
-	case len(o.sealed.frames) >= transferBytes:
-		return o.write(nil)
+// withRoom is slices.Grow, but leaves fresh pages untouched. No heartbeat can be sent while a snapshot's are cleared.
+func withRoom(b []byte, n int) []byte {
+	if need := len(b) + n; need > cap(b) {
+		return append(make([]byte, 0, max(need, min(2*cap(b), stepBytes))), b...)
 	}
+	return b
+}
+
+// encrypt turns the write buffer's plain frames into records, and then some more bytes. It never blocks.
+func (o *outbox) encrypt(more []byte) error {
+	b := o.unsent
+	if b == nil {
+		return nil
+	}
+	const recordsShare = 128 // a record's header and tag add less than this part
+	n := len(b.plain) + len(more)
+	b.records = withRoom(b.records, n+n/recordsShare)
+	o.link.underTLS.collectIn(b)
+	defer o.link.underTLS.collectIn(nil)
+	for _, part := range [...][]byte{b.plain, more} {
+		if len(part) == 0 {
+			continue
+		}
+		if _, err := o.link.stream.Write(part); err != nil {
+			return err
+		}
+	}
+	b.plain = b.plain[:0]
 	return nil
 }
 
-// write empties the write buffer. Inside TLS, the last frame's payload follows it.
-func (o *outbox) write(payload []byte) (err error) {
-	switch b := o.sealed; {
-	case b == nil:
-		return nil
-	case o.link.stream != nil:
-		err = o.link.stream.write(b.frames, payload)
-	default:
-		_, err = o.link.Write(b.frames[b.written:])
+// gather adds a frame to the write buffer. It never blocks.
+func (o *outbox) gather(f *outgoing) error {
+	if err := o.addHead(f); err != nil || f.payload.Len() == 0 {
+		return err
+	}
+	return o.encrypt(f.payload.Bytes())
+}
+
+// send is gather for a writer that may block, and so can keep the write buffer small.
+func (o *outbox) send(f *outgoing) error {
+	if f.bytes > stepBytes {
+		return o.sendInSteps(f)
+	}
+	if err := o.gather(f); err != nil || len(o.unsent.plain)+len(o.unsent.records) < transferBytes {
+		return err
+	}
+	return o.write()
+}
+
+func (o *outbox) sendInSteps(f *outgoing) error {
+	if err := o.addHead(f); err != nil {
+		return err
+	}
+	heads := o.unsent.plain
+	o.unsent.plain = heads[:0]
+	for _, part := range [...][]byte{heads, f.payload.Bytes()} {
+		for step := range slices.Chunk(part, stepBytes) {
+			if err := o.writeWith(step); err != nil {
+				return err
+			}
+		}
 	}
 	o.recycle()
+	return nil
+}
+
+// write empties the write buffer, and gives it back.
+func (o *outbox) write() error {
+	if o.unsent == nil {
+		return nil
+	}
+	defer o.recycle()
+	return o.writeWith(nil)
+}
+
+// writeWith writes what the write buffer has, and then some more bytes.
+func (o *outbox) writeWith(more []byte) error {
+	if err := o.encrypt(more); err != nil {
+		return err
+	}
+	b := o.unsent
+	_, err := o.link.Write(b.records[b.written:])
+	b.records, b.written = b.records[:0], 0
 	return err
 }
 
 func (o *outbox) recycle() {
-	b := o.sealed
-	o.sealed = nil
+	b := o.unsent
+	o.unsent = nil
 	o.bytes.Add(-b.charged)
-	if cap(b.frames) <= keptBytes {
-		*b = writeBuffer{frames: b.frames[:0]}
+	if cap(b.plain)+cap(b.records) <= keptBytes {
+		*b = writeBuffer{plain: b.plain[:0], records: b.records[:0]}
 		o.link.endpoint.writeBuffers.Put(b)
 	}
 }

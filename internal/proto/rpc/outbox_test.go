@@ -12,22 +12,20 @@ import (
 // The rig fails these tests if a buffer is never released.
 
 func TestSendKeepsItsOwnReference(t *testing.T) {
-	for _, ends := range pairings() {
-		r := ends.rig(t, echo)
-		tap, want := r.tap(), bytes.Repeat([]byte("file"), 1000)
-		tap.held.Lock()
-		outcomes := make(chan outcome, 2)
-		req := &wire.Request{PutCopy: &wire.PutCopy{}, Payload: r.pool.Copy(want)}
-		r.send(req, time.Millisecond, outcomes)
-		r.send(req, patience, outcomes)
-		req.Payload.Release()
-		if got := <-outcomes; !errors.Is(got.err, wire.ErrTimeout) {
-			t.Errorf("%s: the hasty call: %v", ends.name, got.err)
-		}
-		tap.held.Unlock()
-		if got := <-outcomes; got.err != nil || !bytes.Equal(got.reply.Cargo().Bytes(), want) {
-			t.Errorf("%s: the bytes changed while they were queued, or %v", ends.name, got.err)
-		}
+	r := newRig(t, echo)
+	tap, want := r.tap(), bytes.Repeat([]byte("file"), 1000)
+	tap.held.Lock()
+	outcomes := make(chan outcome, 2)
+	req := &wire.Request{PutCopy: &wire.PutCopy{}, Payload: r.pool.Copy(want)}
+	r.send(req, time.Millisecond, outcomes)
+	r.send(req, patience, outcomes)
+	req.Payload.Release()
+	if got := <-outcomes; !errors.Is(got.err, wire.ErrTimeout) {
+		t.Errorf("the hasty call: %v", got.err)
+	}
+	tap.held.Unlock()
+	if got := <-outcomes; got.err != nil || !bytes.Equal(got.reply.Cargo().Bytes(), want) {
+		t.Errorf("the bytes changed while they were queued, or %v", got.err)
 	}
 }
 

@@ -12,7 +12,7 @@ const (
 	// At 10 Gbit/s that delays a small call by about as long as a handshake would.
 	crowdBytes = 512 << 10
 	// A caller writes its own frame to a connection with up to quietCalls, where none is likely to share the write.
-	// It seals at most promptBytes, so that the three copies of a larger blob are sealed side by side.
+	// It encrypts at most promptBytes, so that the three copies of a larger blob are encrypted side by side.
 	quietCalls, promptBytes = 2, 64 << 10
 	// expressFor is how long small calls keep to a connection of their own after the main one was crowded.
 	expressFor = time.Minute

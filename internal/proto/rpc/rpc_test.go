@@ -23,12 +23,7 @@ import (
 )
 
 func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
-	for _, ends := range pairings() {
-		t.Run(ends.name, func(t *testing.T) { testConcurrentCalls(t, ends.rig(t, echo)) })
-	}
-}
-
-func testConcurrentCalls(t *testing.T, r *rig) {
+	r := newRig(t, echo)
 	seed := rand.Uint64()
 	t.Log("seed", seed)
 	var callers sync.WaitGroup
@@ -40,7 +35,7 @@ func testConcurrentCalls(t *testing.T, r *rig) {
 			for range 100 {
 				req := ping()
 				if random.IntN(2) == 0 {
-					req = stage(bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(1<<random.IntN(19))))
+					req = stage(bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(1<<random.IntN(21))))
 				}
 				req.From.Config = config.Version(random.Uint64())
 				requests, replies = append(requests, req), append(replies, must(r.call(req, env.Forever)))
@@ -181,7 +176,7 @@ func TestPausedClientCostsBoundedMemory(t *testing.T) {
 	l := r.rawLink()
 	const calls = 200
 	for id := range callID(calls) {
-		must(l.Write(encode(l.sealer, id+1, ping(), nil)))
+		must(l.stream.Write(encode(id+1, ping(), nil)))
 	}
 	r.eventually("all are handled", func() bool { return handled.Load() == calls && r.server.handledBytes.Load() == 0 })
 	delivered, frames := 0, &l.frames
@@ -274,7 +269,7 @@ func TestFormatRangesMustMeet(t *testing.T) {
 			must(conn.Write(hello(theirs)))
 			must(io.ReadFull(conn, hello(theirs)))
 			if f, err := (&frameReader{from: conn}).next(); err == nil {
-				must(conn.Write(encode(nil, f.id, &wire.Reply{}, nil)))
+				must(conn.Write(encode(f.id, &wire.Reply{}, nil)))
 			}
 			_, _ = io.Copy(io.Discard, conn)
 		}()

@@ -81,7 +81,6 @@ func (s *Server) serve(l *link) {
 	if l.greet(serverSide) != nil {
 		return
 	}
-	l.didRead.Store(false) // or a heartbeat could follow the hello, before the client has left TLS
 	l.beforeRead = func() { s.watchlist.add(&c.watch) }
 	c.greeted.Store(true)
 	c.outbox.open(l)
