@@ -168,11 +168,12 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	experiment(&f.plan)
 	if tuneCollector(f.plan, 0) {
 		defer runtime.KeepAlive(make([]byte, f.plan.HeapFloor))
 	}
 
-	rt := env.RealWith(f.clockOffset, newBuffers(f.plan.IdleBuffers))
+	rt := env.Lasting(f.clockOffset, newBuffers(f.plan.IdleBuffers))
 	peerLimits := rpc.Limits{
 		QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls, Connections: f.connections.Peers, Pool: rt.Buffers(),
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/workers"
 )
 
 const (
@@ -23,7 +24,7 @@ type Server struct {
 	*endpoint
 	listener     net.Listener
 	handler      wire.Handler
-	workers      workers
+	workers      *workers.Pool[job]
 	handledBytes atomic.Int64
 }
 
@@ -35,7 +36,7 @@ func Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Ser
 // Serve starts a server that keeps to the limits.
 func (l Limits) Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Server {
 	s := &Server{endpoint: newEndpoint(config, l), listener: listener, handler: handler}
-	s.workers.do = s.answer
+	s.workers = workers.New(maxHandlers, s.answer)
 	go s.accept()
 	go everyTick(s.open.Done(), s.watchlist.check)
 	return s
@@ -45,7 +46,7 @@ func (l Limits) Serve(listener net.Listener, config *tls.Config, handler wire.Ha
 func (s *Server) Close() {
 	s.close()
 	_ = s.listener.Close()
-	s.workers.stop()
+	s.workers.Stop()
 }
 
 // accept leaves connections past the limit in the kernel's backlog, where they take no descriptor.
@@ -111,7 +112,7 @@ func (s *Server) begin(c *caller, f frame) {
 		s.finish(j, tooBusy())
 	case j.request.Kind().Prompt():
 		s.answer(j)
-	case !s.workers.start(j):
+	case !s.workers.Start(j):
 		s.finish(j, tooBusy())
 	}
 }

@@ -99,7 +99,7 @@ func (d osDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	file := osFile{f, identity, d.isBtrfs, d.synced}
+	file := osFile{f, identity, d.isBtrfs, d.synced, new(bool)}
 	file.addFlag(unix.O_NOATIME) // a read that follows a write would otherwise change the inode
 	return file, nil
 }
@@ -130,7 +130,10 @@ type osFile struct {
 	identity fs.FileInfo
 	onBtrfs  bool
 	synced   func(took time.Duration)
+	direct   *bool
 }
+
+var xRead = os.Getenv("X_READ") != ""
 
 func (f osFile) WriteAt(off int64, buffers ...[]byte) error {
 	inject.Write(buffers)
@@ -207,7 +210,7 @@ func CheckHoles(dir string) error {
 func (f osFile) Uncache(off, length int64) { f.advise(off, length, unix.FADV_DONTNEED) }
 func (f osFile) NoReadAhead()              { f.advise(0, 0, unix.FADV_RANDOM) }
 
-func (f osFile) BypassCache() { f.addFlag(unix.O_DIRECT) }
+func (f osFile) BypassCache() { f.addFlag(unix.O_DIRECT); *f.direct = xRead }
 
 // MissesCache holds the descriptor as ReadAt does, since Close does not wait for a reader.
 func (f osFile) MissesCache(off int64) (misses bool) {
@@ -248,6 +251,9 @@ func (f osFile) SizeInPlace() (int64, error) {
 
 func (f osFile) ReadAt(b []byte, off int64) (int, error) {
 	inject.Device(100 * time.Microsecond)
+	if *f.direct {
+		return blocking.ReadAt(f.File, b, off)
+	}
 	return f.File.ReadAt(b, off)
 }
 

@@ -7,8 +7,12 @@
 package blocking
 
 import (
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
 	"syscall"
-	_ "unsafe" // for linkname
+	"unsafe"
 )
 
 // The runtime has promised to keep these two for gVisor, in Go issue 67401.
@@ -19,16 +23,56 @@ func entersyscallblock()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 
-// Fdatasync is syscall.Fdatasync. Its stack must not grow while it has no processor.
+// call makes a system call with no processor. Its stack must not grow meanwhile.
 //
 //go:nosplit
 //go:norace
-func Fdatasync(fd int) error {
+func call(trap, fd uintptr, memory unsafe.Pointer, length, offset uintptr) (int, syscall.Errno) {
 	entersyscallblock()
-	_, _, errno := syscall.RawSyscall6(syscall.SYS_FDATASYNC, uintptr(fd), 0, 0, 0, 0, 0)
+	n, _, errno := syscall.RawSyscall6(trap, fd, uintptr(memory), length, offset, 0, 0)
 	exitsyscall()
-	if errno != 0 {
+	runtime.KeepAlive(memory)
+	return int(n), errno
+}
+
+// Fdatasync is syscall.Fdatasync.
+func Fdatasync(fd int) error {
+	// Every thread inherits the slack of SlowMonitor. All but the monitor soon come by here, and get prompt timers back.
+	if !xAll {
+		setSlack(usualSlack)
+	}
+	if _, errno := call(syscall.SYS_FDATASYNC, uintptr(fd), nil, 0, 0); errno != 0 {
 		return errno
 	}
 	return nil
+}
+
+// ReadAt is f.ReadAt, for a read that the page cache will not serve.
+func ReadAt(f *os.File, b []byte, offset int64) (read int, failure error) {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	if !xAll {
+		setSlack(usualSlack)
+	}
+	err = raw.Control(func(fd uintptr) {
+		for read < len(b) && failure == nil {
+			rest := b[read:]
+			n, errno := call(syscall.SYS_PREAD64, fd, unsafe.Pointer(&rest[0]), uintptr(len(rest)), uintptr(offset)+uintptr(read))
+			switch {
+			case errno == syscall.EINTR:
+			case errno != 0:
+				failure = &fs.PathError{Op: "read", Path: f.Name(), Err: errno}
+			case n == 0:
+				failure = io.EOF
+			default:
+				read += n
+			}
+		}
+	})
+	if err != nil {
+		return 0, &fs.PathError{Op: "read", Path: f.Name(), Err: fs.ErrClosed}
+	}
+	return read, failure
 }

@@ -1,10 +1,13 @@
 package env
 
 import (
+	"math"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/workers"
 )
 
 // Real returns the machine's own runtime, with its wall clock shifted by skew. It reuses no buffers.
@@ -14,6 +17,22 @@ func Real(skew time.Duration) Runtime { return RealWith(skew, nil) }
 func RealWith(skew time.Duration, buffers *buffer.Pool) Runtime {
 	return &machine{began: time.Now(), skew: skew, buffers: buffers}
 }
+
+// Lasting is RealWith for a runtime that lasts as long as its process. It reuses the goroutines of tasks that have ended.
+func Lasting(skew time.Duration, buffers *buffer.Pool) Runtime {
+	if os.Getenv("X_REUSE") == "" {
+		return RealWith(skew, buffers)
+	}
+	tasks := workers.New(math.MaxInt, func(task func()) { task() })
+	return &lasting{machine{began: time.Now(), skew: skew, buffers: buffers}, tasks}
+}
+
+type lasting struct {
+	machine
+	tasks *workers.Pool[func()]
+}
+
+func (l *lasting) Go(f func()) { l.tasks.Start(f) }
 
 type machine struct {
 	began   time.Time
