@@ -55,7 +55,7 @@ func TestMalformedRequestFailsAlone(t *testing.T) {
 		input msgp.MarshalSizer
 		want  wire.Status
 	}{{msgp.Raw{0xc1, 0xc1}, wire.Failed}, {ping(), wire.OK}} {
-		must(l.stream.Write(encode(1, c.input, nil)))
+		must(l.Write(encrypted(l, encode(1, c.input, nil))))
 		f := must(frames.next())
 		for f.id == heartbeatID {
 			f = must(frames.next())

@@ -176,7 +176,7 @@ func TestPausedClientCostsBoundedMemory(t *testing.T) {
 	l := r.rawLink()
 	const calls = 200
 	for id := range callID(calls) {
-		must(l.stream.Write(encode(id+1, ping(), nil)))
+		must(l.Write(encrypted(l, encode(id+1, ping(), nil))))
 	}
 	r.eventually("all are handled", func() bool { return handled.Load() == calls && r.server.handledBytes.Load() == 0 })
 	delivered, frames := 0, &l.frames
