@@ -168,7 +168,6 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	experiment(&f.plan)
 	if tuneCollector(f.plan, 0) {
 		defer runtime.KeepAlive(make([]byte, f.plan.HeapFloor))
 	}

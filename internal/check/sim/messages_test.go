@@ -32,6 +32,17 @@ DELETE                     2 Query | 3 Commit
 `
 
 func TestTheMessagesOfEachCall(t *testing.T) {
+	got := "\n"
+	eachUsualCall(t, func(s *sim, from *node, name string, call func(*session) error) {
+		got += fmt.Sprintf("%-26s %s\n", name, s.messagesOf(t, from, call))
+	})
+	if got != usualMessages {
+		t.Errorf("the messages are now:%s\nThey were:%s", got, usualMessages)
+	}
+}
+
+// eachUsualCall has measure make each call in turn, in a calm cluster.
+func eachUsualCall(t *testing.T, measure func(s *sim, from *node, name string, call func(*session) error)) {
 	const small, large = 4 << 10, 300_000
 	s := scripted(t, 6, time.Hour, filesBucket)
 	for _, n := range s.nodes {
@@ -41,7 +52,6 @@ func TestTheMessagesOfEachCall(t *testing.T) {
 	}
 	from := s.nonOwners()[0]
 	s.do(t, from, putOf(filesBucket, "other", large))
-	got := "\n"
 	for _, c := range []struct {
 		name string
 		call func(*session) error
@@ -56,10 +66,7 @@ func TestTheMessagesOfEachCall(t *testing.T) {
 		{"DELETE", putOf(filesBucket, "k", -1)},
 	} {
 		s.Run(5 * time.Second)
-		got += fmt.Sprintf("%-26s %s\n", c.name, s.messagesOf(t, from, c.call))
-	}
-	if got != usualMessages {
-		t.Errorf("the messages are now:%s\nThey were:%s", got, usualMessages)
+		measure(s, from, c.name, c.call)
 	}
 }
 

@@ -130,10 +130,8 @@ type osFile struct {
 	identity fs.FileInfo
 	onBtrfs  bool
 	synced   func(took time.Duration)
-	direct   *bool
+	direct   *bool // BypassCache has been called
 }
-
-var xRead = os.Getenv("X_READ") != ""
 
 func (f osFile) WriteAt(off int64, buffers ...[]byte) error {
 	inject.Write(buffers)
@@ -210,7 +208,10 @@ func CheckHoles(dir string) error {
 func (f osFile) Uncache(off, length int64) { f.advise(off, length, unix.FADV_DONTNEED) }
 func (f osFile) NoReadAhead()              { f.advise(0, 0, unix.FADV_RANDOM) }
 
-func (f osFile) BypassCache() { f.addFlag(unix.O_DIRECT); *f.direct = xRead }
+func (f osFile) BypassCache() {
+	f.addFlag(unix.O_DIRECT)
+	*f.direct = true
+}
 
 // MissesCache holds the descriptor as ReadAt does, since Close does not wait for a reader.
 func (f osFile) MissesCache(off int64) (misses bool) {
@@ -249,12 +250,29 @@ func (f osFile) SizeInPlace() (int64, error) {
 	return named.Size(), nil
 }
 
-func (f osFile) ReadAt(b []byte, off int64) (int, error) {
+func (f osFile) ReadAt(b []byte, off int64) (n int, _ error) {
 	inject.Device(100 * time.Microsecond)
-	if *f.direct {
-		return blocking.ReadAt(f.File, b, off)
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return 0, err
 	}
-	return f.File.ReadAt(b, off)
+	read := blocking.ReadAt
+	if *f.direct {
+		read = blocking.ReadDirectAt
+	}
+	// Control holds the descriptor, since Close does not wait for a reader.
+	if raw.Control(func(fd uintptr) { n, err = read(int(fd), b, off) }) != nil {
+		err = fs.ErrClosed
+	}
+	return n, readError(f.Name(), err)
+}
+
+// readError returns what package os would for the outcome of a read.
+func readError(path string, err error) error {
+	if err == nil || errors.Is(err, io.EOF) {
+		return err
+	}
+	return &fs.PathError{Op: "read", Path: path, Err: err}
 }
 
 func (f osFile) Sync() error {

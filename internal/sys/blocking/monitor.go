@@ -2,39 +2,42 @@ package blocking
 
 import (
 	"os"
+	"os/exec"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Linux may end a thread's sleep as much later as the thread's timer slack.
-var monitorSlack, _ = time.ParseDuration(os.Getenv("X_SLACK"))
-var xAll = os.Getenv("X_ALL") != ""
+const (
+	// Linux may end a thread's sleep as much later as the thread's timer slack.
+	monitorSlack, usualSlack = time.Millisecond, 50 * time.Microsecond
+	// secondRun is the environment variable by which SlowMonitor knows that it has run the program again.
+	secondRun = "MONITOR_THREAD_SLOWED"
+)
 
-const usualSlack = 50 * time.Microsecond
-
-// SlowMonitor makes the runtime's monitor thread sleep for monitorSlack where it asks for 20 µs.
+// SlowMonitor makes the runtime's monitor thread sleep for monitorSlack where it asks for 20 µs. The monitor begins
+// anew at that pace whenever a read or a sync ends on an idle process. journal/a-slow-monitor-thread.md has the gain.
 //
-// The monitor runs no Go code, and a thread can set no timer slack but its own. So the only way is to let the monitor
-// inherit it: SlowMonitor sets the slack, and runs the program again in the same process. It returns in that second run,
-// or if the kernel refuses, since nothing but speed depends on it. Call it from an init function, which has the main
-// thread: another would not pass on the signal that follows a parent's death.
+// The monitor runs no Go code, and a thread can set no timer slack but its own. So the monitor has to inherit it:
+// SlowMonitor sets the slack, and runs the program again in the same process. It returns in that second run, or if
+// there can be none, since nothing but speed depends on it. Call it from an init function, which has the main thread.
+// Another thread would not pass on the signal that follows a parent's death.
 func SlowMonitor() {
-	if slack() >= monitorSlack {
+	if _, again := os.LookupEnv(secondRun); again {
 		return
 	}
-	setSlack(monitorSlack)
-	if program, err := os.Executable(); err == nil && slack() == monitorSlack {
-		_ = syscall.Exec(program, os.Args, os.Environ())
+	if program, err := exec.LookPath(os.Args[0]); err == nil && isThisProgram(program) {
+		setSlack(monitorSlack)
+		_ = syscall.Exec(program, os.Args, append(os.Environ(), secondRun+"=1"))
+		setSlack(usualSlack)
 	}
-	setSlack(usualSlack)
 }
 
-// slack returns the timer slack of this thread, or zero if it cannot be read.
-func slack() time.Duration {
-	ns, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
-	return time.Duration(ns)
+func isThisProgram(path string) bool {
+	named, namedErr := os.Stat(path)
+	running, runningErr := os.Stat("/proc/self/exe")
+	return namedErr == nil && runningErr == nil && os.SameFile(named, running)
 }
 
 func setSlack(d time.Duration) {

@@ -3,7 +3,6 @@ package env
 import (
 	"math"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"baton.example/baton/internal/sys/buffer"
@@ -20,9 +19,6 @@ func RealWith(skew time.Duration, buffers *buffer.Pool) Runtime {
 
 // Lasting is RealWith for a runtime that lasts as long as its process. It reuses the goroutines of tasks that have ended.
 func Lasting(skew time.Duration, buffers *buffer.Pool) Runtime {
-	if os.Getenv("X_REUSE") == "" {
-		return RealWith(skew, buffers)
-	}
 	tasks := workers.New(math.MaxInt, func(task func()) { task() })
 	return &lasting{machine{began: time.Now(), skew: skew, buffers: buffers}, tasks}
 }

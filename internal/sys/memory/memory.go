@@ -52,6 +52,7 @@ type Plan struct {
 	PieceQueue int64 // pieces on their way to all the disks together
 	Repair     int64 // pieces that repair is fetching; the ids of recent drops take a fifth as much again
 	// IdleBuffers is the memory that file bytes have left, and that waits for the next ones.
+	// It counts as live, so it earns garbage as HeapFloor does.
 	IdleBuffers int64
 	// PieceIndexCache is IndexCache for the piece store's indexes together.
 	PieceIndexCache int64
@@ -84,10 +85,10 @@ func PlanFor(limit int64) Plan {
 		PieceQueue:         max(limit/64, 8<<20),
 		Repair:             max(limit/128, 4<<20),
 		PieceIndexCache:    max(limit/64, 8<<20),
-		IdleBuffers:        max(limit/64, 8<<20),
+		IdleBuffers:        max(limit/256, 8<<20),
 		GatewayBodies:      limit / 8,
 		GatewayConnections: min(limit/(256<<10), 8192),
-		HeapFloor:          limit / 128 * 5,
+		HeapFloor:          limit / 128 * 3,
 		Connections:        min(limit/2/connectionBytes, 16384),
 	}
 }
