@@ -2,6 +2,8 @@ package s3
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"baton.example/baton/client/shared/sigv4"
@@ -25,7 +27,11 @@ func (q *request) authenticate() (err error) {
 	if q.form, err = q.readForm(); err != nil {
 		return err
 	}
-	id, named := config.ParseKeyID(q.accessKey())
+	q.claimed = q.accessKey()
+	if q.asksForPublicFile() {
+		return q.admitStranger()
+	}
+	id, named := config.ParseKeyID(q.claimed)
 	if !named {
 		return q.authenticateRoot()
 	}
@@ -66,7 +72,7 @@ func (q *request) authenticate() (err error) {
 
 func (q *request) authenticateRoot() error {
 	keyring := q.root.keyring
-	if q.Next != nil && q.accessKey() == q.Next.Credentials.AccessKey {
+	if q.Next != nil && q.claimed == q.Next.Credentials.AccessKey {
 		keyring = q.nextRoot
 	}
 	err := q.verify(keyring)
@@ -111,4 +117,14 @@ func (q *request) useConfig(cfg *config.Config) {
 	if cfg != q.config {
 		q.config, q.found = cfg, cfg.BucketNamed(q.bucket)
 	}
+}
+
+// refuseSessionToken refuses every token, since Baton issues none. Its sender may believe that the token limits the key.
+func (q *request) refuseSessionToken() error {
+	const name = "X-Amz-Security-Token"
+	isToken := func(p sigv4.Param) bool { return p.Value != "" && strings.EqualFold(p.Name, name) }
+	if q.header(name) == "" && !slices.ContainsFunc(q.query, isToken) {
+		return nil
+	}
+	return badRequest("InvalidToken", "Baton issues no session tokens. Send none: unset AWS_SESSION_TOKEN.")
 }

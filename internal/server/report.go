@@ -9,9 +9,7 @@ import (
 )
 
 const (
-	reportEvery   = 250 * time.Millisecond
-	reportTimeout = 400 * time.Millisecond
-	measureEvery  = 2 * time.Second
+	measureEvery = 2 * time.Second
 	// reportGap lets the progress of a boundary gather into few reports.
 	reportGap = 20 * time.Millisecond
 )
@@ -21,11 +19,17 @@ func (s *Server) report(r *running, progressed env.Signal) {
 	var term uint64
 	var unanswered int
 	var last *wire.Request
+	var unsent backlog
 	rollCalls := s.startRollCalls(r, progressed)
 	measured, allLoads := s.Runtime.Elapsed(), true
 	// The next report goes at the next tick, or soon after there is progress.
 	var soon bool
-	wait := func() { soon = progressed.Wait(env.UntilTick(s.Runtime, reportEvery)) }
+	wait := func() {
+		if rest := s.cadence.rest(); rest > 0 {
+			s.tasks.Sleep(rest)
+		}
+		soon = progressed.Wait(env.UntilTick(s.Runtime, reportEvery))
+	}
 	for all := true; !soon && !s.tasks.Stopped() || s.tasks.Sleep(reportGap); {
 		soon = true
 		standing := rollCalls.current() // first, so that the rest of the report is no older
@@ -38,7 +42,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			continue
 		}
 		// The disks are read first. A report that shows one as failed must show its groups' losses too, or they would pass for complete.
-		report := &wire.Report{Term: term, Progress: progress, Disks: r.holder.Disks()}
+		report := &wire.Report{Term: term, Disks: r.holder.Disks()}
 		report.Groups = r.holder.Progress(all)
 		report.HasNotes = r.reclaim.HoldsUpDrain()
 		report.Usage.Releasing, report.Usage.Garbage = r.reclaim.Releasing()
@@ -49,9 +53,13 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.OldestEra = r.blobs.OldestEra()
 		report.Heard = r.peers.TakeHeard()
 		allLoads = allLoads || all
-		if now := s.Runtime.Elapsed(); now-measured >= measureEvery {
-			report.Loads = r.owner.Loads(now-measured, allLoads, s.Busy)
+		if now := s.Runtime.Elapsed(); now-measured >= measureEvery && len(unsent.loads) == 0 {
+			unsent.loads = r.owner.Loads(now-measured, allLoads, s.Busy)
 			measured, allLoads = now, false
+		}
+		unsent.addProgress(progress, all)
+		if unsent.fill(report) {
+			progressed.Notify()
 		}
 		s.Store.Measure() // or a report could call a disk full for pieces, and still offer its room to routes
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
@@ -66,7 +74,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		asked := s.Runtime.Elapsed()
 		report.Clock, report.Time = config.TimeOf(s.Runtime.Now()), s.clock.Read()
 		req := &wire.Request{From: r.peers.Sender(), Report: report}
-		reply, err := s.control.Call(req, reportTimeout, reportTimeout)
+		reply, err := s.sendReport(req)
 		if err != nil || reply.Report == nil {
 			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy
 			s.askTime(r.peers.Self, unanswered, func() {})
