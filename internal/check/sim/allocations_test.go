@@ -10,17 +10,17 @@ import (
 )
 
 // mostAllocations bounds the objects that all servers together allocate for a call, from server/object down to the
-// stores. Each bound is about a tenth above the count. Packages s3 and rpc bound their own.
+// stores. Each bound is about 15% above the count. Packages s3 and rpc bound their own.
 func mostAllocations() map[string]int64 {
 	return map[string]int64{
-		"PUT of 4 KiB":              0,
-		"GET of 4 KiB":              0,
-		"conditional PUT of 4 KiB":  0,
-		"PUT of 300 KB":             0,
-		"GET of 300 KB":             0,
-		"conditional PUT of 300 KB": 0,
-		"HEAD":                      0,
-		"DELETE":                    0,
+		"PUT of 4 KiB":              230,
+		"GET of 4 KiB":              60,
+		"conditional PUT of 4 KiB":  300,
+		"PUT of 300 KB":             680,
+		"GET of 300 KB":             106,
+		"conditional PUT of 300 KB": 760,
+		"HEAD":                      58,
+		"DELETE":                    220,
 	}
 }
 

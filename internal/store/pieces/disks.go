@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
 )
@@ -111,7 +109,8 @@ func (d *realDisk) openIndex(discard bool, user indexUser) (disk.Index, error) {
 		}
 	}
 	cache := max(cmp.Or(d.all.IndexCache, defaultIndexCache)/int64(len(d.all.Paths)), leastIndexCache)
-	index, err := disk.OpenPebble(disk.AwaitingRoom(vfs.Default, user.awaitRoom), path, cache-cache/rowShare, user.log, func(err error) {
+	indexFiles := disk.AwaitingRoom(disk.RealIndexFiles(), user.awaitRoom)
+	index, err := disk.OpenPebble(indexFiles, path, cache-cache/rowShare, user.log, func(err error) {
 		user.fail(err)
 		if !errors.Is(err, ErrCorrupt) {
 			select {} // Pebble would panic if this returned, and the other disks must go on

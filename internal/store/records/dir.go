@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
 )
@@ -41,7 +39,7 @@ func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit f
 		condemn(files, err, log)
 		exit(err)
 	}
-	indexFiles := disk.AwaitingRoom(vfs.Default, func() bool {
+	indexFiles := disk.AwaitingRoom(disk.RealIndexFiles(), func() bool {
 		awaitRoom(rt, files, log)
 		return true
 	})

@@ -9,9 +9,8 @@ import (
 const (
 	// PageSize is the alignment of every Buffer that Get returns, which is what direct I/O needs.
 	PageSize = 4096
-	// classBits gives eight sizes of block to each doubling, so that a block wastes at most an eighth. More sizes would
-	// each need idle blocks of their own.
-	classBits = 3
+	// classBits gives sixteen sizes of block to each doubling, so that a block wastes at most a sixteenth.
+	classBits = 4
 )
 
 // Pool hands out Buffers, and keeps some of the memory that comes back. It is safe for concurrent use.

@@ -88,7 +88,7 @@ func PlanFor(limit int64) Plan {
 		IdleBuffers:        max(limit/256, 8<<20),
 		GatewayBodies:      limit / 8,
 		GatewayConnections: min(limit/(256<<10), 8192),
-		HeapFloor:          limit / 128 * 3,
+		HeapFloor:          limit / 64,
 		Connections:        min(limit/2/connectionBytes, 16384),
 	}
 }
