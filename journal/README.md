@@ -145,7 +145,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Framed TLS between processes](rpc-transport.md)
 - [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
 - [An overload must not feed itself](an-overload-must-not-feed-itself.md)
-- [Sealing a frame once](sealed-frames.md)
+- [Sealing a frame once, and why it was removed](sealed-frames.md)
+- [A slow monitor thread](a-slow-monitor-thread.md)
 - [What a call between servers costs, and what did not lower it](what-a-call-costs.md)
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)

@@ -1,4 +1,6 @@
-# Sealing a frame once
+# Sealing a frame once, and why it was removed
+
+Every frame travels inside TLS again. [The patch](sealed-frames.patch) has the sealed frames and their tests, as they were at `6af071eb`.
 
 **Problem.** `crypto/tls` cuts a payload into records of 16 KiB. The sender copied each byte into a record, and again into the buffer that gathers records into one system call. The receiver copied it into TLS's buffer, and out again into fresh memory. A profile of 300 KB files showed those copies as `memmove` under `writeRecordLocked`, `cork.Conn.Write` and `tls.Conn.Read`.
 
@@ -6,7 +8,7 @@ The project leaves encryption to libraries, so an exception had to gain 8% by it
 
 ## The design
 
-TLS 1.3 still authenticates both ends and agrees on the secrets. Frames then go on the bare socket, under the standard library's AES-128-GCM. [`rpc/doc.go`](../internal/proto/rpc/doc.go) has the layout, and `seal.go` is all the cryptography.
+TLS 1.3 still authenticates both ends and agrees on the secrets. Frames then go on the bare socket, under the standard library's AES-128-GCM. The patch's `doc.go` has the layout, and `seal.go` is all the cryptography.
 
 | Danger | What prevents it |
 |---|---|
@@ -47,9 +49,27 @@ A quiet 32-core machine then ran `10b35a49` with and without that line, in turns
 | Inside TLS | 1,948, 1,532, 1,596, 1,461, 1,436, 1,480 | 1,506 |
 | Sealed | 1,544, 1,430, 1,421, 1,346, 1,338, 1,498 | 1,426 |
 
-The medians differ by 5%, and the median pair by 7%. **So the exception has not earned its place.** It must go before the release, unless longer runs show 8%.
+The medians differ by 5%, and the median pair by 7%. 
+## The run that decided
 
-**Cost.** A small frame takes two seals and 32 bytes of tags, where a batch of them shared one record. That is about 0.7 µs for each call on a busy connection. An observer sees the same as before: the sizes and times of writes. `format4.go` keeps the old path, in 80 lines, until no peer can be of format 4.
+The plan was fixed beforehand: twelve pairs of 30 s, and the seal stays if the median pair gains 8%. Four clusters of `6af071eb` ran at once on an idle 32-vCPU AMD EPYC VM, two of each kind, and swapped cores in each round.
+
+    cmd/baton-lab/cpu-cost mix ./baton --cores 0-2 --load-cores 4-7 --seconds 30
+
+| µs | Round 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Inside TLS | 2,544; 2,543 | 1,848; 1,797 | 1,750; 1,781 | 1,601; 1,603 | 1,622; 1,655 | 1,455; 1,445 |
+| Sealed | 2,355; 2,195 | 1,716; 1,708 | 1,663; 1,663 | 1,522; 1,513 | 1,551; 1,492 | 1,323; 1,339 |
+| Gain, % | 7.4; 13.7 | 7.1; 5.0 | 5.0; 6.6 | 4.9; 5.6 | 4.4; 9.8 | 9.1; 7.3 |
+
+**The median is 6.9%, so the seal went**, and with it the second path for peers of format 4. The VM grew 1.7 times quicker during those four minutes, which is why only neighbours in time can be compared.
+
+**What was saved of it.** The path inside TLS could not write in place, since `tls.Conn.Write` may block. Now TLS writes its records into the connection's buffer, and the outbox writes that buffer as it did the sealed frames. The copies remain.
+With that, a cold coded GET cost 2, 3 and 6% more than sealed, in three runs side by side.
+
+## While it was there
+
+**Cost.** A small frame takes two seals and 32 bytes of tags, where a batch of them shared one record. That is about 0.7 µs for each call on a busy connection. An observer sees the same as before: the sizes and times of writes. `format4.go` kept the old path, in 80 lines.
 
 **Not tried.** Kernel TLS has no library in Go, and needs a module that containers often lack.
 

@@ -4,7 +4,10 @@ package sim
 
 import (
 	"maps"
+	"os"
+	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -24,8 +27,14 @@ func mostAllocations() map[string]int64 {
 	}
 }
 
-// This test counts for the whole process, so it runs beside no other.
 func TestTheAllocationsOfEachCall(t *testing.T) {
+	// The profile is of the whole process, and scripted tests run side by side. So this one takes a process of its own.
+	if alone := "-test.run=^" + t.Name() + "$"; !slices.Contains(os.Args, alone) {
+		if out, err := exec.Command(os.Args[0], alone).CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, out)
+		}
+		return
+	}
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	eachUsualCall(t, func(s *sim, from *node, name string, call func(*session) error) {
 		before := productAllocations()

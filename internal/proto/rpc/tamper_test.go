@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -9,7 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // encrypted returns the records that a link would send next for some bytes.
@@ -58,6 +63,41 @@ func TestTamperingEndsTheConnection(t *testing.T) {
 				t.Errorf("%d requests were handled, and the connection's error is %v", handled.Load(), err)
 			}
 		})
+	}
+}
+
+func TestNoPlainBytesReachTheWire(t *testing.T) {
+	r, listener := newRig(t, echo), listen()
+	defer listener.Close()
+	r.address = listener.Addr().String()
+	greeted, received := make(chan struct{}), make(chan []byte)
+	text, sent := []byte("a secret"), 0
+	go func() {
+		l := newLink(must(listener.Accept()), r.server.endpoint)
+		defer l.close()
+		must(0, l.greet(serverSide))
+		close(greeted)
+		received <- must(io.ReadAll(l))
+	}()
+	o := outbox{failed: func(err error) { t.Error(err) }}
+	defer o.close()
+	o.open(r.rawLink())
+	<-greeted
+	for _, inPlace := range []int64{0, queueBytes} {
+		for _, repeats := range []int{1, stepBytes / 4} {
+			plain := bytes.Repeat(text, repeats)
+			for _, f := range []outgoing{{message: msgp.Raw(plain)}, {payload: buffer.Of(plain)}} {
+				must(0, f.measure())
+				must(0, o.push(f, queueBytes))
+				o.flushNow(inPlace)
+				r.eventually("the frame is written", func() bool { return o.bytes.Load() == 0 })
+				sent += len(plain)
+			}
+		}
+	}
+	must(0, o.link.tcp.CloseWrite())
+	if onWire := <-received; len(onWire) < sent || bytes.Contains(onWire, text) {
+		t.Errorf("%d bytes became %d, or show on the wire", sent, len(onWire))
 	}
 }
 
