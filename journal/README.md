@@ -27,7 +27,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Conditional writes that lost their outcome with no stall](outcomes-lost-with-no-stall.md)
 - [A write in doubt when its bucket goes](a-doubt-outlasts-its-bucket.md)
 - [A full disk in a quorum](a-full-disk-in-a-quorum.md)
-- [A lone damaged write stops its route (open)](a-lone-damaged-write.md)
+- [A lone damaged write stopped its route](a-lone-damaged-write.md)
 - [Stand-ins: serving through a second fault](stand-ins.md)
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
 - [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
@@ -163,6 +163,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The tail of a calm cluster](a-calm-tail.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)
 - [One control of load, which sees the disks](one-control-of-load.md)
+- [A busy bucket that moved was taken for a flood](a-busy-bucket-that-moved.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)
 - [What 60 servers and 100 million records showed](sixty-servers.md)
