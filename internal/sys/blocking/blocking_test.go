@@ -33,7 +33,7 @@ func TestErrorsAreTheKernels(t *testing.T) {
 
 const showSlack = "show-slack"
 
-func init() {
+func init() { //nolint:gochecknoinits // only an init function is sure to run on the main thread
 	if len(os.Args) > 1 && os.Args[1] == showSlack {
 		SlowMonitor()
 		slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
