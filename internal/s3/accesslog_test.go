@@ -40,13 +40,15 @@ func TestTheAccessLogHasEachCall(t *testing.T) {
 	f, logged := startLogged(t)
 	id := f.createKey(1, config.Write, bucket)
 	team, key := f.as(id), id.String()
-	logged(team.put("a\n", "text"), Access{AccessKey: key, Operation: "PutObject", Bucket: bucket, Key: "a\n", Bytes: 4})
+	logged(team.put("a\n", "text"),
+		Access{AccessKey: key, Operation: "PutObject", Bucket: bucket, Key: "a\n", Bytes: 4})
 	logged(f.do(http.MethodGet, "/files/a%0A", "", "Range: bytes=1-", "X-Forwarded-For: 192.0.2.1"),
 		Access{AccessKey: "access", Operation: "GetObject", Bucket: bucket, Key: "a\n", Bytes: 3})
 	logged(team.do(http.MethodPut, "/files/b", "", "X-Amz-Copy-Source: files/a%0A"),
 		Access{AccessKey: key, Operation: "CopyObject", Bucket: bucket, Key: "b", Source: "files/a\n"})
-	logged(team.do(http.MethodGet, "/other?list-type=2&prefix=p", ""),
-		Access{AccessKey: key, Operation: "ListObjectsV2", Bucket: "other", Prefix: "p", Error: "AccessDenied", Bytes: -1})
+	logged(team.do(http.MethodGet, "/other?list-type=2&prefix=p", ""), Access{
+		AccessKey: key, Operation: "ListObjectsV2", Bucket: "other", Prefix: "p", Error: "AccessDenied", Bytes: -1,
+	})
 	const order = `<Delete><Object><Key>b</Key></Object><Object><Key>c</Key><ETag>x</ETag></Object></Delete>`
 	logged(team.do(http.MethodPost, "/files?delete", order), Access{
 		AccessKey: key, Operation: "DeleteObjects", Bucket: bucket, Bytes: int64(len(order)),
@@ -60,7 +62,8 @@ func TestTheAccessLogHasEachCall(t *testing.T) {
 		Error: "SignatureDoesNotMatch", Bytes: -1,
 	})
 	stranger.keyring = sigv4.NewKeyring(sigv4.Credentials{AccessKey: "secret", SecretKey: "access"})
-	logged(stranger.do(http.MethodGet, "/", ""), Access{Operation: "ListBuckets", Error: "InvalidAccessKeyId", Bytes: -1})
+	logged(stranger.do(http.MethodGet, "/", ""),
+		Access{Operation: "ListBuckets", Error: "InvalidAccessKeyId", Bytes: -1})
 }
 
 func TestTheAccessLogHasNoSignatureAndNoEndlessText(t *testing.T) {

@@ -59,7 +59,8 @@ func TestStrangersOnlyDownloadWhatIsPublic(t *testing.T) {
 	}
 
 	block := func(setting string) string {
-		return "<PublicAccessBlockConfiguration><" + setting + ">true</" + setting + "></PublicAccessBlockConfiguration>"
+		return "<PublicAccessBlockConfiguration><" + setting + ">true</" + setting +
+			"></PublicAccessBlockConfiguration>"
 	}
 	set(http.MethodPut, "publicAccessBlock", block("RestrictPublicBuckets"), "")
 	expect(http.StatusForbidden, http.MethodGet, "/files/pub/a")
@@ -74,7 +75,8 @@ func TestTagsAndPoliciesWaitForFormat5(t *testing.T) {
 	f := startAt(t, format.Five-1)
 	f.put("a", "text")
 	for _, r := range []reply{
-		f.do(http.MethodPut, "/files/a", "other", "X-Amz-Tagging: a=1"), f.do(http.MethodDelete, "/files/a?tagging", ""),
+		f.do(http.MethodPut, "/files/a", "other", "X-Amz-Tagging: a=1"),
+		f.do(http.MethodDelete, "/files/a?tagging", ""),
 	} {
 		if r.code != "InvalidBucketState" {
 			t.Errorf("got %d %s", r.status, r.body)

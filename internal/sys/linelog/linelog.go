@@ -1,4 +1,4 @@
-// Package linelog appends JSON lines to a file in batches, so that no caller waits for the disk or pays for a system call.
+// Package linelog appends JSON lines to a file in batches, so that no caller makes a system call.
 package linelog
 
 import (

@@ -71,7 +71,7 @@ func TestEveryLineIsWrittenWholeOrCounted(t *testing.T) {
 			}
 		}
 		if written+lost != added || lost != l.Lost() || written > 102 {
-			t.Errorf("of %d lines %d are written and %d said to be lost; the count is %d", added, written, lost, l.Lost())
+			t.Errorf("of %d lines %d are written and %d lost; the count is %d", added, written, lost, l.Lost())
 		}
 	})
 }
