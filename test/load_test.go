@@ -27,6 +27,8 @@ type load struct {
 	grace time.Duration // the cluster's
 	// serverFails is set by a test in which a storage server dies, hangs or is cut off.
 	serverFails bool
+	// versioned, if there is one, runs beside this load on buckets of its own, and is held to the same limits.
+	versioned *load
 }
 
 const (
@@ -34,6 +36,11 @@ const (
 	tricklers   = 3
 	swappers    = 3
 	trickleFor  = 3 * time.Second
+	loadRate    = 250
+
+	versionedBuckets = 3
+	// bothLoadsRoutes moves all the buckets of startBothLoads.
+	bothLoadsRoutes = loadBuckets + versionedBuckets
 )
 
 func (c *cluster) startLoad() *load {
@@ -41,7 +48,18 @@ func (c *cluster) startLoad() *load {
 	return c.startWorkload(collidingWorkload())
 }
 
-var withVersions = flag.Bool("versioning", false, "enable versioning in the buckets of the fault tests' load")
+// startBothLoads adds buckets that keep versions. Each acknowledged write must be listed as one in the end, unless the
+// load has removed it, and then it must not.
+func (c *cluster) startBothLoads() *load {
+	c.t.Helper()
+	l, w := c.startLoad(), collidingWorkload()
+	w.Name, w.Buckets, w.Versioning = "versioned", versionedBuckets, true
+	w.Tricklers, w.TrickleFor, w.TrickleSize, w.Swappers = 1, trickleFor, 1200_000, 2
+	l.versioned = c.startAtRate(loadRate*versionedBuckets/loadBuckets, l.grace, w)
+	return l
+}
+
+var withVersions = flag.Bool("versioning", false, "enable versioning in all the buckets of the fault tests' load")
 
 func collidingWorkload() bench.Workload {
 	w := bench.DefaultWorkload()
@@ -62,6 +80,11 @@ func (c *cluster) startWorkload(w bench.Workload) *load {
 func (c *cluster) startWorkloadUnder(grace time.Duration, w bench.Workload) *load {
 	c.t.Helper()
 	w.Tricklers, w.TrickleFor, w.Swappers = tricklers, trickleFor, swappers
+	return c.startAtRate(loadRate, grace, w)
+}
+
+func (c *cluster) startAtRate(rate float64, grace time.Duration, w bench.Workload) *load {
+	c.t.Helper()
 	target := storm.Target(c.Running, bench.Both)
 	target.Timeout = 2 * time.Second // a plain client leaves a silent server well within singleFaultLimit
 	target.Killed = func(endpoint string) bool {
@@ -73,16 +96,20 @@ func (c *cluster) startWorkloadUnder(grace time.Duration, w bench.Workload) *loa
 	c.t.Cleanup(b.Close)
 	must(c.t, b.Prepare(c.t.Context(), nil))
 	c.logf("load with seed %d; the history's time zero is %s", w.Seed, b.Epoch().UTC().Format("15:04:05.000"))
-	return &load{c: c, bench: b, running: b.Start(c.t.Context(), bench.Pace{Rate: 250}), hot: b.Buckets()[0], grace: grace}
+	return &load{c: c, bench: b, running: b.Start(c.t.Context(), bench.Pace{Rate: rate}), hot: b.Buckets()[0], grace: grace}
 }
 
 // verify stops the load, reads everything back and checks every promise against the history.
 func (l *load) verify(maxRefusal time.Duration) *bench.Result {
 	t := l.c.t
 	t.Helper()
+	if l.versioned != nil {
+		defer l.versioned.verify(maxRefusal)
+	}
 	result := l.running.Stop()
 	report, err := l.bench.Verify(t.Context(), maxRefusal, nil)
-	t.Logf("%d operations, %d with an unknown outcome; p99.9 %.0f ms, max %.0f ms; longest refusal %+v; failed attempts %v",
+	t.Logf("%s and its fellows: %d operations, %d with an unknown outcome; p99.9 %.0f ms, max %.0f ms; "+
+		"longest refusal %+v; failed attempts %v", l.hot,
 		report.Operations, report.Unknown, result.Waits.P999, result.Waits.Max, report.LongestRefusal, result.Errors)
 	if report.Versioned == 0 || result.Waits.Count == result.Waits.Failed {
 		err = errors.Join(err, errors.New("the load saw no answer with a version"))
@@ -105,6 +132,10 @@ const conflict = "swap: HTTP 409 ConditionalRequestConflict"
 // swapper at most. And if grace is so short that reservations expire during an upload, a server's fault may catch one upload of each trickler.
 func (l *load) verifyUnharmed() {
 	l.c.t.Helper()
+	if v := l.versioned; v != nil {
+		l.versioned, v.serverFails = nil, l.serverFails
+		defer v.verifyUnharmed()
+	}
 	result := l.verify(singleFaultLimit)
 	swaps, excused := result.ByKind["swap"], result.Failures[conflict]+result.HiddenAfterStall
 	if l.serverFails {

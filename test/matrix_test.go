@@ -90,11 +90,11 @@ func (tr trial) run(t *testing.T, start func(*testing.T, local.Options) *cluster
 		options.Adjust = links.adopt
 	}
 	c := start(t, options)
-	l := c.startLoad()
+	l := c.startBothLoads()
 	c.awaitFloorRise(l.hot)
 
 	old := c.owners(l.hot)
-	order := api.Move{Routes: loadBuckets, Replace: 3, In: 5 * time.Second}
+	order := api.Move{Routes: bothLoadsRoutes, Replace: 3, In: 5 * time.Second}
 	if tr.role == holder {
 		// The victim can be chosen only once the heirs are known, and the other routes must then be ordered for the same instant.
 		order.Routes, order.Bucket, order.In = 0, l.hot, 20*time.Second
@@ -105,7 +105,7 @@ func (tr trial) run(t *testing.T, start func(*testing.T, local.Options) *cluster
 	victim := map[role]string{oldOwner: old[0], newOwner: heirs[0], coordinator: others[0], controller: c.controller()}[tr.role]
 	if tr.role == holder {
 		victim = c.busiestHolder(l.hot, others)
-		c.moveRoutesWithout(victim, l.bench.Buckets()[1:], plan.Start)
+		c.moveRoutesWithout(victim, slices.Concat(l.bench.Buckets()[1:], l.versioned.bench.Buckets()), plan.Start)
 		// A window's owners are fixed 3 s ahead. Later than that, the victim may keep a route, and the fault may miss its moment.
 		if left := time.Until(plan.Start); left < 3*time.Second {
 			t.Fatalf("the moves were ordered only %v before their boundary", left)

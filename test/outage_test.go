@@ -20,7 +20,7 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 		t.Run(string(f), func(t *testing.T) {
 			share(t)
 			c := startCluster(t, forgetful())
-			l := c.startLoad()
+			l := c.startBothLoads()
 			victim := c.owners(l.hot)[0]
 			const bucket = "deleted-meanwhile"
 			u := c.user(c.serversBut(victim)[0])
@@ -40,7 +40,7 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 			c.move(api.Move{From: victim, In: time.Second})
 			c.awaitRoutesComplete()
 			for range 2 {
-				c.move(api.Move{Routes: loadBuckets + 1, Replace: 2, In: time.Second})
+				c.move(api.Move{Routes: bothLoadsRoutes + 1, Replace: 2, In: time.Second})
 				c.awaitRoutesComplete()
 			}
 			c.awaitFloorRise(bucket)
@@ -52,7 +52,7 @@ func TestAServerMissesSeveralBoundariesAndFloors(t *testing.T) {
 			must(t, c.user(victim).expect(bucket, "doomed", nil))
 
 			c.awaitHealth(victim, api.Up)
-			c.move(api.Move{Routes: loadBuckets + 1, To: victim, In: time.Second})
+			c.move(api.Move{Routes: bothLoadsRoutes + 1, To: victim, In: time.Second})
 			c.awaitComplete()
 			owners := c.owners(bucket)
 			c.kill(owners[(slices.Index(owners, victim)+1)%3])
@@ -93,10 +93,10 @@ func TestStormsSkewAndChurnTogether(t *testing.T) {
 	t.Log("seed", seed)
 	rng := rand.New(rand.NewPCG(seed, 0))
 	c := startCluster(t, forgetful())
-	l := c.startLoad()
+	l := c.startBothLoads()
 	outcomes := map[api.Outcome]int{}
 	for round := range 16 {
-		m := api.Move{Routes: loadBuckets, Replace: 1 + rng.IntN(3), In: time.Duration(1000+rng.IntN(1000)) * time.Millisecond}
+		m := api.Move{Routes: bothLoadsRoutes, Replace: 1 + rng.IntN(3), In: time.Duration(1000+rng.IntN(1000)) * time.Millisecond}
 		if round%4 == 1 {
 			m.In = time.Minute
 		}
@@ -172,9 +172,9 @@ func TestAFixedWindowOpensWithTheWholeControlPlaneDown(t *testing.T) {
 func TestEverythingRestartsAtABoundary(t *testing.T) {
 	share(t)
 	c := startCluster(t, forgetful())
-	l := c.startLoad()
+	l := c.startBothLoads()
 	c.awaitFloorRise(l.hot)
-	time.Sleep(time.Until(opening(c.move(api.Move{Routes: loadBuckets, Replace: 3, In: 3 * time.Second}))))
+	time.Sleep(time.Until(opening(c.move(api.Move{Routes: bothLoadsRoutes, Replace: 3, In: 3 * time.Second}))))
 	everything := slices.Concat(c.controls(), c.serversBut())
 	c.kill(everything...)
 	c.restart(everything...)

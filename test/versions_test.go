@@ -109,6 +109,38 @@ func TestEverySaveIsAVersionAndNoRemovedOneReturns(t *testing.T) {
 	}
 }
 
+// No SDK retries here, so each refusal and each doubt fails the test.
+func TestSixteenWritersOfAVersionedKeyNoticeNoHandover(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 6})
+	routed, _ := c.routedUser()
+	routed.sdk = s3.New(routed.sdk.Options(), func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	ways := map[string][]user{"routed": {routed}, "gateway": {c.user(c.addGateway())}}
+	for _, server := range c.serversBut() {
+		ways["direct"] = append(ways["direct"], c.user(server))
+	}
+	for bucket, users := range ways {
+		must(t, errors.Join(routed.createBucket(bucket), routed.enableVersioning(bucket)))
+		moved := c.move(api.Move{Bucket: bucket, Replace: 3, In: time.Second})
+		saved := make([][]string, 16)
+		errs := race(slices.Repeat(users, 16)[:16], func(i int, u user) (failures error) {
+			for n := 0; time.Since(moved.Start) < time.Second; n++ {
+				id, err := u.putVersion(bucket, "cover", content(n, 100+i%2*record.InlineLimit))
+				saved[i], failures = append(saved[i], id), errors.Join(failures, err)
+			}
+			return failures
+		})
+		must(t, errors.Join(errs...))
+		listed, err := routed.versions(bucket)
+		must(t, err)
+		slices.Sort(listed)
+		if want := slices.Sorted(slices.Values(slices.Concat(saved...))); !slices.Equal(listed, want) {
+			t.Errorf("%s: the %d versions that are listed are not the %d saves", bucket, len(listed), len(want))
+		}
+		t.Logf("%s: %d saves", bucket, len(listed))
+	}
+}
+
 func TestRewindUndoesAllThatALeakedKeyCanDo(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})

@@ -2,7 +2,7 @@
 
 package sim_test
 
-// versionMutants break the rules of versions, V1 to V12.
+// versionMutants break the rules of versions, V1 to V13.
 func versionMutants() []scriptedMutant {
 	const (
 		sim, coord, rec = "check/sim", "server/coord", "proto/record"
@@ -81,6 +81,11 @@ func versionMutants() []scriptedMutant {
 			one("server/upload/tidy.go", "file.History != nil", "false")},
 		{"v12-expire-unchecked", sim, "TestARuleRemovesNoVersionOnACountThatIsOutOfDate", wrong,
 			one("server/object/expire.go", "present.Head().Cut != head.Head().Cut || ", "")},
+		{"v13-return-unproven", sim, "TestAReadOfABusyKeyReturnsNoHeadThatHasLost", "has returned",
+			one("server/coord/read.go", "slices.Contains(t.winner.Lineage, r.earlier.Origin)",
+				"slices.Index(successionOf(&t.winner), r.earlier.Origin) != 0")},
+		{"v13-pass-no-round", coord, "TestAReadOfABusyKeyOutlastsTheRoundThatItMet", "has returned",
+			one("server/coord/read.go", "case !r.met.Above(t.winner.Origin):", "default:")},
 		{"v12-age-by-the-clock", "proto/config", "TestTheCalendarMakesNoFileOlderThanItIs", "counts as old: true",
 			one("proto/config/calendar.go", "i == 0 || s.From <= since", "i >= 0")},
 	}

@@ -145,7 +145,11 @@ func TestSelections(t *testing.T) {
 		got := fmt.Sprint(err)
 		if err == nil {
 			byPath := func(a, b api.File) int { return strings.Compare(a.Bucket+a.Key, b.Bucket+b.Key) }
-			got = fmt.Sprint(slices.SortedFunc(maps.Keys(s.Files), byPath))
+			var files []string
+			for _, f := range slices.SortedFunc(maps.Keys(s.Files), byPath) {
+				files = append(files, "{"+f.Bucket+" "+f.Key+f.Version+"}")
+			}
+			got = fmt.Sprint(files)
 		}
 		if !strings.Contains(got, c.want) {
 			t.Errorf("%q: got %s, want %s", c.text, got, c.want)

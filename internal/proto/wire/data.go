@@ -53,10 +53,15 @@ type Bid struct {
 	// Insists has even a key with rivals take the bid, in the order of ballots. Every owner gets such a bid, and its
 	// write has counted past the earlier announcements already.
 	Insists bool
+	// Before, unless it is zero, expects a record whose origin is no higher. It is the write's reservation.
+	Before record.Ballot
 }
 
 // Expects reports whether the write would replace a record.
 func (b *Bid) Expects(r *record.Record) bool {
+	if !b.Before.IsZero() && r.Origin.Above(b.Before) {
+		return false
+	}
 	if b.Absent {
 		return !r.Live
 	}

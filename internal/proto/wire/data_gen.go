@@ -10,12 +10,17 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Bid) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Absent)
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendBool(o, z.NeedsRoom)
 	o = msgp.AppendBool(o, z.Insists)
+	o, err = z.Before.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
 	return
 }
 
@@ -60,6 +65,14 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Before.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Before")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -74,7 +87,7 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bid) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize + msgp.BoolSize + z.Before.Msgsize()
 	return
 }
 

@@ -226,7 +226,7 @@ func (s *situation) afterAnnouncement() decision {
 func (s *situation) afterLook() decision {
 	rivalsRound := !s.promise.IsZero() && !s.winner.Ballot.Above(s.promise) && !s.chose(s.promise)
 	switch {
-	case s.versioned() && !s.conditional && s.exposure != inDoubt && !s.confirmed: // it waits at the owners instead
+	case s.versioned() && s.exposure != inDoubt && !s.confirmed: // a busy key is quiet only in the write's own turn
 	case !s.confirmed && rivalsRound:
 		return decision{move: giveWay}
 	case s.stray.Above(s.winner.Ballot): // readers would wait for that round

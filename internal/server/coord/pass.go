@@ -202,6 +202,9 @@ func (w *writer) needRound() {
 func (w *writer) startRound(asked step, t *findings) {
 	if asked != looking {
 		w.needRound()
+		if w.next == looking {
+			w.withdraw(w.Value.Ballot) // or the round that it gives way to would wait for it
+		}
 		return
 	}
 	w.next, w.seen = promising, t

@@ -141,7 +141,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 				return errBelowMark
 			case o.expired():
 				return fmt.Errorf("%w: %w", ErrUnavailable, problem)
-			case hedged && (o.outdated() || p.abort != nil && p.abort()):
+			case hedged && (o.outdated() && !p.awaitsTurn() || p.abort != nil && p.abort()):
 				return errAgain
 			case hedged && p.inVain():
 				return errOwnersDown
@@ -215,7 +215,21 @@ func (o *op) lacksQuorum(w config.Window) bool {
 // outdated reports whether a new pass would ask other servers.
 func (o *op) outdated() bool {
 	now := o.Feed.Current().Route(o.chain.ID)
-	return now == nil || now.Settled != o.chain.Settled || now.Current(o.Peers.Now(), o.window.Num).Num != o.window.Num
+	return !o.isOpenIn(now) || now.Settled != o.chain.Settled
+}
+
+func (o *op) isOpenIn(r *config.Route) bool {
+	return r != nil && r.Current(o.Peers.Now(), o.window.Num).Num == o.window.Num
+}
+
+// awaitsTurn reports whether a bid lacks only answers from the open window. A new pass would lose its place in line.
+func (p *phase) awaitsTurn() bool {
+	o := p.op
+	unheard := func(w config.Window) bool {
+		heard := p.count(func(c call) bool { return c.heard && w.Owners.Has(c.server) })
+		return w.Num != o.window.Num && heard < w.Quorum()
+	}
+	return o.asksAll && o.isOpenIn(o.Feed.Current().Route(o.chain.ID)) && !slices.ContainsFunc(p.needs, unheard)
 }
 
 // refused returns the error with which a refusal ends the pass, or nil if other servers may still make up a quorum.

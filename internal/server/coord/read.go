@@ -1,6 +1,9 @@
 package coord
 
 import (
+	"cmp"
+	"errors"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
@@ -11,6 +14,27 @@ type reader struct {
 	*op
 	inline inline
 	rivalry
+	// met is the first promise that the read has found. earlier is the last head that it has seen from then on.
+	met     record.Ballot
+	earlier *record.Record
+}
+
+// decidedSince returns a head that the read has seen, if a later one has it in its lineage (rule V13). Rounds on a
+// versioned key follow each other with no gap, so the read may never see one that is uncontested.
+func (r *reader) decidedSince(t *findings) *record.Record {
+	if t.winner.History == nil {
+		return nil
+	}
+	if r.earlier != nil && slices.Contains(t.winner.Lineage, r.earlier.Origin) {
+		return r.earlier
+	}
+	switch r.met = cmp.Or(r.met, t.promise.Max(t.winner.Origin)); {
+	case t.winner.LacksInline() && r.inline != fromNobody:
+		r.inline = fromAll
+	case !r.met.Above(t.winner.Origin):
+		r.earlier = &t.winner
+	}
+	return nil
 }
 
 // pass returns the winner once it is confirmed, committing it first if it has to.
@@ -18,6 +42,11 @@ func (r *reader) pass() (record.Record, error) {
 	t, err := r.query(question{inline: r.inline, confirm: true})
 	if err != nil {
 		return record.Record{}, err
+	}
+	if !t.confirmed(r.window) {
+		if head := r.decidedSince(t); head != nil {
+			return *head, nil
+		}
 	}
 	if t.contested() {
 		if r.giveWay(r.Coordinator, t.promise) {
@@ -33,7 +62,10 @@ func (r *reader) pass() (record.Record, error) {
 	if confirmed {
 		return winner, nil
 	}
-	return winner, r.recommit(winner)
+	if err = r.recommit(winner); errors.Is(err, errBelowPromise) && winner.History != nil {
+		err = errAgain // the next query gives way to that round. A backoff would outlast the lineage.
+	}
+	return winner, err
 }
 
 func (r *reader) resolve() (winner record.Record, err error) {

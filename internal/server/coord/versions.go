@@ -36,22 +36,29 @@ func (w *writer) nextVersionedStep() step {
 	return bidding
 }
 
+// choosyBids is how many bids in a row keep their expectations. Owners turn such a bid down in its turn, with no sync,
+// and its look then ends the write. If the look is not confirmed, only a round can.
+const choosyBids = 3
+
 // versionBid fills in a bid under a versioned window.
 func (w *writer) versionBid(q *question) {
-	q.inline = fromAll
-	if w.heard {
-		q.bid = &wire.Bid{NeedsRoom: q.room, Insists: true}
-	}
+	q.inline, q.bid.Insists = fromAll, w.heard
 	if w.If == nil {
 		w.attempt |= blindMark
 	}
-	// Reserved writes take their turns in the order of their reservations. Under a new ballot, one would expire the
-	// rest.
-	if r := cmp.Or(w.Reserved, w.Since); r != nil && w.If == nil && r.Ballot.Window == w.window.Num && !w.bidReserved {
-		q.ballot, q.bid.Insists = r.Ballot, true
-		q.ballot.Attempt = w.attempt
+	if r := cmp.Or(w.Reserved, w.Since); r != nil && w.If == nil {
+		q.bid.Before, q.bid.Insists = r.Ballot, true
+		// Reserved writes take their turns in the order of their reservations. Under a new ballot, one would expire
+		// the rest.
+		if r.Ballot.Window == w.window.Num && !w.bidReserved {
+			q.ballot = r.Ballot
+			q.ballot.Attempt = w.attempt
+		}
 	}
 	w.bidReserved = true
+	if w.heard && (w.lostBids >= choosyBids || w.exposure == inDoubt || !w.stray.IsZero()) {
+		q.bid = &wire.Bid{NeedsRoom: q.room, Insists: true}
+	}
 }
 
 // noteDecided is rule V4. A plain write from before versioning may yet replace a file that is merely confirmed.

@@ -101,6 +101,9 @@ func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, now time.D
 		return
 	}
 	p.drop(sameAttempt)
+	if v.Attempt != 0 {
+		p.endReservations(subject, v.Write) // the attempt holds the write's place in the line from now on
+	}
 	if len(p.open) == maxProposals {
 		p.spill()
 	}
@@ -109,6 +112,15 @@ func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, now time.D
 		over.Open()
 	}
 	p.open = append(p.open, proposal{subject, ofPart, v, over, now})
+}
+
+// endReservations stops rounds from waiting for a write's reservations. One that was hedged has left two.
+func (p *proposals) endReservations(subject uint64, write record.WriteID) {
+	for _, q := range p.open {
+		if q.subject == subject && q.ballot.Write == write && q.ballot.Attempt == 0 {
+			q.over.Open()
+		}
+	}
 }
 
 // spill folds half of the proposals into overflow: the lowest, and those of parts before any file's.
@@ -290,12 +302,7 @@ func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot) {
 	subject := xxhash.Sum64String(k.Name) // never that of a part's proposal, which the part's own record does not stand for
 	o.withProposals(route, func(p *proposals) {
 		p.ended.add(endOf(v))
-		for _, q := range p.open {
-			// A reservation that was hedged leaves a second ballot, under which nothing is committed.
-			if q.subject == subject && q.ballot.Write == v.Write && q.ballot.Attempt == 0 {
-				q.over.Open()
-			}
-		}
+		p.endReservations(subject, v.Write)
 		p.drop(func(q proposal) bool {
 			return q.subject == subject && !q.ballot.Above(v) && (q.ballot.Write == v.Write || q.over.IsOpen())
 		})
