@@ -37,7 +37,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
 - [A redeploy behind a whole repair](a-redeploy-behind-a-repair.md)
 - [Who waits for garbage on full disks](who-waits-for-garbage.md)
-- [Two cuts that a start overlooked](cuts-that-a-start-overlooked.md)
+- [Cuts that a start overlooked](cuts-that-a-start-overlooked.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)
@@ -134,6 +134,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
 - [A gateway for stock clients](a-gateway-for-stock-clients.md)
+- [A gateway that pauses in mid-body](a-pause-in-mid-body.md)
 - [What a gateway costs](what-a-gateway-costs.md)
 - [The longest waits behind a gateway](the-longest-waits-behind-a-gateway.md)
 
