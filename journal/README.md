@@ -115,6 +115,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 ## S3, teams and the Go client
 
+- [Keys with a prefix and an expiry](narrow-keys.md)
+- [Tags and public files](tags-and-public-files.md)
 - [The S3 front end](s3-front-end.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
@@ -142,6 +144,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [Framed TLS between processes](rpc-transport.md)
 - [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
+- [An overload must not feed itself](an-overload-must-not-feed-itself.md)
 - [Sealing a frame once](sealed-frames.md)
 - [What a call between servers costs, and what did not lower it](what-a-call-costs.md)
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/json"
 	"encoding/xml"
 	"net"
@@ -33,6 +34,10 @@ type request struct {
 	r    *http.Request
 	conn net.Conn
 
+	sender      sender
+	op          *operation // once it has been picked
+	claimed     string     // the access key that the request names, once its signature is being checked
+	resumes     *ticket    // by which a gateway goes on with a download, or nil
 	host        host
 	bucket, key string
 	source      *source // of a copy, once authorize has passed it
@@ -53,10 +58,11 @@ type request struct {
 	date        time.Time     // the answer's, once something has needed it
 
 	// caller is what the backends are told of the request. Like access, it is set once the request is authenticated.
-	caller access.Caller
-	access *config.Key
-	config *config.Config
-	found  *config.Bucket // the bucket in that config, or nil
+	caller   access.Caller
+	access   *config.Key
+	admitted config.Time // when that was
+	config   *config.Config
+	found    *config.Bucket // the bucket in that config, or nil
 
 	// values backs the response's header values, which would otherwise cost an allocation each.
 	values [11]string
@@ -68,6 +74,9 @@ type request struct {
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{handler: h, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
 	if len(r.Header) > maxHeaderNames {
+		q.begin()
+		defer q.logAccess()
+		q.trace.Status = http.StatusRequestHeaderFieldsTooLarge
 		http.Error(w, "431 Request Header Fields Too Large", http.StatusRequestHeaderFieldsTooLarge)
 		_ = q.conn.SetReadDeadline(time.Now())
 		return
@@ -125,20 +134,22 @@ func (q *request) serve() (err error) {
 	if err := q.authenticate(); err != nil {
 		return err
 	}
+	if err := cmp.Or(q.may(access.SignIn, nil, ""), q.refuseSessionToken()); err != nil {
+		return err
+	}
 	connlimit.Keep(q.r)
 	if err := q.refuseAmbiguousHost(); err != nil {
 		return err
 	}
-	op, err := q.operation()
-	if err != nil {
+	if q.op, err = q.operation(); err != nil {
 		return err
 	}
-	q.redeemTicket(op)
-	if err := q.authorize(op); err != nil {
+	q.redeemTicket(q.op)
+	if err := q.authorize(q.op); err != nil {
 		return err
 	}
 	q.setStamp()
-	return q.serveInTurn(op)
+	return q.serveInTurn(q.op)
 }
 
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.

@@ -79,7 +79,7 @@ func (q *request) tellTiming() {
 	for i := range steps {
 		metrics = append(metrics, fmt.Sprintf("%v;dur=%.2f", i, float64(t.watch.spent[i].Load())/1e6))
 	}
-	if q.Delays != nil && q.r.Method != http.MethodOptions { // which needs no signature
+	if q.Delays != nil && q.claimed != "" { // strangers learn no server's name
 		if delays := q.Delays(t.Wait); delays != "" {
 			metrics = append(metrics, fmt.Sprintf("waited-for;desc=%q", delays))
 		}
@@ -135,8 +135,8 @@ func (q *request) logTrouble() {
 		return
 	}
 	facts := []slog.Attr{
-		slog.String("operation", t.Kind.String()), slog.String("bucket", q.bucket[:min(len(q.bucket), maxBucketName)]), slog.Int("status", t.Status),
-		slog.Duration("wait", t.Wait.Round(time.Millisecond)), slog.String("client", q.r.RemoteAddr),
+		slog.String("operation", t.Kind.String()), slog.String("bucket", cut(q.bucket, maxBucketName)), slog.Int("status", t.Status),
+		slog.Duration("wait", t.Wait.Round(time.Millisecond)), slog.String("client", q.sender.Client.String()),
 	}
 	note := func(name, value string) {
 		if value != "" {

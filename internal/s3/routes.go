@@ -7,6 +7,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 )
 
 // clientsFollowIn is how long after a window's start its clients may still be turning to its owners, each by its own clock.
@@ -42,7 +43,7 @@ func (q *request) getRoutes() error {
 		}
 	}
 	cfg := q.Backend.Config()
-	b, err := q.bucketIn(cfg, needsRoutes)
+	b, err := q.bucketIn(cfg, access.Route)
 	if err != nil {
 		return err
 	}

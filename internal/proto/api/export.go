@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -120,16 +121,36 @@ type Bucket struct {
 	CORS       []CORSRule             `json:"cors,omitempty"`
 	Versioning record.Versioning      `json:"versioning,omitempty"`
 	Lifecycle  []config.LifecycleRule `json:"lifecycle,omitempty"`
+
+	Tags        record.Tags         `json:"tags,omitempty"`
+	Policy      string              `json:"policy,omitempty"`
+	PublicBlock *config.PublicBlock `json:"public_access_block,omitempty"`
 }
 
 // BucketOf describes a bucket.
 func BucketOf(b *config.Bucket) Bucket {
 	described := Bucket{Quota: Quota{Bucket: b.Name, MaxBytes: b.Quota.Bytes, MaxFiles: b.Quota.Files}}
 	described.Versioning, described.Lifecycle = b.Versioning, b.Lifecycle
+	described.Tags, described.PublicBlock = b.Tags, b.PublicBlock
+	if b.Policy != nil {
+		described.Policy = b.Policy.Text
+	}
 	for _, rule := range b.CORS {
 		described.CORS = append(described.CORS, CORSRule(rule))
 	}
 	return described
+}
+
+// TagsAndAccess returns the bucket's tags, policy and public access block, unless S3 would refuse them.
+func (b *Bucket) TagsAndAccess() (o config.Options, err error) {
+	o.PublicBlock = b.PublicBlock
+	if o.Tags, err = record.ParseTags(string(b.Tags), record.MaxBucketTags); err == nil && b.Policy != "" {
+		o.Policy, err = config.NewPolicy(b.Bucket, b.Policy)
+	}
+	if err != nil {
+		return o, fmt.Errorf("bucket %s: %w", b.Bucket, err)
+	}
+	return o, nil
 }
 
 // Arguments implements Logged.
@@ -158,10 +179,17 @@ type ImportKey Key
 
 // Order returns the order that would create a key with the same rights.
 func (k *ImportKey) Order() *CreateKey {
-	return &CreateKey{
+	order := &CreateKey{
 		Name: k.Name, Secret: k.Secret, NoDestroy: k.NoDestroy,
 		Admin: k.Admin, ReadAll: k.ReadAll, Gateway: k.Gateway, Read: k.Read, Write: k.Write,
 	}
+	if k.Prefix != "" {
+		order.Prefix = &k.Prefix
+	}
+	if !k.Expires.IsZero() {
+		order.Expires = new(k.Expires.Format(time.RFC3339Nano))
+	}
+	return order
 }
 
 // Arguments implements Logged.
