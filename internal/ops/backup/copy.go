@@ -22,6 +22,7 @@ var errWrongBytes = errors.New("the bytes that came from the cluster do not matc
 type fileCopy struct {
 	*walk
 	key      string
+	version  string // empty for the current one
 	reusable []*entry
 	buffer   *bytes.Buffer
 }
@@ -42,9 +43,11 @@ func (f *fileCopy) run(ctx context.Context) (e *entry, copied bool, err error) {
 }
 
 func (f *fileCopy) try(ctx context.Context, last bool) (*entry, error) {
-	download, err := f.Cluster.Get(ctx, remote.Read{Bucket: f.bucket, Key: f.key, Checksum: true})
+	file := remote.Read{Bucket: f.bucket, Key: f.key, Version: f.version, Checksum: true}
+	download, err := f.Cluster.Get(ctx, file)
 	switch {
-	case remote.HasCode(err, "NoSuchKey"), remote.HasCode(err, "NoSuchBucket"):
+	case remote.HasCode(err, "NoSuchKey"), remote.HasCode(err, "NoSuchBucket"), remote.HasCode(err, "NoSuchVersion"),
+		f.version == remote.NullVersion && remote.HasCode(err, "MethodNotAllowed"): // it is a delete marker by now
 		return nil, nil
 	case err != nil:
 		return nil, f.clusterFault(fmt.Errorf("reading from the cluster: %w", err))
@@ -63,9 +66,9 @@ func (f *fileCopy) try(ctx context.Context, last bool) (*entry, error) {
 		Unripe: !download.Ripe(), Headers: url.Values(kept).Encode(),
 	}
 	if !whole {
-		e.Parts, err = f.Cluster.PartSizes(ctx, f.bucket, f.key, e.ETag)
+		e.Parts, err = f.Cluster.PartSizes(ctx, file, e.ETag)
 	}
-	if errors.Is(err, remote.ErrChanged) && last {
+	if errors.Is(err, remote.ErrChanged) && last && f.version == "" {
 		// The bytes are still coming. Without the parts they are restored under another ETag.
 		e.Unripe = true
 	} else if err != nil {

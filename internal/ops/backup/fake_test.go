@@ -164,6 +164,8 @@ func (s *fakeStore) serve(w http.ResponseWriter, r *http.Request, body string) (
 		return http.StatusConflict, extension.RestoreEndedCode
 	case key != "":
 		return s.serveFile(w, r, files, key, body)
+	case query.Has("versioning"):
+		fmt.Fprint(w, "<VersioningConfiguration/>")
 	case query.Has(extension.UsageParam):
 		fmt.Fprintf(w, `{"files": %d}`, len(files))
 	case r.Method == http.MethodGet:

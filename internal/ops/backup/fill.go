@@ -25,6 +25,8 @@ type filling struct {
 	restoring bool
 	pending   sync.WaitGroup
 	lacking   atomic.Bool
+	// enableVersioning comes before the first key with several versions.
+	enableVersioning func() error
 }
 
 func (f *filling) run(ctx context.Context, portions []portion) {
@@ -48,6 +50,7 @@ func (f *filling) fillAndEnd(ctx context.Context, portions []portion) error {
 			"go on with that snapshot, or begin again with an empty cluster", state.Snapshot)
 	}
 	f.restoring = state.Restoring
+	f.enableVersioning = sync.OnceValue(func() error { return f.Cluster.EnableVersioning(ctx, f.bucket.Name) })
 	alone := len(portions) == len(f.snapshot.buckets[f.bucket.Name])
 	for _, p := range portions {
 		alone = alone && p.share == wholeSpan()
@@ -74,9 +77,9 @@ func (f *filling) fill(ctx context.Context, p portion) error {
 	whole := f.eachSegment(ctx, p, func(after string, entries []entry) {
 		present.open(listing(ctx, f.Cluster, p.Bucket, after))
 		for i := range entries {
-			look := present.of(entries[i].Key)
+			file := present.of(entries[i].Key)
 			if present.err == nil && ctx.Err() == nil {
-				f.visit(ctx, &entries[i], look)
+				f.visit(ctx, &entries[i], file)
 			}
 		}
 	})
@@ -86,10 +89,19 @@ func (f *filling) fill(ctx context.Context, p portion) error {
 	return present.err
 }
 
-func (f *filling) visit(ctx context.Context, e *entry, present remote.Look) {
+func (f *filling) visit(ctx context.Context, e *entry, present listed) {
 	switch {
+	case f.restoring && present.lacksSomeOf(e):
+		f.transfer(&f.pending, func(buffer *bytes.Buffer) {
+			if !f.writeHistory(ctx, e, present, buffer) {
+				f.lacking.Store(true)
+			}
+		})
+	case e.Marker:
+		f.countKept(e.Older...)
 	case present.Exists():
-		f.leave(ctx, f.bucket.Name, e, present)
+		f.countKept(e.Older...)
+		f.leave(ctx, f.bucket.Name, e, present.Look)
 	case !f.restoring:
 		f.fail(ctx, f.bucket.Name, e.Key, errInUse)
 	default:
@@ -118,8 +130,15 @@ func (f *filling) isWhole(ctx context.Context) (bool, error) {
 			e, err := cursors[i].take(ctx, file.Key)
 			if err != nil || cursors[i].passed {
 				return false, err
-			} else if e != nil {
-				found++
+			}
+			if e != nil && len(e.Older) > 0 && file.versions == nil { // another shard may have just enabled versioning
+				if err := f.enableVersioning(); err != nil {
+					return false, err
+				}
+				return f.isWhole(ctx)
+			}
+			if e != nil && !file.lacksSomeOf(e) {
+				found += e.count().Files
 			}
 		}
 	}
@@ -128,30 +147,30 @@ func (f *filling) isWhole(ctx context.Context) (bool, error) {
 
 // presence looks up rising keys in a listing.
 type presence struct {
-	next  func() (remote.Listed, error, bool)
+	next  func() (listed, error, bool)
 	stop  func()
-	file  remote.Listed
+	file  listed
 	ended bool
 	err   error
 }
 
 // open does nothing after the first time.
-func (p *presence) open(files iter.Seq2[remote.Listed, error]) {
+func (p *presence) open(files iter.Seq2[listed, error]) {
 	if p.next == nil {
 		p.next, p.stop = iter.Pull2(files)
 	}
 }
 
-func (p *presence) of(key string) remote.Look {
+func (p *presence) of(key string) listed {
 	for !p.ended && p.err == nil && p.file.Key < key {
 		var more bool
 		p.file, p.err, more = p.next()
 		p.ended = !more
 	}
 	if p.file.Key != key {
-		return remote.Look{}
+		return listed{}
 	}
-	return p.file.Look
+	return p.file
 }
 
 func (p *presence) close() {

@@ -48,7 +48,7 @@ type plan struct {
 	Buckets map[string]Count `json:"buckets"`
 }
 
-// Count is a number of files and their size.
+// Count is a number of files and their size. Each version counts, and no delete marker.
 type Count struct {
 	Files int64 `json:"files"`
 	Bytes int64 `json:"bytes"`
@@ -121,7 +121,7 @@ type segment struct {
 	Last string `json:"last"` // its last key; empty if that is not known
 }
 
-// entry is one version of a file.
+// entry is one version of a file. A segment has those that are current.
 type entry struct {
 	Key      string `json:"key"`
 	ETag     string `json:"etag"`
@@ -134,6 +134,12 @@ type entry struct {
 	// Parts has the sizes of a multipart file's parts, which give it the same ETag again.
 	Parts  []int64 `json:"parts,omitempty"`
 	Chunks []chunk `json:"chunks,omitempty"`
+
+	// Version is its id in the cluster, unless that is null. A Marker is a delete marker, and has no bytes.
+	Version string `json:"version,omitempty"`
+	Marker  bool   `json:"marker,omitempty"`
+	// Older has the noncurrent versions of a current one, oldest first.
+	Older []entry `json:"older,omitempty"`
 }
 
 // md5In returns the MD5 that the ETag of a file which was sent whole is, and nil for any other ETag.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/record"
 )
 
 // known has lists that were found whole, by their digests. A new list with the same digest need not be written.
@@ -94,24 +95,65 @@ func (v *Vault) cursorsOn(ctx context.Context, stripes []stripe) ([]*cursor, err
 	return cursors, nil
 }
 
-// listing yields a bucket's files above a key. The lists rely on Baton's order, so any other is an error.
-func listing(ctx context.Context, cluster *remote.Store, bucket, after string) iter.Seq2[remote.Listed, error] {
-	return func(yield func(remote.Listed, error) bool) {
-		for page, err := range cluster.Pages(ctx, remote.Listing{Bucket: bucket, After: after}) {
-			if err != nil {
-				yield(remote.Listed{}, fmt.Errorf("listing the bucket %s: %w", bucket, err))
-				return
-			}
-			for _, file := range page {
+// listed is a key in the cluster. Its Look is zero if its current version is a delete marker.
+type listed struct {
+	remote.Listed
+	// versions has all of them, newest first. It is nil in a bucket that has never had versioning.
+	versions []remote.Version
+}
+
+// listing yields a bucket's keys above one. The lists rely on Baton's order, so any other is an error.
+func listing(ctx context.Context, cluster *remote.Store, bucket, after string) iter.Seq2[listed, error] {
+	return func(yield func(listed, error) bool) {
+		list := listFiles
+		mode, err := cluster.Versioning(ctx, bucket)
+		if mode != record.Unversioned {
+			list = listVersions
+		}
+		if err == nil {
+			err = list(ctx, cluster, remote.Listing{Bucket: bucket, After: after}, func(file listed) bool {
 				if file.Key <= after {
-					yield(remote.Listed{}, fmt.Errorf("the bucket %s lists %q after %q", bucket, file.Key, after))
-					return
+					yield(listed{}, fmt.Errorf("the bucket %s lists %q after %q", bucket, file.Key, after))
+					return false
 				}
 				after = file.Key
-				if !yield(file, nil) {
-					return
-				}
+				return yield(file, nil)
+			})
+		}
+		if err != nil {
+			yield(listed{}, fmt.Errorf("listing the bucket %s: %w", bucket, err))
+		}
+	}
+}
+
+func listFiles(ctx context.Context, cluster *remote.Store, l remote.Listing, yield func(listed) bool) error {
+	for page, err := range cluster.Pages(ctx, l) {
+		if err != nil {
+			return err
+		}
+		for _, file := range page {
+			if !yield(listed{Listed: file}) {
+				return nil
 			}
 		}
 	}
+	return nil
+}
+
+// listVersions yields a key only once it has seen all its versions.
+func listVersions(ctx context.Context, cluster *remote.Store, l remote.Listing, yield func(listed) bool) error {
+	var file listed
+	for v, err := range cluster.Versions(ctx, l) {
+		if err != nil || v.Key != file.Key && file.Key != "" && !yield(file) {
+			return err
+		}
+		if v.Key != file.Key || v.IsLatest { // a key starts again if a page has ended with a version that is gone
+			file = listed{Listed: remote.Listed{Key: v.Key, Look: v.Look()}}
+		}
+		file.versions = append(file.versions, v)
+	}
+	if file.Key != "" {
+		yield(file)
+	}
+	return nil
 }

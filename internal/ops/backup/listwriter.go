@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/ops/remote"
 )
 
 const (
@@ -66,18 +65,20 @@ func (l *listWriter) slot() **entry {
 	return slot
 }
 
-// add copies the entry, which would otherwise keep its whole segment in memory.
+// add copies the entry, which would otherwise keep its whole segment in memory. It may be nil.
 func (l *listWriter) add(ctx context.Context, e *entry) {
-	*l.slot() = new(*e)
-	l.endAt(ctx, e.Key)
+	if e != nil {
+		*l.slot() = new(*e)
+		l.endAt(ctx, e.Key)
+	}
 }
 
 // addLater has a transfer make the file's entry.
-func (l *listWriter) addLater(ctx context.Context, file remote.Listed, copyFile func(*bytes.Buffer) *entry) {
+func (l *listWriter) addLater(ctx context.Context, key string, copies Count, copyFile func(*bytes.Buffer) *entry) {
 	slot := l.slot()
-	l.draft.copies = l.draft.copies.plus(Count{1, file.Size})
+	l.draft.copies = l.draft.copies.plus(copies)
 	l.transfer(&l.draft.pending, func(buffer *bytes.Buffer) { *slot = copyFile(buffer) })
-	l.endAt(ctx, file.Key)
+	l.endAt(ctx, key)
 }
 
 func (l *listWriter) endAt(ctx context.Context, key string) {
@@ -102,7 +103,7 @@ func (l *listWriter) save(ctx context.Context, name string, d *draft) error {
 	var count Count
 	for _, slot := range d.slots {
 		if e := *slot; e != nil {
-			entries, count = append(entries, e), count.plus(Count{1, e.Size})
+			entries, count = append(entries, e), count.plus(e.count())
 		}
 	}
 	if len(entries) == 0 {

@@ -23,7 +23,12 @@ func stripeWith(stripes []stripe, key string) int {
 func (r *restoration) restoreSelected(ctx context.Context) error {
 	keys := map[string][]string{}
 	for file := range r.Only.Files {
-		if (r.Bucket == "" || r.Bucket == file.Bucket) && r.Shard.has(file.Key) {
+		switch {
+		case r.Bucket != "" && r.Bucket != file.Bucket, !r.Shard.has(file.Key):
+		case file.Version != "":
+			r.fail(ctx, file.Bucket, file.Key, fmt.Errorf("its version %s is not current, and cannot be put back "+
+				"beneath newer ones: restore the bucket into another cluster to get it", file.Version))
+		default:
 			keys[file.Bucket] = append(keys[file.Bucket], file.Key)
 			r.expect(Count{Files: 1})
 		}
@@ -69,7 +74,7 @@ func (r *restoration) restoreKey(ctx context.Context, w remote.Write, e *entry, 
 	case r.Only.Audited && !lost.Exists(): // a user has saved or deleted it since the audit
 		r.count(present.Size, false)
 		return nil
-	case e == nil:
+	case e == nil, e.Marker:
 		return errors.New("the snapshot lacks this file")
 	case lost.Exists() && !lost.HasBytesOf(e.look()):
 		return errors.New("the snapshot has another version than the one that is lost: " +

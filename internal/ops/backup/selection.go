@@ -47,6 +47,10 @@ func (s *Selection) addPath(path, bucket string) error {
 	if rest, isURL := strings.CutPrefix(path, "s3://"); isURL || bucket == "" {
 		file.Bucket, file.Key, _ = strings.Cut(rest, "/")
 	}
+	return s.add(file, path)
+}
+
+func (s *Selection) add(file api.File, path string) error {
 	if file.Bucket == "" || file.Key == "" {
 		return fmt.Errorf("%q is not like BUCKET/KEY", path)
 	}
@@ -67,7 +71,8 @@ func (s *Selection) addJSON(text []byte, bucket string) (err error) {
 		if json.Unmarshal(items[i], &path) == nil {
 			err = s.addPath(path, bucket)
 		} else if err = json.Unmarshal(items[i], &file); err == nil && file.Key != "" { // a bucket's failure has no key
-			err = s.addPath("s3://"+cmp.Or(file.Bucket, bucket)+"/"+file.Key, "")
+			file.Bucket = cmp.Or(file.Bucket, bucket)
+			err = s.add(file, file.Key)
 		}
 	}
 	return err

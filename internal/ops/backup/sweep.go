@@ -172,13 +172,13 @@ func (l *liveSet) addIndex(ctx context.Context, v *Vault, index object) error {
 		if l.lists[segment.Name] {
 			continue
 		}
-		entries, err := load[[]struct{ Chunks []chunk }](ctx, v, segment.object)
+		entries, err := load[[]entry](ctx, v, segment.object)
 		if err != nil {
 			return err
 		}
 		l.lists[segment.Name] = true
 		for _, e := range entries {
-			for _, c := range e.Chunks {
+			for c := range e.allChunks() {
 				l.addChunk(c)
 			}
 		}

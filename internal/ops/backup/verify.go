@@ -106,12 +106,12 @@ func (j *job) verify(ctx context.Context, p portion) {
 	j.eachSegment(ctx, p, func(_ string, entries []entry) {
 		for _, e := range entries {
 			j.transfer(&pending, func(buffer *bytes.Buffer) {
-				for _, c := range e.Chunks {
+				for c := range e.allChunks() {
 					if _, err := j.vault.get(ctx, c.in(p.Bucket), buffer); !j.checkRead(ctx, p.Bucket, e.Key, err) {
 						return
 					}
 				}
-				j.count(e.Size, false)
+				j.countKept(e.versions()...)
 			})
 		}
 	})

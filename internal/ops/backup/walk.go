@@ -130,7 +130,7 @@ func (w *walk) earlier(ctx context.Context, key string) (entries []*entry, _ err
 }
 
 func (e *entry) writtenBy(run string) bool {
-	for _, c := range e.Chunks {
+	for c := range e.allChunks() {
 		if !strings.HasPrefix(string(c.Writer), run+"/") {
 			return false
 		}
@@ -141,7 +141,7 @@ func (e *entry) writtenBy(run string) bool {
 // isListedAs reports whether the listed file is sure to be the entry's version.
 func (e *entry) isListedAs(look remote.Look) bool { return e.look() == look && !e.Unripe }
 
-func (w *walk) visit(ctx context.Context, file remote.Listed) error {
+func (w *walk) visit(ctx context.Context, file listed) error {
 	earlier, err := w.earlier(ctx, file.Key)
 	if err != nil {
 		return err
@@ -150,26 +150,12 @@ func (w *walk) visit(ctx context.Context, file remote.Listed) error {
 	if w.Again[api.File{Bucket: w.bucket, Key: file.Key}] {
 		reusable = nil
 	}
-	for _, e := range reusable {
-		if e.isListedAs(file.Look) {
-			w.count(e.Size, false)
-			w.list.add(ctx, e)
-			return nil
-		}
+	h := &historyCopy{walk: w, key: file.Key, earlier: earlier, reusable: reusable}
+	if missing := h.match(file); missing.Files == 0 {
+		w.list.add(ctx, h.run(ctx, nil))
+	} else {
+		w.list.addLater(ctx, file.Key, missing, func(buffer *bytes.Buffer) *entry { return h.run(ctx, buffer) })
 	}
-	w.list.addLater(ctx, file, func(buffer *bytes.Buffer) *entry {
-		e, copied, err := (&fileCopy{walk: w, key: file.Key, reusable: reusable, buffer: buffer}).run(ctx)
-		if err != nil {
-			w.fail(ctx, w.bucket, file.Key, err)
-			if len(earlier) > 0 {
-				e = earlier[0]
-			}
-		}
-		if e != nil {
-			w.count(e.Size, copied)
-		}
-		return e
-	})
 	return nil
 }
 
@@ -191,7 +177,7 @@ func (w *walk) keepRest(ctx context.Context, last string) error {
 		}
 		last = lowest.Key
 		if w.has(last) {
-			w.count(lowest.Size, false)
+			w.countKept(lowest.versions()...)
 			w.list.add(ctx, lowest)
 		}
 	}

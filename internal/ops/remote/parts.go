@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 )
@@ -19,8 +18,9 @@ type attributes struct {
 func (*attributes) check() error { return nil }
 
 // PartSizes asks Baton for the parts of the version that has this ETag. It returns ErrChanged if that version has gone.
-func (s *Store) PartSizes(ctx context.Context, bucket, key, etag string) (sizes []int64, _ error) {
-	c := Call{Method: http.MethodGet, Bucket: bucket, Key: key, Query: url.Values{"attributes": {""}}}
+func (s *Store) PartSizes(ctx context.Context, file Read, etag string) (sizes []int64, _ error) {
+	c := Call{Method: http.MethodGet, Bucket: file.Bucket, Key: file.Key, Query: ofVersion(file.Version)}
+	c.Query.Set("attributes", "")
 	c.Header = http.Header{"X-Amz-Object-Attributes": {"ObjectParts"}, "If-Match": {`"` + etag + `"`}}
 	for {
 		c.Header.Set("X-Amz-Part-Number-Marker", strconv.Itoa(len(sizes)))

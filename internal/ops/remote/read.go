@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -85,6 +84,7 @@ func (s *Store) Head(ctx context.Context, bucket, key string) (File, error) {
 // Read selects a whole file, or one Part of it, or Length bytes that begin at From.
 type Read struct {
 	Bucket, Key  string
+	Version      string // empty for the current one
 	Part         int
 	From, Length int64
 	// Checksum asks for the checksum that is stored with the file or part.
@@ -110,8 +110,8 @@ type Download struct {
 // Get begins a download, which the caller closes. It fails if the store does not send the range that was asked for.
 func (s *Store) Get(ctx context.Context, r Read) (*Download, error) {
 	c := Call{Method: http.MethodGet, Bucket: r.Bucket, Key: r.Key, Header: http.Header{}}
-	if r.Part > 0 {
-		c.Query = url.Values{"partNumber": {strconv.Itoa(r.Part)}}
+	if c.Query = ofVersion(r.Version); r.Part > 0 {
+		c.Query.Set("partNumber", strconv.Itoa(r.Part))
 	}
 	if r.Length > 0 {
 		c.Header.Set("Range", byteRange(r.From, r.Length))
@@ -173,7 +173,8 @@ func (d *Download) resume(cause error) error {
 	d.stalled++
 	from, length := d.From+d.got, d.Length-d.got
 	rest := d.call
-	rest.Query, rest.Header = nil, http.Header{"Range": {byteRange(from, length)}, "If-Match": {`"` + d.ETag + `"`}}
+	rest.Query = ofVersion(d.call.Query.Get(versionParam))
+	rest.Header = http.Header{"Range": {byteRange(from, length)}, "If-Match": {`"` + d.ETag + `"`}}
 	answer, err := d.store.Do(d.ctx, rest) //nolint:bodyclose // Close does
 	switch status := StatusOf(err); {
 	case status == http.StatusNotFound, status == http.StatusPreconditionFailed,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
-	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
@@ -12,7 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/proto/record"
 )
 
 // Version is a file or a delete marker in a listing of versions.
@@ -23,6 +25,28 @@ type Version struct {
 	LastModified time.Time
 	ETag         string // without quotes
 	Size         int64
+	IsLatest     bool
+}
+
+const versionParam = "versionId"
+
+// NullVersion is the id of a file that was saved while versioning was not enabled. The next such save replaces it.
+const NullVersion = "null"
+
+// ofVersion returns the query that names a version, or the current one if id is empty.
+func ofVersion(id string) url.Values {
+	if id == "" {
+		return url.Values{}
+	}
+	return url.Values{versionParam: {id}}
+}
+
+// Look is zero for a delete marker.
+func (v *Version) Look() (none Look) {
+	if !v.IsFile() {
+		return none
+	}
+	return Look{ETag: v.ETag, Size: v.Size, Modified: v.LastModified.Unix()}
 }
 
 // IsFile is false for a delete marker, and for the zero Version.
@@ -30,7 +54,7 @@ func (v *Version) IsFile() bool { return v.XMLName.Local == "Version" }
 
 type versionPage struct {
 	XMLName     xml.Name `xml:"ListVersionsResult"`
-	IsTruncated bool
+	IsTruncated *bool
 	NextKey     string `xml:"NextKeyMarker"`
 	NextVersion string `xml:"NextVersionIdMarker"`
 	// Entries keeps files and markers in their order. It has the page's other elements too.
@@ -46,18 +70,18 @@ func (p *versionPage) check() (err error) {
 	if err == nil {
 		p.NextKey, err = url.QueryUnescape(p.NextKey)
 	}
-	if err == nil && p.IsTruncated && p.NextKey == "" {
-		return errors.New("a listing of versions is cut short, and does not say where")
+	if err == nil && (p.IsTruncated == nil || *p.IsTruncated && p.NextKey == "") {
+		return errors.New("a listing of versions does not say whether it has ended, or where it goes on")
 	}
 	return err
 }
 
-// Versions yields those of the keys with a prefix, in order of key and then newest first. An error is the last item.
-func (s *Store) Versions(ctx context.Context, bucket, prefix string) iter.Seq2[Version, error] {
+// Versions yields those of a listing's keys, in order of key and then newest first. An error is the last item.
+func (s *Store) Versions(ctx context.Context, l Listing) iter.Seq2[Version, error] {
 	return func(yield func(Version, error) bool) {
-		query := url.Values{"versions": {""}, "prefix": {prefix}, "encoding-type": {"url"}}
+		query := url.Values{"versions": {""}, "prefix": {l.Prefix}, "key-marker": {l.After}, "encoding-type": {"url"}}
 		for {
-			page, _, err := fetch[versionPage](ctx, s, Call{Method: http.MethodGet, Bucket: bucket, Query: query})
+			page, _, err := fetch[versionPage](ctx, s, Call{Method: http.MethodGet, Bucket: l.Bucket, Query: query})
 			if err != nil {
 				yield(Version{}, err)
 				return
@@ -67,7 +91,7 @@ func (s *Store) Versions(ctx context.Context, bucket, prefix string) iter.Seq2[V
 					return
 				}
 			}
-			if !page.IsTruncated {
+			if !*page.IsTruncated {
 				return
 			}
 			query.Set("key-marker", page.NextKey)
@@ -78,16 +102,26 @@ func (s *Store) Versions(ctx context.Context, bucket, prefix string) iter.Seq2[V
 
 type versioning struct {
 	XMLName xml.Name `xml:"VersioningConfiguration"`
-	Status  string
+	Status  record.Versioning
 }
 
 func (*versioning) check() error { return nil }
 
-// KeepsVersions reports whether a bucket's versioning is enabled.
-func (s *Store) KeepsVersions(ctx context.Context, bucket string) (bool, error) {
+// Versioning returns a bucket's mode.
+func (s *Store) Versioning(ctx context.Context, bucket string) (record.Versioning, error) {
 	c := Call{Method: http.MethodGet, Bucket: bucket, Query: url.Values{"versioning": {""}}}
 	answer, _, err := fetch[versioning](ctx, s, c)
-	return err == nil && answer.Status == "Enabled", err
+	if err != nil {
+		return record.Unversioned, err
+	}
+	return answer.Status, nil
+}
+
+// EnableVersioning does nothing to a bucket that has it.
+func (s *Store) EnableVersioning(ctx context.Context, bucket string) error {
+	body := strings.NewReader("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	_, err := s.Ask(ctx, Call{http.MethodPut, bucket, "", url.Values{"versioning": {""}}, nil, body})
+	return err
 }
 
 // StoredWith returns the headers that a version was written with.
@@ -113,15 +147,20 @@ func (c *copied) check() error {
 	return nil
 }
 
-// largestCopy is the most that S3 copies in one call.
-const largestCopy = 5 << 30
+// partCopiers is how many parts of one version are copied at once.
+const partCopiers = 4
 
-// CopyVersion writes a version's bytes as a new file in the same bucket.
-func (s *Store) CopyVersion(ctx context.Context, w Write, v *Version) (err error) {
-	source := sigv4.EscapePath(w.Bucket+"/"+v.Key) + "?versionId=" + v.ID
-	if v.Size <= largestCopy {
+// CopyVersion writes a version's bytes as a new file in the same bucket. A file that was sent in parts is copied in
+// the same parts, which gives it the same ETag. Only such a file can be too large for one copy.
+func (s *Store) CopyVersion(ctx context.Context, w Write, v *Version) error {
+	source := sigv4.EscapePath(w.Bucket+"/"+v.Key) + "?" + ofVersion(v.ID).Encode()
+	if !strings.Contains(v.ETag, "-") {
 		header := w.committing(http.Header{"X-Amz-Copy-Source": {source}})
-		_, _, err = fetch[copied](ctx, s, Call{Method: http.MethodPut, Bucket: w.Bucket, Key: w.Key, Header: header})
+		_, _, err := fetch[copied](ctx, s, Call{Method: http.MethodPut, Bucket: w.Bucket, Key: w.Key, Header: header})
+		return err
+	}
+	sizes, err := s.PartSizes(ctx, Read{Bucket: w.Bucket, Key: v.Key, Version: v.ID}, v.ETag)
+	if err != nil {
 		return err
 	}
 	if w.Header, err = s.StoredWith(ctx, w.Bucket, v); err != nil {
@@ -131,8 +170,8 @@ func (s *Store) CopyVersion(ctx context.Context, w Write, v *Version) (err error
 	if err != nil {
 		return err
 	}
-	for from := int64(0); from < v.Size && err == nil; from += largestCopy {
-		err = u.copyPart(ctx, source, from, min(from+largestCopy, v.Size))
+	if err = u.copyParts(ctx, source, sizes); err == nil && u.ETag() != v.ETag {
+		err = ErrChanged
 	}
 	if err == nil {
 		_, err = u.Complete(ctx)
@@ -143,14 +182,27 @@ func (s *Store) CopyVersion(ctx context.Context, w Write, v *Version) (err error
 	return err
 }
 
-func (u *Upload) copyPart(ctx context.Context, source string, from, to int64) error {
-	number := len(u.parts) + 1
-	query := url.Values{"uploadId": {u.id}, "partNumber": {strconv.Itoa(number)}}
-	header := http.Header{"X-Amz-Copy-Source": {source},
-		"X-Amz-Copy-Source-Range": {fmt.Sprintf("bytes=%d-%d", from, to-1)}}
-	answer, _, err := fetch[copied](ctx, u.store, u.call(http.MethodPut, query, header, nil))
-	if err == nil {
-		u.parts = append(u.parts, sentPart{number, answer.ETag})
+func (u *Upload) copyParts(ctx context.Context, source string, sizes []int64) error {
+	u.parts = make([]sentPart, len(sizes))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partCopiers)
+	var from int64
+	for i, size := range sizes {
+		query := url.Values{"uploadId": {u.id}, "partNumber": {strconv.Itoa(i + 1)}}
+		header := http.Header{"X-Amz-Copy-Source": {source}, "X-Amz-Copy-Source-Range": {byteRange(from, size)}}
+		from += size
+		group.Go(func() error {
+			if size == 0 { // no range is empty
+				sent, err := u.store.Ask(ctx, u.call(http.MethodPut, query, nil, strings.NewReader("")))
+				u.parts[i] = sentPart{i + 1, sent.Get("Etag")}
+				return err
+			}
+			answer, _, err := fetch[copied](ctx, u.store, u.call(http.MethodPut, query, header, nil))
+			if err == nil {
+				u.parts[i] = sentPart{i + 1, answer.ETag}
+			}
+			return err
+		})
 	}
-	return err
+	return group.Wait()
 }

@@ -54,9 +54,9 @@ type run struct {
 
 // Run carries out an order. A key that is written meanwhile is left alone, and counts as failed.
 func Run(ctx context.Context, store *remote.Store, order Order) (*Result, error) {
-	if enabled, err := store.KeepsVersions(ctx, order.Bucket); err != nil {
+	if mode, err := store.Versioning(ctx, order.Bucket); err != nil {
 		return nil, err
-	} else if !enabled {
+	} else if mode != record.Enabled {
 		return nil, fmt.Errorf("versioning is not enabled in %s, so a rewind would destroy what it replaces",
 			order.Bucket)
 	}
@@ -73,7 +73,7 @@ func Run(ctx context.Context, store *remote.Store, order Order) (*Result, error)
 
 func (r *run) eachKey(ctx context.Context, visit func(history)) error {
 	var h history
-	for v, err := range r.store.Versions(ctx, r.Bucket, r.Prefix) {
+	for v, err := range r.store.Versions(ctx, remote.Listing{Bucket: r.Bucket, Prefix: r.Prefix}) {
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (r *run) putBack(ctx context.Context, h *history) error {
 	return r.note(w.Key, count, err)
 }
 
-// isAsItWas also knows a file that an earlier rewind has put back, unless that was sent in parts.
+// isAsItWas also knows a file that an earlier rewind has put back.
 func (r *run) isAsItWas(ctx context.Context, h *history) (bool, error) {
 	switch {
 	case h.now.ID == h.then.ID, !h.now.IsFile() && !h.then.IsFile():

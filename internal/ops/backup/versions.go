@@ -1,0 +1,166 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+
+	"baton.example/baton/internal/ops/remote"
+)
+
+// versions returns those of a current entry, oldest first.
+func (e *entry) versions() []entry {
+	all := append(slices.Clip(e.Older), *e)
+	all[len(e.Older)].Older = nil
+	return all
+}
+
+// entryOf undoes versions, or returns nil if none is a file. It leaves out each delete marker that hides no file.
+func entryOf(versions []entry) *entry {
+	var kept []entry
+	for i, v := range versions {
+		if !v.Marker || i > 0 && !versions[i-1].Marker {
+			kept = append(kept, v)
+		}
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	current := kept[len(kept)-1]
+	current.Older = kept[:len(kept)-1]
+	return &current
+}
+
+func (e *entry) allChunks() iter.Seq[chunk] {
+	chunks := slices.Clip(e.Chunks)
+	for i := range e.Older {
+		chunks = append(chunks, e.Older[i].Chunks...)
+	}
+	return slices.Values(chunks)
+}
+
+func (e *entry) count() (all Count) {
+	for _, v := range e.versions() {
+		if !v.Marker {
+			all = all.plus(Count{1, v.Size})
+		}
+	}
+	return all
+}
+
+// countKept counts versions that needed no copying.
+func (j *job) countKept(versions ...entry) {
+	for i := range versions {
+		if !versions[i].Marker {
+			j.count(versions[i].Size, false)
+		}
+	}
+}
+
+// historyCopy makes the entry of one key.
+type historyCopy struct {
+	*walk
+	key               string
+	earlier, reusable []*entry
+	known             map[string][]*entry // the versions of those that are reusable
+	wanted            []wantedVersion     // oldest first
+	failed            bool
+}
+
+// wantedVersion is a version that the cluster has listed.
+type wantedVersion struct {
+	id   string
+	look remote.Look
+	// found is its entry, if the vault has that.
+	found *entry
+}
+
+func (w *wantedVersion) lastingID() string {
+	if w.id == remote.NullVersion {
+		return ""
+	}
+	return w.id
+}
+
+func byVersion(entries []*entry) map[string][]*entry {
+	all := map[string][]*entry{}
+	for _, e := range entries {
+		for _, v := range e.versions() {
+			all[v.Version] = append(all[v.Version], &v)
+		}
+	}
+	return all
+}
+
+// match finds the listed versions among the reusable ones, and returns what is left to copy.
+func (h *historyCopy) match(file listed) (missing Count) {
+	if file.versions == nil {
+		h.wanted = []wantedVersion{{look: file.Look}}
+	}
+	for _, v := range slices.Backward(file.versions) {
+		h.wanted = append(h.wanted, wantedVersion{id: v.ID, look: v.Look()})
+	}
+	h.known = byVersion(h.reusable)
+	for i := range h.wanted {
+		w := &h.wanted[i]
+		same := h.known[w.lastingID()]
+		at := slices.IndexFunc(same, func(e *entry) bool { return e.isListedAs(w.look) })
+		switch {
+		case !w.look.Exists():
+			w.found = &entry{Key: h.key, Version: w.lastingID(), Marker: true}
+		case at >= 0:
+			w.found = same[at]
+		default:
+			missing = missing.plus(Count{1, w.look.Size})
+		}
+	}
+	return missing
+}
+
+// run copies what match has not found. It returns nil if the key has no file left.
+func (h *historyCopy) run(ctx context.Context, buffer *bytes.Buffer) *entry {
+	var versions []entry
+	for i := range h.wanted {
+		if e := h.copyVersion(ctx, &h.wanted[i], i == len(h.wanted)-1, buffer); e != nil {
+			versions = append(versions, *e)
+		}
+	}
+	if len(versions) == 0 && h.failed && len(h.earlier) > 0 {
+		h.countKept(h.earlier[0].versions()...)
+		return h.earlier[0]
+	}
+	return entryOf(versions)
+}
+
+// copyVersion returns nil for a version that has been removed, or that cannot be read and is new to the vault.
+func (h *historyCopy) copyVersion(ctx context.Context, w *wantedVersion, current bool, buffer *bytes.Buffer) *entry {
+	if w.found != nil {
+		h.countKept(*w.found)
+		return w.found
+	}
+	alike := slices.Concat(h.known[w.lastingID()], h.reusable)
+	f := &fileCopy{walk: h.walk, key: h.key, version: w.id, reusable: alike, buffer: buffer}
+	e, copied, err := f.run(ctx)
+	if e != nil {
+		e.Version = w.lastingID()
+		e.Unripe = e.Unripe && e.Version == "" // no later file gets the same id
+	} else if err == nil && current && w.id != "" {
+		// A newer version may have taken its place, and an older one must not pass for current then.
+		f.version = ""
+		if e, copied, err = f.run(ctx); e == nil && err == nil {
+			return &entry{Key: h.key, Marker: true}
+		}
+	}
+	if err != nil {
+		h.failed = true
+		h.fail(ctx, h.bucket, h.key, err)
+		if same := byVersion(h.earlier)[w.lastingID()]; same != nil {
+			e = same[0]
+		}
+	}
+	if e != nil {
+		h.count(e.Size, copied)
+	}
+	return e
+}
