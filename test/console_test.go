@@ -63,6 +63,7 @@ func TestConsole(t *testing.T) {
 	b.see("#routes .complete", strings.Join(c.owners(l.hot), ""))
 
 	b.see("#usage", "No quota")
+	b.see("#usage", "No versioning")
 	b.see("#busiest", l.hot)
 	b.see("#members", "controller")
 

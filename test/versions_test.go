@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/rewind"
 	"baton.example/baton/internal/proto/api"
@@ -154,6 +155,9 @@ func TestRewindUndoesAllThatALeakedKeyCanDo(t *testing.T) {
 		t.Fatalf("without versioning, the key's save ends with %v", err)
 	}
 	must(t, root.enableVersioning("ink"))
+	files["film"] = content(3, 2*minPart+1)
+	parts, err := root.sendParts("ink", "film", files["film"][:minPart+1], files["film"][minPart+1:], nil)
+	must(t, errors.Join(err, root.complete(parts)))
 	var last string
 	for _, key := range []string{"a b+c/ü?", "same", "x/y"} {
 		id, err := root.putVersion("ink", key, files[key])
@@ -163,7 +167,11 @@ func TestRewindUndoesAllThatALeakedKeyCanDo(t *testing.T) {
 
 	u := thief.user("s2")
 	must(t, errors.Join(u.delete("ink", "old"), u.put("ink", "a b+c/ü?", nil), u.delete("ink", "x/y"),
-		u.put("ink", "note", nil)))
+		u.put("ink", "note", nil), u.delete("ink", "film")))
+	if at := ask[admin.Location](c, "locate", "ink", "x/y", "--version-id", last); at.Size != 9 || at.Copies < 2 {
+		t.Errorf("a noncurrent version is located as %+v", at)
+	}
+	c.fails("locate ink note --version-id null", "has no version null")
 	for _, path := range []string{"ink/old?versionId=null", "ink/x/y?versionId=" + last, "ink?lifecycle", "ink"} {
 		if status, answer := send(thief.signed("s2", http.MethodDelete, path, nil)); status != http.StatusForbidden {
 			t.Errorf("deleting %s got %d: %s", path, status, answer)
@@ -173,7 +181,7 @@ func TestRewindUndoesAllThatALeakedKeyCanDo(t *testing.T) {
 	ref, _ := record.ParseVersionRef(last)
 	command := []string{"rewind", "ink", "--to", time.Unix(0, ref.ID.Date()).Format(time.RFC3339Nano)}
 	for _, step := range []struct{ flags, want string }{
-		{"--dry-run", "{3 1 1 []}"}, {"--prefix x/", "{1 0 0 []}"}, {"", "{2 1 2 []}"}, {"", "{0 0 5 []}"},
+		{"--dry-run", "{4 1 1 []}"}, {"--prefix x/", "{1 0 0 []}"}, {"", "{3 1 2 []}"}, {"", "{0 0 6 []}"},
 	} {
 		if got := ask[rewind.Result](c,
 			append(command, strings.Fields(step.flags)...)...); fmt.Sprint(got) != step.want {
@@ -183,7 +191,7 @@ func TestRewindUndoesAllThatALeakedKeyCanDo(t *testing.T) {
 	for key, body := range files {
 		must(t, root.expect("ink", key, body))
 	}
-	if audited := ask[api.Audited](c, "audit", "--read"); audited.Checked != 9 || audited.Err() != nil {
+	if audited := ask[api.Audited](c, "audit", "--read"); audited.Checked != 11 || audited.Err() != nil {
 		t.Errorf("the audit found %+v", audited)
 	}
 }
@@ -208,4 +216,33 @@ func TestAnExportHasVersioningAndLifecycleRules(t *testing.T) {
 		b.Lifecycle[0].Days != 9 {
 		t.Errorf("the imported bucket is %+v", b)
 	}
+}
+
+// Half of the keys lose every version, the current one first. The others lose only the old one.
+func TestRemovedVersionsAreErased(t *testing.T) {
+	e := startErasure(t, 3)
+	must(t, e.user.enableVersioning(erasureBucket))
+	var doomed []types.ObjectIdentifier
+	for i, key := range slices.Concat(e.deletes, e.updates) {
+		for range 2 {
+			id, err := e.user.putVersion(erasureBucket, key, e.want[key])
+			must(t, err)
+			doomed = append(doomed, types.ObjectIdentifier{Key: &key, VersionId: &id})
+		}
+		e.want[key] = nil
+		if i < len(e.deletes) {
+			must(t, e.user.removeVersion(erasureBucket, key, *doomed[len(doomed)-1].VersionId))
+		} else {
+			e.want[key] = []byte("new")
+			must(t, e.user.put(erasureBucket, key, e.want[key]))
+		}
+		doomed = append(doomed, types.ObjectIdentifier{Key: &key, VersionId: new("null")})
+	}
+	out, err := e.user.sdk.DeleteObjects(t.Context(),
+		&s3.DeleteObjectsInput{Bucket: new(erasureBucket), Delete: &types.Delete{Objects: doomed}})
+	must(t, err)
+	if len(out.Deleted) != len(doomed) {
+		t.Fatalf("%d of %d versions are removed", len(out.Deleted), len(doomed))
+	}
+	e.expectErased(time.Now().Add(eraseWithin))
 }

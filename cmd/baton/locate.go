@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/record"
 )
 
 // mostBlobsShown bounds the text. The JSON has them all.
@@ -22,8 +23,13 @@ func locateCommand() *cobra.Command {
 		Example: "  baton locate designs covers/2027.png",
 		Args:    arguments(2),
 	}
+	id := cmd.Flags().String("version-id", "", "show the version with this `ID`, and not the current one")
 	return operate(cmd, func(client *admin.Client, args []string) (*admin.Location, error) {
-		return client.Locate(args[0], args[1])
+		version, ok := record.ParseVersionRef(*id)
+		if *id != "" && !ok {
+			return nil, fmt.Errorf("--version-id %q is neither null nor an id that Baton gave out", *id)
+		}
+		return client.LocateVersion(args[0], args[1], version)
 	}, showLocation)
 }
 

@@ -228,6 +228,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchPieces(func() monitor.Pieces { return monitor.Pieces(node.Holder().Stats()) }, node.Holder().Disks)
 	watch.WatchPeers(func() []monitor.Calls { return callsToPeers(node) })
 	watch.WatchBackground(node.Objects().Records.Peers.Pacer.Waiting)
+	watch.WatchExpiry((*monitor.Expired)(&node.Expired))
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
 	go keepResizingCache(ctx, f.plan, node.Objects().Blobs)
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)

@@ -10,8 +10,8 @@ import (
 
 // deleting runs and logs a deletion. It refuses one whose line might be dropped.
 func (q *request) deleting(file string, deletion func() error) error {
-	if q.LogCrowded != nil && q.LogCrowded() {
-		return &apiError{http.StatusServiceUnavailable, "SlowDown", "The server's log is not being read, and every deletion must be logged. Nothing has changed; try again."}
+	if err := q.refuseUnlogged(); err != nil {
+		return err
 	}
 	err := deletion()
 	q.logDeletion(file, err)
@@ -39,4 +39,12 @@ func (q *request) logDeletion(file string, outcome error) {
 	}
 	q.Log.LogAttrs(context.Background(), slog.LevelInfo, message, append(facts, slog.String("access_key", accessKey),
 		slog.String("key_name", q.access.Name), slog.String("client", q.r.RemoteAddr), slog.String("request_id", q.trace.id()))...)
+}
+
+func (q *request) refuseUnlogged() error {
+	if q.LogCrowded != nil && q.LogCrowded() {
+		return &apiError{http.StatusServiceUnavailable, "SlowDown",
+			"The server's log is not being read, and every deletion must be logged. Nothing has changed; try again."}
+	}
+	return nil
 }

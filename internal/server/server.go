@@ -74,6 +74,9 @@ type Options struct {
 // Server is safe for concurrent use.
 type Server struct {
 	Options
+	// Expired counts what lifecycle rules have done here.
+	Expired lifecycle.Totals
+
 	tasks    *env.Group
 	control  *wire.ControlPlane
 	follower *follower
@@ -198,7 +201,8 @@ func (s *Server) Boot() error {
 	r.old.Start()
 	r.reclaim.Start()
 	lifecycle.Start(lifecycle.Options{
-		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Files: r.objects, Abort: r.uploads.Abort, Log: s.Log,
+		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Files: r.objects, Abort: r.uploads.Abort,
+		Log: s.Log, Expired: &s.Expired,
 	})
 	r.audit.Start()
 	s.tasks.Go(s.keepLabelled)

@@ -16,6 +16,11 @@ func (*Backend) SetVersioning(access.Caller, string, record.Versioning) error {
 // RemoveVersion finds no version, since each file has only its null one.
 func (*Backend) RemoveVersion(access.Caller, object.Removal) (bool, error) { return false, nil }
 
+// RemoveNoncurrent finds none either.
+func (*Backend) RemoveNoncurrent(access.Caller, object.Removals) (object.Removed, error) {
+	return object.Removed{}, nil
+}
+
 // ListVersions shows each file as its null version.
 func (b *Backend) ListVersions(c access.Caller, bucket string, s object.VersionSelection) (object.VersionPage, error) {
 	if s.Below.Null {

@@ -86,6 +86,12 @@ func versionMutants() []scriptedMutant {
 				"slices.Index(successionOf(&t.winner), r.earlier.Origin) != 0")},
 		{"v13-pass-no-round", coord, "TestAReadOfABusyKeyOutlastsTheRoundThatItMet", "has returned",
 			one("server/coord/read.go", "case !r.met.Above(t.winner.Origin):", "default:")},
+		{"v6-many-unchecked", sim, "TestVersionsThatAreRemovedTogetherTakeNoOtherAlong", wrong,
+			one("server/object/removemany.go", "!present.VersionID().Above(rows[0].Origin)", "false")},
+		{"v14-count-twice", sim, "TestAVersionCountsOnceThoughAWriteThatLostHasCarriedIt", "counts as",
+			one("server/lifecycle/finish.go", "_ = f.Files.CountOnce(k)", "")},
+		{"v14-free-markers", sim, "TestDeleteMarkersKeepToTheQuota", "past the quota",
+			one("server/quota/charge.go", " && !c.keepsVersions()", "")},
 		{"v12-age-by-the-clock", "proto/config", "TestTheCalendarMakesNoFileOlderThanItIs", "counts as old: true",
 			one("proto/config/calendar.go", "i == 0 || s.From <= since", "i >= 0")},
 	}

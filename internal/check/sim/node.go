@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/identity"
+	"baton.example/baton/internal/server/lifecycle"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
@@ -28,6 +29,8 @@ const piecesFolder = 1
 
 // node is one storage machine.
 type node struct {
+	expired *lifecycle.Totals // of its last process
+
 	id      config.ServerID
 	name    string
 	skew    time.Duration
@@ -146,6 +149,7 @@ func (s *sim) boot(n *node) {
 			s.exit(n, err)
 		}
 		n.coord, n.leave = &session{Service: srv.Objects(), Multipart: srv.Uploads()}, srv.Leave
+		n.expired = &srv.Expired
 		n.awaitReady = srv.AwaitReady
 		if s.ownClocks {
 			n.coord.Records.Now = p.Now

@@ -42,8 +42,9 @@ type quotaWatch struct {
 	sent  map[string]map[record.Ballot]config.Quota
 }
 
-func (s *sim) imposeQuota() {
-	files := 1 + s.Int64N(int64(s.files)/2)
+func (s *sim) imposeQuota() { s.imposeQuotaOf(1 + s.Int64N(int64(s.files)/2)) }
+
+func (s *sim) imposeQuotaOf(files int64) {
 	bytes := files * world.Pick[int64](s.World, 100, record.InlineLimit/2, record.InlineLimit+200)
 	limit := world.Pick(s.World, config.Quota{Files: files}, config.Quota{Bytes: bytes})
 	s.setQuota(limit)
@@ -110,6 +111,9 @@ func (s *sim) checkWithinQuota() {
 		return
 	}
 	held, _ := w.bounds(s.acknowledgedBallots())
+	if s.versioning != nil {
+		held = s.versionsHeld()
+	}
 	if exceeds(held, config.Quota{Files: w.limit.Files * 101 / 100, Bytes: w.limit.Bytes * 101 / 100}) {
 		s.failf(Quota, "the bucket holds at least %+v, under a quota of %+v", held, w.limit)
 	}
@@ -120,6 +124,10 @@ func (s *sim) checkWithinQuota() {
 func (s *sim) checkRefusal(c *call, before map[string]record.Ballot) {
 	w := s.quotaWatch
 	if w == nil || before == nil {
+		return
+	}
+	if s.versioning != nil {
+		s.checkVersionRefused(c)
 		return
 	}
 	own, _ := w.bounds(map[string]record.Ballot{c.Key.Name: before[c.Key.Name]})

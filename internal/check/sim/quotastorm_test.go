@@ -11,3 +11,9 @@ func TestQuotas(t *testing.T) {
 }
 
 func TestTraceQuotas(t *testing.T) { trace(t, sim.RunQuotas) }
+
+func TestVersionedQuotas(t *testing.T) {
+	runSeeds(t, sim.RunVersionedQuotas, seedsOr(50), sim.ExpectedOfVersionedQuotas(), "TestTraceVersionedQuotas")
+}
+
+func TestTraceVersionedQuotas(t *testing.T) { trace(t, sim.RunVersionedQuotas) }

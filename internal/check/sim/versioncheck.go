@@ -257,12 +257,7 @@ func (s *sim) checkRows(name *key, stored record.Key, r *config.Route) {
 	if len(states) == 0 {
 		return
 	}
-	doomed := map[record.Ballot]bool{}
-	for _, h := range k.heads {
-		for _, id := range h.Head().Gone {
-			doomed[id] = doomed[id] || h.sent > states[len(states)-1].from
-		}
-	}
+	doomed := k.doomedAfter(&states[len(states)-1])
 	for i, id := range states[len(states)-1].ids {
 		if i == 0 || doomed[id] {
 			continue
@@ -279,4 +274,15 @@ func (s *sim) checkRows(name *key, stored record.Key, r *config.Route) {
 			s.failf(Bytes, "%s: nobody has the bytes of the version %v", k.Name, ballotText(id))
 		}
 	}
+}
+
+// doomedAfter returns the versions that a head which was sent after a state has set out to remove.
+func (k *versionedKey) doomedAfter(st *keyState) map[record.Ballot]bool {
+	doomed := map[record.Ballot]bool{}
+	for _, h := range k.heads {
+		for _, id := range h.Head().Gone {
+			doomed[id] = doomed[id] || h.sent > st.from
+		}
+	}
+	return doomed
 }

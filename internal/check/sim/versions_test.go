@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/server/quota"
 )
 
 // versionScene leads the keys of a bucket with versions through rare states, by blocking chosen requests.
@@ -305,6 +307,41 @@ func TestAWriteThatLostIsNoVersion(t *testing.T) {
 	s.expect("2 1")
 }
 
+// The lost write has carried the current version's row, and a read has then committed the old head again.
+func TestAVersionCountsOnceThoughAWriteThatLostHasCarriedIt(t *testing.T) {
+	s := newVersionScene(t)
+	s.save("1")
+	s.block(scans(), commits().notTo(s.a))
+	s.begin(saving("k", "lost", 1, nil))
+	s.kill(s.n)
+	s.block(scans(), queries().to(s.a))
+	s.do(t, s.other, reading(record.VersionRef{}))
+	s.block()
+	s.Run(aWhile)
+	s.expect("1")
+	if u := s.usageThrough(t, s.other); u.Files != 1 || u.Bytes != 1 {
+		t.Errorf("one version counts as %+v", u)
+	}
+}
+
+func TestDeleteMarkersKeepToTheQuota(t *testing.T) {
+	s := newVersionScene(t)
+	s.commandAndRun(t, time.Second, func(c *admin.Client) error {
+		_, err := c.SetQuota(api.SetQuota{Bucket: "b", Files: new(int64(3)), Bytes: new(int64(1))})
+		return err
+	})
+	first := s.save("1")[0]
+	for range 2 {
+		s.do(t, s.n, saving("k", "", -1, nil))
+	}
+	if err := s.try(s.n, saving("k", "", -1, nil)); !errors.Is(err, quota.ErrOverQuota) {
+		t.Errorf("a marker past the quota ends with %v", err)
+	}
+	s.do(t, s.n, removing(first))
+	s.save("2")
+	s.expect("2 - -")
+}
+
 func TestAHeadBringsItsRowByRepairToo(t *testing.T) {
 	s := newVersionScene(t)
 	first := s.save("1")[0]
@@ -336,6 +373,21 @@ func TestARemovalRestoresNoVersionThatIsGone(t *testing.T) {
 	s.do(t, s.other, removing(made[1]))
 	succeeds(t, end())
 	s.expect("1")
+}
+
+// The current version is removed after a removal of the two before it has read them.
+func TestVersionsThatAreRemovedTogetherTakeNoOtherAlong(t *testing.T) {
+	s := newVersionScene(t)
+	made := s.save("1", "2", "3", "4")
+	s.block(func(p *world.Packet) bool { return queries().from(s.n)(p) && p.Request.Query.Intent != wire.Look })
+	end := s.begin(func(c *session) error {
+		order := object.Removals{Bucket: "b", Key: "k", IDs: []record.Ballot{made[1].ID, made[2].ID}}
+		_, err := c.RemoveNoncurrent(access.Caller{}, order)
+		return err
+	})
+	s.do(t, s.other, removing(made[3]))
+	succeeds(t, end())
+	s.expect("3 1")
 }
 
 func TestARemovalWhoseWriterDiesIsHiddenAndThenFinished(t *testing.T) {
@@ -436,6 +488,17 @@ func TestRulesMakeATrashAndEmptyIt(t *testing.T) {
 	for _, want := range []string{"2 1", "2 1", "2", "- 2", "- 2", "", ""} {
 		s.expect(want)
 		s.Run(day)
+	}
+	var counted [4]int64
+	for _, n := range s.nodes {
+		for i, total := range []*atomic.Int64{
+			&n.expired.Files, &n.expired.Versions, &n.expired.VersionBytes, &n.expired.Uploads,
+		} {
+			counted[i] += total.Load()
+		}
+	}
+	if counted != [4]int64{1, 3, 2, 1} {
+		t.Errorf("the files, versions, bytes and uploads that have expired count as %v", counted)
 	}
 	s.do(t, s.n, func(c *session) error {
 		open, err := c.Uploads("b", "", record.Upload{}, 9)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ type Location struct {
 	Bucket  string `json:"bucket"`
 	Key     string `json:"key"`
 	Version string `json:"version"`
-	// VersionID is the id that S3 gives the current version. If the key is Deleted, that is a delete marker.
+	// VersionID is the id that S3 gives the version. If the key is Deleted, that is a delete marker.
 	VersionID string `json:"version_id,omitempty"`
 	Deleted   bool   `json:"deleted"` // the winner is a tombstone
 	Size      int64  `json:"size"`
@@ -118,6 +119,11 @@ type locator struct {
 
 // Locate reads a key's winning version, and then asks every server what it holds of it.
 func (c *Client) Locate(bucket, name string) (*Location, error) {
+	return c.LocateVersion(bucket, name, record.VersionRef{})
+}
+
+// LocateVersion is Locate for any version. The zero VersionRef means the winning one.
+func (c *Client) LocateVersion(bucket, name string, version record.VersionRef) (*Location, error) {
 	if bucket == "" || name == "" {
 		return nil, errors.New("a bucket and a key are needed")
 	}
@@ -133,6 +139,10 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 	if err != nil {
 		return nil, err
 	}
+	id := cmp.Or(version, file.Record.Version())
+	if file, err = c.resolveVersion(status.Servers, file, version); err != nil {
+		return nil, err
+	}
 	winner := file.Record
 	if winner.Ballot.IsZero() {
 		return nil, fmt.Errorf("bucket %q has no key %q", bucket, name)
@@ -141,7 +151,7 @@ func (c *Client) Locate(bucket, name string) (*Location, error) {
 		Bucket: bucket, Key: name, Version: winner.Ballot.String(), Deleted: !winner.Live, Size: winner.Size,
 		Bytes: []string{}, Unreachable: []string{}, Blobs: []BlobLocation{},
 	}}
-	l.Record, l.VersionID = l.holdersOfRecord(file), winner.Version().String()
+	l.Record, l.VersionID = l.holdersOfRecord(file), id.String()
 	if !winner.Live {
 		if within, err := time.ParseDuration(status.Settings["erase-within"]); err == nil && !winner.IsMarker() {
 			l.ErasedBy = time.Unix(0, winner.Origin.Date()).Add(within).UTC()
@@ -169,6 +179,21 @@ func (c *Client) resolve(servers []api.Server, key record.Key) (record.Entry, er
 		return record.Entry{Key: key}, nil
 	}
 	return record.Entry{Key: key, Record: reply.Entries[0].Record}, nil
+}
+
+// resolveVersion returns a key's head, or the row that has a version of it.
+func (c *Client) resolveVersion(servers []api.Server, head record.Entry, v record.VersionRef) (record.Entry, error) {
+	history := head.Record.Head()
+	id := history.Resolve(v)
+	if v.IsZero() || id == history.ID && !id.IsZero() {
+		return head, nil
+	}
+	if !id.IsZero() && head.Record.History != nil && history.Covers(id) {
+		if row, err := c.resolve(servers, head.Key.Row(id)); err != nil || row.Record.HasVersion() {
+			return row, err
+		}
+	}
+	return head, fmt.Errorf("the key %q has no version %s", head.Key.Name, v)
 }
 
 // ask passes on each answer.
@@ -212,7 +237,7 @@ func (l *locator) parts(file record.Entry) ([]record.Entry, error) {
 	if m == nil {
 		return []record.Entry{file}, nil
 	}
-	upload := record.Upload{File: file.Key.Name, ID: m.Upload}
+	upload := record.Upload{File: file.Key.OfBytes().Name, ID: m.Upload}
 	parts, failures := make([]record.Entry, len(m.Parts)), make([]error, len(m.Parts))
 	indexes := make([]int, len(m.Parts))
 	for i := range indexes {

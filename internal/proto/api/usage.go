@@ -2,6 +2,7 @@ package api
 
 import (
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -48,9 +49,13 @@ type Usage struct {
 	Bytes     int64  `json:"bytes"`
 	Files     int64  `json:"files"`
 	Certainty string `json:"certainty"`
+	// In a bucket with Versioning, Bytes and Files count every version and delete marker.
+	Versioning record.Versioning `json:"versioning,omitempty"`
+	Rules      int               `json:"lifecycle_rules,omitempty"`
 }
 
 // UsageOf converts a server's answer.
 func UsageOf(u wire.BucketUsage) Usage {
-	return Usage{Quota{u.Name, u.Quota.Bytes, u.Quota.Files}, u.Bytes, u.Files, u.Certainty.String()}
+	quota := Quota{u.Name, u.Quota.Bytes, u.Quota.Files}
+	return Usage{quota, u.Bytes, u.Files, u.Certainty.String(), u.Versioning, u.Rules}
 }

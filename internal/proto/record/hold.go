@@ -10,9 +10,10 @@ import (
 type Weight struct{ Files, Bytes, Records int64 }
 
 // WeightOf counts a multipart file's bytes with its parts, so that they count from their upload on, and only once.
+// A delete marker counts as an empty file.
 func WeightOf(name string, r *Record) Weight {
 	switch {
-	case !r.Live, r.History != nil && !r.History.Restored.IsZero(): // its row counts
+	case !r.HasVersion(), r.History != nil && !r.History.Restored.IsZero(): // its row counts
 		return Weight{}
 	case IsPart(name):
 		return Weight{Bytes: r.Size, Records: 1}

@@ -39,6 +39,9 @@ func (v *Versioning) UnmarshalText(text []byte) error {
 	return fmt.Errorf("versioning is Enabled or Suspended, not %q", text)
 }
 
+// MostGone bounds the versions that one head removes.
+const MostGone = 256
+
 // History is the part of a record that a versioned window has written. A row has only the ID.
 // It never changes once it is made, since copies of a record share it.
 type History struct {
@@ -51,6 +54,7 @@ type History struct {
 	// Gone has the ids that this head has removed. Their rows stay until the next head buries them.
 	Gone []Ballot
 	// Restored is the origin of the head that made the version current again, or zero. Such a version has a row too.
+	// It is the ID if a write that lost has left that row.
 	Restored Ballot
 
 	// Carried is the row of the version that this head has made noncurrent, and Buried is the last head's Gone.
@@ -84,6 +88,12 @@ func (r *Record) IsMarker() bool { return !r.Live && r.History != nil && !r.Hist
 
 // IsUnfinished reports whether a head has removed versions whose rows have yet to be buried (rule V7).
 func (r *Record) IsUnfinished() bool { return r.History != nil && len(r.History.Gone) > 0 }
+
+// MayCountTwice reports whether a head counts its version for the quota, though a write that it has passed may have
+// left a row of that version (rule V14).
+func (r *Record) MayCountTwice() bool {
+	return r.HasVersion() && r.Ballot != r.VersionID() && r.Head().Restored.IsZero()
+}
 
 // IsKept reports whether the record must never be forgotten. Any other is a tombstone, or absent.
 func (r *Record) IsKept() bool { return r.HasVersion() || r.IsUnfinished() }

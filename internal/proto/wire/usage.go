@@ -59,6 +59,9 @@ type BucketUsage struct {
 	Files, Bytes int64
 	Quota        config.Quota
 	Certainty    Certainty
+	Versioning   record.Versioning
+	// Rules counts its lifecycle rules that are enabled.
+	Rules int
 }
 
 // Certainty says how far a BucketUsage can be trusted.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendInt64(o, z.Files)
 	o = msgp.AppendInt64(o, z.Bytes)
@@ -20,6 +20,12 @@ func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Certainty))
+	o, err = z.Versioning.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Versioning")
+		return
+	}
+	o = msgp.AppendInt(o, z.Rules)
 	return
 }
 
@@ -76,6 +82,22 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Versioning.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versioning")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rules, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -90,7 +112,7 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketUsage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + z.Quota.Msgsize() + msgp.Uint8Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + z.Quota.Msgsize() + msgp.Uint8Size + z.Versioning.Msgsize() + msgp.IntSize
 	return
 }
 

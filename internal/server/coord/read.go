@@ -28,7 +28,8 @@ func (r *reader) decidedSince(t *findings) *record.Record {
 	if r.earlier != nil && slices.Contains(t.winner.Lineage, r.earlier.Origin) {
 		return r.earlier
 	}
-	switch r.met = cmp.Or(r.met, t.promise.Max(t.winner.Origin)); {
+	r.met = cmp.Or(r.met, t.promise.Max(t.winner.Origin))
+	switch {
 	case t.winner.LacksInline() && r.inline != fromNobody:
 		r.inline = fromAll
 	case !r.met.Above(t.winner.Origin):

@@ -15,6 +15,8 @@ type Removal struct {
 	IDs []record.Ballot
 	// Heir is as in record.Record.Removing. The write's condition must make sure that it is still the one.
 	Heir *record.Record
+	// HasRow says that the current version has a confirmed row (rule V14).
+	HasRow bool
 }
 
 func (o *op) versioned() bool {
@@ -94,6 +96,9 @@ func (w *writer) succeed(winner *record.Record) {
 	w.replaced = nil
 	if r := w.Removal; r != nil {
 		w.Value = winner.Removing(r.IDs, r.Heir, origin)
+		if r.HasRow {
+			w.Value.History.Restored = winner.CurrentSince()
+		}
 		return
 	}
 	w.Value.History, w.Value.Meta.Modified = winner.Adding(origin, w.window.Versioning), origin.Date()

@@ -31,6 +31,7 @@ func (f *finisher) pass() error {
 	f.passes = passes
 	writeEach(f.Options, due, func(k record.Key) {
 		_ = f.Files.Finish(k) // a later pass tries again
+		_ = f.Files.CountOnce(k)
 	})
 	return err
 }

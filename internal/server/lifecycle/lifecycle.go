@@ -15,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
@@ -43,7 +44,13 @@ type Options struct {
 	// Abort is upload.Service's.
 	Abort func(c access.Caller, bucket string, u record.Upload) error
 	Log   *slog.Logger
+
+	Expired *Totals
 }
+
+// Totals counts what this server has done under the rules: the current files that it has deleted, the versions that it
+// has removed, and the uploads that it has aborted.
+type Totals struct{ Files, Versions, VersionBytes, Uploads atomic.Int64 }
 
 // Start begins the work in the background.
 func Start(o Options) {
@@ -188,24 +195,30 @@ func (e *expirer) localHeads(from record.Key, end string) (heads []record.Entry,
 	return heads, next, err
 }
 
+// suspect is a key of which this server's own records say that something has expired.
+type suspect struct {
+	key record.Key
+	gap record.Gap
+}
+
 // expireAll returns how long it will be until anything more of some keys expires.
 func (e *expirer) expireAll(heads []record.Entry) time.Duration {
 	cfg, wait := e.Feed.Current(), env.Forever
-	var suspects []record.Key
+	var suspects []suspect
 	for _, head := range pace.Paced(e.Owner.Store.Pacer, pace.Chore, heads) {
 		if !head.Record.HasVersion() || cfg.InCharge(head.Key) != e.Owner.Self {
 			continue
 		}
 		v := policyOf(cfg, head.Key.Bucket).judge(head.Key.Name)
-		if err := e.Owner.LocalHistory(&head, v.see); err != nil || v.end() {
-			suspects, v.wait = append(suspects, head.Key), 0
+		if gap, err := v.seeLocal(&head.Record, e.Owner.LocalRows(&head)); err != nil || v.end() {
+			suspects, v.wait = append(suspects, suspect{head.Key, gap}), 0
 		}
 		wait = min(wait, v.wait)
 	}
 	began := e.Runtime.Elapsed()
-	writeEach(e.Options, suspects, func(k record.Key) {
-		if err := e.expire(k); err != nil {
-			e.Log.Debug("expired versions kept for now", "bucket", k.Bucket, "error", err)
+	writeEach(e.Options, suspects, func(s suspect) {
+		if err := e.expire(s.key, s.gap); err != nil {
+			e.Log.Debug("expired versions kept for now", "bucket", s.key.Bucket, "error", err)
 		}
 	})
 	if len(suspects) > 0 {
@@ -215,22 +228,32 @@ func (e *expirer) expireAll(heads []record.Entry) time.Duration {
 }
 
 // expire judges a key on a confirmed read, and acts on that.
-func (e *expirer) expire(k record.Key) error {
+func (e *expirer) expire(k record.Key, gap record.Gap) error {
 	for !e.Tasks.Stopped() {
 		cfg := e.Feed.Current()
 		if r := cfg.RouteOf(k); r == nil || r.IsRestoring() { // some of its rows may be missing
 			return nil
 		}
 		v := policyOf(cfg, k.Bucket).judge(k.Name)
-		if err := e.Files.ReadHistory(k, v.see); err != nil || !v.end() {
+		if err := e.Files.ReadHistory(k, gap, v.see); err != nil || !v.end() {
 			return err
 		}
 		if len(v.remove) == 0 {
-			return e.Files.DeleteExpired(k, v.head)
-		}
-		if err := e.Files.RemoveExpired(k, v.head, v.remove); err != nil || len(v.remove) < mostRemoved &&
-			!v.deleteFile {
+			err := e.Files.DeleteExpired(k, v.head)
+			if err == nil {
+				e.Expired.Files.Add(1)
+			}
 			return err
+		}
+		if err := e.Files.RemoveExpired(k, v.head, v.remove); err != nil {
+			return err
+		}
+		for _, version := range v.remove {
+			e.Expired.Versions.Add(1)
+			e.Expired.VersionBytes.Add(version.Size)
+		}
+		if len(v.remove) < record.MostGone && !v.deleteFile {
+			break
 		}
 	}
 	return nil
@@ -257,7 +280,9 @@ func (e *expirer) abortUploads(bucket record.BucketID) error {
 		return len(old) < mostAborted
 	})
 	writeEach(e.Options, old, func(u record.Upload) {
-		_ = e.Abort(access.Caller{}, cfg.Bucket(bucket).Name, u) // the next pass tries again
+		if e.Abort(access.Caller{}, cfg.Bucket(bucket).Name, u) == nil { // or the next pass tries again
+			e.Expired.Uploads.Add(1)
+		}
 	})
 	return err
 }

@@ -12,12 +12,8 @@ import (
 
 // This file has every decision that something has expired. It sends nothing, and reads no clock.
 
-const (
-	// mostRemoved bounds the versions that one round removes.
-	mostRemoved = 256
-	// jumpDays is how long the cluster's time must have stood after a jump before a rule's Date goes by it.
-	jumpDays = 7
-)
+// jumpDays is how long the cluster's time must have stood after a jump before a rule's Date goes by it.
+const jumpDays = 7
 
 // policy is a bucket's rules under one config.
 type policy struct {
@@ -103,6 +99,15 @@ func (p *policy) judge(file string) *verdict {
 	return &verdict{policy: p, on: p.rulesOn(file), wait: env.Forever}
 }
 
+// seeLocal shows the verdict this server's own history of a key, and returns the gap that it has left out.
+func (v *verdict) seeLocal(head *record.Record, rows record.RowReader) (record.Gap, error) {
+	gap, err := v.findGap(head, rows)
+	if err != nil {
+		return record.Gap{}, err
+	}
+	return gap, gap.Walk(head, v.see, rows)
+}
+
 // see takes the next record, and reports whether the one after it matters.
 func (v *verdict) see(r *record.Record) bool {
 	until, matters := env.Forever, false
@@ -122,7 +127,7 @@ func (v *verdict) see(r *record.Record) bool {
 	if v.isDue(until) {
 		v.remove = append(v.remove, r)
 	}
-	return matters && len(v.remove) < mostRemoved
+	return matters && len(v.remove) < record.MostGone
 }
 
 // end judges the current version. It reports whether anything has expired.

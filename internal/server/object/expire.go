@@ -8,34 +8,31 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
-// historyPage is how many rows are listed at a time.
+// historyPage is the most rows that are listed at a time.
 const historyPage = 256
 
-// ReadHistory yields a key's confirmed head, and then its noncurrent versions, newest first.
-func (s *Service) ReadHistory(k record.Key, yield func(*record.Record) bool) error {
+// ReadHistory yields a key's confirmed head, and then its noncurrent versions, newest first, but for those in a gap.
+func (s *Service) ReadHistory(k record.Key, gap record.Gap, yield func(*record.Record) bool) error {
 	head, err := s.Records.Get(coord.ByID(k), false)
-	if err != nil || !yield(&head.Record) {
+	if err != nil {
 		return err
 	}
-	return eachRow(s.Records, &head, historyPage, yield)
+	return gap.Walk(&head.Record, yield, func(from record.Ballot, most int, yield func(*record.Record) bool) error {
+		return eachRow(s.Records, &head, from, min(most, historyPage), yield)
+	})
 }
 
 // RemoveExpired removes some versions that ReadHistory has shown under a head: noncurrent ones, or a lone delete
-// marker.
-// It fails if the choice may no longer hold (rule V12).
+// marker. It fails if the choice may no longer hold (rule V12).
 func (s *Service) RemoveExpired(k record.Key, head *record.Record, versions []*record.Record) error {
-	removal, manifests := new(coord.Removal), []*record.Manifest{}
-	for _, v := range versions {
-		removal.IDs, manifests = append(removal.IDs, v.VersionID()), append(manifests, v.Manifest)
-	}
-	lone := slices.Contains(removal.IDs, head.VersionID())
+	lone := slices.Contains(versions, head)
 	unchanged := func(present *record.Record) error {
 		if present.Head().Cut != head.Head().Cut || lone && present.Origin != head.Origin {
 			return errHistoryChanged
 		}
 		return nil
 	}
-	return s.commitRemoval(s.Records, k, coord.Write{Removal: removal, If: unchanged}, manifests...)
+	return s.removeAll(s.Records, k, coord.Write{If: unchanged}, versions)
 }
 
 // DeleteExpired deletes a file as a client would, unless it is no longer current.

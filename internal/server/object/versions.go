@@ -97,8 +97,7 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 		return false, access.ErrNoDestroy
 	}
 	waited := p.Waited()
-	var doubt error
-	err := untilSteady(p.Records, func() error {
+	err := untilRemoved(p.Records, func() error {
 		v, err := findVersion(p.Records, coord.Named(req.Bucket, req.Key), req.Version, false)
 		id := v.Record.VersionID()
 		switch {
@@ -115,19 +114,33 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 		}
 		// From here on it is about one id, so that it can be repeated.
 		req.Version, marker = record.VersionRef{ID: id}, v.Record.IsMarker()
-		w := p.Gated(coord.Write{Call: coord.Call{First: true}})
-		if req.Reserved != nil {
-			w.ID = req.Reserved.Ballot.Write // or its round would wait for its own reservation
-		}
-		if err = s.remove(p.Records, &v, w); errors.Is(err, coord.ErrIndeterminate) {
+		return s.remove(p.Records, &v, removalBy(p, req.Reserved))
+	})
+	return marker, err
+}
+
+func removalBy(p *access.Pass, reserved *coord.Reservation) coord.Write {
+	w := p.Gated(coord.Write{Call: coord.Call{First: true}})
+	if reserved != nil {
+		w.ID = reserved.Ballot.Write // or its round would wait for its own reservation
+	}
+	return w
+}
+
+// untilRemoved is untilSteady for a removal by ids, which is also repeated if it ends in doubt.
+func untilRemoved(records *coord.Coordinator, remove func() error) error {
+	var doubt error
+	err := untilSteady(records, func() error {
+		err := remove()
+		if errors.Is(err, coord.ErrIndeterminate) {
 			doubt, err = err, errHistoryChanged
 		}
 		return err
 	})
 	if err != nil && doubt != nil {
-		err = doubt
+		return doubt
 	}
-	return marker, err
+	return err
 }
 
 // remove is rule V6.
@@ -169,7 +182,7 @@ func (s *Service) commitRemoval(records *coord.Coordinator, k record.Key, w coor
 // heirOf returns the newest row of a head's history, whole, or nil.
 func heirOf(records *coord.Coordinator, head *record.Entry) (*record.Record, error) {
 	var newest record.Ballot
-	err := eachRow(records, head, 2, func(row *record.Record) bool {
+	err := eachRow(records, head, head.Record.VersionID(), 2, func(row *record.Record) bool {
 		newest = row.Origin
 		return false
 	})
@@ -183,15 +196,16 @@ func heirOf(records *coord.Coordinator, head *record.Entry) (*record.Record, err
 	return &heir.Record, err
 }
 
-// eachRow yields the noncurrent versions of a confirmed head, newest first, as a listing shows them (rule V9).
-func eachRow(records *coord.Coordinator, head *record.Entry, pageSize int, yield func(*record.Record) bool) error {
+// eachRow yields the noncurrent versions of a confirmed head from an id down, as a listing shows them (rule V9).
+func eachRow(
+	records *coord.Coordinator, head *record.Entry, from record.Ballot, pageSize int, yield func(*record.Record) bool,
+) error {
 	history := head.Record.History
 	if history == nil || history.ID.IsZero() {
 		return nil
 	}
 	k := head.Key
-	from := k.Row(history.ID).Next().Name
-	return records.Each(coord.ByID(k), record.RowsOf(k.Name), from, pageSize, func(row coord.Listed) bool {
+	return records.Each(coord.ByID(k), record.RowsOf(k.Name), k.Row(from).Name, pageSize, func(row coord.Listed) bool {
 		return !history.Covers(row.Record.Origin) || yield(&row.Record)
 	})
 }
@@ -208,5 +222,25 @@ func (s *Service) Finish(k record.Key) error {
 	if errors.Is(err, errFinished) {
 		return nil
 	}
+	return err
+}
+
+// CountOnce has a key's head leave the counting of its version to that version's row, if it has one (rule V14).
+func (s *Service) CountOnce(k record.Key) error {
+	head, err := s.Records.Get(coord.ByID(k), false)
+	if err != nil || !head.Record.MayCountTwice() {
+		return err
+	}
+	id := head.Record.VersionID()
+	if row, err := s.Records.Get(coord.ByID(k.Row(id)), false); err != nil || !row.Record.HasVersion() {
+		return err
+	}
+	unchanged := func(present *record.Record) error {
+		if present.VersionID() != id {
+			return errHistoryChanged
+		}
+		return nil
+	}
+	_, err = s.Records.Put(coord.ByID(k), coord.Write{Removal: &coord.Removal{HasRow: true}, If: unchanged})
 	return err
 }

@@ -91,14 +91,16 @@ func (o *Owner) Unfinished(from record.Key, yield func(record.Key) bool) error {
 	return o.Store.Unfinished(from, yield)
 }
 
-// LocalHistory yields a head, and then the rows that it covers, newest first.
-func (o *Owner) LocalHistory(head *record.Entry, yield func(*record.Record) bool) error {
+// LocalRows reads the rows here that a head covers.
+func (o *Owner) LocalRows(head *record.Entry) record.RowReader {
 	history, prefix := head.Record.History, record.RowsOf(head.Key.Name)
-	if !yield(&head.Record) || history == nil {
-		return nil
+	return func(from record.Ballot, _ int, yield func(*record.Record) bool) error {
+		if history == nil {
+			return nil
+		}
+		return o.Store.Entries(head.Key.Row(from), func(row *record.Entry) bool {
+			kept := row.Record.HasVersion() && history.Covers(row.Record.Origin)
+			return strings.HasPrefix(row.Key.Name, prefix) && (!kept || yield(&row.Record))
+		})
 	}
-	return o.Store.Entries(head.Key.Row(history.ID), func(row *record.Entry) bool {
-		kept := row.Record.HasVersion() && history.Covers(row.Record.Origin)
-		return strings.HasPrefix(row.Key.Name, prefix) && (!kept || yield(&row.Record))
-	})
 }

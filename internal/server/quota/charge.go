@@ -33,8 +33,11 @@ type Charge struct {
 	releaseOld func(inDoubt bool)
 }
 
-// Charge returns a Charge that has no room yet. It is for a write of a file or a part: neither a delete,
-// nor a Complete, nor a change to an upload's record adds anything.
+// Delete stands for the size of a delete. It needs room only in a bucket with versions, for its marker.
+const Delete = -1
+
+// Charge returns a Charge that has no room yet. It is for a write of a file or a part, or for a Delete: neither
+// a Complete nor a change to an upload's record adds anything.
 func (s *Service) Charge(k record.Key, size int64) *Charge {
 	return &Charge{service: s, bucket: k.Bucket, hold: record.Hold{Name: k.Name, Size: size}}
 }
@@ -88,12 +91,20 @@ func (c *Charge) End(outcome error) {
 // findMeter reports whether the bucket has a quota. Room that was taken under another quota is no good.
 func (c *Charge) findMeter() bool {
 	s := c.service
+	if c.hold.Size == Delete && c.meter == nil && !c.keepsVersions() {
+		return false
+	}
 	if m := s.meterOf(c.bucket); m != c.meter {
 		c.End(coord.ErrIndeterminate)
 		hold := record.Hold{ID: s.rt.Uint64(), Name: c.hold.Name, Size: c.hold.Size, Since: s.records.Now().UnixNano()}
 		*c = Charge{service: s, bucket: c.bucket, meter: m, hold: hold}
 	}
 	return c.meter != nil
+}
+
+func (c *Charge) keepsVersions() bool {
+	b := c.service.records.Config().Bucket(c.bucket)
+	return b != nil && b.Versioning != record.Unversioned
 }
 
 func (c *Charge) key() record.Key { return record.Key{Bucket: c.bucket, Name: c.hold.Name} }
@@ -162,9 +173,7 @@ func (c *Charge) spend() bool {
 // try stores the write's hold if that is the step, then reads the holds, and counts last.
 func (c *Charge) try(step verdict) (verdict, error) {
 	m := c.meter
-	if b := m.records.Config().Bucket(c.bucket); b != nil {
-		c.hold.Keeps = b.Versioning != record.Unversioned
-	}
+	c.hold.Keeps = c.keepsVersions()
 	var own stored
 	var old oldHolds
 	if step == hold && m.set(entry{c.hold, holding}) {

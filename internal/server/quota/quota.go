@@ -88,6 +88,9 @@ func whole(name string, size int64) weight {
 	if record.IsPart(name) {
 		w.Files = 0
 	}
+	if size == Delete {
+		w.Bytes = 0
+	}
 	return w
 }
 

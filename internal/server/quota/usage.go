@@ -43,7 +43,12 @@ func (s *Service) usage(buckets []*config.Bucket) []wire.BucketUsage {
 }
 
 func usageOf(b *config.Bucket, c count) wire.BucketUsage {
-	u := wire.BucketUsage{Name: b.Name, Quota: b.Quota}
+	u := wire.BucketUsage{Name: b.Name, Quota: b.Quota, Versioning: b.Versioning}
+	for i := range b.Lifecycle {
+		if !b.Lifecycle[i].Disabled {
+			u.Rules++
+		}
+	}
 	switch {
 	case c.exact():
 		u.Files, u.Bytes, u.Certainty = c.most.Files, c.most.Bytes, wire.Counted

@@ -170,6 +170,9 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 			seq = t.mergeCarry(e, rowBody, seq)
 		}
 		t.merge(old, e, op.body(i, f), seq)
+		if e.Record.History != nil && record.IsRow(e.Key.Name) {
+			t.noteLoneRow(e.Key)
+		}
 	}
 	if op.Forget != nil {
 		t.forget(op.Forget.Key, op.Forget.Floor)

@@ -122,9 +122,7 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	} else if old.forgettableFrom() > 0 {
 		t.delete(tombstones.key(k))
 	}
-	if old.Record.History != nil || next.Record.History != nil {
-		t.indexVersions(k, old, next)
-	}
+	t.indexVersions(k, old, next)
 	if next.Record.Lost {
 		t.put(lostFiles.key(k), &missingRow{next.Seq})
 	} else if old.Record.Lost {

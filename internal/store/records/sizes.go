@@ -75,7 +75,7 @@ func (s *Store) Erasing(b record.BucketID) bool {
 }
 
 func sizeOf(k record.Key, r *record.Record) sizeRow {
-	if !r.Live {
+	if !r.HasVersion() {
 		return sizeRow{}
 	}
 	w := record.WeightOf(k.Name, r)

@@ -19,9 +19,9 @@ func (t *txn) mergeCarry(head *record.Entry, body place, seq record.Seq) record.
 // indexVersions is replace's part for a head or a row.
 func (t *txn) indexVersions(k record.Key, old, next *entryRow) {
 	switch {
-	case next.Record.IsUnfinished():
+	case next.Record.IsUnfinished(), t.countsTwice(k, next):
 		t.put(unfinished.key(k), &missingRow{next.Seq})
-	case old.Record.IsUnfinished():
+	case old.Record.IsUnfinished(), old.Record.MayCountTwice() && !record.Internal(k.Name):
 		t.delete(unfinished.key(k))
 	case !record.IsRow(k.Name), old.Record.Ballot == next.Record.Ballot:
 	default:
@@ -31,6 +31,19 @@ func (t *txn) indexVersions(k record.Key, old, next *entryRow) {
 		for _, key := range namesOf(k, &next.Record) {
 			t.set(key, nil)
 		}
+	}
+}
+
+func (t *txn) countsTwice(k record.Key, head *entryRow) bool {
+	return head.Record.MayCountTwice() && !record.Internal(k.Name) &&
+		t.entry(k.Row(head.Record.VersionID())).Record.HasVersion()
+}
+
+// noteLoneRow follows the merge of a row that has come without a head.
+func (t *txn) noteLoneRow(row record.Key) {
+	k := row.OfBytes()
+	if head := t.entry(k); t.countsTwice(k, head) {
+		t.put(unfinished.key(k), &missingRow{head.Seq})
 	}
 }
 
@@ -71,7 +84,7 @@ func (s *Store) RowsNaming(file record.Key, id [16]byte) (rows []record.Entry, _
 	return rows, nil
 }
 
-// Unfinished yields the keys whose heads are unfinished, from a key on and in order across buckets.
+// Unfinished yields the keys whose heads are unfinished or count a version twice, from a key on and in order across buckets.
 func (s *Store) Unfinished(from record.Key, yield func(record.Key) bool) error {
 	_, err := scan(s, unfinished.key(from), unfinished.end(), func(v *view, key []byte, r *missingRow) bool {
 		k, _ := parseKey(key)

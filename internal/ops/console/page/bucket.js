@@ -34,6 +34,13 @@ function usageText({bytes: size, files, max_bytes: mostBytes, max_files: mostFil
   return `${certainty === 'unknown' ? 'Its size is not known, since its owners do not answer' : held}. ${quota ? `Quota: ${quota}.` : 'No quota.'}`;
 }
 
+function versionsText({versioning, lifecycle_rules: rules}) {
+  const mode = versioning
+    ? `Versioning is ${versioning.toLowerCase()}, and each version or delete marker counts as a file.`
+    : 'No versioning, so a delete is final.';
+  return `${mode} It has ${rules ? plural(rules, 'lifecycle rule') : 'no lifecycle rule'}.`;
+}
+
 export class Bucket {
   #measured = {};
   #down = new Set();
@@ -75,7 +82,8 @@ export class Bucket {
     if (name === this.#measured.name && Date.now() < this.#measured.until) return;
     if (name !== this.#measured.name) fill($('#usage'));
     const mine = this.#measured = {name, until: Infinity};
-    const words = name && await call(`usage?bucket=${encodeURIComponent(name)}`).then(([usage]) => usageText(usage), () => '');
+    const words = name && await call(`usage?bucket=${encodeURIComponent(name)}`)
+      .then(([usage]) => `${usageText(usage)} ${versionsText(usage)}`, () => '');
     mine.until = Date.now() + measureEvery;
     if (mine === this.#measured) fill($('#usage'), ...words ? [words] : []);
   }
