@@ -110,7 +110,8 @@ func TestEverySaveIsAVersionAndNoRemovedOneReturns(t *testing.T) {
 	}
 }
 
-// No SDK retries here, so each refusal and each doubt fails the test.
+// No SDK retries here, so each doubt fails the test. So does each refusal, but for that of a late write (rule L3).
+// TestNoCallOnABusyVersionedKeyStalls shows in fake time that no handover makes one late.
 func TestSixteenWritersOfAVersionedKeyNoticeNoHandover(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 6})
@@ -126,7 +127,12 @@ func TestSixteenWritersOfAVersionedKeyNoticeNoHandover(t *testing.T) {
 		saved := make([][]string, 16)
 		errs := race(slices.Repeat(users, 16)[:16], func(i int, u user) (failures error) {
 			for n := 0; time.Since(moved.Start) < time.Second; n++ {
+				began := time.Now()
 				id, err := u.putVersion(bucket, "cover", content(n, 100+i%2*record.InlineLimit))
+				if errorCode(err) == "ServiceUnavailable" && time.Since(began) > time.Second {
+					t.Logf("%s: the machine has held a save up: %v", bucket, err)
+					continue
+				}
 				saved[i], failures = append(saved[i], id), errors.Join(failures, err)
 			}
 			return failures

@@ -33,10 +33,16 @@ func RunVersionedQuotas(seed uint64, trace io.Writer) Result {
 	})
 }
 
+// enableVersioning tries again if the controller has taken the call for one from before the lifecycle rules.
 func (s *sim) enableVersioning() {
-	s.switchMode(s.coordinator(nil))
-	call := s.versioning.switches[len(s.versioning.switches)-1]
-	s.await("setting the versioning", refusalLimit, func() bool { return call.end != 0 })
+	set := func() bool {
+		return slices.ContainsFunc(s.versioning.switches, func(call *modeSwitch) bool { return call.end != 0 })
+	}
+	for try := 0; try < 3 && !set(); try++ {
+		s.switchMode(s.coordinator(nil))
+		s.RunUntil(refusalLimit, set)
+	}
+	s.await("setting the versioning", refusalLimit, set)
 }
 
 // versionsHeld adds up the versions and markers that are decided, and that no head has set out to remove since.

@@ -63,7 +63,7 @@ func (s *Store) Delete(ctx context.Context, bucket, key string) error {
 
 // DeleteIf is Delete under the conditions of a write.
 func (s *Store) DeleteIf(ctx context.Context, w Write) error {
-	c := Call{Method: http.MethodDelete, Bucket: w.Bucket, Key: w.Key, Header: w.committing()}
+	c := Call{Method: http.MethodDelete, Bucket: w.Bucket, Key: w.Key, Query: w.Query, Header: w.committing()}
 	if _, err := s.Ask(ctx, c); !HasCode(err, "NoSuchKey") {
 		return err
 	}
