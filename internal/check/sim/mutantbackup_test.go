@@ -34,7 +34,7 @@ func backupMutants() []scriptedMutant {
 			"later != nil && !p.AcceptLoss", "later != nil && false"),
 		of("unripe-entry-reused", "TestAChangeOfHeadersWithinAFilesSecondIsCopiedByTheNextRun", "copied: ", "walk.go",
 			" && !e.Unripe", ""),
-		of("unreadable-file-dropped", unreadable, "the snapshot: ", "walk.go", "if len(earlier) > 0 {", "if false {"),
+		of("unreadable-file-dropped", unreadable, "the snapshot: ", "versions.go", "h.failed = true", "h.earlier = nil"),
 		of("unlisted-files-dropped", unreadable, "the snapshot: ", "walk.go",
 			"return w.keepRest(ctx, last)", "return nil"),
 		of("large-file-unchecked", unreadable, "the failures: ", "copy.go", "tagger.ETag() != e.ETag", "false"),

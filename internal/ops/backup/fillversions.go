@@ -68,7 +68,8 @@ func (f *filling) writeHistory(ctx context.Context, e *entry, present listed, bu
 func (f *filling) writeVersion(ctx context.Context, versions []entry, n int, buffer *bytes.Buffer) (err error) {
 	v := &versions[n]
 	w := remote.Write{Bucket: f.bucket.Name, Key: v.Key, Query: f.bucket.Filling()}
-	if w.IfAbsent = n == 0 || versions[n-1].Marker; !w.IfAbsent {
+	w.IfAbsent = n == 0 || versions[n-1].Marker
+	if !w.IfAbsent {
 		current, err := f.Cluster.Head(ctx, w.Bucket, w.Key)
 		if err != nil {
 			return fmt.Errorf("reading from the cluster: %w", err)

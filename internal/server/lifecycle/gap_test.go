@@ -25,7 +25,8 @@ func TestARuleReadsLittleMoreThanWhatExpires(t *testing.T) {
 		read := 0
 		rows := func(from record.Ballot, _ int, yield func(*record.Record) bool) error {
 			i := max(sort.Search(saves, func(i int) bool { return !versions[i].Origin.Above(from) }), 1)
-			for read++; i < saves && yield(&versions[i]); i++ {
+			read++
+			for ; i < saves && yield(&versions[i]); i++ {
 				read++
 			}
 			return nil

@@ -170,7 +170,7 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 			seq = t.mergeCarry(e, rowBody, seq)
 		}
 		t.merge(old, e, op.body(i, f), seq)
-		if e.Record.History != nil && record.IsRow(e.Key.Name) {
+		if record.IsRow(e.Key.Name) && e.Record.HasVersion() {
 			t.noteLoneRow(e.Key)
 		}
 	}
