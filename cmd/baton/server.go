@@ -179,7 +179,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		defer runtime.KeepAlive(make([]byte, f.plan.HeapFloor))
 	}
 
-	rt := env.RealWith(f.clockOffset, newBuffers(f.plan.IdleBuffers))
+	rt := env.Lasting(f.clockOffset, newBuffers(f.plan.IdleBuffers))
 	peerLimits := rpc.Limits{
 		QueueBytes: f.plan.PeerQueue, HandledBytes: f.plan.PeerCalls, Connections: f.connections.Peers, Pool: rt.Buffers(),
 	}
@@ -235,6 +235,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchPieces(func() monitor.Pieces { return monitor.Pieces(node.Holder().Stats()) }, node.Holder().Disks)
 	watch.WatchPeers(func() []monitor.Calls { return callsToPeers(node) })
 	watch.WatchBackground(node.Objects().Records.Peers.Pacer.Waiting)
+	watch.WatchExpiry((*monitor.Expired)(&node.Expired))
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
 	go keepResizingCache(ctx, f.plan, node.Objects().Blobs)
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)
