@@ -47,4 +47,5 @@ it took a position that the interim owner had shown for one that an old disk lac
 ## What the full seeds found
 
 Seeds 4235 and 4755 of `TestCoding`, two in 5,000, had a whole disk fail its check. The check compares the disk with a config, and assumed that nothing changes the disk meanwhile. An interim owner does: it splits and drops routes by later configs.
-An interim owner has already proved its disk whole, so its boot now leaves that comparison out. Those seeds are the only test.
+An interim owner has already proved its disk whole, so its boot now leaves that comparison out. `TestADiskIsWholeAfterItsInterimOwnerHasDroppedARoute` scripts it.
+A later process needs no such exception: its check has the controller's config, which is no older than any by which an ended process dropped a route.

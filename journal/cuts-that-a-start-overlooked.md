@@ -14,4 +14,4 @@ The machine's tip is set only after a sync, so it tells the two apart: a frame t
 A holder dropped a group while one of its disks was away, and then joined the group again. The disk came back with a part that named the dropped one, so the store reported a loss.
 That loss awaited a disk that had never left, and only a start struck such disks off. Beside one real fault, the group could not complete until the server restarted.
 
-`healIfBack` now applies the start's rule as soon as the loss has had its epoch. Seed 4452 of `TestDisks` at `95cb1a92` failed, and passes with it. It has no script or mutant, so a shift of the seeds will leave it untested.
+`healIfBack` now applies the start's rule as soon as the loss has had its epoch. Seed 4452 of `TestDisks` at `95cb1a92` failed, and passes with it. `TestADiskThatNamesADroppedPartIsNoFault` and `TestDisksThatFailInServiceStayFaults` hold both sides of it, each with a mutant.

@@ -20,7 +20,7 @@ A reviewer (a model) who had not made them read the changes to existing tests si
 | `TestABackupWithNoStateTrustsNoDateThatAnUploaderMayHaveSet` hides that its vault is Baton | A Baton vault's dates [are now trusted](a-newer-file-with-an-mtime.md) | Its checks are unchanged. |
 | `TestHAProxyBreaksOffAWriteIfItsServerFreezes` allowed 20 s, not 5, once its bug was fixed | It takes 4 s | The small write has its 5 s back. |
 | `TestOwnersThatOnlyOneProcessMissesAreWaitedFor` cuts its coordinator off for 2.2 s, not 8. `TestClientsLearnTheOutcomeOfAStuckCopy` and `TestTheLogNamesTheServersThatHeldARequestUp` expect 503. | A server now [refuses after 3 s](a-server-steps-aside.md) | Looser, on purpose. A new test holds the refusal. |
-| Three of the holder's tests use batches of one piece | They count pieces in order | Weaker: repair's order is not tested with real batches. |
-| `TestCodingKeepsUpWhileEverySyncIsSlow` allows 4 s and 16 syncs, not 2 s and 10, and has lighter writes beside it | It was new, and failed on 16 of 24 other seeds | Not undone |
+| Three of the holder's tests use batches of one piece | They count pieces in order | [Undone](a-member-that-is-of-little-use.md): they have the product's pages and batches. |
+| `TestCodingKeepsUpWhileEverySyncIsSlow` allows 4 s and 16 syncs, not 2 s and 10, and has lighter writes beside it | It was new, and failed on 16 of 24 other seeds | [Undone](a-member-that-is-of-little-use.md), after two fixes |
 | `TestTheMachinesTroublesAreNeverDamage` spares the sync of a manifest's name | Pebble panics if any step of a new manifest fails | It fails every call that it failed before. |
 | The mutants `destroy-early`, `coding-finish-before-rebuilding` and `only-the-coder-drops` break more than they did | A second guard hid the first, and the holder was rewritten | They are easier to catch. |

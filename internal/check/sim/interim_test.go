@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -114,6 +117,61 @@ func TestAProcessThatHasSaidItsLastHasNoInterimOwner(t *testing.T) {
 	}
 	if self := s.config.Server(a.id); self.Proven() == self.Boot {
 		t.Fatal("the last words have not proved the disk whole")
+	}
+}
+
+// The disk check has a config in which A has finished the floor's window. Before it looks at the disk, the route
+// completes elsewhere, and A's interim owner drops it. That process, or the next, must still find the disk whole.
+func TestADiskIsWholeAfterItsInterimOwnerHasDroppedARoute(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s := newScript(t)
+		s.keepInline()
+		put := s.put()
+		a, b, _ := s.owners()
+		s.plan(api.Move{From: b.name})
+		s.awaitComplete() // the check passes over a bucket's first window
+		s.plan(api.Move{From: a.name})
+		s.until("fixing the window", func() bool { return len(s.chain().Planned) == 0 })
+		question := &wire.Request{Collect: &wire.Collect{Routes: []wire.Under{wire.NewUnder(s.chain(), s.chain().Last())}}}
+
+		// A hears of no new config until it is in the middle of a check, and cannot register before.
+		deaf, armed, others := true, false, s.net.Meddle
+		var old wire.Reply
+		s.net.Meddle = func(p *world.Packet) {
+			others(p)
+			switch {
+			case !deaf:
+			case p.Reply != nil && p.Request.Latest != nil && (p.To == a.name || p.From == a.name):
+				old.Version = cmp.Or(old.Version, p.Reply.Version)
+				p.Reply.Version = old.Version // as if this answer had been slow
+			case p.Reply != nil && p.Request.Watch != nil && (p.To == a.name || p.From == a.name):
+				p.Reset = old.Version != 0 && s.config.Version > old.Version
+			case p.From != a.name:
+			case p.Request.Register != nil:
+				p.Reset = true
+			case p.Request.Witness != nil && armed && s.nodeNamed(p.To) == nil:
+				p.Delay, deaf = 900*ms, false
+			}
+		}
+		s.wait(100 * ms)
+		s.restartProcesses(a)
+		s.awaitComplete()
+		armed = true
+		s.until("a check", func() bool { return !deaf })
+		s.wait(800 * ms)
+		s.net.From(s.outside).Send(a.name, question, aWhile, func(*wire.Reply, error) {})
+		s.wait(50 * ms)
+		if s.shows(a).Live || a.serving() {
+			t.Fatal("the script needs the interim owner to drop the route")
+		}
+		if restarts {
+			s.restartProcesses(a)
+		}
+		s.until("the boot", a.serving)
+		if self := s.config.Server(a.id); self.Lost == self.Boot {
+			t.Fatal("restart: a whole disk counts as lost")
+		}
+		s.mustRead(put)
 	}
 }
 

@@ -10,7 +10,7 @@ func holderMutants() []scriptedMutant {
 	in := func(file, from, to string) []edit { return one(dir+"/"+file, from, to) }
 	const lateSync, lostDisk = "TestACopyThatIsSyncedAfterItsEpochIsNotAcknowledged", "TestALostDiskBeginsAnEpoch"
 	const lateDisk, salvaged = "TestADiskThatGoesWhileItsServerIsDownIsAFaultUntilItReturns", "TestAPieceOfASalvagedGroupStaysUntilEveryHolderHasIt"
-	return append(slices.Concat(codingMutants(), waitMutants(), pieceStoreMutants()), []scriptedMutant{
+	return append(slices.Concat(codingMutants(), unevenMutants(), waitMutants(), pieceStoreMutants()), []scriptedMutant{
 		{"check-before-sync", dir, lateSync, "copies: ", in("answer.go", "_, err := h.under(id, epoch); err != nil", "false")},
 		{"ack-old-epoch", dir, lateSync, "copies: ", in("answer.go", "case g.Epoch > epoch:", "case false:")},
 		{"show-unknown-epoch", dir, "TestAMemberThatIsBehindAnswersNoComparison", "copies: ", in("answer.go", " || g.Epoch < epoch:", ":")},

@@ -40,7 +40,6 @@ func newHoldup(came time.Time) *holdup {
 	h := &holdup{read: came, beat: came}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.running() // a call may ask how long it has waited before it reads
 	h.timer = time.AfterFunc(heartbeat, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -128,6 +127,9 @@ func (h *holdup) waited() time.Duration {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.timer != nil {
+		h.running() // after a pause, the caller may run before the heartbeat or any read does
+	}
 	if h.since.IsZero() {
 		return 0
 	}

@@ -88,3 +88,16 @@ func TestABodyThatWasHeldUpIsLateBeforeItsFirstRead(t *testing.T) {
 		t.Errorf("it has waited for %v", waited)
 	}
 }
+
+func TestAPauseCountsBeforeTheHeartbeatHasNoticedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause = 5 * time.Second
+		h := newHoldup(time.Now())
+		defer h.stop()
+		h.timer.Stop() // a paused process has no heartbeat
+		time.Sleep(pause)
+		if waited := h.waited(); waited != pause {
+			t.Errorf("it has waited for %v", waited)
+		}
+	})
+}

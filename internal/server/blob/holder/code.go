@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -20,10 +21,16 @@ import (
 // The other two go through their copies in the same way, and wait at each until it has gone. If it stays, they ask the
 // coder. They do the whole job themselves only if the coder will not: its Coded message was lost, or it has no copy, or
 // it has gone past the blob. So a coder that is merely slow never has its work done twice.
+//
+// A coder may also answer and get nowhere, as when it alone cannot reach a holder. Whatever the cause, the next of the
+// three takes over once it has waited for codersPatience without hearing of any coded blob, and the last after twice
+// that. Each stands back as soon as it hears of one.
 
 const (
 	// codersLead is how long after a copy is due its other holders ask the coder about it.
 	codersLead = 10 * time.Second
+	// codersPatience is several times what a batch takes on the slowest disks that work.
+	codersPatience = time.Minute
 	// codersPause follows a failure.
 	codersPause = 4 * time.Second
 	// firstCodingPage is small, since a coder that keeps up finds few copies that are old enough.
@@ -46,15 +53,19 @@ type coder struct {
 	head   record.Position
 	pieces int64
 	intake intake
+	// takeOverAt is when it stops leaving due copies to the group's coder, or zero if it is not waiting for any.
+	takeOverAt time.Duration
 
-	running   bool
-	restUntil time.Duration
+	running bool
+	// It rests until restUntil, unless code-after is no longer restedFor.
+	restUntil, restedFor time.Duration
 }
 
 // startCoding begins a pass if the group has changed, or a copy has become old enough. The caller holds mu.
 func (h *Holder) startCoding(g *group, info *pieces.GroupInfo) {
 	k := &g.coder
-	if !g.config.IsWide() || !g.needs.Has(record.Copy) || g.silent || k.running || h.Runtime.Elapsed() < k.restUntil {
+	rests := h.Runtime.Elapsed() < k.restUntil && k.restedFor == h.Peers.Feed.Current().Settings.CodingAge()
+	if !g.config.IsWide() || !g.needs.Has(record.Copy) || g.silent || k.running || rests {
 		return
 	}
 	due := !k.oldest.IsZero() && h.isDue(g.config, h.age(k.oldest))
@@ -82,7 +93,8 @@ func (h *Holder) codeGroup(g *group) {
 	for limit := min(firstCodingPage, h.Page); limit > 0 && err == nil && !h.Tasks.Stopped(); {
 		limit, err = h.codePage(g, limit)
 	}
-	rest := min(h.Peers.Feed.Current().Settings.CodingAge()/gatherShare, codersPause)
+	codeAfter := h.Peers.Feed.Current().Settings.CodingAge()
+	rest := min(codeAfter/gatherShare, codersPause)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err != nil {
@@ -91,7 +103,7 @@ func (h *Holder) codeGroup(g *group) {
 	} else if h.isShort(g.config) {
 		return
 	}
-	g.coder.restUntil = h.Runtime.Elapsed() + env.Jitter(h.Runtime, rest)
+	g.coder.restUntil, g.coder.restedFor = h.Runtime.Elapsed()+env.Jitter(h.Runtime, rest), codeAfter
 }
 
 // codePage codes the copies among the next arrivals, up to the first that has to wait. It returns how many arrivals
@@ -149,7 +161,7 @@ func (h *Holder) readyJobs(g *group, c *config.Group, ids []record.BlobID) (jobs
 		return nil, len(ids), err
 	}
 	h.locked(func() { g.coder.oldest = jobs[0].stored })
-	mine, err := h.countMine(c, jobs)
+	mine, err := h.countMine(g, c, jobs)
 	if mine == len(jobs) {
 		return jobs, len(ids), nil
 	}
@@ -157,8 +169,8 @@ func (h *Holder) readyJobs(g *group, c *config.Group, ids []record.BlobID) (jobs
 }
 
 // countMine returns how many of the first of some copies this server should code now.
-func (h *Holder) countMine(c *config.Group, jobs []job) (mine int, _ error) {
-	coder, lead := c.Holders[c.ID%config.Copies], codersLead
+func (h *Holder) countMine(g *group, c *config.Group, jobs []job) (mine int, _ error) {
+	coder, lead := c.Holders[coderSlot(c)], codersLead
 	if coder == h.Peers.Self {
 		lead = 0
 	}
@@ -166,10 +178,11 @@ func (h *Holder) countMine(c *config.Group, jobs []job) (mine int, _ error) {
 	for len(due) < len(jobs) && h.isDue(c, h.age(jobs[len(due)].stored)-lead) {
 		due = append(due, jobs[len(due)].blob)
 	}
-	if len(due) == 0 || !h.mayCode(c) {
+	if !h.mayCode(c) {
+		h.standBack(g.id) // the coder probably cannot code either
 		return 0, nil
 	}
-	if coder == h.Peers.Self {
+	if len(due) == 0 || coder == h.Peers.Self {
 		return len(due), nil
 	}
 	reply, err := h.courier.show(c, coder, due)
@@ -179,11 +192,35 @@ func (h *Holder) countMine(c *config.Group, jobs []job) (mine int, _ error) {
 	for mine < len(due) && isLeftToOthers(reply, mine) {
 		mine++
 	}
-	if mine == 0 {
-		return 0, errCodersTurn
+	switch {
+	case mine > 0:
+		return mine, nil
+	case h.hasWaitedOut(g, c):
+		return len(due), nil
 	}
-	return mine, nil
+	return 0, errCodersTurn
 }
+
+// hasWaitedOut notes that this server waits for a group's coder, and reports whether its patience has ended.
+func (h *Holder) hasWaitedOut(g *group, c *config.Group) bool {
+	place := (slices.Index(c.Holders, h.Peers.Self) + config.Copies - coderSlot(c)) % config.Copies
+	now := h.Runtime.Elapsed()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	g.coder.takeOverAt = cmp.Or(g.coder.takeOverAt, now+time.Duration(place)*codersPatience)
+	return now >= g.coder.takeOverAt
+}
+
+// standBack gives a group's coder this server's whole patience again.
+func (h *Holder) standBack(id record.GroupID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if g := h.group(id); g != nil {
+		g.coder.takeOverAt = 0
+	}
+}
+
+func coderSlot(c *config.Group) int { return int(c.ID % config.Copies) }
 
 // isLeftToOthers reports whether a coder's answer to a Show says that it will not code one of the blobs.
 func isLeftToOthers(coders *wire.Reply, blob int) bool {

@@ -166,22 +166,33 @@ func TestAWrongShardDoesNotCountAndIsReplaced(t *testing.T) {
 	r.checkTidy(true)
 }
 
+// One batch reads only some of the slots, so each has the wrong shards in turn.
 func TestARebuildGetsPastAWrongShardAndHasItReplaced(t *testing.T) {
-	r := newWideRig(t, 3, 3, singly)
-	r.saveCoded(smallPage)
-	for _, b := range r.blobs {
-		r.plantAs(b, 0, spoiled(r.shards(b)[0].Data.Bytes()))
-	}
-	r.forgetSent()
-	r.destroy(5)
-	r.awaitComplete()
-	for _, b := range r.blobs {
-		if !r.kinds(r.holder(5), b).Has(record.ShardKind(5)) {
-			t.Fatal("whole: a shard was rebuilt wrong")
+	read := 0
+	for slot := range 5 {
+		r := newWideRig(t, 3, 3, fullSize)
+		r.saveCoded(smallPage)
+		for _, b := range r.blobs {
+			r.plantAs(b, slot, spoiled(r.shards(b)[slot].Data.Bytes()))
+		}
+		r.forgetSent()
+		r.destroy(5)
+		r.awaitComplete()
+		wasRead := r.count(to(r.holder(slot), fetches)) > 0
+		for _, b := range r.blobs {
+			if !r.kinds(r.holder(5), b).Has(record.ShardKind(5)) {
+				t.Fatal("whole: a shard was rebuilt wrong")
+			}
+			if wasRead && !r.kinds(r.holder(slot), b).Has(record.ShardKind(slot)) {
+				t.Fatalf("no wrong shard was replaced in slot %d", slot)
+			}
+		}
+		if wasRead {
+			read++
 		}
 	}
-	if r.count(to(r.holder(0), putShards)) == 0 {
-		t.Error("no wrong shard was replaced")
+	if read < 3 {
+		t.Errorf("only %d slots' wrong shards were read", read)
 	}
 }
 

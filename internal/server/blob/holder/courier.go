@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -18,10 +19,15 @@ import (
 
 const (
 	fetchTimeout = 5 * time.Second
-	// putTimeout covers two syncs of a disk that does not yet count as stalled: the one under way, and the batch's own.
+	// putTimeout covers two syncs of a disk that does not yet count as stalled: the one under way, and the piece's own.
 	putTimeout = 10 * time.Second
+	// batchTimeout covers eight, since a sync takes about 50 pieces and a coder has up to 256 under way in a group.
+	// A holder that dies or pauses ends the call sooner, by the silence of its connection.
+	batchTimeout = 4 * putTimeout
 	// fetchesAtOnce is how many messages one batch has under way.
 	fetchesAtOnce = 16
+	// promptWait is the wait below which members count as equally quick.
+	promptWait = 25 * time.Millisecond
 )
 
 // courier makes a holder's calls to the members of a group, all under the epoch of the config that it is given.
@@ -99,6 +105,15 @@ type offer struct {
 	size   int
 }
 
+// prefer ranks a group's members by how they have lately answered the calls of repair and coding.
+func (k courier) prefer(c *config.Group, lead int) preference {
+	by := preference{self: k.Peers.Self, slowness: map[config.ServerID]int{}, lead: lead}
+	for _, member := range c.Members() {
+		by.slowness[member] = bits.Len64(uint64(k.Peers.Health(member, wire.Coding).Wait / promptWait))
+	}
+	return by
+}
+
 // fetch returns those of the offered pieces that their members supply, and the first reason why one is missing.
 func (k courier) fetch(c *config.Group, offers []offer) ([]pieces.Piece, error) {
 	byMember := map[config.ServerID][]offer{}
@@ -171,7 +186,7 @@ func (k courier) sendShards(
 		return k.sendEachAlone(c, holder, shards, payload)
 	}
 	put := wire.Request{PutShards: &wire.PutShards{Group: c.ID, Epoch: c.Epoch, Shards: shards}, Payload: payload}
-	reply, err := k.call(holder, put, putTimeout)
+	reply, err := k.call(holder, put, batchTimeout)
 	if err == nil && len(reply.Stored) != len(shards) {
 		err = errors.New("a holder has not answered for every shard")
 	}

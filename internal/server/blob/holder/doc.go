@@ -32,7 +32,7 @@
 // a call has failed.
 //
 // Another of the three does the job if a copy is still there 10 s after it was due, and the coder says that it will
-// not. A server checks the library against known answers at every start.
+// not, or has coded nothing for a minute. A server checks the library against known answers at every start.
 //
 // # Repair
 //
@@ -48,6 +48,7 @@
 //     it lists the piece as lost and goes on.
 //   - Pieces travel in batches of 256 KiB. The batches of all groups wait in the pacer's queue, those whose blobs
 //     can lose least first, and give way to requests.
+//   - Of the members that have a piece, those that have lately answered slowly are asked last.
 //   - The members take turns to rebuild a batch, so a holder receives only its own shards. It decodes for itself if the
 //     member fails or is too busy.
 //   - If a member lacks a piece that it listed, all members are read to the end again, since the piece may have moved

@@ -1,10 +1,12 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/assert"
@@ -23,6 +25,22 @@ func (k courier) perMessage() int {
 		return 1
 	}
 	return k.Batch
+}
+
+// usualSize is what a turn is charged for a blob that only members of format 4 have shown, since they tell no sizes.
+func (r *repairer) usualSize() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return cmp.Or(r.usual, record.MaxBlobSize)
+}
+
+// noteSize takes a piece that repair has stored. The caller holds mu.
+func (r *repairer) noteSize(c *config.Group, p pieces.Piece) {
+	size := sizeOf(p)
+	if p.ID.IsShard() {
+		size *= c.Code.K
+	}
+	r.usual = (7*cmp.Or(r.usual, size) + size) / 8
 }
 
 func (k courier) fetchAlone(c *config.Group, o offer) ([]pieces.Piece, error) {

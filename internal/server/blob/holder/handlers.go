@@ -15,7 +15,7 @@ func (h *Holder) Register(m *wire.Mux) {
 	m.On(wire.KindFetchPieces, func(req *wire.Request) *wire.Reply { return h.fetchPieces(req.FetchPieces) })
 	m.On(wire.KindMakeShards, func(req *wire.Request) *wire.Reply { return h.makeShards(req.MakeShards) })
 	m.On(wire.KindShardRoom, func(req *wire.Request) *wire.Reply { return h.shardRoom(req.ShardRoom) })
-	m.On(wire.KindCoded, func(req *wire.Request) *wire.Reply { return h.dropCoded(req.Coded) })
+	m.On(wire.KindCoded, func(req *wire.Request) *wire.Reply { return h.dropCoded(req.From.Server, req.Coded) })
 	m.On(wire.KindArrived, func(req *wire.Request) *wire.Reply { return h.arrived(req.From.Server, req.Arrived) })
 	m.On(wire.KindHasPieces, func(req *wire.Request) *wire.Reply { return h.hasPieces(req.HasPieces) })
 	m.On(wire.KindCensus, func(req *wire.Request) *wire.Reply { return h.census(req.Census) })

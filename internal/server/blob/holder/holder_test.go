@@ -176,8 +176,8 @@ func TestRepairReadsFromEveryMemberAndEachPieceOnce(t *testing.T) {
 }
 
 func TestTheLeastRedundantGroupIsRepairedFirst(t *testing.T) {
-	const count = 100
-	r, a, b, c := newRig(t, singly, func(r *rig) { r.memory = 2 * record.MaxBlobSize })
+	const count = 1000
+	r, a, b, c := newRig(t, fullSize, func(r *rig) { r.memory = 2 * record.MaxBlobSize })
 	d, e := r.servers[3], r.servers[4]
 	urgent := r.createGroup(a, b, e)
 	for range count {
@@ -185,6 +185,7 @@ func TestTheLeastRedundantGroupIsRepairedFirst(t *testing.T) {
 		r.putIn(urgent, a, b, e)
 	}
 	r.wipe(e)
+	r.delay(fetches, 20*ms) // or many batches would come between two rounds of the controller
 	r.change(config.Delta{
 		MoveSlots:     []config.SlotMove{{Group: 1, Slot: 2, To: d.id}, {Group: urgent, Slot: 2, To: d.id}},
 		GiveUpMembers: []config.GroupMember{{Group: urgent, Server: e.id}},
@@ -221,7 +222,7 @@ func TestAMissedCopyDoesNotWaitForAnotherGroupsMove(t *testing.T) {
 
 // fetchesAtOnceInAMove returns the most fetches of 300 KB that a new holder has under way. Only two members have the pieces.
 func fetchesAtOnceInAMove(t *testing.T, requests, lastCopy bool) (most int) {
-	r, a, b, c := newRig(t, singly)
+	r, a, b, c := newRig(t)
 	d, have := r.servers[3], []*server{a, b}
 	r.block(from(b, fetches))
 	r.block(from(c, fetches))
@@ -233,13 +234,8 @@ func fetchesAtOnceInAMove(t *testing.T, requests, lastCopy bool) (most int) {
 		r.send(blob, epoch, have...)
 		r.within(aWhile, "a put", func() bool { return len(blob.acks[epoch]) == len(have) })
 	}
-	var serve func()
-	serve = func() {
-		d.holder.Peers.Pacer.CountRequest()
-		r.After(10*ms, serve)
-	}
 	if requests {
-		serve()
+		r.keepBusy(d)
 	}
 	underWay := 0
 	r.net.Meddle = func(p *world.Packet) {

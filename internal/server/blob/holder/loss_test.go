@@ -249,3 +249,40 @@ func TestADiskThatGoesBackByUnderASecondIsAFault(t *testing.T) {
 		t.Fatal("faults: a holder has lost an acknowledged blob, and counts as whole")
 	}
 }
+
+// The group is on both of A's disks. While one is away, A drops the group from the other, and then gets it again.
+// The disk that returns names the part that was dropped.
+func TestADiskThatNamesADroppedPartIsNoFault(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.put(a, b, c)
+	first := r.diskOf(a)
+	first.SetCapacity(0)
+	r.put(a, b, c)
+	first.SetCapacity(1 << 30)
+	plugIn := r.unplug(a)
+	for _, heir := range []*server{r.servers[3], a} {
+		r.move(heir)
+		r.awaitComplete()
+		r.wait(aWhile)
+	}
+	r.kill(a)
+	r.unplug(b)
+	plugIn()
+	if len(a.holder.stock.Losses) == 0 {
+		t.Fatal("the store has missed no part")
+	}
+	r.expectFaults()
+	r.finish()
+}
+
+func TestDisksThatFailInServiceStayFaults(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.put(a, b, c)
+	r.wait(aWhile)
+	lift := r.block(comparisons) // so that A has not made its loss good by the time of B's
+	r.failDisk(a)
+	r.failDisk(b)
+	r.wait(aWhile)
+	lift()
+	r.expectFaults(a, b)
+}

@@ -18,19 +18,16 @@ func overloadedRig(t *testing.T, sync time.Duration) wideRig {
 	r.save(backlog)
 	r.wait(time.Second) // so that all are due at once
 	r.setSyncTime(sync, r.servers...)
-	for _, s := range r.servers[:r.codec.Width()] {
-		h := s.holder
-		s.process.Go(func() {
-			for h.Tasks.Sleep(100 * ms) {
-				h.Peers.Pacer.CountRequest()
-			}
-		})
-		s.process.Go(func() {
-			for h.Tasks.Sleep(ms) {
-				_ = h.Pieces.SetValue(1, nil) // it is only to cause a sync
-			}
-		})
+	var serve func()
+	serve = func() {
+		for _, id := range r.group().Holders {
+			h := r.server(id).holder
+			h.Peers.Pacer.CountRequest()
+			h.Pieces.QueueValue(1, nil)
+		}
+		r.After(100*ms, serve)
 	}
+	serve()
 	r.forgetSent()
 	r.codeAfter(time.Second)
 	return r
@@ -44,8 +41,11 @@ func (r wideRig) hasCodedAll() bool {
 func TestCodingKeepsUpWhileEverySyncIsSlow(t *testing.T) {
 	for _, sync := range []time.Duration{400 * ms, 1500 * ms, slowSync} {
 		r := overloadedRig(t, sync)
-		// A sync takes about 50 puts or 170 drops, so the backlog needs nine. Batches that time out need some more.
-		r.within(codersPause+16*sync, "coding, with syncs of "+sync.String(), r.hasCodedAll)
+		// A sync takes about 50 puts or 170 drops, so the backlog needs eight.
+		r.within(2*time.Second+10*sync, "coding, with syncs of "+sync.String(), r.hasCodedAll)
+		if n := r.count(from(r.coder(), putShards)); n > backlog*(r.codec.Width()-1) {
+			t.Errorf("stuck: with syncs of %v, the coder has sent %d shards", sync, n)
+		}
 		if n := r.count(putShards) - r.count(from(r.coder(), putShards)); n > 0 {
 			t.Errorf("with syncs of %v, others have sent %d shards beside the coder", sync, n)
 		}
@@ -58,13 +58,13 @@ func TestCodingKeepsUpWhileEverySyncIsSlow(t *testing.T) {
 func TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards(t *testing.T) {
 	r := overloadedRig(t, 100*ms)
 	r.coder().holder.Batch = smallPage // so that most batches have yet to begin
-	r.within(codersPause+aWhile, "the coder's start", func() bool { return r.count(putShards) > 0 })
+	r.within(aWhile, "the coder's start", func() bool { return r.count(putShards) > 0 })
 	for _, down := range [][]config.ServerID{{r.holder(8).id}, nil} {
 		r.coder().holder.Peers.HearUnfit(down)
 		r.coder().holder.Peers.HearFleet(&wire.Fleet{Down: down})
 		r.wait(time.Second)
 	}
-	r.within(codersPause+2*aWhile, "coding", r.hasCodedAll)
+	r.within(aWhile, "coding", r.hasCodedAll)
 	r.save(1)
 	r.wait(2 * time.Second)
 	if n := r.count(func(p *world.Packet) bool { return p.Request.ShardRoom != nil }); n > 0 {

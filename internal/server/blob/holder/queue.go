@@ -24,19 +24,20 @@ type order struct {
 
 func (o order) group() *config.Group { return o.blobs[0].group }
 
-func (o order) bytes() (total int) {
+// bytes takes a blob whose size no member has said to be of the usual size.
+func (o order) bytes(usual int) (total int) {
 	for _, s := range o.blobs {
-		total += s.sizeOf(o.kind)
+		total += s.sizeOr(usual, o.kind)
 	}
 	return total
 }
 
 // supplier returns the member that is asked first.
-func (o order) supplier(self config.ServerID, lead int) config.ServerID {
-	if offers := o.blobs[0].offers(o.kind, self, lead); len(offers) > 0 {
+func (o order) supplier(by preference) config.ServerID {
+	if offers := o.blobs[0].offers(o.kind, by); len(offers) > 0 {
 		return offers[0].member
 	}
-	return self
+	return by.self
 }
 
 // queue gathers the pieces that one survey calls for.

@@ -9,8 +9,8 @@ import (
 )
 
 func TestTheGroupThatARedeployWaitsForIsRepairedFirst(t *testing.T) {
-	const count, others = 100, 4
-	r, a, b, c := newRig(t, singly, func(r *rig) { r.memory = 4 * record.MaxBlobSize })
+	const count, others = 1000, 4
+	r, a, b, c := newRig(t, fullSize, func(r *rig) { r.memory = 4 * record.MaxBlobSize })
 	d, e := r.servers[3], r.servers[4]
 	groups := []record.GroupID{r.createGroup(a, e, c)}
 	for range others {

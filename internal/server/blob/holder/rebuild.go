@@ -58,8 +58,9 @@ func (r *repairer) obtain(kind record.PieceKind, blobs []shown, lead int) (made 
 	var fetched []pieces.Piece
 	defer func() { release(fetched) }()
 	var searches []*search
+	by := r.prefer(blobs[0].group, lead)
 	for _, s := range blobs {
-		searches = append(searches, &search{shown: s, kind: kind, untried: s.offers(kind, r.Peers.Self, lead)})
+		searches = append(searches, &search{shown: s, kind: kind, untried: s.offers(kind, by)})
 	}
 	for {
 		var offers []offer

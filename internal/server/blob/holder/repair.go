@@ -3,6 +3,7 @@ package holder
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,8 @@ type repairer struct {
 	// helping counts the batches that it is rebuilding for others.
 	helping                     int
 	fetchedPieces, fetchedBytes int64
+	// usual is a moving average of the sizes of the blobs that it has repaired, or zero.
+	usual int
 
 	rebuiltShards atomic.Int64
 }
@@ -85,30 +88,30 @@ func (r *repairer) restore(c *config.Group, ids []record.BlobID) (o outcome, err
 // fill returns nil once each piece of an order is synced here, or is dead.
 func (r *repairer) fill(o order) error {
 	lead := r.nextLead()
-	var failure error
-	if o.step == rebuild && r.speaksBatches() {
+	supplier := o.supplier(r.prefer(o.group(), lead))
+	if o.step == rebuild && r.speaksBatches() && supplier != r.Peers.Self {
 		// A member that has a piece of the blobs decodes them, so this server receives one shard and not k.
-		if helper := o.supplier(r.Peers.Self, lead); helper != r.Peers.Self {
-			o.blobs, failure = r.inTurn(o, helper, o.bytes(), func(blobs []shown) ([]pieces.Piece, error) {
-				return r.delegate(helper, o.kind, blobs)
-			})
+		var failure error
+		o.blobs, failure = r.inTurn(o, supplier, o.bytes(r.usualSize()), func(blobs []shown) ([]pieces.Piece, error) {
+			return r.delegate(supplier, o.kind, blobs)
+		})
+		if !errors.Is(failure, errAbsent) {
+			return failure // decoding here mends only a failure of that member
 		}
 	}
-	if len(o.blobs) == 0 || errors.Is(failure, pieces.ErrFull) {
-		return failure
-	}
-	supplier, bytes := o.supplier(r.Peers.Self, lead), o.bytes()
+	bytes := o.bytes(r.usualSize())
 	if o.step == rebuild {
 		supplier, bytes = 0, bytes*(o.group().Code.K+1)
 	}
-	_, failure = r.inTurn(o, supplier, bytes, func(blobs []shown) ([]pieces.Piece, error) {
+	_, failure := r.inTurn(o, supplier, bytes, func(blobs []shown) ([]pieces.Piece, error) {
 		return r.obtain(o.kind, blobs, lead)
 	})
 	return failure
 }
 
 // inTurn waits in the server's one queue of background work, gets an order's pieces and stores them.
-// It returns the blobs whose piece is still lacking, and an error unless there are none.
+// It returns the blobs whose piece is still lacking, and an error unless there are none. The error is errAbsent if
+// only the members are to blame.
 func (r *repairer) inTurn(
 	o order, from config.ServerID, bytes int, get func([]shown) ([]pieces.Piece, error),
 ) (lacking []shown, failure error) {
@@ -125,7 +128,7 @@ func (r *repairer) inTurn(
 	var worthwhile []shown
 	room := r.Pieces.Room()
 	for _, s := range o.blobs {
-		if int64(s.sizeOf(o.kind)) > room {
+		if int64(s.sizeOr(record.InlineLimit, o.kind)) > room {
 			failure = pieces.ErrFull
 		} else if !r.depot.isDead(s.blob) {
 			worthwhile = append(worthwhile, s)
@@ -134,6 +137,9 @@ func (r *repairer) inTurn(
 	var stored []record.BlobID
 	if len(worthwhile) > 0 {
 		batch, unsupplied := get(worthwhile)
+		if unsupplied != nil && !errors.Is(unsupplied, errAbsent) {
+			unsupplied = fmt.Errorf("%w: %w", errAbsent, unsupplied)
+		}
 		var refusal error
 		stored, refusal = r.keep(c, batch)
 		release(batch)
@@ -165,6 +171,7 @@ func (r *repairer) keep(c *config.Group, batch []pieces.Piece) (stored []record.
 			stored = append(stored, p.ID)
 			r.fetchedPieces++
 			r.fetchedBytes += int64(sizeOf(p))
+			r.noteSize(c, p)
 		}
 	}
 	return stored, cmp.Or(outcomes...)

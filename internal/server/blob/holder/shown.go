@@ -80,18 +80,29 @@ func (s shown) spare() int {
 	return max(copies-1, s.all().Shards().Count()-s.group.Code.K)
 }
 
-// sizeOf returns about the size of one of the blob's pieces. It only decides how many go into a batch.
-func (s shown) sizeOf(kind record.PieceKind) int {
-	size := cmp.Or(s.size, record.MaxBlobSize)
+// sizeOf returns about the most that one of the blob's pieces takes. It only decides how many go into a batch.
+func (s shown) sizeOf(kind record.PieceKind) int { return s.sizeOr(record.MaxBlobSize, kind) }
+
+// sizeOr is sizeOf with a guess at the size of the blob, in case only members of format 4 have shown it.
+func (s shown) sizeOr(guess int, kind record.PieceKind) int {
+	size := cmp.Or(s.size, guess)
 	if kind == record.Copy {
 		return size
 	}
 	return (&stripe.Codec{Code: s.group.Code}).PieceSize(size)
 }
 
+// preference orders the members that offer equally cheap pieces: this server, and then the quickest.
+type preference struct {
+	self config.ServerID
+	// slowness is zero for a member that answers promptly, and one more each time that its wait doubles.
+	slowness map[config.ServerID]int
+	// lead decides which of equally quick members comes first.
+	lead int
+}
+
 // offers returns the pieces from which one kind can be had, the cheapest first: that very piece, a copy, other shards.
-// Among equals this server comes first, and then the others from a place that lead decides.
-func (s shown) offers(kind record.PieceKind, self config.ServerID, lead int) (offers []offer) {
+func (s shown) offers(kind record.PieceKind, by preference) (offers []offer) {
 	tiers := []record.PieceKinds{kind.Set()}
 	if kind != record.Copy {
 		all := kindsFor(s.group, 1<<len(s.group.Holders)-1)
@@ -102,15 +113,17 @@ func (s shown) offers(kind record.PieceKind, self config.ServerID, lead int) (of
 		for _, a := range s.by {
 			for k := range (a.kinds & tier).All() {
 				o := offer{a.member, s.blob.Piece(k), s.sizeOf(k)}
-				if a.member == self {
+				if a.member == by.self {
 					offers = append(offers, o)
 				} else {
 					others = append(others, o)
 				}
 			}
 		}
-		first := lead % max(len(others), 1)
-		offers = slices.Concat(offers, others[first:], others[:first])
+		first := by.lead % max(len(others), 1)
+		others = slices.Concat(others[first:], others[:first])
+		slices.SortStableFunc(others, func(a, b offer) int { return by.slowness[a.member] - by.slowness[b.member] })
+		offers = append(offers, others...)
 	}
 	return offers
 }

@@ -188,11 +188,11 @@ func (h *Holder) dropCopies(c *config.Group, blobs []record.BlobID) error {
 }
 
 // dropCoded is rule B9(a). A surplus copy is not dead, so nothing remembers the drop, and repair may bring the copy
-// back.
+// back. coder is zero if this server has coded the blobs.
 //
 // The drop would be safe under a later epoch too. But a fault may have begun that one, and then the copy is worth
 // keeping.
-func (h *Holder) dropCoded(q *wire.Coded) *wire.Reply {
+func (h *Holder) dropCoded(coder config.ServerID, q *wire.Coded) *wire.Reply {
 	if slices.ContainsFunc(q.Blobs, func(id record.BlobID) bool { return id.IsShard() || id.Group() != q.Group }) {
 		return wire.Fail(errors.New("only the group's copies can be surplus"))
 	}
@@ -202,6 +202,9 @@ func (h *Holder) dropCoded(q *wire.Coded) *wire.Reply {
 	}
 	if !c.IsWide() {
 		return wire.Fail(errors.New("a group of copies has no coded blobs"))
+	}
+	if coder != 0 {
+		h.standBack(q.Group)
 	}
 	return replyTo(h.Pieces.Drop(q.Blobs...).Wait())
 }
