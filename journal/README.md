@@ -10,6 +10,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [No file's order rests on a date](late-writes-without-dates.md)
 - [A trail that proved too much](a-trail-that-proved-too-much.md)
 - [A conditional write in two round trips](a-conditional-write-in-two-trips.md)
+- [Versions](versions.md)
 - [A write's decisions are one pure function](a-writes-decisions-as-one-function.md)
 - [Other keys' writes shared a file's second](a-second-shared-with-other-keys.md)
 - [An upload's state has a type, and Complete takes the sending that it names](an-uploads-state-and-its-parts.md)
@@ -36,7 +37,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Taking files' bytes off the routes](bytes-off-the-routes.md)
 - [A redeploy behind a whole repair](a-redeploy-behind-a-repair.md)
 - [Who waits for garbage on full disks](who-waits-for-garbage.md)
-- [Two cuts that a start overlooked](cuts-that-a-start-overlooked.md)
+- [Cuts that a start overlooked](cuts-that-a-start-overlooked.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)
@@ -114,6 +115,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 ## S3, teams and the Go client
 
+- [Keys with a prefix and an expiry](narrow-keys.md)
+- [Tags and public files](tags-and-public-files.md)
 - [The S3 front end](s3-front-end.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
@@ -133,6 +136,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Failing over conditional writes, copies and parts](failing-over-every-write.md)
 - [A module for the client](a-module-for-the-client.md)
 - [A gateway for stock clients](a-gateway-for-stock-clients.md)
+- [A gateway that pauses in mid-body](a-pause-in-mid-body.md)
 - [What a gateway costs](what-a-gateway-costs.md)
 - [The longest waits behind a gateway](the-longest-waits-behind-a-gateway.md)
 
@@ -140,6 +144,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [Framed TLS between processes](rpc-transport.md)
 - [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
+- [An overload must not feed itself](an-overload-must-not-feed-itself.md)
 - [Sealing a frame once](sealed-frames.md)
 - [What a call between servers costs, and what did not lower it](what-a-call-costs.md)
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)

@@ -1,9 +1,9 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/json"
 	"encoding/xml"
-	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -13,6 +13,7 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/sys/arrival"
@@ -33,6 +34,10 @@ type request struct {
 	r    *http.Request
 	conn net.Conn
 
+	sender      sender
+	op          *operation // once it has been picked
+	claimed     string     // the access key that the request names, once its signature is being checked
+	resumes     *ticket    // by which a gateway goes on with a download, or nil
 	host        host
 	bucket, key string
 	source      *source // of a copy, once authorize has passed it
@@ -40,31 +45,38 @@ type request struct {
 	payload     sigv4.Payload
 	form        *form // nil unless the request is a browser's form
 
-	trace      trace
-	seat       admission.Seat
-	turn       turn
-	arrival    *arrival.Request  // nil unless the request is a write
-	beforeTail *io.LimitedReader // nil unless a tail follows the body
-	answer     *backlog          // what the client has yet to take of a large document, or nil
+	trace   trace
+	seat    admission.Seat
+	turn    turn
+	arrival *arrival.Request       // nil unless the request is a write
+	tail    func() ([]byte, error) // reads the tail that follows the body, if one does
+	dated   *datedWrite            // nil unless the request has come with a date
+	answer  *backlog               // what the client has yet to take of a large document, or nil
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
 	answerBegun bool
 	moved       chan struct{} // by which a copy tells keepWaiting that it is not stuck
 	date        time.Time     // the answer's, once something has needed it
 
 	// caller is what the backends are told of the request. Like access, it is set once the request is authenticated.
-	caller access.Caller
-	access *config.Key
-	config *config.Config
-	found  *config.Bucket // the bucket in that config, or nil
+	caller   access.Caller
+	access   *config.Key
+	admitted config.Time // when that was
+	config   *config.Config
+	found    *config.Bucket // the bucket in that config, or nil
 
 	// values backs the response's header values, which would otherwise cost an allocation each.
 	values [11]string
 	used   int
+	// made is the version that the request has written, and copied the one that it has copied.
+	made, copied record.VersionRef
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{handler: h, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
 	if len(r.Header) > maxHeaderNames {
+		q.begin()
+		defer q.logAccess()
+		q.trace.Status = http.StatusRequestHeaderFieldsTooLarge
 		http.Error(w, "431 Request Header Fields Too Large", http.StatusRequestHeaderFieldsTooLarge)
 		_ = q.conn.SetReadDeadline(time.Now())
 		return
@@ -122,20 +134,22 @@ func (q *request) serve() (err error) {
 	if err := q.authenticate(); err != nil {
 		return err
 	}
+	if err := cmp.Or(q.may(access.SignIn, nil, ""), q.refuseSessionToken()); err != nil {
+		return err
+	}
 	connlimit.Keep(q.r)
 	if err := q.refuseAmbiguousHost(); err != nil {
 		return err
 	}
-	op, err := q.operation()
-	if err != nil {
+	if q.op, err = q.operation(); err != nil {
 		return err
 	}
-	q.redeemTicket(op)
-	if err := q.authorize(op); err != nil {
+	q.redeemTicket(q.op)
+	if err := q.authorize(q.op); err != nil {
 		return err
 	}
 	q.setStamp()
-	return q.serveInTurn(op)
+	return q.serveInTurn(q.op)
 }
 
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.

@@ -33,6 +33,7 @@ const (
 	CallHeader = "Baton-Call"
 	// TailHeader comes with OnceHeader, if it came with the reservation. The body is then followed by TailBytes more, which Content-Length
 	// counts and the signature does not. They are spaces, after a newer token if the client has one. That shows that it had not given up.
+	// It comes with TimeHeader if it came with that date. The body may then be chunked, and the tail has a newer date.
 	TailHeader = "X-Baton-Tail"
 	// TailBytes is the length of what TailHeader announces.
 	TailBytes = 512
@@ -44,6 +45,8 @@ const (
 	TicketHeader = "Baton-Ticket"
 	// TicketWanted asks for a ticket.
 	TicketWanted = "wanted"
+	// TagsHeader has a read answer with the file's tags in X-Amz-Tagging, and a listing with each file's in BatonTags.
+	TagsHeader = "Baton-Tags"
 	// LeadBytes is how much of a body may be read before its caller is known. A form's fields end within it.
 	LeadBytes = 32 << 10
 	// StoppingHeader comes with the 503 at ReadyPath of a server that will still finish its requests.

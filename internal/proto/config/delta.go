@@ -33,6 +33,7 @@ type Delta struct {
 	CreateKeys     []Key             `msg:",omitempty"`
 	RevokeKeys     []KeyID           `msg:",omitempty"`
 	Options        []OptionsChange   `msg:",omitempty"` // see ChangeOptions
+	Calendar       *CalendarStep     `msg:",omitempty"`
 	Spend          []Token           `msg:",omitempty"`
 	Settle         []Progress        `msg:",omitempty"`
 	SettledAt      Time              `msg:",omitempty"` // a time by which all of those had settled
@@ -90,9 +91,10 @@ type NewBucket struct {
 	Name      string
 	Created   Time
 	Owners    Owners
-	Token     Token  `msg:",omitempty"`
-	Restoring bool   `msg:",omitempty"`
-	Snapshot  string `msg:",omitempty"`
+	Token     Token       `msg:",omitempty"`
+	Restoring bool        `msg:",omitempty"`
+	Snapshot  string      `msg:",omitempty"`
+	Tags      record.Tags `msg:",omitzero"`
 }
 
 // Progress names a window that has reached a state.

@@ -19,6 +19,13 @@ type Options struct {
 	Restoring bool `msg:",omitempty"`
 	// Snapshot names the one whose restore has created the bucket.
 	Snapshot string `msg:",omitempty"`
+	// Versioning is the mode of the windows that are fixed from now on.
+	Versioning record.Versioning `msg:",omitempty"`
+	Lifecycle  []LifecycleRule   `msg:",omitempty"`
+
+	Tags        record.Tags  `msg:",omitzero"`
+	Policy      *Policy      `msg:",omitempty"`
+	PublicBlock *PublicBlock `msg:",omitempty"`
 }
 
 // Quota limits what a bucket holds. Zero is no limit.
@@ -36,10 +43,18 @@ func (q Quota) check() error {
 }
 
 // Bulk returns what the options add to a config's.
-func (o *Options) Bulk() int { return BulkOf(o.CORS) }
+func (o *Options) Bulk() int {
+	n := BulkOf(o.CORS) + BulkOfLifecycle(o.Lifecycle) + len(o.Tags)
+	if o.Policy != nil {
+		n += o.Policy.Msgsize()
+	}
+	return n
+}
 
 func (o *Options) lacks(what Removable) bool {
-	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0
+	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0 ||
+		what == ItsLifecycle && len(o.Lifecycle) == 0 || what == ItsTags && o.Tags == "" ||
+		what == ItsPolicy && o.Policy == nil || what == ItsPublicBlock && o.PublicBlock == nil
 }
 
 // OptionsChange replaces a bucket's options.
@@ -85,6 +100,9 @@ func (e *editor) editOptions(id record.BucketID, of Removable, set func(*Options
 	}
 	b := *old
 	set(&b.Options)
+	if b.Versioning > record.Suspended || b.Versioning == record.Unversioned && old.Versioning != b.Versioning {
+		return errors.New("versioning can only be enabled or suspended")
+	}
 	e.addBucket(&b)
 	if b.lacks(of) {
 		e.rememberRemoved(of, b.Name)

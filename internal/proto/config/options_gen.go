@@ -214,8 +214,8 @@ func (z *CORSRule) Msgsize() (s int) {
 func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Quota == (Quota{}) {
 		zb0001Len--
@@ -232,6 +232,22 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Snapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Lifecycle == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Tags.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Policy == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.PublicBlock == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -267,6 +283,62 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.Snapshot)
+		}
+		// string "Versioning"
+		o = append(o, 0xaa, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67)
+		o, err = z.Versioning.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versioning")
+			return
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Lifecycle"
+			o = append(o, 0xa9, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lifecycle)))
+			for za0002 := range z.Lifecycle {
+				o, err = z.Lifecycle[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifecycle", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Tags"
+			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
+			o, err = z.Tags.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Policy"
+			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+			if z.Policy == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Policy.Text)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Policy.Public)))
+				for za0003 := range z.Policy.Public {
+					o = msgp.AppendString(o, z.Policy.Public[za0003])
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "PublicBlock"
+			o = append(o, 0xab, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
+			if z.PublicBlock == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.PublicBlock.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PublicBlock")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -361,6 +433,118 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "Versioning":
+			bts, err = z.Versioning.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versioning")
+				return
+			}
+		case "Lifecycle":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifecycle")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lifecycle) >= int(zb0004) {
+				z.Lifecycle = (z.Lifecycle)[:zb0004]
+			} else {
+				z.Lifecycle = make([]LifecycleRule, zb0004)
+			}
+			for za0002 := range z.Lifecycle {
+				bts, err = z.Lifecycle[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifecycle", za0002)
+					return
+				}
+			}
+		case "Tags":
+			bts, err = z.Tags.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
+		case "Policy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Policy = nil
+			} else {
+				if z.Policy == nil {
+					z.Policy = new(Policy)
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Policy")
+					return
+				}
+				for zb0005 > 0 {
+					z.Policy.Text, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Policy", "Text")
+						return
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Policy", "Public")
+						return
+					}
+					if zb0006 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.Policy.Public) >= int(zb0006) {
+						z.Policy.Public = (z.Policy.Public)[:zb0006]
+					} else {
+						z.Policy.Public = make([]string, zb0006)
+					}
+					for za0003 := range z.Policy.Public {
+						z.Policy.Public[za0003], bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Policy", "Public", za0003)
+							return
+						}
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "PublicBlock":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PublicBlock = nil
+			} else {
+				if z.PublicBlock == nil {
+					z.PublicBlock = new(PublicBlock)
+				}
+				bts, err = z.PublicBlock.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PublicBlock")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -379,7 +563,25 @@ func (z *Options) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
-	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot)
+	s += 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Lifecycle {
+		s += z.Lifecycle[za0002].Msgsize()
+	}
+	s += 5 + z.Tags.Msgsize() + 7
+	if z.Policy == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Policy.Text) + msgp.ArrayHeaderSize
+		for za0003 := range z.Policy.Public {
+			s += msgp.StringPrefixSize + len(z.Policy.Public[za0003])
+		}
+	}
+	s += 12
+	if z.PublicBlock == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PublicBlock.Msgsize()
+	}
 	return
 }
 

@@ -171,7 +171,17 @@ const (
 	EndRestore
 	// MarkHistory names no bucket, and only spends its token. A controller that does not know it answers Absent.
 	MarkHistory
+	// SetVersioning renews each of the bucket's routes in a mode. It answers Conflict if the cluster cannot yet.
+	SetVersioning
+	SetLifecycle
+	// SetOption is as config.Options.Take. It is from format 5.
+	SetOption
 )
+
+// HasToken reports whether an action needs a Token to take effect only once.
+func (a BucketAction) HasToken() bool {
+	return a != CloseBucket && a != ReopenBucket && a != DeleteBucket && a != EndRestore
+}
 
 // BucketChange asks the controller to act on a bucket. The reply's Version is a config that shows the outcome.
 // All but CreateBucket name the bucket by ID, and answer Absent if it is gone.
@@ -187,6 +197,14 @@ type BucketChange struct {
 	Began config.Time `msg:",omitempty"`
 	// Snapshot comes with BeginRestore, and is as in config.Options.
 	Snapshot string `msg:",omitempty"`
+	// These come with SetVersioning and SetLifecycle.
+	Versioning record.Versioning
+	Lifecycle  []config.LifecycleRule `msg:",omitempty"`
+	// These come with SetOption.
+	Option config.Removable `msg:",omitempty"`
+	From   *config.Options  `msg:",omitempty"`
+	// Tags come with CreateBucket, from format 5.
+	Tags record.Tags `msg:",omitzero"`
 }
 
 // The Problems that a sender acts on.
@@ -195,6 +213,8 @@ const (
 	ControllerBusy = "the controller is busy"
 	// CallPassed comes with Conflict: the change was held up, and would undo one that began after it.
 	CallPassed = "a later call has changed the bucket"
+	// PolicyBlocked comes with Conflict, and stands for config.ErrPolicyBlocked.
+	PolicyBlocked = "the policy is blocked"
 	// WriteInDoubt comes with NotLeader: the change may be in the ledger all the same.
 	WriteInDoubt = "the ledger did not confirm the change"
 )

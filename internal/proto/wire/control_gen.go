@@ -174,8 +174,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -184,6 +184,18 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Snapshot == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Lifecycle == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.From == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Tags.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -240,6 +252,54 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.Snapshot)
+		}
+		// string "Versioning"
+		o = append(o, 0xaa, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e, 0x69, 0x6e, 0x67)
+		o, err = z.Versioning.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versioning")
+			return
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Lifecycle"
+			o = append(o, 0xa9, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lifecycle)))
+			for za0002 := range z.Lifecycle {
+				o, err = z.Lifecycle[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifecycle", za0002)
+					return
+				}
+			}
+		}
+		// string "Option"
+		o = append(o, 0xa6, 0x4f, 0x70, 0x74, 0x69, 0x6f, 0x6e)
+		o, err = z.Option.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Option")
+			return
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "From"
+			o = append(o, 0xa4, 0x46, 0x72, 0x6f, 0x6d)
+			if z.From == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.From.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "From")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Tags"
+			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
+			o, err = z.Tags.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
 		}
 	}
 	return
@@ -336,6 +396,64 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Snapshot")
 				return
 			}
+		case "Versioning":
+			bts, err = z.Versioning.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versioning")
+				return
+			}
+		case "Lifecycle":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifecycle")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lifecycle) >= int(zb0004) {
+				z.Lifecycle = (z.Lifecycle)[:zb0004]
+			} else {
+				z.Lifecycle = make([]config.LifecycleRule, zb0004)
+			}
+			for za0002 := range z.Lifecycle {
+				bts, err = z.Lifecycle[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lifecycle", za0002)
+					return
+				}
+			}
+		case "Option":
+			bts, err = z.Option.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Option")
+				return
+			}
+		case "From":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.From = nil
+			} else {
+				if z.From == nil {
+					z.From = new(config.Options)
+				}
+				bts, err = z.From.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From")
+					return
+				}
+			}
+		case "Tags":
+			bts, err = z.Tags.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tags")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -354,7 +472,17 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot)
+	s += 6 + z.Token.Msgsize() + 6 + z.Began.Msgsize() + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 11 + z.Versioning.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Lifecycle {
+		s += z.Lifecycle[za0002].Msgsize()
+	}
+	s += 7 + z.Option.Msgsize() + 5
+	if z.From == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.From.Msgsize()
+	}
+	s += 5 + z.Tags.Msgsize()
 	return
 }
 

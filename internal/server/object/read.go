@@ -28,7 +28,8 @@ type opener struct {
 
 // Read returns a file's record.
 func (s *Service) Read(c access.Caller, req Read) (*File, error) {
-	r := &opener{Locator: s.Locator(s.Gate.Pass(c).Records), rt: s.rt, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
+	records := s.Gate.PassTo(c, access.ToDownload(req.Version), req.Key).Records
+	r := &opener{Locator: s.Locator(records), rt: s.rt, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
 	r.file = &File{Opener: r}
 	if err := r.readRecord(); err != nil {
 		return nil, err
@@ -38,12 +39,25 @@ func (s *Service) Read(c access.Caller, req Read) (*File, error) {
 
 func (r *opener) readRecord() error {
 	r.began = r.rt.Elapsed()
-	found, err := r.records.Get(coord.Named(r.req.Bucket, r.req.Key), r.req.ToOpen)
-	if err == nil && !found.Record.Live {
+	found, err := findVersion(r.records, coord.Named(r.req.Bucket, r.req.Key), r.req.Version, r.req.ToOpen)
+	if err := cmp.Or(err, found.requireFile()); err != nil {
+		return err
+	}
+	r.key, r.file.Record, r.file.Version = found.Key, found.Record, r.req.Version
+	if found.head.Record.History != nil {
+		r.file.Version = found.ref()
+	}
+	return nil
+}
+
+func (v *version) requireFile() error {
+	switch {
+	case v.Record.IsMarker():
+		return &MarkerError{v.ref(), v.Record.Meta.Modified}
+	case !v.Record.Live:
 		return ErrNoSuchKey
 	}
-	r.key, r.file.Record = found.Key, found.Record
-	return err
+	return nil
 }
 
 // Open implements Opener. Bytes that cannot be had prove nothing (rule B3), so it then reads the record again,

@@ -41,7 +41,9 @@ func grants(q *wire.Query, look *wire.Reply) bool {
 }
 
 // outbid reports whether a query is a bid that has failed to count past an earlier announcement.
-func outbid(q *wire.Query, proposed uint64) bool { return q.Bid != nil && proposed >= q.Ballot.Counter }
+func outbid(q *wire.Query, proposed uint64) bool {
+	return q.Bid != nil && !q.Bid.Insists && proposed >= q.Ballot.Counter
+}
 
 // hasTurn is false for a bid that was shunned, has stalled, or was overtaken by its commit or its withdrawal.
 func (o *Owner) hasTurn(q *wire.Query) (has bool) {
@@ -69,5 +71,5 @@ func (o *Owner) noteRivals(p *proposals, subject uint64, write record.WriteID) {
 }
 
 func (o *Owner) shuns(q *wire.Query) bool {
-	return q.Bid != nil && int64(o.Runtime.Elapsed()) < o.rivalries.of(subjectOf(q.Key)).Load()
+	return q.Bid != nil && !q.Bid.Insists && int64(o.Runtime.Elapsed()) < o.rivalries.of(subjectOf(q.Key)).Load()
 }

@@ -1,0 +1,28 @@
+package config
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// ModeHasSettled reports whether every change of a bucket's versioning up to a version has settled.
+// No write in an earlier mode can then be acknowledged.
+func (c *Config) ModeHasSettled(b *Bucket, at Version) bool {
+	return c.Version >= at && !slices.ContainsFunc(b.Routes, func(ref RouteRef) bool {
+		r := c.Route(ref.ID)
+		open := r.Consulted(r.Last().Num)
+		return slices.ContainsFunc(open,
+			func(w Window) bool { return w.FixedAt <= at && w.Versioning != open[0].Versioning })
+	})
+}
+
+// InCharge picks one of the floor's owners for each key, so that they do not repeat each other's chores.
+func (c *Config) InCharge(k record.Key) ServerID {
+	route := c.RouteOf(k)
+	if route == nil {
+		return 0
+	}
+	owners := route.Windows[0].Owners
+	return owners[record.Hash(k.Name)%uint64(len(owners))]
+}
