@@ -155,6 +155,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
 - [Why coding stalled](why-coding-stalled.md)
 - [One way to repair, and batches for repair and coding](one-way-to-repair.md)
+- [A member that answers, and is of little use](a-member-that-is-of-little-use.md)
 - [The slow sweep kept in step with the renewals](a-sweep-in-step-with-renewals.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)

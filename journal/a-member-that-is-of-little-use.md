@@ -36,3 +36,6 @@ The other two holders of copies asked the coder, which had the copy and a backlo
 
 ## A pause that a body's wait left out
 `newHoldup` looked once for a stall before it began. But a caller that asked just after a later pause, before the heartbeat had run, was still told that the body had not waited. `waited` now looks itself, which replaces the first look.
+
+## What is left
+A blob that the members show, and that none can read, holds up the repair of all later pages of its group. Its pieces should be listed as owed, as those are whose member is away.

@@ -71,3 +71,6 @@ Beside 500 calls a second there, the rate was 2,932 before, 10,463 with the runs
 
 The goal of 100,000 a second was missed. A record still costs 31 µs over four servers, so that rate needs three idle cores, and at 70% of capacity 16 cores have about none beyond the headroom.
 A third of that cost is comparing: three sources show each key, and three old owners check it again in the new owner's log. The next step is a way to tell an owner that a stretch of log holds only what came from its fellows. That changes rule 7, so it belongs in the simulator first.
+
+A later profile of an idle copy, on four cores of a busy machine, had 40 µs for each record. `GetSorted` took 34% of that, nearly all in seeks: Pebble does not go on from the last position when a seek has a limit, so each key that is present costs a whole seek in every level.
+Stepping with `NextWithLimit` should save most of it, but needs a bound on the deleted rows that it crosses. It was not built.

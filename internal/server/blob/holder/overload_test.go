@@ -14,7 +14,8 @@ const backlog = 300
 
 // overloadedRig has a backlog of copies, on busy servers whose disks are always in the middle of a slow sync.
 func overloadedRig(t *testing.T, sync time.Duration) wideRig {
-	r := newWideRig(t, 5, 4, fullSize)
+	// The files grow in the product's steps. In the rig's small ones, most frames would wait for a second sync.
+	r := newWideRig(t, 5, 4, fullSize, func(r *rig) { r.ahead = 16 << 20 })
 	r.save(backlog)
 	r.wait(time.Second) // so that all are due at once
 	r.setSyncTime(sync, r.servers...)

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,6 +53,8 @@ type rig struct {
 	// format is the cluster's, and page and batch are the holders' options.
 	format      format.Level
 	page, batch int
+	// ahead, if not zero, is how far the stores' files grow ahead of their pieces.
+	ahead int64
 
 	// controlling is false while the controller is away.
 	controlling bool
@@ -388,6 +391,7 @@ func (r *rig) boot(s *server) {
 	p, log := r.NewProcess(s.name), slog.New(slog.NewTextHandler(&s.logged, nil))
 	o := pieces.Options{Runtime: p, Log: log, Tuning: pieces.Small(), EraseWithin: func() time.Duration { return time.Hour }}
 	o.TipOf = s.tips.Of
+	o.Tuning.Ahead = cmp.Or(r.ahead, o.Tuning.Ahead)
 	for i, d := range s.disks {
 		if s.absent[d] {
 			o.Disks = append(o.Disks, pieces.Absent(fmt.Sprint(i)))
