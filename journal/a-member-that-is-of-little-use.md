@@ -31,6 +31,7 @@ The other two holders of copies asked the coder, which had the copy and a backlo
 - **`TestCodingKeepsUpWhileEverySyncIsSlow` has its first limit and load back:** 2 s and ten syncs. The looser limit had hidden two faults. A coder rested for up to 4 s by a `code-after` that had since been changed.
   And a batch had 10 s, though up to six syncs' worth of shards queue at a holder. With syncs of 4 s, the coder sent up to 4,800 shards where 2,400 were needed, and missed the limit on 7 seeds of 12.
   A batch now has 40 s, and the test allows no shard to be sent twice. The cost: a holder whose disk hangs can keep a coder's turn for that long.
+  A later change to the store cost an empty file one more sync, and showed a third fault: a batch waited for the drops of the one before. They now share syncs. With syncs of 4 s, 16 seeds take 32 to 40 s of the 42 allowed.
 - **The two tests of repair's order** have the product's pages and batches, and 1,000 blobs in each group. One failed at first, with 512 pieces of the safe group ahead. Only 152 had come when the urgent group was full, and the rest in the 20 ms until the controller's next round. Each fetch there now takes 20 ms.
 - **The test of a wrong shard** failed with one whole batch, which need not read that slot. It now spoils each slot in turn, and every wrong shard that was read must be replaced.
 

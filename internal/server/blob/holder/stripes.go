@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -30,25 +31,38 @@ type job struct {
 
 // codeAll returns nil once this server has none of the copies, but for those of dead blobs. It begins no batch once
 // one has failed.
-func (h *Holder) codeAll(c *config.Group, jobs []job) error {
+func (h *Holder) codeAll(c *config.Group, jobs []job) (failure error) {
 	most := h.Batch
 	if len(jobs) > 0 && h.isCareful(c) {
 		most = 1
 	}
 	all := batches(jobs, most, wire.BatchBytes, func(j job) int { return j.shardSize })
-	failures := make([]error, len(all))
+	outcomes := env.NewMailbox[error](h.Runtime)
 	var failed atomic.Bool
 	eachIndex(h.Runtime, len(all), codedAtOnce, func(i int) {
 		if failed.Load() {
+			outcomes.Put(nil)
 			return
 		}
 		blobs, err := h.sendStripes(c, all[i])
-		failures[i] = cmp.Or(err, h.dropCopies(c, blobs))
-		if failures[i] != nil {
-			failed.Store(true)
+		finish := func() {
+			err := cmp.Or(err, h.dropCopies(c, blobs))
+			if err != nil {
+				failed.Store(true)
+			}
+			outcomes.Put(err)
+		}
+		if err != nil || h.isCareful(c) {
+			finish() // the next batch needs the room
+		} else {
+			h.Runtime.Go(finish) // the drops share syncs with the next batch's shards
 		}
 	})
-	return cmp.Or(failures...)
+	for range all {
+		err, _ := outcomes.Take(env.Forever)
+		failure = cmp.Or(failure, err)
+	}
+	return failure
 }
 
 // sendStripes takes a turn, sends the shards of some copies, and returns the blobs that the holders' answers show to
