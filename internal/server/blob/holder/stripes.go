@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -30,25 +31,38 @@ type job struct {
 
 // codeAll returns nil once this server has none of the copies, but for those of dead blobs. It begins no batch once
 // one has failed.
-func (h *Holder) codeAll(c *config.Group, jobs []job) error {
+func (h *Holder) codeAll(c *config.Group, jobs []job) (failure error) {
 	most := h.Batch
 	if len(jobs) > 0 && h.isCareful(c) {
 		most = 1
 	}
 	all := batches(jobs, most, wire.BatchBytes, func(j job) int { return j.shardSize })
-	failures := make([]error, len(all))
+	outcomes := env.NewMailbox[error](h.Runtime)
 	var failed atomic.Bool
 	eachIndex(h.Runtime, len(all), codedAtOnce, func(i int) {
 		if failed.Load() {
+			outcomes.Put(nil)
 			return
 		}
 		blobs, err := h.sendStripes(c, all[i])
-		failures[i] = cmp.Or(err, h.dropCopies(c, blobs))
-		if failures[i] != nil {
-			failed.Store(true)
+		finish := func() {
+			err := cmp.Or(err, h.dropCopies(c, blobs))
+			if err != nil {
+				failed.Store(true)
+			}
+			outcomes.Put(err)
+		}
+		if err != nil || h.isCareful(c) {
+			finish() // the next batch needs the room
+		} else {
+			h.Runtime.Go(finish) // the drops share syncs with the next batch's shards
 		}
 	})
-	return cmp.Or(failures...)
+	for range all {
+		err, _ := outcomes.Take(env.Forever)
+		failure = cmp.Or(failure, err)
+	}
+	return failure
 }
 
 // sendStripes takes a turn, sends the shards of some copies, and returns the blobs that the holders' answers show to
@@ -188,11 +202,11 @@ func (h *Holder) dropCopies(c *config.Group, blobs []record.BlobID) error {
 }
 
 // dropCoded is rule B9(a). A surplus copy is not dead, so nothing remembers the drop, and repair may bring the copy
-// back.
+// back. coder is zero if this server has coded the blobs.
 //
 // The drop would be safe under a later epoch too. But a fault may have begun that one, and then the copy is worth
 // keeping.
-func (h *Holder) dropCoded(q *wire.Coded) *wire.Reply {
+func (h *Holder) dropCoded(coder config.ServerID, q *wire.Coded) *wire.Reply {
 	if slices.ContainsFunc(q.Blobs, func(id record.BlobID) bool { return id.IsShard() || id.Group() != q.Group }) {
 		return wire.Fail(errors.New("only the group's copies can be surplus"))
 	}
@@ -202,6 +216,9 @@ func (h *Holder) dropCoded(q *wire.Coded) *wire.Reply {
 	}
 	if !c.IsWide() {
 		return wire.Fail(errors.New("a group of copies has no coded blobs"))
+	}
+	if coder != 0 {
+		h.standBack(q.Group)
 	}
 	return replyTo(h.Pieces.Drop(q.Blobs...).Wait())
 }
