@@ -146,7 +146,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Framed TLS between processes](rpc-transport.md)
 - [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
 - [An overload must not feed itself](an-overload-must-not-feed-itself.md)
-- [Sealing a frame once](sealed-frames.md)
+- [Sealing a frame once, and why it was removed](sealed-frames.md)
+- [A slow monitor thread](a-slow-monitor-thread.md)
 - [What a call between servers costs, and what did not lower it](what-a-call-costs.md)
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)
@@ -156,6 +157,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Pacing background copies by the waits that requests see](pacing-background-copies.md)
 - [Why coding stalled](why-coding-stalled.md)
 - [One way to repair, and batches for repair and coding](one-way-to-repair.md)
+- [A member that answers, and is of little use](a-member-that-is-of-little-use.md)
 - [The slow sweep kept in step with the renewals](a-sweep-in-step-with-renewals.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
@@ -164,6 +166,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Shedding load when a refusal is not cheap](shedding-load.md)
 - [One control of load, which sees the disks](one-control-of-load.md)
 - [A busy bucket that moved was taken for a flood](a-busy-bucket-that-moved.md)
+- [Nine faults at 70% of capacity](nine-faults-at-seventy-percent.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)
 - [Slow clients wait on disk, and one figure sizes the memory](slow-clients-and-memory.md)
 - [What 60 servers and 100 million records showed](sixty-servers.md)

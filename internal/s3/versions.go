@@ -178,7 +178,7 @@ func (q *request) listVersions() error {
 		if folder != "" {
 			l.CommonPrefixes = append(l.CommonPrefixes, listedPrefix{l.encode(folder)})
 		} else {
-			l.Files = versionForm(v).appendFile(l.Files, l.encode(v.Name), &v.Record)
+			l.Files = q.versionForm(v).appendFile(l.Files, l.encode(v.Name), &v.Record)
 		}
 		if page.More {
 			result.NextKeyMarker, result.NextVersionIDMarker = l.encode(cmp.Or(folder, v.Name)), v.Ref.String()
@@ -187,8 +187,8 @@ func (q *request) listVersions() error {
 	return q.respondXML(http.StatusOK, result)
 }
 
-func versionForm(v *object.Version) fileForm {
-	form := fileForm{element: "Version", owner: soleOwner(),
+func (q *request) versionForm(v *object.Version) fileForm {
+	form := fileForm{element: "Version", owner: soleOwner(), tags: q.wantsTags(),
 		more: fmt.Sprintf("<VersionId>%s</VersionId><IsLatest>%t</IsLatest>", v.Ref, v.Latest)}
 	if v.Record.IsMarker() {
 		form.element = "DeleteMarker"
