@@ -37,8 +37,25 @@ The slower the answers, the fewer the calls.
 | 6 | Before | 1 | 1,060 | 8.2 s | 33 s | 678 | 5 | Its order got no answer |
 | 6 | After | 0 | 85 | 0.46 s | 6.0 s | 64, of which 58 at the start | 1 | Complete after 32 s |
 | 10 | Before | 0 | 190 | 68 ms | 8.1 s | 340 | 1 | Complete after 14.5 s |
+| 10 | After | 0 | 69 | 195 ms | 11.7 s | 9 | 1 | Complete after 32 s |
 
-Of those 85 attempts, 52 went to the server that the demo kills.
+Of those 85 attempts, 52 went to the server that the demo kills. The two rows for 10 cores do not compare well: during the second, the simulator and other tests filled the whole machine.
+So it is not known how much of the slower move is the price of the turns. The five changes were measured only together.
+
+## A report that could never arrive
+
+Six servers with 400,000 buckets were restarted on 4 cores (`baton bench --buckets 400000 --keys 1 --preload 0 --rate 1`, then `baton up` again).
+All six counted as down for as long as they were watched. A third of the members' CPU went to reports: each told the loads of 200,000 routes, took over 400 ms, and was sent again. A report now tells of 8,192 routes at most, and the next follows at once.
+
+## Founders that fenced each other
+
+On a busier machine the same restart, on 6 cores, never ended. Replaying the config took a member over 5 s, which is also how long the second member leaves the founding to the first.
+So the others fenced each epoch just after the first had begun it, and its controller gave way within two seconds. A member now waits for five times its own inquiry, if that is longer.
+In one run with that rule there was one controller, and all routes were complete after 128 s. Two members still founded at once, since one had missed the other in its poll. The loser joined 24 s later.
+
+**That restart is still not good.** In other runs servers counted as down for 15 to 30 s, and `baton wait` had no answer when it gave up after 75 s.
+Stack dumps found five of the six reporters in `Owner.Backups`, which walks all routes twice for each report while a disk is in doubt. A salvage relies on that list being whole, so it was left alone.
+`status` walks all routes too, and the client asks again after 3 s. That is the likely cause of its timeouts, and was not shown.
 
 ## Rejected on reasoning
 

@@ -86,7 +86,9 @@ func (s *feedScript) moveForGood() {
 func (s *feedScript) keepShortLogs(nodes ...*node) {
 	s.tuning.Retention, s.tuning.Checkpoint = 2*time.Second, time.Second
 	for _, n := range nodes {
-		s.reboot(n)
+		s.kill(n)
+		s.boot(n)
+		s.until("booting", n.serving)
 		s.wait(time.Second)
 		s.awaitComplete()
 	}
