@@ -33,7 +33,7 @@ func (q *request) runPass() error {
 		return err
 	}
 	// A checkpoint has passed over the changes outside its scope, so it is good for no other.
-	scope := fmt.Appendf(nil, "%#v %q", pass.Follow, q.access.Prefix)
+	scope := fmt.Appendf(nil, "%q %q %d/%d %q", pass.Bucket, pass.Prefix, pass.Part, pass.Parts, q.access.Prefix)
 	if pass.Bucket == "" && q.may(access.Read, nil, "") != nil {
 		scope = fmt.Append(scope, q.access.ID)
 	}

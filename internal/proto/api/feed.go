@@ -38,7 +38,7 @@ type Passed struct {
 	Remaining []record.BucketID `json:"remaining,omitzero"`
 	// Resync has the routes of which changes may have been missed. The consumer must list them.
 	Resync []KeyRange `json:"resync,omitempty"`
-	// Behind counts the routes that this pass has not resolved.
+	// Behind counts the routes that this pass has not resolved. With no controller it counts the buckets.
 	Behind int `json:"behind"`
 	// Resolved is the Sent of an earlier pass or of this one, or zero. A consumer that has applied this pass, and its
 	// resyncs, has every write that was acknowledged or read before then.
