@@ -104,7 +104,9 @@ func (s *feedScript) trim(nodes ...*node) {
 		untrimmed = append(untrimmed, func() bool { return n.store.Trimmed() < head })
 	}
 	s.createBucket(scratchBucket) // a log keeps its newest lines, so it needs some more
-	s.until("trimming", func() bool { return !slices.ContainsFunc(untrimmed, func(is func() bool) bool { return is() }) })
+	s.until("trimming", func() bool {
+		return !slices.ContainsFunc(untrimmed, func(is func() bool) bool { return is() })
+	})
 }
 
 // confirmLone has a client read a record that a has alone, so that b takes it and a logs nothing new.

@@ -34,7 +34,8 @@ func feedMutants() []scriptedMutant {
 			one(merge, "Floor: u.Floor,", "Floor: 1 << 30,")},
 		{"f1-skip-pre-copy", sim, "TestTheFeedHasAWriteThatNewOwnersCopiedAhead", missed,
 			one(merge, "\tkept := make(",
-				"if !o.applyConfig(u.Route).route.Window(u.Window).Owners.Has(o.Self) { u.Floor = 1 << 30 }\nkept := make(")},
+				"if !o.applyConfig(u.Route).route.Window(u.Window).Owners.Has(o.Self) "+
+					"{ u.Floor = 1 << 30 }\nkept := make(")},
 		{"f1-by-the-present-floor", sim, late, missed,
 			one(hints, "req.Scope.Has(h.Key) {", "req.Scope.Has(h.Key) && h.Stamp >= cfg.RouteOf(h.Key).Floor() {")},
 		{"f1-by-the-ballots-window", "store/records", "TestWhichChangesAreHints", "is a hint",
@@ -47,7 +48,8 @@ func feedMutants() []scriptedMutant {
 			one(pass, "\tunread := p.readKeys()\n", "unread := p.readKeys()\np.config, _ = s.records.Latest()\n")},
 
 		{"f3-one-read", sim, staysOpen, missed, one(reads, closes, "true")},
-		{"f3-closed-once-settled", sim, staysOpen, missed, one(reads, closes, "closes(h, r.found.Ballot, r.route.Settled)")},
+		{"f3-closed-once-settled", sim, staysOpen, missed,
+			one(reads, closes, "closes(h, r.found.Ballot, r.route.Settled)")},
 		{"f3-closed-by-the-ballots-window", changes, "TestWhenAHintCloses", "closes",
 			one(verdict, "floor > h.Stamp", "floor > h.Ballot.Window")},
 		{"f3-resolved-unread", sim, "TestARouteWhoseKeyCannotBeReadIsBehind", missed,
@@ -56,7 +58,8 @@ func feedMutants() []scriptedMutant {
 		{"f4-gaps-ignored", sim, gap, missed, one(verdict, "x.gap <= b.Past && ", "")},
 		{"f4-cursor-trusted", sim, "TestALogThatWentBackToAfterItsCursorResolvesNothing", missed,
 			one(verdict, "w.Counts(id, x.proven)", "w.Counts(id, 0)")},
-		{"f4-short-of-the-head", changes, verdicts, "the verdict is", one(verdict, "x.reach >= least", "x.reach >= partWay")},
+		{"f4-short-of-the-head", changes, verdicts, "the verdict is",
+			one(verdict, "x.reach >= least", "x.reach >= partWay")},
 
 		{"f5-floor-skipped", sim, away, missed, one(verdict, " && old.Seen >= r.HeldFrom", "")},
 		{"f5-new-owners-held", sim, away, missed, one(heldFrom, "return r.FloorAt", "return r.HeldFrom")},
@@ -65,7 +68,8 @@ func feedMutants() []scriptedMutant {
 		{"f5-risen-past-gaps", sim, early, missed,
 			one(verdict, "j.qualify(floor, old, toHead)", "j.qualify(floor, v.baseline, toHead)")},
 		{"f5-resync-closes-hints", sim, staysOpen, missed, one(pass, resync, resync+"p.Open = nil\n")},
-		{"f5-resync-clears-gaps", sim, gap, missed, one(pass, resync, resync+"for i := range p.Logs { p.Logs[i].Gap = 0 }\n")},
+		{"f5-resync-clears-gaps", sim, gap, missed,
+			one(pass, resync, resync+"for i := range p.Logs { p.Logs[i].Gap = 0 }\n")},
 		{"f5-no-early-renewal", sim, early, "1 routes are behind", one(pass, "p.renewEarly(held)", "_ = held")},
 
 		{"f6-last-window-only", changes, verdicts, "the verdict is",

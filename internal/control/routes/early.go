@@ -23,9 +23,11 @@ func (d *Draft) renewEarly(floors []config.Progress) *wire.Reply {
 		}
 		last := r.Last()
 		canComplete := !last.Closed && d.Health.CountUp(last.Owners) == len(last.Owners)
-		if canComplete && len(d.Delta.Fix) < RenewalBatch && !planIsNear(d.Config, r, d.Now) && d.lastedFor(r, earlyAfter) {
+		helps := canComplete && !planIsNear(d.Config, r, d.Now)
+		if helps && len(d.Delta.Fix) < RenewalBatch && d.lastedFor(r, earlyAfter) {
 			d.Claimed[r.ID] = struct{}{}
-			d.Delta.Fix = append(d.Delta.Fix, config.Fix{Route: r.ID, Start: d.Now, Owners: last.Owners, Periodic: true})
+			renewal := config.Fix{Route: r.ID, Start: d.Now, Owners: last.Owners, Periodic: true}
+			d.Delta.Fix = append(d.Delta.Fix, renewal)
 		}
 	}
 	return &wire.Reply{}

@@ -18,7 +18,7 @@ import (
 const (
 	// passEvery is the pause after a pass that has left nothing to read.
 	passEvery = 200 * time.Millisecond
-	// saveEvery is how often a checkpoint is saved that follows no event. The logs must still have its cursors after a restart.
+	// saveEvery is how often a checkpoint that follows no event is saved, so that the logs keep its cursors.
 	saveEvery = 10 * time.Second
 	// listFor is how long resyncs may hold up the next pass.
 	listFor = 500 * time.Millisecond
@@ -163,7 +163,8 @@ func (f *follower) recordsOf(changes []api.FileChange) (records []Record) {
 func (f *follower) post(ctx context.Context, records []Record) error {
 	for len(records) > 0 {
 		batch := records[:min(len(records), maxBatch)]
-		if err := f.persist(ctx, "post to the webhook", func() error { return f.Webhook.post(ctx, batch) }); err != nil {
+		attempt := func() error { return f.Webhook.post(ctx, batch) }
+		if err := f.persist(ctx, "post to the webhook", attempt); err != nil {
 			return err
 		}
 		records = records[len(batch):]

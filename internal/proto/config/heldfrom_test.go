@@ -21,7 +21,8 @@ func TestSinceWhenAFloorsOwnersHaveEveryHint(t *testing.T) {
 		cfg := &Config{Version: now}
 		cfg.servers = []*Server{&c.first, {}, {}, {}}
 		r := &Route{HeldFrom: held, FloorAt: formerFloor, Windows: []Window{
-			{Num: 2, Owners: Owners{1, 2, 3}, FixedAt: 10, WrittenOff: c.writtenOff}, {Num: 3, Owners: c.owners, FixedAt: 20},
+			{Num: 2, Owners: Owners{1, 2, 3}, FixedAt: 10, WrittenOff: c.writtenOff},
+			{Num: 3, Owners: c.owners, FixedAt: 20},
 		}}
 		if got := cfg.heldFrom(r); got != c.want {
 			t.Errorf("after %s, HeldFrom is %d, want %d", c.what, got, c.want)

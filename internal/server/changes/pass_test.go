@@ -10,10 +10,12 @@ import (
 // passOver returns a pass that has judged a config of so many buckets once, and a function that judges it again.
 func passOver(t testing.TB, buckets int) (*pass, func(unread map[config.RouteID]bool)) {
 	delta := config.Delta{Boots: []config.Boot{
-		{Name: "a", Address: "a", Intact: true}, {Name: "b", Address: "b", Intact: true}, {Name: "c", Address: "c", Intact: true},
+		{Name: "a", Address: "a", Intact: true}, {Name: "b", Address: "b", Intact: true},
+		{Name: "c", Address: "c", Intact: true},
 	}}
 	for i := range buckets {
-		delta.CreateBuckets = append(delta.CreateBuckets, config.NewBucket{Name: fmt.Sprint(i), Owners: config.Owners{1, 2, 3}})
+		bucket := config.NewBucket{Name: fmt.Sprint(i), Owners: config.Owners{1, 2, 3}}
+		delta.CreateBuckets = append(delta.CreateBuckets, bucket)
 	}
 	cfg, _, err := new(config.Config).Apply(delta.Encode())
 	if err != nil {
