@@ -213,7 +213,8 @@ func (c *consumer) claim(k *key, checkpoint *changes.Checkpoint) {
 	for _, other := range c.calls {
 		if other.key == k && other.Outcome != history.Unknown && other.End < resolved {
 			ended++
-			promised = promised || other.Kind == history.Put && other.Outcome == history.OK && other.Start > c.began
+			wrote := other.Kind == history.Put && other.Outcome == history.OK
+			promised = promised || wrote && other.Start >= c.began
 		}
 	}
 	if ended > c.claimed[k] && (promised || !c.fromNow) {

@@ -112,6 +112,7 @@ func (s *feedScript) trim(nodes ...*node) {
 // confirmLone has a client read a record that a has alone, so that b takes it and a logs nothing new.
 func (s *feedScript) confirmLone(lone *call, c *node) {
 	s.t.Helper()
+	s.block(scans().from(c)) // or its log would get a hint by repair
 	lift := s.block(commits().to(c))
 	s.mustRead(lone, c)
 	s.wait(aWhile)
@@ -271,6 +272,7 @@ func TestARouteThatGapsHoldUpIsRenewedEarlyAndResynced(t *testing.T) {
 	s := newFeedScript(t)
 	a, b, c := s.owners()
 	s.keepShortLogs(a, b, c)
+	s.consumer.fromNow = true // so that it has a baseline before the gaps
 	s.pass()
 	put := s.put()
 	s.trim(a, b, c)
