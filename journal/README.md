@@ -148,6 +148,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [An overload must not feed itself](an-overload-must-not-feed-itself.md)
 - [Sealing a frame once, and why it was removed](sealed-frames.md)
 - [A slow monitor thread](a-slow-monitor-thread.md)
+- [Memory and CPU against 0.4.0, and what is left](what-is-left-of-the-hot-path.md)
 - [What a call between servers costs, and what did not lower it](what-a-call-costs.md)
 - [Where a small request's CPU goes, and three cheap things to try](cheap-cpu-gains.md)
 - [What a request's CPU goes to: three caches kept, one shortcut dropped](caches-and-wake-ups.md)

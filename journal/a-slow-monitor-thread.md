@@ -42,7 +42,7 @@ Commit `531448ea` has a switch for each. Cells are µs of CPU for each call, fro
 Those in bold were kept. The slow monitor gains 9 to 24% of a cold GET, and 4 to 7% at part load.
 The first column is rough: eight clusters shared one disk, and some places on the VM were a fifth quicker than others. The other rows of that run overloaded the disk and gave nothing. Four clusters are its limit.
 
-- **Reused goroutines** gain too little to show here. They stay because growing stacks was 1.5 to 2.1% of each profile, and `rpc` had the pool already.
+- **Reused goroutines** gain too little to show here. They stay because growing stacks was 1.5 to 2.1% of each profile, and is now 0.2 to 0.5%.
 - **Huge pages** gain 2% or nothing, [as before](every-payload-has-an-owner.md#tried-and-dropped).
 - **Not built: leaving out the holder's checksum** where the reader checks the whole blob. It is 2.7% of a cold GET, but a loop sums as much in a sixth of that time. The rest is probably the first touch of memory that the device wrote, which the cipher would pay instead.
 - **Not built: sparing the read that finds a socket empty** after each frame. It is about 1%, and Go's poller forgets a readiness that came before the read began.
