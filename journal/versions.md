@@ -2,7 +2,7 @@
 
 **Problem.** One wrong PUT or DELETE was final. A team's key emptied two buckets in 2 s, and nothing could bring them back.
 
-**The design** is [rules V1 to V12](../docs/internals/versions.md), which a model of one key had checked. The obvious design, in which an owner keeps the record that it displaces, lost data in 15% of that model's runs.
+**The design** is [rules V1 to V14](../docs/internals/versions.md). A model of one key had checked the first twelve. The obvious design, in which an owner keeps the record that it displaces, lost data in 15% of that model's runs.
 Rows with no head would make a GET step over removed versions. A head that points at rows written first would cost a round trip, and leave orphans.
 
 ## What the model left open
@@ -32,28 +32,65 @@ Rows with no head would make a GET step over removed versions. A head that point
 - `TestVersions` runs four of the simulator's suites with versioning. It sees every head on the network, so it checks each answer against the chain of decided heads without a search. The last run was of 600 seeds.
 - Each of the model's 31 switches for V1 to V12 has a mutant (`mutantversions_test.go`). Thirteen are caught by a table of the pure decisions, and not by a loss in the simulator.
 - A reviewer (a model) compared 6,400 calls by boto3 on six real servers with a model of S3, under splits, moves and two wiped servers, and found nothing lost or wrong.
-- Of 86 tests of ceph/s3-tests whose names match versions, lifecycle or markers, 59 passed. Of the other 27, 22 need tags, sizes, ACLs, several owners, a second CreateBucket, or conditions on a date or size, or want 204 or 412 where Baton answers 404.
-  Two want `x-amz-delete-marker: false`. One is an ACL test that matched by name. Two wanted `x-amz-expiration` in real days, which was changed and not run again.
+- The fault matrix and three tests of outages have three versioned buckets beside their load, under the same limits. Every acknowledged write must be listed in the end, and no removed one.
+- Of 886 tests of ceph/s3-tests, six at a time against `baton up --servers 3 --set lifecycle-day=10s`, 349 passed. They include all the 288 that passed before but `list_buckets_paginated`, which passes alone. [The manual](../docs/operate/versions.md#differences-from-ceph) lists those on versions that fail.
+- A deleted file of 5.5 GB in 41 parts was rewound in 16 s, on three cores and in memory, with its ETag. A second rewind took 30 ms and copied nothing. The first code copied in ranges of 5 GiB, which gave another ETag, so every rewind copied the file again. Copying in the file's own parts also removed the path that only such sizes took.
+
+## A busy key
+
+Sixteen writers through the gateway got 503 for 10 of 800 saves, and one storm had a p99.9 of 1,652 ms. The first guess was a slow machine. But a log of every pass of every write showed stalls of just 250 ms at each handover, which is how long a round waits for a lower ballot.
+
+| Cause | Change |
+|---|---|
+| A reserved write that took a new ballot left its reservation in line, and then queued behind those who waited for it. | An attempt's arrival ends the turns of its write's reservations. |
+| A write in doubt announced its old ballot to the new owners, and then gave way to a round that waited for that ballot. | It withdraws the ballot. |
+| Every bid started again when the window settled. | One that has heard the old owners keeps its place. |
+| Each of up to five attempts at an expired reservation ran a whole round to learn so. | A bid names its reservation, and owners turn it down with no sync. |
+| Reads and conditional writes waited for a moment between two rounds, and there is none. | Conditional writes join the line. A read takes a later head's lineage as proof (rule V13). |
+
+These are the longest calls in `TestNoCallOnABusyVersionedKeyStalls`, in ms of fake time, with plain writers and then with hedging ones.
+
+| | Save | Read |
+|---|---|---|
+| Before | 249, 936 | 1,343, 493 |
+| With all but the second change | 298, 85 | 250, 951 |
+| And no backoff after a read's refused write-back, since that outlasted the lineage | 332, 85 | 285, 15 |
+| And the second change | 92, 184 | 17, 116 |
+
+Two ways to keep reservations from expiring were thought through, and not built. Storing a passed write beneath the current version races with the choice of an heir. Keeping a reservation's counter in the next window would order writes by clocks.
+
+## Quotas
+
+- **Delete markers were free**, so a key could store any number of records. Each now counts as an empty file. Leaving free only the marker on a current file fails: remove the file, and repeat.
+- **A lost write's row counted a version twice.** Totals in the head would be exact. But each removal would then need an unchanged cut, which starves under suspended versioning, and an error would stay for good. So owners repair the count (rule V14). That costs a lookup for a head that is committed again, and for a row that comes without its head.
+
+## Removing and expiring
+
+- DeleteObjects took two rounds for each version. It now takes two for each 256.
+- A rule read every row of a key that was due. Dates rise with ids, so it now bisects its own rows, and the confirmed read skips the same gap. Of 43,000 versions it reads under 400 beyond those that expire. An owner still reads the whole bucket once after a restart or a move.
+
+## The backup
+
+A key's entry holds its older versions, so cursors, stripes and segments work as before. A restore replays them as conditional writes. Writing rows directly would keep their ids and never show an old version as current. But an id has a window of another cluster's route in it, so new saves could sort beneath it.
 
 ## Cost
 
-`baton bench --rate 300 --duration 16s --buckets 20 --keys 50 --preload 5` on six servers, which shared two vCPUs of a busy AMD EPYC with the load. The figures are only indicative, and no rule had acted yet.
+    baton up --set grace=2s --set lifecycle-day=15m
+    baton bench --buckets 100 --keys 10 --size 300KB --puts 0.22 --deletes 0 --heads 0 --lists 0 --new-keys 0 --rate 3000 --duration 15s
 
-| | Without versioning | `--versioning --keep-versions 10` |
-|---|---|---|
-| CPU for each call, µs | 1,783, 1,966, 2,223 | 1,976, 2,596, 2,460 |
-| p99.9, ms | 8, 13, 19 | 7, 24, 18 |
+These are three alternating runs on 32 vCPUs of an AMD EPYC. The builds are `bb817ce8`, and that commit with versions alone added.
+
+| | Before versions | Without versioning | `--versioning --keep-versions 10` |
+|---|---|---|---|
+| CPU for each call, µs | 2,848, 2,390, 2,465 | 2,476, 2,478, 2,427 | 3,816, 2,920, 2,820 |
+| p99.9, ms | 24.8, 11.5, 13.3 | 11.9, 12.2, 11.6 | 65.5, 40.3, 27.5 |
+
+A bucket without versions is no slower. With them the median CPU is 1.18 times as much, and **the p99.9 three times, which misses the goal of 1.2**. Here the rule acted every 6 s, and not every ten minutes, and the hottest key had 30 saves a second.
 
 A versioned PUT takes two round trips and one more sync. A removal takes two rounds. A bucket without versions sends the same messages as before, and its records are one byte longer.
 
-## Not built, or not shown
+## Not solved
 
-- **Under overload.** `TestStormsSkewAndChurnTogether -versioning` on two cores failed twice by refusals, while the machine stalled for 4 s at a time. It passed on a calmer machine, with a p99.9 of 1,652 ms, against 84 ms without versioning. The cause of that gap is not known.
-  `TestEverythingRestartsAtABoundary` and one case of the fault matrix also failed by long refusals then. The first passed later. The rest of the matrix has not run with versions, and CI does not run it so.
-- **Sixteen writers through the gateway** got 503 for 10 of 800 saves of one key, on that machine. Each handover also expires the reservations under way. Stock clients on a server had no failure.
-- Not measured: the main job, a bucket without versions against the last build, a key with 100,000 versions, and the cost of expiring. The 288 tests of ceph/s3-tests that passed before were not run again.
-- The backup keeps only current files. The console shows nothing of versions, `locate` takes no version, and nothing counts what expires.
-- `rewind` of a file over 5 GiB is written and untested. A second rewind copies a multipart file again.
-- Quotas under versioning have no seeds, and count no delete marker. A row that a lost write has carried counts its version twice, until that is replaced.
-- DeleteObjects removes a key's versions one at a time, about 150 a second.
-- A rule reads all the rows of a key that is due, and an owner reads the whole bucket after a restart or a move.
+- **A hot versioned key gives out first under overload.** Three clusters shared three cores of a crowded machine, and syncs stalled for up to 1.2 s. A key with three saves a second was then refused for 9 s, and keys without versions for 3 s. Its rounds are serial, and each late save spends one to be refused. One round for all the saves that wait would end that.
+- With 2 of 12 other seeds, the busy key's longest save is still 251 to 288 ms. Some bids start again in the new window, for no known reason.
+- A save that is in doubt ends in 500 if sixteen others pass it before it looks. That was seen once, in the simulator, with other timing in the stores and before the changes above. Its row could settle the doubt.
