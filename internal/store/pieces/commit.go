@@ -17,67 +17,27 @@ const checkpointEvery = 30 * time.Second
 func (v *volume) runCommitter() error {
 	var batch []*change
 	for v.await(v.wakeCommitter, func() bool {
-		batch = v.claimWritten()
-		return len(batch) > 0
+		batch = v.queue.changes[:v.queue.written]
+		return len(batch) > 0 && v.unflushed() < v.data.LogPages-1
 	}) {
-		if err := v.commitFirst(batch); err != nil {
+		var ops []op
+		var taken int
+		err := v.watched(func() error {
+			ops, taken = v.fillFrame(batch)
+			return nil
+		})
+		if err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// passOn follows the writer's batch. The writer commits a lone change on an idle disk itself, which saves a wake-up.
-func (v *volume) passOn() error {
-	var batch []*change
-	v.locked(func() {
-		if len(v.queue.changes) == 1 {
-			batch = v.claimWritten()
-		}
-	})
-	if len(batch) > 0 {
-		if err := v.commitFirst(batch); err != nil {
+		if err := v.commit(ops); disk.IsFull(err) {
+			v.shedPuts()
+			v.awaitRoom()
+			continue
+		} else if err != nil {
 			return err
 		}
-	}
-	v.locked(func() {
-		if v.queue.written > 0 {
-			v.wakeCommitter.Notify()
-		}
-	})
-	return nil
-}
-
-// claimWritten returns the changes to commit, if a commit can begin now. The caller holds mu, and calls commitFirst.
-func (v *volume) claimWritten() []*change {
-	if v.committing || v.queue.written == 0 || v.unflushed() >= v.data.LogPages-1 {
-		return nil
-	}
-	v.committing = true
-	return v.queue.changes[:v.queue.written]
-}
-
-// commitFirst makes one attempt at one frame. It returns only the failures of the disk.
-func (v *volume) commitFirst(batch []*change) error {
-	var ops []op
-	var taken int
-	err := v.watched(func() error {
-		ops, taken = v.fillFrame(batch)
-		return nil
-	})
-	if err == nil {
-		err = v.commit(ops)
-	}
-	switch {
-	case err == nil:
 		v.finish(taken)
-	case disk.IsFull(err):
-		v.shedPuts()
-		v.awaitRoom()
-	default:
-		return err // with the claim kept, since a second sync could succeed and store nothing
 	}
-	v.locked(func() { v.committing = false })
 	return nil
 }
 

@@ -62,8 +62,6 @@ type volume struct {
 	queue   queue
 	space   space
 	calls   calls
-	// committing is set while the committer or the writer commits.
-	committing bool
 	// damaged counts the pieces that were found damaged or cut off in this run, and scrubbed the bytes that the scrubber has read.
 	damaged, scrubbed int64
 	unreadable        map[record.BlobID]struct{}

@@ -32,9 +32,7 @@ func (v *volume) runWriter() error {
 			v.queue.written++
 			v.mu.Unlock()
 		}
-		if err := v.passOn(); err != nil {
-			return err
-		}
+		v.wakeCommitter.Notify()
 	}
 	return nil
 }
