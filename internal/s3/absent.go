@@ -3,9 +3,11 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
+
+	"baton.example/baton/internal/server/access"
 )
 
-// Baton has no tags or policies. These calls answer as S3 does for a bucket that has never used them.
+// These calls are about features that Baton lacks. They answer as S3 does for a bucket that has never used those.
 
 // requireTarget fails unless the file or bucket in the request's path exists.
 func (q *request) requireTarget() error {
@@ -41,29 +43,29 @@ func unset(code string) func(*request) error {
 
 // absentSettings returns the reads of settings that cannot be changed. Clients ask for them before they copy, purge or describe.
 func absentSettings() []operation {
-	read := func(on target, selector string, serve func(*request) error) operation {
-		op := operation{target: on, method: http.MethodGet, selector: selector, need: needsRead, serve: serve}
+	read := func(name string, on target, selector string, serve func(*request) error) operation {
+		op := operation{name: name, target: on, method: http.MethodGet, selector: selector, need: access.Read, serve: serve}
 		if on == onKey {
 			op.params = []string{versionParam}
+		}
+		if selector == "object-lock" { // mc asks before it uploads
+			op.need = access.Find
 		}
 		return op
 	}
 	return []operation{
-		read(onKey, "acl", (*request).getACL),
-		read(onKey, "tagging", fixed("Tagging", "<TagSet></TagSet>")),
-		read(onBucket, "accelerate", fixed("AccelerateConfiguration", "")),
-		read(onBucket, "acl", (*request).getACL),
-		read(onBucket, "encryption", unset("ServerSideEncryptionConfigurationNotFoundError")),
-		read(onBucket, "logging", fixed("BucketLoggingStatus", "")),
-		read(onBucket, "notification", fixed("NotificationConfiguration", "")),
-		read(onBucket, "object-lock", unset("ObjectLockConfigurationNotFoundError")),
-		read(onBucket, "ownershipControls", fixed("OwnershipControls", "<Rule><ObjectOwnership>"+ownerEnforced+"</ObjectOwnership></Rule>")),
-		read(onBucket, "policy", unset("NoSuchBucketPolicy")),
-		read(onBucket, "policyStatus", unset("NoSuchBucketPolicy")),
-		read(onBucket, "publicAccessBlock", unset("NoSuchPublicAccessBlockConfiguration")),
-		read(onBucket, "replication", unset("ReplicationConfigurationNotFoundError")),
-		read(onBucket, "requestPayment", fixed("RequestPaymentConfiguration", "<Payer>BucketOwner</Payer>")),
-		read(onBucket, "tagging", unset("NoSuchTagSet")),
-		read(onBucket, "website", unset("NoSuchWebsiteConfiguration")),
+		read("GetObjectAcl", onKey, "acl", (*request).getACL),
+		read("GetBucketAccelerateConfiguration", onBucket, "accelerate", fixed("AccelerateConfiguration", "")),
+		read("GetBucketAcl", onBucket, "acl", (*request).getACL),
+		read("GetBucketEncryption", onBucket, "encryption", unset("ServerSideEncryptionConfigurationNotFoundError")),
+		read("GetBucketLogging", onBucket, "logging", fixed("BucketLoggingStatus", "")),
+		read("GetBucketNotificationConfiguration", onBucket, "notification", fixed("NotificationConfiguration", "")),
+		read("GetObjectLockConfiguration", onBucket, "object-lock", unset("ObjectLockConfigurationNotFoundError")),
+		read("GetBucketOwnershipControls", onBucket, "ownershipControls",
+			fixed("OwnershipControls", "<Rule><ObjectOwnership>"+ownerEnforced+"</ObjectOwnership></Rule>")),
+		read("GetBucketReplication", onBucket, "replication", unset("ReplicationConfigurationNotFoundError")),
+		read("GetBucketRequestPayment", onBucket, "requestPayment",
+			fixed("RequestPaymentConfiguration", "<Payer>BucketOwner</Payer>")),
+		read("GetBucketWebsite", onBucket, "website", unset("NoSuchWebsiteConfiguration")),
 	}
 }
