@@ -36,7 +36,7 @@ One seek establishes that era for each group and kind of piece. When the filter 
 
 A read had a task of its own so that its caller could leave a disk that hangs. A handler's caller has a timeout anyway, but a hung disk must not take all handlers. So only the first 16 calls to a disk run in place. Background work keeps its guard, since one task serves many disks there.
 
-## Lone commits are a trade-off
+## Lone commits are a trade-off, and were removed
 
 Both stores' lone commits were then turned off and on in whole clusters of six, on a 32-vCPU AMD EPYC VM that ran nothing else. `baton bench --puts 0.22 --new-keys 0`, three runs, in µs of CPU a call. The saturated rows are means of two clusters, which ran beside the other two on cores of their own.
 
@@ -48,8 +48,7 @@ Both stores' lone commits were then turned off and on in whole clusters of six, 
 | 4 KiB, saturated, 3 cores | 478; 478; 475 | 486; 476; 491 |
 
 So they gain up to 7% at part load, and **cost 2 to 10% at saturation with 300 KB**, where the PUTs' p99.9 was longer too. We had expected no effect there. Probably the committer's wait for a core lets more changes share its sync. The variants kept the same cores in every run, so part of the difference may be the cores'.
-The piece store's are taken out again: a fleet is sized by its capacity, which it needs most when a machine fails at the peak. That gives up their share of the gain at part load, and deletes 44 lines. [The patch](lone-commits-in-place.patch) puts them back.
-The record store's stay for now. The 4 KiB row measures them alone, and its runs range from 0.4% better to 3.4% worse. Their share of the loss at 300 KB is not measured. Taking them out too shifts the simulator's timing onto an open bug: in `TestSixteenWritersShareAVersionedKeyThroughHandovers`, a save that is in doubt at a handover waits while over 16 versions pass, and cannot learn its outcome.
+Both are taken out again: a fleet is sized by its capacity, which it needs most when a machine fails at the peak. That gives up the gain at part load, and deletes 55 lines. [The patch](lone-commits-in-place.patch) puts them back.
 Handing off whenever the writer itself had to wait for a core might get both gains. That is not built or measured.
 
 ## What the disk adds to a calm p99.9

@@ -191,18 +191,7 @@ func (l *lane) commit(group []*write) {
 		l.finish(l.s.fail(err), group...)
 		return
 	}
-	if l.id == journalLane && l.hasOnly(group) { // there is no next group to sync meanwhile, so save a wake-up
-		l.apply(group)
-		return
-	}
 	l.s.synced.Put(syncedGroup{l, group})
-}
-
-// hasOnly reports whether no other frame is queued or waits for the applier.
-func (l *lane) hasOnly(group []*write) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.pending == bytesIn(group)
 }
 
 // apply makes synced writes visible, and ends them.
