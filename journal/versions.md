@@ -85,7 +85,16 @@ These are three alternating runs on 32 vCPUs of an AMD EPYC. The builds are `bb8
 | CPU for each call, µs | 2,848, 2,390, 2,465 | 2,476, 2,478, 2,427 | 3,816, 2,920, 2,820 |
 | p99.9, ms | 24.8, 11.5, 13.3 | 11.9, 12.2, 11.6 | 65.5, 40.3, 27.5 |
 
-A bucket without versions is no slower. With them the median CPU is 1.18 times as much, and **the p99.9 three times, which misses the goal of 1.2**. Here the rule acted every 6 s, and not every ten minutes, and the hottest key had 30 saves a second.
+A bucket without versions is no slower. With them the median CPU is 1.18 times as much, and the p99.9 three times. But there the rule acted every 6 s. With the usual day it acts every ten minutes, so not in these further runs:
+
+| | Before versions | `--versioning --keep-versions 10` |
+|---|---|---|
+| CPU for each call, µs | 2,619, 2,327, 2,228 | 3,648, 2,811, 2,660 |
+| p99.9, ms | 20.7, 9.7, 8.7 | 438, 15.1, 13.5 |
+
+**The medians are 1.21 and 1.56 times, so the goal of 1.2 is missed.** The first pair, just after the builds, was slow in both series. The hottest key has 30 saves a second, which take turns, and that probably made the 438 ms.
+
+The goal for a key with 100,000 versions is not measured. `TestAKeyWithManyVersions -many-versions 100000` makes them one after another, and had not ended after 270 s.
 
 A versioned PUT takes two round trips and one more sync. A removal takes two rounds. A bucket without versions sends the same messages as before, and its records are one byte longer.
 
