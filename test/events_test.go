@@ -78,8 +78,8 @@ type follower struct {
 	ended chan string // its last line
 }
 
-// follow returns once the command follows the changes.
-func (c *cluster) follow(h *webhook, flags ...string) follower {
+// postEvents returns once the command follows the changes.
+func (c *cluster) postEvents(h *webhook, flags ...string) follower {
 	c.t.Helper()
 	described, err := json.Marshal(c.Cluster)
 	must(c.t, err)
@@ -128,7 +128,7 @@ func TestEventsMissNothingThroughFaults(t *testing.T) {
 		must(t, u.delete("ink", step+"/gone"))
 		want["ink/"+step+"/gone"] = events.Removed
 	}
-	f := c.follow(hook)
+	f := c.postEvents(hook)
 	change("calm")
 	c.eventually(hook.shows(want))
 
@@ -148,7 +148,7 @@ func TestEventsMissNothingThroughFaults(t *testing.T) {
 	c.move(api.Move{Bucket: "ink"})
 	c.awaitComplete()
 	change("moved")
-	c.follow(hook)
+	c.postEvents(hook)
 	c.eventually(hook.shows(want))
 
 	c.kill(victim)
@@ -171,8 +171,8 @@ func TestEventsShowAKeyOnlyItsOwnFiles(t *testing.T) {
 	must(t, u.put("ink", "ann/earlier", nil))
 	ann := c.team("ann", "--read", "ink", "--prefix", "ann/")
 	anns, roots, others := newWebhook(t), newWebhook(t), newWebhook(t)
-	ofAnn, ofOther := ann.follow(anns, "--existing"), c.follow(others, "--bucket", "other")
-	c.follow(roots)
+	ofAnn, ofOther := ann.postEvents(anns, "--existing"), c.postEvents(others, "--bucket", "other")
+	c.postEvents(roots)
 	must(t, u.createBucket("new"))
 	must(t, u.enableVersioning("new"))
 	all := map[string]string{}
