@@ -71,9 +71,10 @@ const (
 	RoutesParam = "baton-routes"
 	// UsageParam makes a GET of a bucket return what it holds, and its quota.
 	UsageParam = "baton-usage"
-	// ChangesParam makes a POST to the service run a pass of the change feed, and ResyncParam list a page for a resync.
+	// ChangesParam makes a POST to the service run a pass of the change feed.
 	ChangesParam = "baton-changes"
-	ResyncParam  = "baton-resync"
+	// ResyncParam makes it list a page of a route that a pass has named.
+	ResyncParam = "baton-resync"
 	// ExportParam makes a GET of the service return the teams' buckets, rules and keys, for a backup.
 	ExportParam = "baton-export"
 	// ReserveParam makes a POST to a key reserve one write. It has that write's conditions, source and multipart parameters.
