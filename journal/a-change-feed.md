@@ -41,10 +41,12 @@ The first test on processes expected no event for a file from before the followe
 
 ## What it costs
 
-It deletes no code. A log line gains a flag and a stamp, and a journal frame a floor. A pass sends one request to the controller and one to each server, and reads each changed key. It also judges every route of its scope in memory (`BenchmarkJudging40000Buckets`).
+It deletes no code. A log line gains a flag and a stamp, and a journal frame a floor. A pass sends one request to the controller and one to each server, and reads each changed key. It also judges every route of its scope in memory: 4.1 ms for 40,000 buckets, on one core of a shared AMD EPYC (`go test ./internal/server/changes -bench .`).
 
 ## What is left
 
+- **Two tests of `internal/s3` fail**: `TestNoOperationGetsPastAPrefixOrAnExpiry` and `TestStrangersOnlyDownloadWhatIsPublic`. They send every operation with no body and expect 403. The feed's two calls name their files in the body, and answer 400. Give the fixture a `Changes`, and send bodies that name the forbidden files.
+- **Run both commands above again.** The check of a `FromNow` consumer was made stricter after their last whole run, so that the history catches `f5-risen-past-gaps`.
 - **The standby is not begun**: the role, swaps, origins, the lag, teams, the switch and the way back, with their mutants. The feed already gives it partitions, resolved times, deleted buckets and listings with sequencers.
 - No speed is measured: neither the time to an event, nor what a follower costs the main job.
 - A pass for one bucket asks every server. With hundreds of servers and many teams, those that own nothing of the scope should be asked only now and then. Admission counts all passes as one bucket's.
