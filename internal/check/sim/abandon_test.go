@@ -45,6 +45,9 @@ func TestAVersionThatReplacesAGuessIsAnnouncedToo(t *testing.T) {
 	s.awaitOK("the later put", later)
 	wake()
 	s.awaitOK("the abandoned put", abandoned)
+	if later.origins[0].Counter <= abandoned.origins[0].Counter {
+		t.Fatalf("the abandoned put has won, or lost only by its id: %v against %v", abandoned.origins, later.origins)
+	}
 	if got := s.read(); got != later.Value {
 		t.Fatalf("the abandoned put has won: a read finds %v", got)
 	}

@@ -19,7 +19,10 @@ func piecesMutants() []scriptedMutant {
 			one(parts, "slices.Equal(before, after) {", "len(after) >= 0 {")},
 		{"disks-move-a-dropped-piece", pkg, "TestAPieceThatIsDroppedAsItMovesStaysDropped", "want no such piece",
 			one(mover, "if g.moving == id {", "if g.moving == id || true {")},
-		{"disks-drop-before-the-copy-is-synced", pkg, crashes, "does not have", one(mover, "err := t.Wait()", "err := t.Err()")},
+		{"disks-drop-before-the-copy-is-synced", pkg, crashes, "does not have", []edit{
+			{mover, "err := t.Wait()", "err := t.Err()"},
+			{mover, "p.Data.Release()", "_ = p"}, // or the copy's write would find its buffer gone
+		}},
 		{"disks-drop-without-the-layout", pkg, rolledBack, "no such piece", one(mover, "t := s.record(g, true)", "t := s.failed(nil)")},
 		{"disks-turn-without-the-layout", pkg, "TestAStartMissesTheDiskOntoWhichAGroupHasOverflowed", "the lost groups are",
 			one(parts, "part{volume: to}))\n\t\treturn s.record(g, true)", "part{volume: to}))\n\t\treturn nil")},

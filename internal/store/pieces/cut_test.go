@@ -70,8 +70,8 @@ func TestNoLaterPutHidesACut(t *testing.T) {
 
 // The piece is all zeros, so that it reads well however much of it is lacking.
 func TestNoPowerLossPassesForACut(t *testing.T) {
-	for seed := range uint64(60) {
-		r, last := newRig(t, seed, 1), piece(1, 2, int(1+seed/2)*pageSize)
+	for seed := range uint64(600) {
+		r, last := newRig(t, seed, 1), piece(1, 2, int(1+seed/2%30)*pageSize)
 		t.Cleanup(r.world.Close)
 		must(t, r.boot())
 		r.put(piece(1, 1, 9000))
