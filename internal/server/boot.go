@@ -67,6 +67,9 @@ func (s *Server) tryToRegister(stored *config.Config, boot config.Boot) (*config
 		if err := s.checkDisk(cfg, before, &registration.Boot); err != nil {
 			return nil, err
 		}
+		if registration.Boot.Intact && s.provesWhole(before) {
+			s.inheritProof()
+		}
 	} else {
 		registration.Boot.Intact = true
 	}

@@ -95,6 +95,15 @@ func (s *Server) provesWhole(boot *config.Server) bool {
 	return known && s.Store.Continues(shown) && !boot.GivenUp
 }
 
+// inheritProof makes the machine's proof this process's, as for an interim owner that has answered nothing.
+// So the next process has the proof too, even if this one is registered and dies before it hears of that.
+func (s *Server) inheritProof() {
+	if counter, ok := s.lastCeiling(); ok && s.interim.Load() == nil {
+		s.noteCeiling(counter)
+	}
+	s.head()
+}
+
 // noteCeiling keeps, for the machine's next process, a counter that no proposal which this one has answered exceeds.
 func (s *Server) noteCeiling(counter uint64) {
 	s.ceiling.Lock()

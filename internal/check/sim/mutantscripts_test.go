@@ -100,6 +100,8 @@ func scriptedMutants() []scriptedMutant {
 		{"loan-ignores-its-lender", "check/sim", "TestALoneRecordOnTheLenderHoldsUpNoRedeploy", "the redeploy took more than",
 			one("server/handover/assignment.go", " && !a.loan", "")},
 
+		{"unheard-boot-loses-the-proof", "check/sim", "TestABootThatDiesUnheardLeavesNoDoubt", "is in doubt",
+			one("server/boot.go", "s.inheritProof()", "")},
 		{"serve-before-pull", "server/owner", "TestARestartedOwnerCountsOnlyForLaterWindowsAndPullsFirst", "got ok .*want not ready",
 			one("server/owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
 		{"cursor-survives-rollback", "server/owner", "TestACursorIsVoidOnceARolledBackLogHasGrownPastIt", "the scan showed",

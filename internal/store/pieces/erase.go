@@ -135,9 +135,7 @@ func (v *volume) punchExcess() error {
 // It takes the largest first, which gives the most back for each call. If there are too many it takes the smallest, which few pieces fit.
 func (v *volume) punchWhile(wanted func() bool) error {
 	for {
-		v.mu.Lock()
-		if !wanted() || v.space.warm.pages == 0 {
-			v.mu.Unlock()
+		if !v.lockIf(func() bool { return wanted() && v.space.warm.pages > 0 }) {
 			return nil
 		}
 		e, _ := v.space.warm.bySize.Max()

@@ -211,6 +211,17 @@ func (v *volume) locked(f func()) {
 	f()
 }
 
+// lockIf takes mu, and keeps it only if f returns true. A panic that kept it would hang in the calls that are deferred.
+func (v *volume) lockIf(f func() bool) (held bool) {
+	v.mu.Lock()
+	defer func() {
+		if !held {
+			v.mu.Unlock()
+		}
+	}()
+	return f()
+}
+
 // measure asks the device how much is free.
 func (v *volume) measure() error {
 	return v.watched(func() error {
