@@ -39,11 +39,11 @@ Six such machines had taken about 1.3 ms for each call at a tenth of the rate, w
 - **A gateway took 2.3 to 3.2 cores** for 4,792 calls a second and their retries. On a load machine with over 20% steal it fell behind, and held 8,000 to 13,000 descriptors.
 - 24 clients each created the same 40,000 buckets in about 42 s.
 
-At half of the rate:
+At half of the rate, by the samples of 23 load machines (the other had 58% steal, and fell minutes behind):
 
 | Event | Failed calls | |
 |---|---|---|
-| 5,000 routes replace all owners, a server loses power at the boundary for 12 s, and 1,000 move again | 0 | Settled within 5 s, but for two routes. Each second's p99.9 was about 350 ms at the boundary, and 180 to 480 before it. |
+| 5,000 routes replace all owners, a server loses power at the boundary for 12 s, and 1,000 move again | 0 | Settled within 5 s, but for two routes. The p99.9 was 296 ms before, 330 ms from -5 s to +25 s, and 507 ms in the boundary's second. |
 | A server is killed and drained | 0 | 96% of its 4.5 GiB was rebuilt after 35 s. Twenty servers fetched over 100 MB each. The p99.9 reached about 420 ms. |
 | `redeploy --batch 20` | over 11,000 | **No valid test.** |
 
@@ -65,7 +65,7 @@ The same sixty machines ran 17 each, with `GOMAXPROCS=2`. Each load machine ran
 | 24 clients create the same 20,000 buckets | no timeout | about 27 s, and no client gave up |
 | Calm, at 50,000 calls a second | p99.9 under 500 ms | no failed call; p50 10 ms, and p99.9 180 to 340 ms by the second |
 | CPU for each call; descriptors of a machine's fullest server | as among 60; bounded | **2.5 ms; 1,730** |
-| The storm, with one server killed | no failed call | none; settled within about 5 s; p99.9 about 550 ms, and **900 ms** at the boundary |
+| The storm, with one server killed | no failed call | none; settled within about 5 s; p99.9 486 ms from -5 s to +25 s, and 900 ms in the boundary's second |
 | A zone loses power | no failed call | **5% failed until the load ended, 25 s later** |
 
 After the zone's loss all routes got stand-ins. About 970 were still unsettled after 37 s, and every load's read-back met a 503, so **these loads have no verdict**.
