@@ -52,7 +52,13 @@ func (f *fixture) try(op operation, to, from string) reply {
 	if op.selector != "" {
 		target += "?" + op.selector
 	}
-	return f.do(op.method, target, "", headers...)
+	return f.do(op.method, target, bodyOf[op.name], headers...)
+}
+
+// bodyOf has the operations that name their files in the body.
+var bodyOf = map[string]string{
+	"BatonChanges": `{"prefix": "secret"}`,
+	"BatonResync":  `{"range": {"bucket": 1}, "prefix": "secret"}`,
 }
 
 // The cases come from the table of operations, so they cover any that is added. What is expected does not come from it.

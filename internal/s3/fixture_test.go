@@ -26,6 +26,8 @@ import (
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/changes"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -103,6 +105,8 @@ func startAt(t testing.TB, level format.Level, adjust ...func(*fixture)) *fixtur
 		Backend: f.backend, Multipart: f.multipart, Credentials: keys, ReservationKey: f.reservationKey, Next: f.next, Now: time.Now, Log: f.log,
 		Region: f.region, LogCrowded: f.logCrowded, Spool: f.spool, SecretOf: secrets, AccessLog: f.accessLog,
 		Delays: func(time.Duration) string { return "s2 1s reading records" },
+		// With no cluster behind it, the change feed gets only as far as refusing a key.
+		Changes: changes.New(coord.New(coord.Options{Now: time.Now}), nil),
 	}, f.limits)
 	f.server.Listener = Corkable(f.server.Listener)
 	if f.secure {

@@ -53,7 +53,7 @@ func TestStrangersOnlyDownloadWhatIsPublic(t *testing.T) {
 		path := map[target]string{onService: "/", onBucket: "/files", onKey: "/files/logo", onCopy: "/files/logo"}
 		target := strings.TrimSuffix(path[op.target]+"?"+op.selector, "?")
 		expect(status, op.method, target)
-		if r := otherTeam.do(op.method, target, ""); r.status != status && op.name != "ListBuckets" {
+		if r := otherTeam.do(op.method, target, bodyOf[op.name]); r.status != status && op.name != "ListBuckets" {
 			t.Errorf("for %s another team gets %d %s", op.name, r.status, r.body)
 		}
 	}
