@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -28,6 +29,27 @@ func TestAGroupCompletesOnceItsHoldersHaveLeftTheirBlankDisks(t *testing.T) {
 	var broken error
 	if g := r.group(); !g.IsComplete() {
 		broken = fmt.Errorf("every holder has every blob, and the group waits for a salvage, with the faults %v", g.Faults())
+	}
+	known.Bug(t, broken)
+}
+
+// A cursor passes a page only once every piece that the members show on it has been fetched.
+func TestABlobThatNoHolderCanReadHoldsUpNoOther(t *testing.T) {
+	r, a, b, c := newRig(t)
+	unreadable := r.put(a, b)
+	for _, s := range []*server{a, b} {
+		r.diskOf(s).FailReadsOf(unreadable.Data.Bytes()[:32])
+	}
+	r.fill(2*c.holder.Page, a, b)
+	last := r.put(a, b)
+	r.wait(time.Minute)
+	held, err := c.holder.Pieces.Has(last.ID)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if !held {
+		broken = errors.New("after a minute, the third holder lacks a blob that both others can read")
 	}
 	known.Bug(t, broken)
 }
