@@ -43,12 +43,8 @@ func TestABlobThatNoHolderCanReadHoldsUpNoOther(t *testing.T) {
 	r.fill(2*c.holder.Page, a, b)
 	last := r.put(a, b)
 	r.wait(time.Minute)
-	held, err := c.holder.Pieces.Has(last.ID)
-	if err != nil {
-		t.Fatal(err)
-	}
 	var broken error
-	if !held {
+	if !r.has(c, last) {
 		broken = errors.New("after a minute, the third holder lacks a blob that both others can read")
 	}
 	known.Bug(t, broken)
