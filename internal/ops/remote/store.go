@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -66,6 +67,9 @@ func New(c *local.Cluster) (*Store, error) {
 			return nil, fmt.Errorf("the endpoint %q is not like https://s3.example.com", text)
 		}
 		s.endpoints = append(s.endpoints, &endpoint{url: u})
+	}
+	if len(s.endpoints) == 0 {
+		return nil, errors.New("the cluster file names no S3 endpoint")
 	}
 	return s, nil
 }
