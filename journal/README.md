@@ -3,6 +3,25 @@
 Each entry records one decision: the problem, the options with their numbers, and what went wrong. An entry describes the code as it was then.
 The [manual](../README.md#documentation) describes it as it is now.
 
+| To find | Go to |
+|---|---|
+| Why a part is as it is | [Handovers and the record protocol](#handovers-and-the-record-protocol) · [Bytes and groups](#bytes-and-groups) · [Disks](#disks) · [The control plane and placement](#the-control-plane-and-placement) · [Operating and upgrading](#operating-and-upgrading) · [S3, teams and the Go client](#s3-teams-and-the-go-client) · [Speed and overload](#speed-and-overload) · [Testing](#testing) · [Reading and arranging the code](#reading-and-arranging-the-code) |
+| A bug's cause and fix | [Backups, restores and the mirror](#backups-restores-and-the-mirror) · [The control plane](#the-control-plane) · [Disks, pieces and repair](#disks-pieces-and-repair) · [Drains, redeploys, loans and upgrades](#drains-redeploys-loans-and-upgrades) · [The Go client](#the-go-client) · [Keys, secrets and signatures](#keys-secrets-and-signatures) · [Late and conditional writes](#late-and-conditional-writes) · [Memory, connections and logs](#memory-connections-and-logs) · [Multipart uploads](#multipart-uploads) · [Proxies](#proxies) · [Quotas](#quotas) · [Status and waiting](#status-and-waiting) · [Other S3 calls](#other-s3-calls) |
+| An earlier measurement | [Past runs](#past-runs) |
+
+## Read these first
+
+| Question | Entry |
+|---|---|
+| Why does a handover need fences and quorums? | [Why the look-back pull alone is not enough](why-the-pull-is-not-enough.md) |
+| Why does a handover move no file's bytes? | [Taking files' bytes off the routes](bytes-off-the-routes.md) |
+| How does a route outlast a second fault? | [Stand-ins](stand-ins.md) |
+| Why can clocks not misorder writes? | [No file's order rests on a date](late-writes-without-dates.md) |
+| Why may control members lose their disks? | [The config rests on most servers](the-config-rests-on-most-servers.md) |
+| Why a gateway, and not a balancer? | [A gateway for stock clients](a-gateway-for-stock-clients.md) |
+| Why is the backup no longer a mirror? | [A backup that only adds](a-backup-that-only-adds.md) |
+| Where does the CPU go? | [What an operation costs, against what it must](what-an-operation-costs.md) |
+
 ## Handovers and the record protocol
 
 - [Why the look-back pull alone is not enough](why-the-pull-is-not-enough.md)
@@ -203,242 +222,33 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Laying out the code](laying-out-the-code.md)
 - [Making the paths plain](making-the-paths-plain.md)
 - [Arranging the manual by reader](arranging-the-manual.md)
+- [Carrying out the manual as a new operator](carrying-out-the-manual.md)
 
 ## Bugs, one by one
 
 A K number is the bug's place in the list of those that testers found in 0.3.0. The testers are models. [The limits and contradictions of its manual](limits-and-contradictions.md) have a page of their own.
 
-- [M holders were away, and one bit had flipped (K1)](m-holders-away-and-a-flipped-bit.md)
-- [A holder was healed for a slot that had left it (K2)](healed-for-a-slot-that-had-left.md)
-- [K3: one fault beside a batch stopped coded files](a-fault-of-two-slots.md)
-- [K4: margins left out the records](margins-without-records.md)
-- [K5: a drained server took files again once it was wiped](a-wiped-drained-server.md)
-- [A small file with three damaged copies (K6)](a-lost-small-file.md)
+"Open" in a title was true when the entry was written. The [known issues](../docs/reference/known-issues.md) list what is open now.
+
+### Backups, restores and the mirror
+
 - [The documented backup dropped files (K7)](a-backup-that-dropped-files.md)
-- [K8: HAProxy cut healthy transfers](haproxy-cut-healthy-transfers.md)
-- [K9: one zone in several spellings](zones-as-typed.md)
 - [An import revived revoked keys (K10)](an-import-that-revived-keys.md)
-- [K11: a slow PUT landed in a bucket that was made again](a-slow-put-into-a-new-bucket.md)
-- [A version 2 URL dropped its condition (K12)](a-version-2-url-that-overwrote.md)
-- [False alarms of lost and unreachable files (K13)](false-alarms-of-lost-files.md)
-- [K14: a reservation from before a rotation got 400](a-reservation-from-before-a-rotation.md)
-- [K15: the console and status showed what was old or untrue](what-status-showed.md)
-- [Forms that S3 takes were refused (K16)](forms-that-s3-takes.md)
-- [K17 and K125: repair filled the disks in an outage](outages-by-place.md)
-- [K17: repair took the room that writes need](room-for-writes.md)
-- [K18: disks that filled early were never coded](coding-on-full-disks.md)
-- [K19: a redeploy restarted nothing beside a rebalance, drain or repair](a-redeploy-beside-repair.md)
-- [K20: overwrites on full disks were sent again and again](bodies-sent-to-full-disks.md)
-- [Routes that never had a turn (K21)](routes-that-never-had-a-turn.md)
-- [A heartbeat waited for the disk (K22)](a-heartbeat-that-waited-for-the-disk.md)
-- [K23: a disk out of inodes hung its server](out-of-inodes.md)
-- [Large requests killed a console (K24)](a-console-out-of-memory.md)
-- [K25: a server that reached few others stayed ready](a-stranded-server.md)
-- [A late disk's group waited for a dead disk (K26)](a-late-disk-awaited-a-dead-one.md)
-- [A failed disk's new group waited for a dead disk](a-failed-disk-awaited-a-dead-one.md)
-- [K27, K28 and K45: stalls under overload (open)](stalls-under-overload.md)
-- [A vouch for a disk that went back unseen (K30)](a-vouch-for-a-disk-that-went-back.md)
-- [A disk of pieces went back by under a second (K31)](a-disk-that-went-back-by-under-a-second.md)
-- [A returning holder dropped the last good copy (K32)](the-last-good-copy-was-dropped.md)
-- [K33: a write that was held up undid a later one](a-write-that-was-held-up.md)
-- [K34: the Go client wrote with no reservation](writes-with-no-reservation.md)
-- [K35: forked workers both won a lock](forked-workers.md)
-- [A whole read that never ended (K36)](a-whole-read-that-never-ended.md)
-- [K37: servers that were cut off together honoured a revoked key](a-revoked-key-in-a-partition.md)
-- [K39: erasing could be late while status said nothing](erasing-late-in-silence.md)
-- [An old program that could drop a record's fields (K40)](an-old-program-that-dropped-fields.md)
-- [K41: racing Completes got 500](racing-completes.md)
-- [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
-- [K43: a server that had turned records away counted as a copy](records-turned-away.md)
-- [K44: a group waits for a needless salvage (open in part)](a-needless-salvage.md)
-- [K46: ErrIndeterminate with no fault](a-hedge-that-was-dropped-too-late.md)
-- [A write under an unknown host reached another bucket (K47)](a-host-under-no-domain.md)
-- [A stranger's disk of 0.2.0 had its pieces deleted (K48)](a-strangers-disk-of-0.2.0.md)
-- [K49: a late command stopped a server whose routes were back](a-late-restart-command.md)
-- [K50: a download is cut, and a listing is slow, beside a dead server (open)](a-download-and-a-listing-beside-a-dead-server.md)
-- [Nothing served after every process got a new address (K51)](new-addresses-for-everyone.md)
-- [An older data file of the same size was no fault (K52)](an-older-data-file-of-the-same-size.md)
-- [K54: HAProxy hid a close](a-close-that-haproxy-hid.md)
-- [A flipped bit in the spool (K55)](a-flipped-bit-in-the-spool.md)
-- [K56: a repeated Complete brought a file back](a-complete-that-ran-twice.md)
-- [K57: a late reserved attempt undid a later PUT](a-late-reserved-attempt.md)
-- [K58: abandoned calls on buckets still ran](abandoned-calls-on-buckets.md)
-- [K59: a wait believed a process that had ended](a-wait-believed-a-dead-process.md)
-- [K60: an owner that had missed records counted as a copy](records-missed-in-a-pause.md)
-- [K61: a holder that had missed blobs counted as a copy](blobs-missed-in-a-pause.md)
-- [Backups that passed the disk check, and were erased (K62)](backups-that-passed-the-disk-check.md)
-- [Restored servers destroyed the pieces of deleted groups (K63)](backups-of-a-deleted-group.md)
-- [Former members founded a second control plane (K64)](a-second-control-plane.md)
-- [A new server emptied part of another cluster's disk (K65)](a-strangers-disk-was-emptied.md)
-- [One failed read erased a sound piece (K66)](a-failed-read-erased-a-piece.md)
-- [K67: a drain let go of the only copies](draining-a-salvaged-server.md)
-- [K68: the manual had files deleted that the backup had](unreachable-files-in-a-restore.md)
-- [Intact files were called lost after a salvage from backups (K69)](intact-files-called-lost-after-a-salvage.md)
-- [Restored copies of 0.1.0 were called lost (K70)](restored-copies-of-0.1.0-called-lost.md)
-- [A journal of records that was cut short (K71)](a-journal-that-was-cut-short.md)
-- [K72: a code was accepted and never applied](a-code-that-saves-nothing.md)
-- [K73: a retry was refused by its own work](retries-of-completes-and-copies.md)
-- [K74: a timeout hid that a write might be stored](a-timeout-that-hid-doubt.md)
-- [K75: the part that began last counted](the-part-that-ends-last.md)
-- [K76: an interrupted drain of a disk showed as complete](an-interrupted-disk-drain.md)
-- [K77: a disk was emptied after its drain had been undone](an-undone-disk-drain.md)
-- [A controller that no server reached never gave way (K78)](a-controller-that-no-server-reached.md)
-- [K79: refused Completes jammed their upload](a-jammed-upload.md)
-- [K80: a redeploy failed uploads of the Go client](uploads-that-left-a-stopping-server.md)
-- [K81: a long streamed upload failed at a handover](a-stream-at-a-handover.md)
-- [K82: one team's flood refused another's reads](a-throttle-for-the-wrong-bucket.md)
-- [K83: three GETs made nginx answer 502 to everyone](three-gets-shut-nginx.md)
-- [The sweep took the first blobs of an upload under way (K84)](a-pause-cost-an-upload-its-blobs.md)
-- [A paused owner freed a download of a deleted bucket (K85)](a-paused-owner-freed-a-download.md)
-- [A server with a hung disk sent its holds to former owners (K86)](holds-went-to-former-owners.md)
-- [K87: a hung first disk stopped slow transfers](a-spool-on-a-hung-disk.md)
-- [K88: a server with a hung disk accepted connections and never answered](ports-that-outlive-an-exit.md)
-- [K89: small files filled the first disks](small-files-on-the-first-disk.md)
-- [K90: multipart files that were deleted in bulk kept disks full](parts-deleted-in-bulk.md)
-- [K91: a deleted name was never erased while a client polled it](a-polled-name.md)
-- [K92: an emptied bucket could not be deleted](a-bucket-that-kept-reopening.md)
-- [A server that had not booted moved groups to a new disk (K93)](groups-moved-before-the-boot.md)
+- [The manual had files deleted that the backup had (K68)](unreachable-files-in-a-restore.md)
 - [A restore overwrote new saves (K94)](a-restore-over-new-saves.md)
 - [A daily backup emptied the vault during a restore (K95)](a-backup-during-a-restore.md)
-- [K96: the steps for going back a release lost files](going-back-a-release.md)
-- [An old disk after a restart of everything (K97)](an-old-disk-after-a-full-restart.md)
-- [A server and its copy both counted (K98)](a-server-and-its-copy.md)
-- [K99: settled was said while a restarted server served nothing](settled-before-the-pull.md)
-- [K100: a redeploy handed routes back before their server had caught up](handing-back-too-soon.md)
-- [K101: a redeploy left two owners catching up at once](two-owners-catching-up.md)
 - [An export that import refused (K102)](an-export-that-import-refused.md)
-- [K103: files were coded while the code was shown as none](a-code-that-does-not-fit.md)
-- [Two saves in one second passed for one (K104 and K53)](two-saves-in-one-second.md)
-- [Metadata outside ASCII broke stock clients (K105)](metadata-outside-ascii.md)
-- [Conditions and ranges that were ignored (K106)](conditions-that-were-ignored.md)
-- [K106: a Complete that named a part twice got 200](a-part-named-twice.md)
-- [K107: a slow call reached another team's new bucket](a-slow-call-into-a-new-bucket.md)
-- [K108: a paused server committed a revoked key's uploads](a-revoked-key-after-a-pause.md)
-- [K109: a revoked credential made an admin key](a-revoked-credential-made-a-key.md)
-- [K110: a revoked admin key finished a CreateBucket](a-revoked-key-made-a-bucket.md)
-- [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
-- [An unsigned If-Range widened a signed range (K112)](an-unsigned-if-range.md)
-- [The holder of a version 2 URL dropped its headers (K113)](a-version-2-url-without-its-headers.md)
-- [K114 and K38: a split bucket was counted by guesses](counting-a-split-bucket.md)
-- [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
-- [Deletions went unlogged while the log's disk was full](a-log-on-a-full-disk.md)
-- [A stop lost the lines that waited for the log](log-lines-lost-at-a-stop.md)
-- [A config within the limits outgrew a frame (K116)](a-config-that-outgrew-a-frame.md)
-- [A member refused its own config after a rotation (K117)](an-archive-stamped-with-the-old-secret.md)
-- [Connections with no key locked a port (K118)](strangers-who-locked-a-port.md)
-- [Slow readers of DeleteObjects stopped uploads (K119)](slow-readers-of-deletions.md)
-- [Short headers took a server past its memory (K120)](headers-that-took-memory.md)
-- [Slow uploads over TLS were taken for endless headers](slow-tls-uploads-taken-for-headers.md)
-- [Failed TLS handshakes flooded the log](handshakes-that-flooded-the-log.md)
-- [A hung peer looked quick in the metrics](a-hung-peer-that-looked-quick.md)
-- [A redeploy made nginx refuse everybody](a-redeploy-shut-nginx.md)
-- [nginx did not start in front of 40 servers](nginx-and-forty-servers.md)
-- [Behind a proxy, a form got an http URL](a-forms-location-behind-a-proxy.md)
-- [Behind HAProxy, `aws s3 sync` skipped files and exited 0 (open)](a-sync-that-skipped-files.md)
-- [Slow readers of listings took memory without bound (K121)](slow-readers-of-listings.md)
-- [Slow forms passed the memory limit (K122)](slow-forms-and-memory.md)
-- [XML attributes passed the memory limit (K123)](xml-attributes-and-memory.md)
-- [K124: healthy servers were replaced](a-server-that-others-hear.md)
-- [K126: a loan filled its borrowers](a-loan-needs-room.md)
-- [K127: a borrower kept a route after two loans](overlapping-loans.md)
-- [K128: a slow clock held up a drain](a-slow-clock-and-a-drain.md)
-- [A server died with the reader of its log (K129)](a-server-died-with-its-log.md)
-- [A change of the members waited for a destroyed server (K130)](members-that-waited-for-a-drained-server.md)
-- [K131: a redeploy left out drained servers that run](a-drained-server-in-a-redeploy.md)
-- [One start of 0.2.0 made an empty directory a stranger's (K132)](an-empty-directory-of-0.2.0.md)
-- [A steady slow download was cut (K133)](a-steady-download-was-cut.md)
-- [A Complete acknowledged a file whose parts were lost](a-complete-of-lost-parts.md)
 - [A backup that had lost its state emptied the vault](a-backup-with-no-state.md)
 - [After a salvage, a backup replaced a file that had been busy](a-backup-of-a-file-that-was-being-saved.md)
 - [After every machine went back to a snapshot, the backup destroyed all that was newer](a-backup-after-every-disk-went-back.md)
 - [A new disk made the backup report a salvage](a-salvage-that-never-happened.md)
-- [A bound on waits had been raised to fit the code](a-bound-that-had-been-raised.md)
-- [A condemned bucket refuses while the control plane is down (open)](a-condemned-bucket-with-no-control-plane.md)
-- [A controller whose disk hung stopped the control plane](a-controller-whose-disk-hung.md)
-- [A crash loop made a server throw away its sound disks](too-many-starts.md)
 - [A daily backup deleted what a salvage had lost](a-backup-after-a-salvage.md)
 - [A daily export wiped the keys out of the backup](an-export-during-a-restore.md)
-- [A download failed at its fourth break](the-fourth-break-of-a-download.md)
-- [A drain could end on a report from before its last move](a-drain-that-ended-on-an-old-report.md)
-- [A drain could let go of a piece that nobody had judged](a-drain-and-silent-owners.md)
-- [A drain forgot that its server had the only copies](a-drain-forgot-the-only-copies.md)
-- [A drain took the cluster's domain with it](a-drain-that-took-a-domain.md)
-- [A drain under overwrites waited for the hourly renewal](a-drain-waited-for-a-renewal.md)
-- [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
-- [A file's second is marked wrongly (partly open)](seconds-that-are-marked-wrongly.md)
-- [A hedged reservation marked a file's second as shared](a-hedged-reservation-shared-a-second.md)
-- [A long copy onto a busy key never succeeded](a-copy-onto-a-busy-key.md)
-- [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
-- [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
 - [A repeated restore brought a deleted bucket back](a-restore-that-revived-a-bucket.md)
 - [A restore succeeded, and left what a salvage had undone](a-restore-after-a-salvage.md)
-- [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
-- [A server could not start with no inode at all](no-inode-at-all.md)
-- [A damaged copy beside a whole stripe was not made again](a-copy-beside-a-stripe.md)
-- [A bad sector in an index needed an operator](a-bad-sector-in-an-index.md)
-- [A machine that reboots beside a dead owner (open after a crash)](a-reboot-beside-a-dead-owner.md)
-- [A server in a crash loop was never replaced](a-crash-loop.md)
-- [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
-- [A slow part was refused for its earlier sending](a-part-refused-for-its-earlier-sending.md)
-- [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
-- [A write of over 24 MiB that was held up undoes a later one](a-held-up-write-of-over-24-mib.md)
-- [After a salvage, drains still waited for a renewal](a-drain-long-after-a-salvage.md)
 - [An import brought back buckets, quotas and CORS rules that had been removed](an-import-that-revived-buckets.md)
-- [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
-- [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)
-- [Calls of the Go client waited on a paused server for ever](calls-that-waited-on-a-paused-server.md)
-- [Disks that turned up after a salvage in mid-upgrade were erased](a-salvage-in-mid-upgrade.md)
-- [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
-- [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
-- [Behind HAProxy, calls waited a minute for a paused server (partly open)](a-call-that-waited-behind-haproxy.md)
-- [Behind HAProxy, a read got no answer if its server closed in order](haproxy-passed-on-a-close.md)
-- [HAProxy could resend a slow read to a frozen server](a-read-resent-to-a-frozen-server.md)
-- [HAProxy waited 2 s for a frozen server's handshake](haproxy-awaited-a-handshake.md)
 - [Kept files stopped the backup](kept-files-stopped-the-backup.md)
-- [Late calls of the Go client undid later ones](late-calls-of-the-go-client.md)
-- [Late calls undid a part that was committing](a-part-that-was-committing.md)
-- [A held-up write brought a file back after two moves](a-delete-that-two-moves-hid.md)
-- [A window that opened late let a deleted file back](a-window-that-opened-late.md)
-- [A held-back stream of the Go client brought a deleted file back](a-stream-that-outlasted-a-tombstone.md)
-- [A DeleteObjects that was given up at once deleted a later save](a-dated-call-that-was-given-up-at-once.md)
-- [Late calls on buckets undid later ones](late-calls-on-buckets.md)
-- [A DeleteBucket that stalled halfway undid later CORS rules](a-deletion-that-stalled-halfway.md)
-- [A late DeleteBucket destroyed a later upload](a-late-deletion-and-a-later-upload.md)
-- [Under load, a pause switched off the guard against late writes](a-pause-that-excused-itself.md)
-- [Long writes were taken for late ones](long-writes-taken-for-late.md)
-- [A late write starved on a busy key](a-late-write-starved-on-a-busy-key.md)
-- [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
-- [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
-- [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
-- [One member's reboot stopped the control plane while a zone was down](a-reboot-while-a-zone-is-down.md)
-- [The control plane never began if its first member was cut off from the servers](a-first-member-that-reached-no-server.md)
-- [A controller that half of the servers do not reach never gives way (open)](a-controller-that-some-servers-do-not-reach.md)
-- [A server that had been replaced counted against "most servers"](a-replaced-server-that-still-counted.md)
-- [A replaced server counted among "most servers" again](a-replaced-server-that-counted-again.md)
-- [One dead machine froze the config, and every team's key got 503](one-dead-machine-refused-every-key.md)
-- [Servers that were replaced long ago kept a cluster from starting](replaced-servers-that-blocked-a-power-on.md)
-- [A member could not join an epoch that waited for it](a-member-that-could-not-join.md)
-- [A revocation was confirmed while most servers took the key](a-revocation-confirmed-after-a-drain-order.md)
-- [A revocation was confirmed after the fleet had changed behind a cut](revocations-and-earlier-electorates.md)
-- [A revocation was confirmed after a name had been taken behind a cut](a-revocation-after-a-name-was-taken.md)
-- [A revocation was confirmed while servers of 0.3.0 took the key](a-revocation-during-an-upgrade.md)
-- [A revocation fails needlessly beside a drained server](a-revocation-refused-beside-a-drained-server.md)
-- [Carried log lines were removed though their write had failed](carried-lines-and-a-broken-log.md)
-- [`control recover --lost` trusted a leader that had no quorum](recover-and-a-leader-without-a-quorum.md)
-- [Blank servers filled their links with copies of the config, and did not boot](a-link-full-of-snapshots.md)
-- [A secret was retired while a process did not answer](a-secret-retired-past-a-silent-process.md)
-- [Over TLS, a write that was held up undoes a later one (open)](a-held-up-write-over-tls.md)
-- [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
-- [Racing overwrites passed a quota](racing-overwrites-and-a-quota.md)
-- [K38: a write outlived its claim on a quota (partly open)](a-claim-that-lapsed.md)
-- [C19: replacing a file in parts needs room for both](replacing-in-parts-under-a-quota.md)
-- [Two owners that had missed different writes agreed (partly open)](owners-that-missed-different-writes.md)
-- [A write that fitted got 403, by the mean of two counts](a-refusal-by-the-mean-of-two-counts.md)
-- [A quota went by the old owners' count in a handover](a-quota-in-a-handover.md)
-- [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
-- [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [Two kinds of file that the mirror got wrong](copies-that-the-mirror-got-wrong.md)
-- [A lost file could not be restored under its quota](a-lost-file-and-its-quota.md)
 - [A restore brought back a file that was deleted ahead of it (partly open)](a-delete-ahead-of-a-restore.md)
 - [A restore filled a bucket that had been deleted and made again](a-bucket-deleted-ahead-of-a-restore.md)
 - [A backup failed whenever a bucket was deleted during it](a-backup-that-failed-for-a-deleted-bucket.md)
@@ -472,22 +282,271 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [After a salvage during an upgrade, the backup deleted the lost files (partly open)](a-salvage-that-old-servers-hid.md)
 - [A backup advised `--accept-loss` for files that a restore had yet to bring](a-loss-accepted-during-a-restore.md)
 - [A move from `rclone serve s3` left an overwritten file stale](bucket-dates-that-move.md)
-- [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
-- [`locate` showed a spare of five](a-spare-of-five.md)
-- [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)
-- [K46: two more ways to lose an outcome with no stall](two-more-lost-outcomes.md)
-- [A held-up Complete or copy brought a deleted file back](a-watch-that-began-late.md)
-- [A stream from an open pipe hung](a-tail-that-waited-for-an-end.md)
-- [A conditional write was excused for turns that it never waited for](turns-that-were-never-waited-for.md)
-- [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
-- [A server counted the routes of only 1,024 buckets](too-many-split-buckets.md)
-- [A redeploy waited for the log of a server that had restarted](a-proof-that-awaited-a-bystander.md)
-- [A broken log took the count of its lost lines (open)](a-count-that-a-broken-log-took.md)
-- [A revocation misjudged a change of address during an upgrade (open)](revocations-beside-older-programs.md)
 - [A backup with a team's key missed a rollback (open)](a-backup-that-could-not-mark.md)
-- [A state that went back deleted a file that had been saved again (open)](a-save-of-the-same-bytes.md)
 - [A vault that changes a key's name lost the file (partly open)](a-vault-that-renames-keys.md)
 - [An export during an upgrade took a later change for a rollback (partly open)](an-export-from-before-the-cluster-had-an-id.md)
+
+### The control plane
+
+- [Repair filled the disks in an outage (K17 and K125)](outages-by-place.md)
+- [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
+- [Former members founded a second control plane (K64)](a-second-control-plane.md)
+- [A controller that no server reached never gave way (K78)](a-controller-that-no-server-reached.md)
+- [A config within the limits outgrew a frame (K116)](a-config-that-outgrew-a-frame.md)
+- [Healthy servers were replaced (K124)](a-server-that-others-hear.md)
+- [A change of the members waited for a destroyed server (K130)](members-that-waited-for-a-drained-server.md)
+- [A condemned bucket refuses while the control plane is down (open)](a-condemned-bucket-with-no-control-plane.md)
+- [A controller whose disk hung stopped the control plane](a-controller-whose-disk-hung.md)
+- [A member with its old directory stopped a healthy control plane](an-old-member-that-outranked-the-rest.md)
+- [A server in a crash loop was never replaced](a-crash-loop.md)
+- [One member's reboot stopped the control plane while a zone was down](a-reboot-while-a-zone-is-down.md)
+- [The control plane never began if its first member was cut off from the servers](a-first-member-that-reached-no-server.md)
+- [A controller that half of the servers do not reach never gives way (open)](a-controller-that-some-servers-do-not-reach.md)
+- [A server that had been replaced counted against "most servers"](a-replaced-server-that-still-counted.md)
+- [A replaced server counted among "most servers" again](a-replaced-server-that-counted-again.md)
+- [One dead machine froze the config, and every team's key got 503](one-dead-machine-refused-every-key.md)
+- [Servers that were replaced long ago kept a cluster from starting](replaced-servers-that-blocked-a-power-on.md)
+- [A member could not join an epoch that waited for it](a-member-that-could-not-join.md)
+- [`control recover --lost` trusted a leader that had no quorum](recover-and-a-leader-without-a-quorum.md)
+- [Blank servers filled their links with copies of the config, and did not boot](a-link-full-of-snapshots.md)
+- [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
+- [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
+
+### Disks, pieces and repair
+
+- [M holders were away, and one bit had flipped (K1)](m-holders-away-and-a-flipped-bit.md)
+- [A holder was healed for a slot that had left it (K2)](healed-for-a-slot-that-had-left.md)
+- [One fault beside a batch stopped coded files (K3)](a-fault-of-two-slots.md)
+- [A small file with three damaged copies (K6)](a-lost-small-file.md)
+- [False alarms of lost and unreachable files (K13)](false-alarms-of-lost-files.md)
+- [Repair took the room that writes need (K17)](room-for-writes.md)
+- [Disks that filled early were never coded (K18)](coding-on-full-disks.md)
+- [Overwrites on full disks were sent again and again (K20)](bodies-sent-to-full-disks.md)
+- [Routes that never had a turn (K21)](routes-that-never-had-a-turn.md)
+- [A heartbeat waited for the disk (K22)](a-heartbeat-that-waited-for-the-disk.md)
+- [A disk out of inodes hung its server (K23)](out-of-inodes.md)
+- [A late disk's group waited for a dead disk (K26)](a-late-disk-awaited-a-dead-one.md)
+- [A failed disk's new group waited for a dead disk](a-failed-disk-awaited-a-dead-one.md)
+- [A vouch for a disk that went back unseen (K30)](a-vouch-for-a-disk-that-went-back.md)
+- [A disk of pieces went back by under a second (K31)](a-disk-that-went-back-by-under-a-second.md)
+- [A returning holder dropped the last good copy (K32)](the-last-good-copy-was-dropped.md)
+- [A whole read that never ended (K36)](a-whole-read-that-never-ended.md)
+- [A group waits for a needless salvage (open in part) (K44)](a-needless-salvage.md)
+- [A stranger's disk of 0.2.0 had its pieces deleted (K48)](a-strangers-disk-of-0.2.0.md)
+- [An older data file of the same size was no fault (K52)](an-older-data-file-of-the-same-size.md)
+- [Backups that passed the disk check, and were erased (K62)](backups-that-passed-the-disk-check.md)
+- [Restored servers destroyed the pieces of deleted groups (K63)](backups-of-a-deleted-group.md)
+- [One failed read erased a sound piece (K66)](a-failed-read-erased-a-piece.md)
+- [Intact files were called lost after a salvage from backups (K69)](intact-files-called-lost-after-a-salvage.md)
+- [Restored copies of 0.1.0 were called lost (K70)](restored-copies-of-0.1.0-called-lost.md)
+- [A journal of records that was cut short (K71)](a-journal-that-was-cut-short.md)
+- [A code was accepted and never applied (K72)](a-code-that-saves-nothing.md)
+- [The sweep took the first blobs of an upload under way (K84)](a-pause-cost-an-upload-its-blobs.md)
+- [A server with a hung disk sent its holds to former owners (K86)](holds-went-to-former-owners.md)
+- [A hung first disk stopped slow transfers (K87)](a-spool-on-a-hung-disk.md)
+- [A server with a hung disk accepted connections and never answered (K88)](ports-that-outlive-an-exit.md)
+- [Small files filled the first disks (K89)](small-files-on-the-first-disk.md)
+- [A deleted name was never erased while a client polled it (K91)](a-polled-name.md)
+- [A server that had not booted moved groups to a new disk (K93)](groups-moved-before-the-boot.md)
+- [An old disk after a restart of everything (K97)](an-old-disk-after-a-full-restart.md)
+- [A server and its copy both counted (K98)](a-server-and-its-copy.md)
+- [Files were coded while the code was shown as none (K103)](a-code-that-does-not-fit.md)
+- [A bound on waits had been raised to fit the code](a-bound-that-had-been-raised.md)
+- [A crash loop made a server throw away its sound disks](too-many-starts.md)
+- [A server could not start with no inode at all](no-inode-at-all.md)
+- [A damaged copy beside a whole stripe was not made again](a-copy-beside-a-stripe.md)
+- [A bad sector in an index needed an operator](a-bad-sector-in-an-index.md)
+- [A machine that reboots beside a dead owner (open after a crash)](a-reboot-beside-a-dead-owner.md)
+- [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
+- [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
+- [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
+
+### Drains, redeploys, loans and upgrades
+
+- [A drained server took files again once it was wiped (K5)](a-wiped-drained-server.md)
+- [A redeploy restarted nothing beside a rebalance, drain or repair (K19)](a-redeploy-beside-repair.md)
+- [An old program that could drop a record's fields (K40)](an-old-program-that-dropped-fields.md)
+- [A late command stopped a server whose routes were back (K49)](a-late-restart-command.md)
+- [A drain let go of the only copies (K67)](draining-a-salvaged-server.md)
+- [An interrupted drain of a disk showed as complete (K76)](an-interrupted-disk-drain.md)
+- [A disk was emptied after its drain had been undone (K77)](an-undone-disk-drain.md)
+- [A redeploy failed uploads of the Go client (K80)](uploads-that-left-a-stopping-server.md)
+- [The steps for going back a release lost files (K96)](going-back-a-release.md)
+- [A redeploy handed routes back before their server had caught up (K100)](handing-back-too-soon.md)
+- [A redeploy left two owners catching up at once (K101)](two-owners-catching-up.md)
+- [A loan filled its borrowers (K126)](a-loan-needs-room.md)
+- [A borrower kept a route after two loans (K127)](overlapping-loans.md)
+- [A slow clock held up a drain (K128)](a-slow-clock-and-a-drain.md)
+- [A redeploy left out drained servers that run (K131)](a-drained-server-in-a-redeploy.md)
+- [A drain could end on a report from before its last move](a-drain-that-ended-on-an-old-report.md)
+- [A drain could let go of a piece that nobody had judged](a-drain-and-silent-owners.md)
+- [A drain forgot that its server had the only copies](a-drain-forgot-the-only-copies.md)
+- [A drain took the cluster's domain with it](a-drain-that-took-a-domain.md)
+- [A drain under overwrites waited for the hourly renewal](a-drain-waited-for-a-renewal.md)
+- [A drain waited for ever for a server that had died in it](a-drain-waited-for-a-dead-server.md)
+- [After a salvage, drains still waited for a renewal](a-drain-long-after-a-salvage.md)
+- [Disks that turned up after a salvage in mid-upgrade were erased](a-salvage-in-mid-upgrade.md)
+- [A redeploy waited for the log of a server that had restarted](a-proof-that-awaited-a-bystander.md)
+
+### The Go client
+
+- [The Go client wrote with no reservation (K34)](writes-with-no-reservation.md)
+- [ErrIndeterminate with no fault (K46)](a-hedge-that-was-dropped-too-late.md)
+- [A late reserved attempt undid a later PUT (K57)](a-late-reserved-attempt.md)
+- [A timeout hid that a write might be stored (K74)](a-timeout-that-hid-doubt.md)
+- [A long streamed upload failed at a handover (K81)](a-stream-at-a-handover.md)
+- [A hedged reservation marked a file's second as shared](a-hedged-reservation-shared-a-second.md)
+- [Calls of the Go client waited on a paused server for ever](calls-that-waited-on-a-paused-server.md)
+- [Late calls of the Go client undid later ones](late-calls-of-the-go-client.md)
+- [A held-back stream of the Go client brought a deleted file back](a-stream-that-outlasted-a-tombstone.md)
+- [The Go client hedged without bound under overload](hedges-without-bound.md)
+- [A stream from an open pipe hung](a-tail-that-waited-for-an-end.md)
+
+### Keys, secrets and signatures
+
+- [A version 2 URL dropped its condition (K12)](a-version-2-url-that-overwrote.md)
+- [A reservation from before a rotation got 400 (K14)](a-reservation-from-before-a-rotation.md)
+- [Servers that were cut off together honoured a revoked key (K37)](a-revoked-key-in-a-partition.md)
+- [A paused server committed a revoked key's uploads (K108)](a-revoked-key-after-a-pause.md)
+- [A revoked credential made an admin key (K109)](a-revoked-credential-made-a-key.md)
+- [A revoked admin key finished a CreateBucket (K110)](a-revoked-key-made-a-bucket.md)
+- [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
+- [An unsigned If-Range widened a signed range (K112)](an-unsigned-if-range.md)
+- [The holder of a version 2 URL dropped its headers (K113)](a-version-2-url-without-its-headers.md)
+- [A member refused its own config after a rotation (K117)](an-archive-stamped-with-the-old-secret.md)
+- [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
+- [A revocation was confirmed while most servers took the key](a-revocation-confirmed-after-a-drain-order.md)
+- [A revocation was confirmed after the fleet had changed behind a cut](revocations-and-earlier-electorates.md)
+- [A revocation was confirmed after a name had been taken behind a cut](a-revocation-after-a-name-was-taken.md)
+- [A revocation was confirmed while servers of 0.3.0 took the key](a-revocation-during-an-upgrade.md)
+- [A revocation fails needlessly beside a drained server](a-revocation-refused-beside-a-drained-server.md)
+- [A secret was retired while a process did not answer](a-secret-retired-past-a-silent-process.md)
+- [A revocation misjudged a change of address during an upgrade (open)](revocations-beside-older-programs.md)
+
+### Late and conditional writes
+
+- [A write that was held up undid a later one (K33)](a-write-that-was-held-up.md)
+- [Forked workers both won a lock (K35)](forked-workers.md)
+- [A long copy onto a busy key never succeeded](a-copy-onto-a-busy-key.md)
+- [A write of over 24 MiB that was held up undoes a later one](a-held-up-write-of-over-24-mib.md)
+- [An old tombstone was taken for a newer write](an-old-tombstone-for-a-new-write.md)
+- [A held-up write brought a file back after two moves](a-delete-that-two-moves-hid.md)
+- [A window that opened late let a deleted file back](a-window-that-opened-late.md)
+- [Late calls on buckets undid later ones](late-calls-on-buckets.md)
+- [A DeleteBucket that stalled halfway undid later CORS rules](a-deletion-that-stalled-halfway.md)
+- [A late DeleteBucket destroyed a later upload](a-late-deletion-and-a-later-upload.md)
+- [Under load, a pause switched off the guard against late writes](a-pause-that-excused-itself.md)
+- [Long writes were taken for late ones](long-writes-taken-for-late.md)
+- [A late write starved on a busy key](a-late-write-starved-on-a-busy-key.md)
+- [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
+- [Two more ways to lose an outcome with no stall (K46)](two-more-lost-outcomes.md)
+- [A conditional write was excused for turns that it never waited for](turns-that-were-never-waited-for.md)
+- [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
+
+### Memory, connections and logs
+
+- [The console and status showed what was old or untrue (K15)](what-status-showed.md)
+- [Large requests killed a console (K24)](a-console-out-of-memory.md)
+- [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
+- [Deletions went unlogged while the log's disk was full](a-log-on-a-full-disk.md)
+- [A stop lost the lines that waited for the log](log-lines-lost-at-a-stop.md)
+- [Connections with no key locked a port (K118)](strangers-who-locked-a-port.md)
+- [Slow readers of DeleteObjects stopped uploads (K119)](slow-readers-of-deletions.md)
+- [Short headers took a server past its memory (K120)](headers-that-took-memory.md)
+- [Slow uploads over TLS were taken for endless headers](slow-tls-uploads-taken-for-headers.md)
+- [Failed TLS handshakes flooded the log](handshakes-that-flooded-the-log.md)
+- [Slow readers of listings took memory without bound (K121)](slow-readers-of-listings.md)
+- [Slow forms passed the memory limit (K122)](slow-forms-and-memory.md)
+- [XML attributes passed the memory limit (K123)](xml-attributes-and-memory.md)
+- [A server died with the reader of its log (K129)](a-server-died-with-its-log.md)
+- [Carried log lines were removed though their write had failed](carried-lines-and-a-broken-log.md)
+- [A broken log took the count of its lost lines (open)](a-count-that-a-broken-log-took.md)
+
+### Multipart uploads
+
+- [Racing Completes got 500 (K41)](racing-completes.md)
+- [A repeated Complete brought a file back (K56)](a-complete-that-ran-twice.md)
+- [A new server emptied part of another cluster's disk (K65)](a-strangers-disk-was-emptied.md)
+- [The part that began last counted (K75)](the-part-that-ends-last.md)
+- [Refused Completes jammed their upload (K79)](a-jammed-upload.md)
+- [Multipart files that were deleted in bulk kept disks full (K90)](parts-deleted-in-bulk.md)
+- [A Complete that named a part twice got 200 (K106)](a-part-named-twice.md)
+- [A Complete acknowledged a file whose parts were lost](a-complete-of-lost-parts.md)
+- [A slow attempt at a part undid a later sending](a-slow-attempt-at-a-part.md)
+- [A slow part was refused for its earlier sending](a-part-refused-for-its-earlier-sending.md)
+- [Late calls undid a part that was committing](a-part-that-was-committing.md)
+- [Lowering upload-expiry aborted busy uploads](a-lowered-upload-expiry.md)
+- [Parts of open uploads were deleted after a salvage](parts-tidied-during-a-restore.md)
+- [Replacing a file in parts needs room for both (C19)](replacing-in-parts-under-a-quota.md)
+- [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)
+- [A held-up Complete or copy brought a deleted file back](a-watch-that-began-late.md)
+
+### Proxies
+
+- [HAProxy cut healthy transfers (K8)](haproxy-cut-healthy-transfers.md)
+- [HAProxy hid a close (K54)](a-close-that-haproxy-hid.md)
+- [Three GETs made nginx answer 502 to everyone (K83)](three-gets-shut-nginx.md)
+- [A redeploy made nginx refuse everybody](a-redeploy-shut-nginx.md)
+- [nginx did not start in front of 40 servers](nginx-and-forty-servers.md)
+- [Behind a proxy, a form got an http URL](a-forms-location-behind-a-proxy.md)
+- [Behind HAProxy, `aws s3 sync` skipped files and exited 0 (open)](a-sync-that-skipped-files.md)
+- [Behind HAProxy, a refused upload broke boto3's next call](a-refused-upload-broke-the-next-call.md)
+- [HAProxy cut an upload that paused](haproxy-cut-a-pausing-upload.md)
+- [Behind HAProxy, calls waited a minute for a paused server (partly open)](a-call-that-waited-behind-haproxy.md)
+- [Behind HAProxy, a read got no answer if its server closed in order](haproxy-passed-on-a-close.md)
+- [HAProxy could resend a slow read to a frozen server](a-read-resent-to-a-frozen-server.md)
+- [HAProxy waited 2 s for a frozen server's handshake](haproxy-awaited-a-handshake.md)
+
+### Quotas
+
+- [A split bucket was counted by guesses (K114 and K38)](counting-a-split-bucket.md)
+- [Racing overwrites passed a quota](racing-overwrites-and-a-quota.md)
+- [A write outlived its claim on a quota (partly open) (K38)](a-claim-that-lapsed.md)
+- [Two owners that had missed different writes agreed (partly open)](owners-that-missed-different-writes.md)
+- [A write that fitted got 403, by the mean of two counts](a-refusal-by-the-mean-of-two-counts.md)
+- [A quota went by the old owners' count in a handover](a-quota-in-a-handover.md)
+- [A lost file could not be restored under its quota](a-lost-file-and-its-quota.md)
+- [A server counted the routes of only 1,024 buckets](too-many-split-buckets.md)
+
+### Status and waiting
+
+- [Margins left out the records (K4)](margins-without-records.md)
+- [A server that reached few others stayed ready (K25)](a-stranded-server.md)
+- [Erasing could be late while status said nothing (K39)](erasing-late-in-silence.md)
+- [A server that had turned records away counted as a copy (K43)](records-turned-away.md)
+- [A wait believed a process that had ended (K59)](a-wait-believed-a-dead-process.md)
+- [An owner that had missed records counted as a copy (K60)](records-missed-in-a-pause.md)
+- [A holder that had missed blobs counted as a copy (K61)](blobs-missed-in-a-pause.md)
+- [Settled was said while a restarted server served nothing (K99)](settled-before-the-pull.md)
+- [A hung peer looked quick in the metrics](a-hung-peer-that-looked-quick.md)
+- [`locate` showed a spare of five](a-spare-of-five.md)
+
+### Other S3 calls
+
+- [One zone in several spellings (K9)](zones-as-typed.md)
+- [A slow PUT landed in a bucket that was made again (K11)](a-slow-put-into-a-new-bucket.md)
+- [Forms that S3 takes were refused (K16)](forms-that-s3-takes.md)
+- [Stalls under overload (open) (K27, K28 and K45)](stalls-under-overload.md)
+- [A write under an unknown host reached another bucket (K47)](a-host-under-no-domain.md)
+- [A download is cut, and a listing is slow, beside a dead server (open) (K50)](a-download-and-a-listing-beside-a-dead-server.md)
+- [Nothing served after every process got a new address (K51)](new-addresses-for-everyone.md)
+- [A flipped bit in the spool (K55)](a-flipped-bit-in-the-spool.md)
+- [Abandoned calls on buckets still ran (K58)](abandoned-calls-on-buckets.md)
+- [A retry was refused by its own work (K73)](retries-of-completes-and-copies.md)
+- [One team's flood refused another's reads (K82)](a-throttle-for-the-wrong-bucket.md)
+- [A paused owner freed a download of a deleted bucket (K85)](a-paused-owner-freed-a-download.md)
+- [An emptied bucket could not be deleted (K92)](a-bucket-that-kept-reopening.md)
+- [Two saves in one second passed for one (K104 and K53)](two-saves-in-one-second.md)
+- [Metadata outside ASCII broke stock clients (K105)](metadata-outside-ascii.md)
+- [Conditions and ranges that were ignored (K106)](conditions-that-were-ignored.md)
+- [A slow call reached another team's new bucket (K107)](a-slow-call-into-a-new-bucket.md)
+- [One start of 0.2.0 made an empty directory a stranger's (K132)](an-empty-directory-of-0.2.0.md)
+- [A steady slow download was cut (K133)](a-steady-download-was-cut.md)
+- [A download failed at its fourth break](the-fourth-break-of-a-download.md)
+- [A file's second is marked wrongly (partly open)](seconds-that-are-marked-wrongly.md)
+- [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
+- [A DeleteObjects that was given up at once deleted a later save](a-dated-call-that-was-given-up-at-once.md)
+- [A state that went back deleted a file that had been saved again (open)](a-save-of-the-same-bytes.md)
 
 ## Past runs
 
