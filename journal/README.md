@@ -49,6 +49,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [A lone damaged write stopped its route](a-lone-damaged-write.md)
 - [Stand-ins: serving through a second fault](stand-ins.md)
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
+- [A change feed from the logs that exist (not merged)](a-change-feed.md)
 - [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
 
 ## Bytes and groups
