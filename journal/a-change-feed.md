@@ -5,7 +5,7 @@
 ## The problem
 
 An app could learn of a new file only by listing its bucket, which may hold two billion. A second site has the same need, and one more: it must be able to say "I have every write from before this time".
-The rules are in the branch's `docs/internals/changes.md`. They had held in a model of one route, with no splits, rounds, vouching, salvage or versions.
+The rules are in the branch's manual. They had held in a model of one route, with no splits, rounds, vouching, salvage or versions.
 
 A queue that writers fill would cost a sync, and lose events in a crash. `Scan` has its cursors by route, and reads each moved route whole. Neither was built.
 
