@@ -13,6 +13,9 @@ import (
 // keptLineage is how many conditional writes can overtake a writer before its outcome becomes indeterminate.
 const keptLineage = 16
 
+// keptVersionedLineage is longer, since every save and every removal of a version is a link in it (rule V3).
+const keptVersionedLineage = 48
+
 var (
 	// errOvertaken means that a later value has won, and does not say whether ours came before it.
 	errOvertaken = errors.New("a later write hides the outcome")

@@ -232,12 +232,14 @@ func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool)
 		return errBelowPromise // an owner has left the body out because another has a higher record
 	}
 	w.originate(ballot)
+	kept := keptLineage
 	if w.versioned() {
 		w.succeed(winner)
+		kept = keptVersionedLineage
 	}
 	if w.If != nil || late || w.versioned() {
 		succession := successionOf(winner)
-		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
+		w.Value.Lineage = succession[:min(len(succession), kept)]
 		w.Value.Blind = w.Blind && !late || w.If == nil && w.versioned()
 	}
 	err := w.commit()
