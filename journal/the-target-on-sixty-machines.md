@@ -80,3 +80,24 @@ The descriptors probably come from creating the buckets, since a server that is 
 1. Reproduce the refusals on one machine, with three starved servers at 70% of capacity.
 2. Reproduce the lost zone there, with one starved host in another zone, and compare it with no turns.
 3. Leave out `--explain`, and replace every machine whose steal is over 20%.
+
+## What the code suggests
+
+This is arithmetic from the constants. **No run has tested it, and nothing has been changed.**
+
+**Admission's limit is a bound on waits, whatever the CPU.** A lane runs a weight of 96 for each core, and 384 at most, so 8 cores get what 4 do. These files weigh about 2.35 on average, which for reads is rounded to 2.
+
+| One server of 60, at 115,000 calls a second | Calls a second | May run at once | The lane is full at a mean time of |
+|---|---|---|---|
+| Reads | 1,500 | 192 | 128 ms |
+| Writes | 417 | 163 | 390 ms |
+| Writes, once reads are overloaded | 417 | 54 | 130 ms |
+
+A gateway's second attempts lower those times. A call keeps its turn while it waits for a peer, so a server with idle cores would refuse, as was seen.
+`passHung` frees a turn only after eight times the mean, and slow calls raise that mean. So it frees calls that never end, and few or none once an eighth of the calls are equally slow.
+The model in the package's tests has calls that never end, and no share that ends late. Add that first. Then compare a build with `limit`, `limitPerCore`, `crowded` and `mostAhead` four times as large.
+That is an experiment and no fix, since it also lengthens the queue at overloaded disks.
+
+**Turns can hold up pulls where silent sources and a slow one meet.** A server with over 32 sources has two questions out. A silent source keeps a turn for four times the usual wait, up to the timeout of 2 s, and asks again 100 ms after it fails. Its pulls rank with those from live sources.
+With 20 silent sources, a live one's next page waits up to 0.2 s if answers usually take 5 ms, 8 s if they take 200 ms, and 20 s from 500 ms on. On a starved host every answer is slow, which would fit one machine's share of the routes staying unsettled.
+The run recorded neither the number of sources nor the usual wait, so starvation alone is as good an explanation. The change to try is to put a source whose last call failed behind the others, with the least turn.
