@@ -6,7 +6,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 | To find | Go to |
 |---|---|
 | Why a part is as it is | [Handovers and the record protocol](#handovers-and-the-record-protocol) · [Bytes and groups](#bytes-and-groups) · [Disks](#disks) · [The control plane and placement](#the-control-plane-and-placement) · [Operating and upgrading](#operating-and-upgrading) · [S3, teams and the Go client](#s3-teams-and-the-go-client) · [Speed and overload](#speed-and-overload) · [Testing](#testing) · [Reading and arranging the code](#reading-and-arranging-the-code) |
-| A bug's cause and fix | [Backups, restores and the mirror](#backups-restores-and-the-mirror) · [The control plane](#the-control-plane) · [Disks, pieces and repair](#disks-pieces-and-repair) · [Drains, redeploys, loans and upgrades](#drains-redeploys-loans-and-upgrades) · [The Go client](#the-go-client) · [Keys, secrets and signatures](#keys-secrets-and-signatures) · [Late and conditional writes](#late-and-conditional-writes) · [Memory, connections and logs](#memory-connections-and-logs) · [Multipart uploads](#multipart-uploads) · [Proxies](#proxies) · [Quotas](#quotas) · [Status and waiting](#status-and-waiting) · [Other S3 calls](#other-s3-calls) |
+| A bug's cause and fix | [Backups, restores and the mirror](#backups-restores-and-the-mirror) · [The control plane](#the-control-plane) · [Disks, pieces and repair](#disks-pieces-and-repair) · [Drains, redeploys, loans and upgrades](#drains-redeploys-loans-and-upgrades) · [The Go client](#the-go-client) · [Keys, secrets and signatures](#keys-secrets-and-signatures) · [Late and conditional writes](#late-and-conditional-writes) · [Memory, connections and logs](#memory-connections-and-logs) · [Multipart uploads](#multipart-uploads) · [Proxies](#proxies) · [Quotas](#quotas) · [Status and waiting](#status-and-waiting) · [S3 calls, and the rest](#s3-calls-and-the-rest) |
 | An earlier measurement | [Past runs](#past-runs) |
 
 ## Read these first
@@ -522,7 +522,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A hung peer looked quick in the metrics](a-hung-peer-that-looked-quick.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
 
-### Other S3 calls
+### S3 calls, and the rest
 
 - [One zone in several spellings (K9)](zones-as-typed.md)
 - [A slow PUT landed in a bucket that was made again (K11)](a-slow-put-into-a-new-bucket.md)
