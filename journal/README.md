@@ -414,6 +414,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
 - [An unsigned If-Range widened a signed range (K112)](an-unsigned-if-range.md)
 - [The holder of a version 2 URL dropped its headers (K113)](a-version-2-url-without-its-headers.md)
+- [A longer lineage for versioned keys](a-longer-lineage-for-versions.md)
 - [A member refused its own config after a rotation (K117)](an-archive-stamped-with-the-old-secret.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
 - [A revocation was confirmed while most servers took the key](a-revocation-confirmed-after-a-drain-order.md)
