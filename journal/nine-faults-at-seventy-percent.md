@@ -68,6 +68,34 @@ The cluster is then truly overloaded. A write that gets its reservation over a s
 so it is refused if its key has changed. Reservations had waited in the writes' queue, and now have their own.
 What that gains on real processes was not measured.
 
+## The pause again
+**Blaming the host was probably a wrong guess.** `8296373d` ran a pause and a kill side by side, three times, on the same kind of VM.
+The kill had cores 16-27 and 28-31.
+
+    BATON_CACHE=32MiB taskset -c 12-15 ./baton demo --gateways 2 --servers 12 --cores 0-11 --dir /dev/shm --buckets 2500 \
+      --share 0.7 --keys 1 --size 300KB --tail 1 --puts 0.22 --new-keys 0.05 --set grace=2s --set code-after=5s \
+      --cold-files 4000 --cold-gets 0.5 --await-coding --json --fault pause
+
+| Fault | Calls a second | Median, ms | p99 | p99.9 | Longest | Failed attempts | Failed calls | µs a call: at capacity, and in the storm | Largest server, MiB | Stolen |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Pause | 3,489 | 19 | 1,953 | 3,914 | 6,139 | 628 | 30 | 2,359; 3,262 | 527 | 18 |
+| | 3,524 | 13 | 201 | 349 | 538 | 0 | 0 | 2,333; 3,171 | 375 | 48 |
+| | 3,222 | 10 | 96 | 183 | 330 | 0 | 0 | 2,509; 3,325 | 372 | 80 |
+| Kill | 2,552 | 5 | 54 | 124 | 211 | 0 | 0 | 3,217; 3,799 | 359 | 18 |
+| | 3,248 | 10 | 131 | 221 | 388 | 0 | 0 | 2,522; 3,323 | 364 | 48 |
+| | 3,011 | 9 | 132 | 243 | 408 | 0 | 0 | 2,647; 3,447 | 372 | 80 |
+
+The kill's 600 ms did not return. The pause's overload did, in the run with the least stolen time, while the cluster beside it had its best run.
+498 attempts got `SlowDown`, and 130 `ServiceUnavailable`. 29 PUTs and a GET failed after their retries. So a queue for reservations is no cure.
+From the boundary on, the longest waits of the calls due in each second were 0.4, 4.3, 4.8, 4.5, 6.0, 6.1, 5.0, 4.3, 2.8, 2.0, 1.3, 0.4 and 0.1 s.
+
+**70% of the rate is over 90% of the cores.** In the pauses a call cost 1.33 to 1.38 times what it had cost in the 5 s that measured the capacity.
+So the servers used 11.4, 11.2 and 10.7 of their 12 cores over the whole load, and 9.7 to 10.8 in the kills. The run that fell over had the least to spare, and a backlog drains slowly on 5%.
+That fits, and is not proof: no profile or log of that run was kept, so what began the backlog is unknown.
+The next step is to give a pause and a kill the same `--rate`, with `--explain`, and to count the hedges and the late writes in each second.
+
+Calm, the other faults and 0.4.0 were not run beside these.
+
 ## Twice the capacity
 At 4 KiB the served calls' p99 is set by writes. Their lane shrinks to a third while reads are overloaded, but keeps
 a queue as long, and all that joined before the overload was known. These are single runs of the command above with
