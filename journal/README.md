@@ -140,6 +140,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The access log](access-log.md)
 - [Keys with a prefix and an expiry](narrow-keys.md)
 - [Tags and public files](tags-and-public-files.md)
+- [Trying to get past a prefix, an expiry and a public prefix](trying-the-guards.md)
 - [The S3 front end](s3-front-end.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
@@ -200,6 +201,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 ## Testing
 
 - [Testing on a fleet that has been lived in](a-lived-in-fleet.md)
+- [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)
 - [Protocol code blocks, on a runtime that it is given](blocking-code-on-a-simulated-runtime.md)
 - [Steering the simulation](steering-the-simulation.md)
 - [Mutants that seeds do not catch](scripts-for-rare-states.md)
