@@ -141,6 +141,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Keys with a prefix and an expiry](narrow-keys.md)
 - [Tags and public files](tags-and-public-files.md)
 - [Trying to get past a prefix, an expiry and a public prefix](trying-the-guards.md)
+- [A longer lineage for versioned keys](a-longer-lineage-for-versions.md)
 - [The S3 front end](s3-front-end.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
@@ -416,7 +417,6 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A console outlived its secret (K111)](a-console-with-a-retired-secret.md)
 - [An unsigned If-Range widened a signed range (K112)](an-unsigned-if-range.md)
 - [The holder of a version 2 URL dropped its headers (K113)](a-version-2-url-without-its-headers.md)
-- [A longer lineage for versioned keys](a-longer-lineage-for-versions.md)
 - [A member refused its own config after a rotation (K117)](an-archive-stamped-with-the-old-secret.md)
 - [A rotation hid a redeploy's command](a-rotation-hid-a-restart-command.md)
 - [A revocation was confirmed while most servers took the key](a-revocation-confirmed-after-a-drain-order.md)
