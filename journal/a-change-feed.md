@@ -1,9 +1,11 @@
 # A change feed from the logs that exist
 
+**The feed is not in the product.** Its code, tests and pages are on the branch `feed`, at a0267cde, where [one test of the simulator fails](#why-it-is-not-merged). The commands below run there.
+
 ## The problem
 
 An app could learn of a new file only by listing its bucket, which may hold two billion. A second site has the same need, and one more: it must be able to say "I have every write from before this time".
-The rules are in [the manual](../docs/internals/changes.md). They had held in a model of one route, with no splits, rounds, vouching, salvage or versions.
+The rules are in the branch's manual. They had held in a model of one route, with no splits, rounds, vouching, salvage or versions.
 
 A queue that writers fill would cost a sync, and lose events in a crash. `Scan` has its cursors by route, and reads each moved route whole. Neither was built.
 
@@ -43,14 +45,37 @@ The first test on processes expected no event for a file from before the followe
 
 It deletes no code. A log line gains a flag and a stamp, and a journal frame a floor. A pass sends one request to the controller and one to each server, and reads each changed key. It also judges every route of its scope in memory: 4.1 ms for 40,000 buckets, on one core of a shared AMD EPYC (`go test ./internal/server/changes -bench .`).
 
+## The review
+
+A reviewer who had not written it ran it again. `TestFeed` passes on its quick seeds, and all 26 mutants are caught. The first three rows are one run each of a throwaway test on processes, on three cores of a busy machine.
+
+| Check | Result |
+|---|---|
+| From acknowledgement to webhook: 5,000 PUTs of 4 KiB at 500 a second, four servers | Median 113 ms, p99 243 ms, longest 287 ms, none missed. The goal is a p99 under 1 s. The follower pauses for 200 ms between passes |
+| Each resolved time against all that was acknowledged before it: five servers, a plain and a versioned bucket, a restart, a lost disk, three moves, and a server down for 15 s | None of 10,093 writes and deletes was missing. No route was behind in any of 535 passes, so this never tried the rules that hold a resolved time back |
+| The thumbnailer, with a team's key | It makes and removes the thumbnail of `a b+é.png`. It now hands boto3 its endpoint, since Debian's 1.26 is older than `AWS_ENDPOINT_URL` |
+| The two red tests of `internal/s3` | They pass, with bodies that name forbidden files |
+
+## Why it is not merged
+
+    go test ./internal/check/sim -v -run TestWithNoStallAConditionalWriteLearnsItsOutcome
+
+| Tree | Won | Lost | Deleted | Outcome hidden by a later write |
+|---|---|---|---|---|
+| 8296373d | 17,100 | 41,086 | 19,228 | 0 |
+| The same with the feed | 16,933 | 40,502 | 19,467 | 1 |
+
+That test runs no pass. So the feed shifts the simulator's course even when nobody uses it, and what shifts it has not been found. Any other seed or mutant may have shifted too.
+The failure looks like a [known issue](../docs/reference/known-issues.md): very rarely, a conditional write ends in a 500 with no stall. That is a guess, since the run has not been traced. If it is right, the test passes without the feed by luck. Another seed would only hide it.
+
 ## What is left
 
-- **Two tests of `internal/s3` fail**: `TestNoOperationGetsPastAPrefixOrAnExpiry` and `TestStrangersOnlyDownloadWhatIsPublic`. They send every operation with no body and expect 403. The feed's two calls name their files in the body, and answer 400. Give the fixture a `Changes`, and send bodies that name the forbidden files.
-- **Run both commands above again.** The check of a `FromNow` consumer was made stricter after their last whole run, so that the history catches `f5-risen-past-gaps`.
+- **Trace that hidden outcome, and mend it.** Then run all seeds and mutants.
 - **The standby is not begun**: the role, swaps, origins, the lag, teams, the switch and the way back, with their mutants. The feed already gives it partitions, resolved times, deleted buckets and listings with sequencers.
-- No speed is measured: neither the time to an event, nor what a follower costs the main job.
+- What it costs the main job is not measured, with a follower or without.
+- It has not run beside 0.4.0. Passes and the routes' new fields wait for format 5, but the new fields of log lines and journal frames are written at once.
+- The review's runs on processes ordered no split, and had no resync.
 - A pass for one bucket asks every server. With hundreds of servers and many teams, those that own nothing of the scope should be asked only now and then. Admission counts all passes as one bucket's.
 - Judging follows the number of routes, and not the changes.
 - A route that gaps hold up stays behind for as long as it is on loan, since a loan has no new floor.
 - Only table tests cover a salvaged route. Nothing tests the lines of format 4, partitions, a checkpoint that is full of hints, or one from a config that has gone back.
-- The manual's thumbnailer has not been run. It needs a test that follows its steps as typed.
