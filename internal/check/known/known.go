@@ -1,4 +1,4 @@
-// Package known runs the tests of bugs that are still open. The README lists each under "Known issues".
+// Package known runs the tests of bugs that are still open. docs/reference/known-issues.md lists each.
 package known
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Bug(t testing.TB, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take the bug out of the README")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take the bug out of the known issues")
 	}
 	t.Logf("expected to fail, and did: %v", broken)
 }

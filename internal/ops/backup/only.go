@@ -21,6 +21,10 @@ func stripeWith(stripes []stripe, key string) int {
 
 // restoreSelected writes those of the listed files that are absent, or whose bytes the cluster has lost.
 func (r *restoration) restoreSelected(ctx context.Context) error {
+	// If the endpoints are of lost servers, one call says so, and not each file after all its attempts.
+	if _, err := r.existingBuckets(ctx); err != nil {
+		return err
+	}
 	keys := map[string][]string{}
 	for file := range r.Only.Files {
 		switch {

@@ -113,19 +113,24 @@ func (r *restoration) restoreBuckets(ctx context.Context) (ready bool, _ error) 
 	return r.allFilled(ctx, all)
 }
 
-// createBuckets creates the missing ones of each batch, and returns the buckets that the cluster then has.
-func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (map[string]remote.Bucket, error) {
+func (r *restoration) existingBuckets(ctx context.Context) (map[string]remote.Bucket, error) {
 	buckets, header, err := r.Cluster.Buckets(ctx, nil)
 	if err != nil {
-		return nil, fmt.Errorf("listing the cluster's buckets: %w", err)
+		return nil, fmt.Errorf("listing the buckets at the cluster file's endpoints: %w", err)
 	}
 	r.foreign = history{Point: header.Get(extension.HistoryHeader)}.cluster() != r.snapshot.History.cluster()
 	existing := map[string]remote.Bucket{}
 	for _, b := range buckets {
 		existing[b.Name] = b
 	}
-	if len(batches) == 0 {
-		return existing, nil
+	return existing, nil
+}
+
+// createBuckets creates the missing ones of each batch, and returns the buckets that the cluster then has.
+func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (map[string]remote.Bucket, error) {
+	existing, err := r.existingBuckets(ctx)
+	if err != nil || len(batches) == 0 {
+		return existing, err
 	}
 	var pending sync.WaitGroup
 	for _, name := range batches[0] {

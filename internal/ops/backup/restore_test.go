@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,6 +41,21 @@ func TestARestoreWritesIntoABucketInUseOnlyWhatIsListed(t *testing.T) {
 	same(t, "the files", s.cluster.files(), want)
 	same(t, "the failures", named(restored.Failed), []string{"a/none", "b/k"})
 	same(t, "the files that differ", restored.Differing, 1)
+}
+
+func TestARestoreOfSomeFilesStopsAtOnceIfNoEndpointAnswers(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 2)
+	s.create("s1")
+	dead := s.cluster.client(func(r *http.Request) error {
+		if isOfFile(r) {
+			t.Errorf("the restore tried %s", r.URL.Path)
+		}
+		return syscall.ECONNREFUSED
+	})
+	order := Restore{Snapshot: "s1", Cluster: dead, Only: selection(t, "a/00000\na/00001")}
+	_, err := s.vault(nil).Restore(t.Context(), order, s.options(Shard{}))
+	fails(t, err, "the cluster file's endpoints")
 }
 
 func TestARestoreByAnAuditWritesOnlyWhatIsStillLost(t *testing.T) {

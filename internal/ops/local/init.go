@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"baton.example/baton/internal/sys/certs"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/secret"
 )
@@ -18,8 +19,8 @@ const secretName = "secret"
 func clusterPath(dir string) string { return filepath.Join(dir, "cluster.json") }
 
 // Init writes the secret and the cluster file for a cluster that runs elsewhere, and returns their paths.
-// It keeps a secret that dir already has. The two files can be moved together.
-func Init(dir string, controls, endpoints []string) (secretFile, clusterFile string, err error) {
+// It keeps a secret that dir already has, and the authority if caFile is empty. The two files can be moved together.
+func Init(dir string, controls, endpoints []string, caFile string) (secretFile, clusterFile string, err error) {
 	c := &Cluster{Format: format, SecretFile: secretName}
 	for i, address := range controls {
 		c.Controls = append(c.Controls, Process{Name: "c" + strconv.Itoa(i+1), Address: address})
@@ -36,6 +37,9 @@ func Init(dir string, controls, endpoints []string) (secretFile, clusterFile str
 	if exists(layoutPath(dir)) {
 		return "", "", fmt.Errorf("%s belongs to baton up", dir)
 	}
+	if err := c.takeAuthority(caFile, clusterPath(dir)); err != nil {
+		return "", "", fmt.Errorf("--ca-file: %w", err)
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", "", err
 	}
@@ -44,6 +48,20 @@ func Init(dir string, controls, endpoints []string) (secretFile, clusterFile str
 		return "", "", err
 	}
 	return secretFile, clusterFile, writeJSON(clusterFile, c)
+}
+
+func (c *Cluster) takeAuthority(caFile, clusterFile string) (err error) {
+	if caFile == "" {
+		var earlier Cluster
+		_ = readJSON(clusterFile, &earlier) // Init also replaces a file that is missing or broken
+		c.CAFile = earlier.CAFile
+		return nil
+	}
+	if _, err := certs.Trust(caFile); err != nil {
+		return err
+	}
+	c.CAFile, err = filepath.Abs(caFile)
+	return err
 }
 
 // takeSecret sets the credentials. Only a new cluster gets a new secret: one that has lost its own must say so.

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"baton.example/baton/internal/sys/certs"
 )
 
 func must[T any](v T, err error) T {
@@ -140,7 +142,7 @@ func TestLoadTakesATypedFile(t *testing.T) {
 func TestInitAgainKeepsTheSecret(t *testing.T) {
 	dir := t.TempDir()
 	initialize := func(controls ...string) (*Cluster, error) {
-		_, file, err := Init(dir, controls, []string{"http://s1:9000"})
+		_, file, err := Init(dir, controls, []string{"http://s1:9000"}, "")
 		if err != nil {
 			return nil, err
 		}
@@ -153,5 +155,21 @@ func TestInitAgainKeepsTheSecret(t *testing.T) {
 	must(0, os.Remove(first.SecretFile))
 	if _, err := initialize("b:1"); err == nil {
 		t.Error("an existing cluster got a new secret")
+	}
+}
+
+func TestInitAgainKeepsTheAuthority(t *testing.T) {
+	dir := t.TempDir()
+	t.Chdir(t.TempDir())
+	must(0, certs.IssueLoopback(CertFiles("."), "ca.pem"))
+	if _, _, err := Init(dir, []string{"a:1"}, nil, "misspelt.pem"); err == nil {
+		t.Error("a missing authority was taken")
+	}
+	for _, caFile := range []string{"ca.pem", ""} {
+		_, file, err := Init(dir, []string{"a:1"}, nil, caFile)
+		must(0, err)
+		if got := must(Load(file)).CAFile; got != must(filepath.Abs("ca.pem")) {
+			t.Errorf("after --ca-file %q the authority is %q", caFile, got)
+		}
 	}
 }
