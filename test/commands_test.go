@@ -79,7 +79,7 @@ func TestTheShellCompletesNamesFromTheCluster(t *testing.T) {
 }
 
 func TestTheConsoleIsNotServedInTheClearBeyondLoopback(t *testing.T) {
-	_, file, err := local.Init(t.TempDir(), []string{"127.0.0.1:1"}, nil)
+	_, file, err := local.Init(t.TempDir(), []string{"127.0.0.1:1"}, nil, "")
 	must(t, err)
 	out, err := exec.CommandContext(t.Context(), binary, "console", "--cluster", file, "--listen", ":0").CombinedOutput()
 	if err == nil || !strings.Contains(string(out), "--tls-cert") {

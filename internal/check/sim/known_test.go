@@ -41,3 +41,20 @@ func TestAnUploadOutlastsALongPauseOfItsServer(t *testing.T) {
 	}
 	known.Bug(t, only(t, coord.ErrUnavailable, err))
 }
+
+// The write may have been acknowledged, so the pull may not pass over it. It need not wait with the other keys, though.
+func TestALoneDamagedWriteHoldsUpNoOwnerThatHasLostItsDisk(t *testing.T) {
+	s, owners, _ := newSmallFileScript(t)
+	a, b, c := owners[0], owners[1], owners[2]
+	repair := s.block(scans())
+	s.putSmallOn(a, b)
+	s.kill(b)
+	s.replaceDisk(b, nil)
+	s.rotSmallFile(a)
+	s.boot(b)
+	repair()
+	s.wait(aWhile)
+	s.do(t, s.outsider(), putOf(filesBucket, "another", 1))
+	s.kill(c)
+	known.Bug(t, only(t, coord.ErrUnavailable, s.try(s.outsider(), getOf(filesBucket, "another"))))
+}
