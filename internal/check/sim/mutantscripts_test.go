@@ -44,6 +44,10 @@ func scriptedMutants() []scriptedMutant {
 				"if true { return new(findings), nil }; t, err := o.query(question{intent: wire.Turn,")},
 		{"ballot-dropped-at-a-boundary", "check/sim", "TestAConditionalWriteKeepsItsBallotAtABoundary", "the conditional write",
 			one("server/coord/pass.go", "w.next = keeping", "")},
+		{"turn-dropped-at-a-boundary", "check/sim", "TestAConditionalWriteKeepsItsTurnAtABoundary", "the conditional write",
+			one("server/owner/proposals.go", "q.Ballot.Window < q.Under.Window {", "false {")},
+		{"turn-dropped-at-a-floor", "check/sim", "TestAConditionalWriteKeepsItsTurnAtABoundary", "the conditional write",
+			one("server/owner/proposals.go", "max(q.ballot.Window, q.keptIn) < floor", "q.ballot.Window < floor")},
 		{"promises-not-pulled", "check/sim", "TestAPullBringsPromises", "history: ", one("server/owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 
 		{"coordinator-waits-for-its-disk", "check/sim", "TestAServerWithAHungDiskCoordinatesByTheNewConfig", "a put took|for their coordinator's disk",

@@ -76,6 +76,31 @@ func TestAConditionalWriteKeepsItsBallotAtABoundary(t *testing.T) {
 	s.mustRead(plain)
 }
 
+// A window opens after the owners have got a conditional write's record, and before two have acknowledged it.
+// A plain write replaces the record, and a rival's round must then wait for the second commit.
+func TestAConditionalWriteKeepsItsTurnAtABoundary(t *testing.T) {
+	s := newScript(t)
+	s.put()
+	s.read()
+	a, _, _ := s.owners()
+	s.plan(api.Move{Replace: 1})
+	writer, start := s.outsider(), s.chain().Planned[0].Start.Std()
+	s.wait(start.Sub(s.Now()) - 700*ms)
+	letCommit := s.block(commits().from(writer).notTo(a))
+	swap := s.beginPut(writer, true)
+	s.wait(100 * ms)
+	s.read()
+	s.wait(start.Sub(s.Now()) + 70*ms)
+	s.put()
+	s.read()
+	rival := s.beginPut(a, true)
+	s.wait(50 * ms)
+	letCommit()
+	s.awaitOK("the conditional write", swap)
+	s.awaitOK("its rival", rival)
+	s.mustRead(rival)
+}
+
 // swapOrDelete reads the key, replaces what it found or deletes it, and returns the outcome.
 func (s *sim) swapOrDelete(service *session, size int, reserve, bid bool) string {
 	found, err := service.Records.Get(coord.Named("b", "k"), false)

@@ -3,6 +3,7 @@ package owner
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ type proposal struct {
 	subject uint64
 	ofPart  bool
 	ballot  record.Ballot
+	// keptIn is the later window under which a write has announced its ballot again, or zero. The write needs two
+	// acknowledgements under that window, so a commit under an earlier one does not end its turn.
+	keptIn record.WindowNum
 	// over opens once no round needs to wait for the proposal any longer.
 	over *env.Latch
 	// heard is when its coordinator last asked about it, or when it last moved up in the line.
@@ -53,7 +57,7 @@ type proposals struct {
 	// files are those of them that are not of parts. Those of parts stay, and so overflow under any load.
 	files spilledFiles
 	// ended stands for the ballots last committed or withdrawn. That news can overtake the query that proposes one.
-	ended recent[uint64]
+	ended recent[ending]
 	// writtenBack has the last records that this owner has accepted from others than their writers.
 	writtenBack recent[acceptance]
 }
@@ -74,6 +78,14 @@ func (r *recent[T]) add(v T) {
 	*r = append(*r, v)
 }
 
+// ending is the news that a ballot has been committed under a window, or withdrawn under everyWindow.
+type ending struct {
+	ballot uint64 // see endOf
+	window record.WindowNum
+}
+
+const everyWindow record.WindowNum = math.MaxUint32
+
 // endOf is the same for all attempts under one ballot.
 func endOf(v record.Ballot) uint64 { return v.Counter ^ uint64(v.Write) }
 
@@ -91,12 +103,13 @@ func (p *proposals) highestOpen(subject uint64, own func(record.Ballot) bool) (c
 	return counter
 }
 
-// add remembers a proposal. It takes the place of the same attempt's lower one.
-func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, now time.Duration) {
+// add remembers a proposal. It takes the place of the same attempt's earlier one.
+func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, keptIn record.WindowNum, now time.Duration) {
 	sameAttempt := func(q proposal) bool {
 		return q.subject == subject && q.ballot.Write == v.Write && q.ballot.Attempt == v.Attempt
 	}
-	if i := slices.IndexFunc(p.open, sameAttempt); i >= 0 && !v.Above(p.open[i].ballot) {
+	earlier := func(q proposal) bool { return v.Above(q.ballot) || v == q.ballot && keptIn > q.keptIn }
+	if i := slices.IndexFunc(p.open, sameAttempt); i >= 0 && !earlier(p.open[i]) {
 		p.open[i].heard = now
 		return
 	}
@@ -108,10 +121,10 @@ func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, now time.D
 		p.spill()
 	}
 	over := new(env.Latch)
-	if slices.Contains(p.ended, endOf(v)) {
+	if slices.ContainsFunc(p.ended, func(e ending) bool { return e.ballot == endOf(v) && e.window >= keptIn }) {
 		over.Open()
 	}
-	p.open = append(p.open, proposal{subject, ofPart, v, over, now})
+	p.open = append(p.open, proposal{subject, ofPart, v, keptIn, over, now})
 }
 
 // endReservations stops rounds from waiting for a write's reservations. One that was hedged has left two.
@@ -174,7 +187,7 @@ func (p *proposals) drop(match func(proposal) bool) {
 
 // dropBefore forgets what was proposed before a floor. Every new ballot has a higher window than those.
 func (p *proposals) dropBefore(floor record.WindowNum) {
-	p.drop(func(q proposal) bool { return q.ballot.Window < floor })
+	p.drop(func(q proposal) bool { return max(q.ballot.Window, q.keptIn) < floor })
 	if p.overflow.Window < floor {
 		p.overflow, p.files = record.Ballot{}, spilledFiles{}
 	}
@@ -206,13 +219,21 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 		o.noteRivals(&a.held.proposals, subject, q.Ballot.Write)
 	}
 	if !q.Ballot.IsZero() && !o.shuns(q) {
-		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, o.Runtime.Elapsed())
+		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, keptIn(q), o.Runtime.Elapsed())
 	}
 	if q.Ballot.Counter > o.ceiling && o.RaiseCeiling != nil {
 		o.ceiling = q.Ballot.Counter + ceilingLead
 		o.RaiseCeiling(o.ceiling)
 	}
 	return max(highest, o.Forgotten)
+}
+
+// keptIn returns a query's window if the query announces a ballot from an earlier one, and otherwise zero.
+func keptIn(q *wire.Query) record.WindowNum {
+	if q.Intent == wire.Propose && q.Ballot.Window < q.Under.Window {
+		return q.Under.Window
+	}
+	return 0
 }
 
 // takeTurn admits a round's query once the lower proposals on its key have been committed or have had their turn.
@@ -287,7 +308,7 @@ func (o *Owner) rival(q *wire.Query) (counter uint64) {
 // Withdraw stops rounds from waiting for a ballot under which nothing will be committed.
 func (o *Owner) Withdraw(w *wire.Withdraw) *wire.Reply {
 	o.withProposals(w.Route, func(p *proposals) {
-		p.ended.add(endOf(w.Ballot))
+		p.ended.add(ending{endOf(w.Ballot), everyWindow})
 		for _, q := range p.open {
 			if q.ballot == w.Ballot {
 				q.over.Open()
@@ -298,13 +319,14 @@ func (o *Owner) Withdraw(w *wire.Withdraw) *wire.Reply {
 }
 
 // committed forgets the proposals that a key's synced record or promise now stands for, and that no round waits for.
-func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot) {
+func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot, under record.WindowNum) {
 	subject := xxhash.Sum64String(k.Name) // never that of a part's proposal, which the part's own record does not stand for
 	o.withProposals(route, func(p *proposals) {
-		p.ended.add(endOf(v))
+		p.ended.add(ending{endOf(v), under})
 		p.endReservations(subject, v.Write)
 		p.drop(func(q proposal) bool {
-			return q.subject == subject && !q.ballot.Above(v) && (q.ballot.Write == v.Write || q.over.IsOpen())
+			awaited := q.ballot.Write == v.Write && q.keptIn <= under
+			return q.subject == subject && !q.ballot.Above(v) && (awaited || q.over.IsOpen())
 		})
 	})
 }

@@ -35,7 +35,7 @@ func (o *Owner) query(q *wire.Query) *wire.Reply {
 		e, err := o.Store.Get(q.Key, q.Inline)
 		reply.Entries, reply.NoRoom, reply.Age = []record.Entry{e}, o.Store.Full(), o.age(q.Key, &a)
 		if q.Intent != wire.Look && e.Record.Ballot.Write == q.Ballot.Write {
-			o.committed(q.Under.Route, q.Key, e.Record.Ballot) // the commit has overtaken this query
+			o.committed(q.Under.Route, q.Key, e.Record.Ballot, e.Record.Stamp) // the commit has overtaken this query
 		}
 		// An overwritten record may go without its body, since the fellow owner's will win.
 		if LacksOnlyBody(&e, err) && o.BorrowBodies(reply.Entries) {
@@ -79,7 +79,7 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 	if a.Status != wire.OK || !a.counts {
 		return a.reply()
 	}
-	o.committed(c.Under.Route, c.Key, c.Record.Ballot)
+	o.committed(c.Under.Route, c.Key, c.Record.Ballot, c.Under.Window)
 	if !o.accepted(c, a.synced.Refused()) {
 		a.Status = wire.BelowPromise
 	}
