@@ -18,14 +18,14 @@ func (o *Owner) Loads(period time.Duration, all bool, busy func() float64) []wir
 		strainEach = busy() / float64(served)
 	}
 	for _, id := range o.Held() {
-		if load, news := o.load(id, period, strainEach); load.Route != 0 && (news || all) {
+		if load, news := o.load(id, period, strainEach, all); news {
 			loads = append(loads, load)
 		}
 	}
 	return loads
 }
 
-func (o *Owner) load(id config.RouteID, period time.Duration, strainEach float64) (load wire.RouteLoad, news bool) {
+func (o *Owner) load(id config.RouteID, period time.Duration, strainEach float64, all bool) (load wire.RouteLoad, news bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	h := o.held.Get(id)
@@ -40,20 +40,21 @@ func (o *Owner) load(id config.RouteID, period time.Duration, strainEach float64
 	share := h.Span.Share() / held
 	files, bytes := o.Store.Size(h.Span.Bucket)
 	load = wire.RouteLoad{
-		Route: id, Files: int64(float64(files) * share), Bytes: int64(float64(bytes) * share), Ops: float64(h.served) / period.Seconds(),
+		Route: id, Files: int64(float64(files) * share), Bytes: int64(float64(bytes) * share),
 		Records: int64(float64(o.Store.RecordBytes(h.Span.Bucket)) * share), Strain: float32(min(strainEach*float64(h.served), 1)),
 	}
+	load.Ops, news = h.drift.add(h.served, period, h.reported.Ops)
 	h.served = 0
 	if o.Store.Erasing(h.Span.Bucket) {
 		load.Files, load.Bytes, load.Records = h.reported.Files, h.reported.Bytes, h.reported.Records
 	}
-	const noticeableOps, noticeableStrain = 10, 0.03
+	const noticeableSize, noticeableStrain = 0.02, 0.03
 	was := h.reported
-	news = was.Route == 0 || differ(float64(load.Files), float64(was.Files), 0.02) || differ(float64(load.Bytes), float64(was.Bytes), 0.02) ||
-		differ(float64(load.Records), float64(was.Records), 0.02) || differ(load.Ops, was.Ops, 0.2) && math.Abs(load.Ops-was.Ops) > noticeableOps ||
-		math.Abs(float64(load.Strain-was.Strain)) > noticeableStrain || load.Ops == 0 && was.Ops > 0
+	differs := func(a, b int64) bool { return differ(float64(a), float64(b), noticeableSize) }
+	resized := differs(load.Files, was.Files) || differs(load.Bytes, was.Bytes) || differs(load.Records, was.Records)
+	news = news || all || was.Route == 0 || resized || math.Abs(float64(load.Strain-was.Strain)) > noticeableStrain
 	if news {
-		h.reported = load
+		h.reported, h.drift = load, drift{}
 	}
 	return load, news
 }

@@ -57,6 +57,7 @@ type holding struct {
 
 	served   int // requests since the load was last measured
 	reported wire.RouteLoad
+	drift    drift
 }
 
 func stateName(id config.RouteID) string { return fmt.Sprintf("%s%016x", statePrefix, uint64(id)) }
