@@ -30,34 +30,45 @@ func (b tab) choose(what string) {
 	evaluate[chromedp.Void](b, fmt.Sprintf(`(e => { e.value = %q; e.dispatchEvent(new Event('input', {bubbles: true})); })(%s)`, what, element("#move [name=what]")))
 }
 
-// A scripted controller reports the states that a real cluster is slow to reach.
-func TestTheConsolesVerdict(t *testing.T) {
-	share(t)
-	var change atomic.Pointer[func(*api.Overview)]
-	var minutes atomic.Int64 // each state comes a minute after the last, so that none is judged by another's samples
-	enter := func(state func(*api.Overview)) {
-		change.Store(&state)
-		minutes.Add(1)
-	}
+// scriptedController is a controller that reports the states that a real cluster is slow to reach, and holds each for as long as a test needs.
+type scriptedController struct {
+	change  atomic.Pointer[func(*api.Overview)]
+	minutes atomic.Int64
+}
+
+// enter begins a state a minute after the last, so that none is judged by another's samples.
+func (s *scriptedController) enter(state func(*api.Overview)) {
+	s.change.Store(&state)
+	s.minutes.Add(1)
+}
+
+// console serves a console of the script, and returns what makes a link that signs in.
+func (s *scriptedController) console(t *testing.T) (link func(name string) string) {
+	s.enter(func(*api.Overview) {})
 	controller := direct(func(*wire.Request) *wire.Reply {
-		now := time.Now().Add(time.Duration(minutes.Load()) * time.Minute)
+		now := time.Now().Add(time.Duration(s.minutes.Load()) * time.Minute)
 		o := api.Overview{
 			Status:     &api.Status{Time: now, Plans: []api.Plan{}, Servers: []api.Server{{Name: "s1", Health: api.Up}, {Name: "s2", Health: api.Up}}},
 			Boundaries: []api.Boundary{}, Changes: []api.Change{}, ByServer: map[string]api.Traffic{}, Traffic: api.Traffic{Rate: 1000},
 		}
 		o.Storage.FailuresTolerated = 2
-		(*change.Load())(&o)
+		(*s.change.Load())(&o)
 		payload, _ := json.Marshal(o) // it always marshals
 		return &wire.Reply{Attachment: payload}
 	})
-	calm := func(*api.Overview) {}
-	enter(calm)
 	page := console.New(admin.NewClient(env.Real(0), controller, []string{"c1"}), secret.Generate(), slog.New(slog.DiscardHandler))
 	go page.Watch(t.Context())
 	server := httptest.NewServer(page.Server().Handler)
-	defer server.Close()
+	t.Cleanup(server.Close)
+	return func(name string) string { return page.Link(server.URL, name) }
+}
+
+func TestTheConsolesVerdict(t *testing.T) {
+	share(t)
+	var script scriptedController
+	link, enter := script.console(t), script.enter
 	b := openBrowser(t)
-	b.do(chromedp.Navigate(page.Link(server.URL, "ana")))
+	b.do(chromedp.Navigate(link("ana")))
 	b.see("#verdict", "Healthy")
 	for verdict, state := range map[string]func(*api.Overview){
 		"Slow: requests wait 10.0 s":    func(o *api.Overview) { o.Traffic.P99 = 10 * time.Second },
@@ -83,8 +94,8 @@ func TestTheConsolesVerdict(t *testing.T) {
 			t.Fatal("the console has stopped watching")
 		}
 	}
-	change.Store(&calm)
-	b.do(chromedp.Navigate(page.Link(server.URL, "ben")))
+	script.change.Store(new(func(*api.Overview) {}))
+	b.do(chromedp.Navigate(link("ben")))
 	b.see("#waits dl", "p99\n0 ms")
 	samples := evaluate[[]api.Traffic](b, `import('./api.js').then(api => api.call('samples'))`)
 	if !slices.ContainsFunc(samples, func(s api.Traffic) bool { return s.P99 == 7*time.Second }) {

@@ -59,7 +59,7 @@ func (c *Console) Server() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.HandleFunc("POST /api/session", c.signIn)
-	mux.Handle("POST /api/sign-out", c.allow(config.Watch, c.signOut))
+	mux.HandleFunc("POST /api/sign-out", c.signOut)
 	mux.Handle("GET /api/overview", gzhttp.GzipHandler(c.allow(config.Watch, c.getOverview)))
 	mux.Handle("GET /api/samples", gzhttp.GzipHandler(c.allow(config.Watch, c.getSamples)))
 	mux.Handle("GET /api/usage", c.allow(config.Watch, getUsage))

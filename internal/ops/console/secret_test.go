@@ -25,4 +25,8 @@ func TestAConsoleStopsUsingASecretThatTheClusterHasRetired(t *testing.T) {
 			t.Errorf("%s: status %d, and the controller was asked %d times", route, w.Code, len(r.asked))
 		}
 	}
+	r.do("POST /api/sign-out", token, "{}")
+	if _, open := c.sessions.check(token); open {
+		t.Error("signing out has left the session open")
+	}
 }

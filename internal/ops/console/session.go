@@ -99,7 +99,12 @@ func (c *Console) signIn(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (c *Console) signOut(w http.ResponseWriter, r *http.Request, _ visitor) {
+// signOut ends a password's session. It asks no control member, so it works in an outage.
+func (c *Console) signOut(w http.ResponseWriter, r *http.Request) {
+	if _, ok := c.sessions.check(tokenOf(r)); !ok {
+		fail(w, http.StatusUnauthorized, errors.New("there is no such session"))
+		return
+	}
 	c.sessions.close(tokenOf(r))
 	answer(w, http.StatusOK, struct{}{})
 }

@@ -2,6 +2,8 @@
 
 export const session = {
   get token() { return sessionStorage.getItem('session'); },
+  // The console keeps nothing for a credential's token, which begins with admin.TokenPrefix.
+  get isCredential() { return this.token.startsWith('baton_'); },
   open(token) { sessionStorage.setItem('session', token); },
   close() { sessionStorage.removeItem('session'); location.reload(); },
 };

@@ -43,6 +43,7 @@ class Track {
 export class Past {
   samples = [];
   tracks = new Map();
+  heard; // the time of the last overview
   #ahead; // the controller's clock, less this page's
 
   now() { return Date.now() + (this.#ahead ?? 0); }
@@ -53,11 +54,13 @@ export class Past {
 
   add(overview) {
     const at = Date.parse(overview.time);
-    if (at === this.samples.at(-1)?.at) return;
+    if (at === this.heard) return;
+    this.heard = at;
     // An answer is only ever late, so a small step back is delay, and not the clock.
     const ahead = at - Date.now();
     if (this.#ahead === undefined || ahead > this.#ahead || ahead < this.#ahead - 5e3) this.#ahead = ahead;
-    this.samples.push({at, ...overview.traffic, down: overview.servers.filter(s => s.health === 'down').length});
+    const recalled = at === this.samples.at(-1)?.at;
+    if (!recalled) this.samples.push({at, ...overview.traffic, down: overview.servers.filter(s => s.health === 'down').length});
     while (this.samples[0].at < at - keptFor) this.samples.shift();
 
     const plans = new Map(overview.plans.map(p => [p.plan, p]));

@@ -48,13 +48,13 @@ export class Plot {
     this.#ink('text', 0.8).fillRect(now, 0, 1, this.height);
   }
 
-  axis() {
-    const now = this.x(this.now);
+  axis(nameOfNow) {
+    const now = this.x(this.now), clearance = 34 + this.pen.measureText(nameOfNow).width / 2;
     for (const at of this.#ticks()) {
       const x = this.x(at);
-      if (Math.abs(x - now) > 44 && x > 26 && x < this.width - 26) this.#text(timeOfDay.format(at), x, 12, 'center');
+      if (Math.abs(x - now) > clearance && x > 26 && x < this.width - 26) this.#text(timeOfDay.format(at), x, 12, 'center');
     }
-    this.#text('now', now, 12, 'center', 'text');
+    this.#text(nameOfNow, now, 12, 'center', 'text');
   }
 
   // band shows, at each moment, the share of a boundary's routes in each stage.

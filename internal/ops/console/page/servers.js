@@ -16,12 +16,18 @@ function clockCell(s, widest) {
   return gauge(segment('', Math.abs(reach), 0.5 + Math.min(reach, 0)), `${ms > 0 ? '+' : ''}${brief(ms)}`);
 }
 
+// routesCell adds the routes in which others stand in for the server, and those in which it stands in.
+function routesCell({routes, lent_routes: lent, borrowed_routes: borrowed}) {
+  const loans = [lent && `${count(lent)} lent`, borrowed && `${count(borrowed)} borrowed`].filter(Boolean).join(', ');
+  return loans ? `${count(routes)} (${loans})` : count(routes);
+}
+
 // A column sorts by its rank, highest first. The controller sends the servers in order of name.
 const columns = [
   {name: 'Server', rank: () => 0, cell: s => el('strong', '', s.name)},
   {name: 'Zone', rank: s => -s.zoneIndex, cell: s => s.zone},
   {name: 'Health', rank: s => ['good', 'warn', 'bad'].indexOf(tone(s)), cell: s => el('span', `dot ${tone(s)}`, health(s))},
-  {name: 'Routes', number: true, rank: s => s.routes, cell: s => count(s.routes)},
+  {name: 'Routes', number: true, rank: s => s.routes, cell: routesCell},
   {name: 'Slots', number: true, rank: s => s.slots, cell: s => count(s.slots)},
   {name: 'Requests/s', number: true, rank: s => s.rate, cell: whileUp(s => count(s.rate))},
   {name: 'p99', number: true, rank: s => s.p99_ns, cell: s => s.rate ? brief(s.p99_ns / 1e6) : '–'},

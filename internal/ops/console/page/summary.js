@@ -15,6 +15,7 @@ function verdict({servers, routes, stopped, groups, storage, members, frozen, ma
   const counted = has => servers.filter(has).length, sum = key => recent.reduce((total, s) => total + s[key], 0);
   const down = counted(s => s.health === 'down'), unknown = counted(s => s.health === 'unknown');
   const failing = sum('failed_rate') / sum('rate'), wait = Math.max(0, ...recent.map(s => s.p99_ns));
+  if (unknown && unknown === servers.length) return ['warn', 'No server has been heard from yet: the controller is new'];
   if (!counted(s => s.health === 'up')) return ['bad', unknown ? 'No server has been heard from' : 'No server is up'];
   if (frozen) return ['bad', 'Most servers are down, so the config cannot change: start them'];
   if (stopped.for_resume.routes) {
@@ -22,6 +23,7 @@ function verdict({servers, routes, stopped, groups, storage, members, frozen, ma
   }
   if (routes.refusing) return ['bad', `${plural(routes.refusing, 'route')} refusing requests`];
   if (groups.unreadable) return ['bad', `${plural(groups.unreadable, 'group')} with too few servers up`];
+  if (storage.failures_tolerated < 0) return ['bad', 'Some files cannot be read'];
   if (groups.total && !groups.writable) return ['bad', 'No group can store new files'];
   if (routes.full) return ['bad', `${plural(routes.full, 'route')} out of space`];
   if (massOutage) return ['bad', 'Mass outage: no server is being replaced'];
@@ -49,16 +51,35 @@ function verdict({servers, routes, stopped, groups, storage, members, frozen, ma
 
 const fullDisks = s => s.health === 'up' ? Math.max(Number(s.full), (s.disks ?? []).filter(d => d.full).length) : 0;
 
-const codingNote = s => `of ${bytes(s.file_bytes)}; ${s.code === 'none' ? 'in copies' : `${bytes(s.backlog_bytes)} due for ${s.code}`}`;
+const codingNote = s => s.code === 'none' ? 'new files stay in copies' : `${bytes(s.backlog_bytes)} due for ${s.code}`;
 
-function repairNote({bytes_left: left, bytes_per_second: rate, time_left_ns: time}) {
+// serversUp gives no count while a new controller has yet to judge some servers. The old count could hide an outage.
+function serversUp(servers) {
+  const counted = health => servers.filter(s => s.health === health).length;
+  const share = `${count(counted('up'))} of ${count(servers.length)}`;
+  if (counted('unknown')) return ['Counting', `${share} heard from`, 'warn'];
+  const zones = new Set(servers.map(s => s.zone.toLowerCase()));
+  return [share, `in ${plural(zones.size, 'zone')}`, counted('down') ? 'warn' : ''];
+}
+
+function marginNote({failures_tolerated: margin, repair: {bytes_left: left, bytes_per_second: rate, time_left_ns: time}}) {
+  if (margin < 0) return 'some files cannot be read';
   if (!left) return 'for the weakest file';
   return `${bytes(left)} to repair${rate ? `, at ${bytes(rate)}/s: ${span(time / 1e6)}` : ''}`;
 }
 
+const memberState = m => !m.up ? ['bad', 'down'] : m.problem ? ['warn', m.problem] : ['good', m.controller ? 'controller' : 'up'];
+const memberItem = (m, tone, words) => el('li', '', el('code', '', m.address), el('span', `dot ${tone}`, words));
+let lastMembers = [];
+
 export function showMembers(members) {
-  const state = m => !m.up ? ['bad', 'down'] : m.problem ? ['warn', m.problem] : ['good', m.controller ? 'controller' : 'up'];
-  fill($('#members'), ...members.map(m => el('li', '', el('code', '', m.address), el('span', `dot ${state(m)[0]}`, state(m)[1]))));
+  lastMembers = members;
+  fill($('#members'), ...members.map(m => memberItem(m, ...memberState(m))));
+}
+
+// showOldMembers keeps the list when no newer one is to be had.
+export function showOldMembers() {
+  fill($('#members'), ...lastMembers.map(m => memberItem(m, 'faint', `was ${m.controller ? 'controller' : m.up ? 'up' : 'down'}`)));
 }
 
 export function showVerdict(tone, words) {
@@ -76,13 +97,14 @@ export function showSummary(overview, recent) {
   showMembers(overview.members ?? []);
   fill($('#version'), `Config version ${count(overview.version)}`);
   fill($('#figures'),
-    figure('Servers up', `${count(up.length)} of ${count(servers.length)}`, `in ${plural(new Set(servers.map(s => s.zone.toLowerCase())).size, 'zone')}`, up.length < servers.length ? 'warn' : ''),
+    figure('Servers up', ...serversUp(servers)),
     figure('Routes', count(routes.total), `of ${plural(overview.buckets, 'bucket')}`),
     figure('Changing hands', count(routes.total - routes.complete), `${count(routes.planned)} with a plan pending`),
     figure('Short of copies', count(routes.short), `${count(routes.refusing)} refusing requests`, routes.refusing ? 'bad' : routes.short ? 'warn' : ''),
     figure('Groups', count(groups.total), `${count(groups.short)} short of a copy`, groups.unreadable ? 'bad' : groups.short ? 'warn' : ''),
-    figure('Stored for each byte', storage.file_bytes ? (storage.stored_bytes / storage.file_bytes).toFixed(2) : '–', codingNote(storage)),
-    figure('Failures to spare', count(Math.max(storage.failures_tolerated, 0)), repairNote(storage.repair), storage.failures_tolerated < 1 ? 'bad' : storage.failures_tolerated < 2 ? 'warn' : ''),
+    figure('Stored for each byte', storage.file_bytes ? (storage.stored_bytes / storage.file_bytes).toFixed(2) : '–', `of ${bytes(storage.file_bytes)}`),
+    figure('Coded', bytes(storage.coded_bytes), codingNote(storage)),
+    figure('Failures to spare', count(storage.failures_tolerated), marginNote(storage), storage.failures_tolerated < 1 ? 'bad' : storage.failures_tolerated < 2 ? 'warn' : ''),
     figure('Clock skew', brief(skew), 'fastest less slowest', skew > toleratedSkew ? 'warn' : ''),
     figure('On disk', bytes(servers.reduce((total, s) => total + s.used_bytes, 0)), `the fullest is at ${Math.round(100 * fullest)}%`, fullest > fullDisk ? 'warn' : ''),
   );

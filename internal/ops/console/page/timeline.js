@@ -45,8 +45,9 @@ class Lane {
     this.element = el('div', 'lane boundary', this.label, this.canvas, el('div', 'outlook', this.words, this.cancel, this.bar));
   }
 
-  show(track, now) {
-    const b = track.boundary, [stage, words] = outlook(track, now);
+  // show goes by the time at which the boundary was last seen, since an answer may be late.
+  show(track) {
+    const b = track.boundary, [stage, words] = outlook(track, track.seen);
     this.track = track;
     this.element.dataset.plan = b.plan ?? '';
     this.element.title = stages.filter(({key}) => b[key]).map(({key, name}) => `${name}: ${count(b[key])}`).join('\n');
@@ -98,7 +99,7 @@ export class Timeline {
   }
 
   // draw is called many times a second. Lanes keep their elements, so that a button stays under the pointer.
-  draw(now) {
+  draw(now, nameOfNow) {
     const tracks = this.#chosen(now), list = $('#boundaries');
     for (const [key, lane] of this.#lanes) {
       if (!tracks.has(key) && this.#lanes.delete(key)) lane.element.remove();
@@ -107,14 +108,14 @@ export class Timeline {
       if (!this.#lanes.has(key)) this.#lanes.set(key, new Lane(this.onCancel));
       const lane = this.#lanes.get(key);
       if (list.children[i] !== lane.element) list.insertBefore(lane.element, list.children[i] ?? null);
-      lane.show(track, now);
+      lane.show(track);
     });
 
     const paint = (canvas, content) => {
       const plot = new Plot(canvas, now, this.#span);
       plot.frame(() => content(plot));
     };
-    new Plot($('#axis'), now, this.#span).axis();
+    new Plot($('#axis'), now, this.#span).axis(nameOfNow);
     for (const lane of this.#lanes.values()) paint(lane.canvas, plot => plot.band(lane.track));
     for (const chart of ['waits', 'rate', 'outages']) paint($(`#${chart} canvas`), plot => plot[chart](this.past.samples));
   }

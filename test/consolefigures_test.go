@@ -1,0 +1,141 @@
+//go:build browser
+
+package test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+)
+
+func TestTheConsolesFigures(t *testing.T) {
+	share(t)
+	var script scriptedController
+	link := script.console(t)
+	b := openBrowser(t)
+	b.do(chromedp.Navigate(link("ana")))
+	for name, c := range map[string]struct {
+		state func(*api.Overview)
+		shown map[string]string
+	}{
+		"coded bytes": {
+			func(o *api.Overview) {
+				o.Storage.Code, o.Storage.CodedBytes, o.Storage.BacklogBytes = "4+2", 3<<30, 5<<20
+			},
+			map[string]string{"#figures": "Coded\n3.0 GiB\n5.0 MiB due for 4+2"},
+		},
+		"unreadable files": {
+			func(o *api.Overview) { o.Storage.FailuresTolerated = -1 },
+			map[string]string{"#figures": "Failures to spare\n-1\nsome files cannot be read", "#verdict": "Some files cannot be read"},
+		},
+		"a new controller": {
+			func(o *api.Overview) { o.Servers[0].Health, o.Servers[1].Health = api.Unknown, api.Unknown },
+			map[string]string{"#figures": "Servers up\nCounting\n0 of 2 heard from", "#verdict.warn": "the controller is new"},
+		},
+		"stand-ins": {
+			func(o *api.Overview) { o.Servers[0].Lent, o.Servers[1].Routes, o.Servers[1].Borrowed = 7, 9, 7 },
+			map[string]string{
+				"#servers tbody tr:first-child": "0 (7 lent)", "#servers tbody tr:last-child": "9 (7 borrowed)",
+			},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			script.enter(c.state)
+			for selector, text := range c.shown {
+				tab{t, b.ctx}.see(selector, text)
+			}
+		})
+	}
+}
+
+func TestTheConsoleOfAStoppedCluster(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 4})
+	c.startConsole()
+	must(t, c.user("s1").createBucket("ink"))
+	b := openBrowser(t)
+	b.do(chromedp.Navigate(c.Console))
+	b.signIn("", c.holder("ana", "operate").Token)
+	b.scheduleMove("1", "1h", "This moves 1 route")
+	b.see("[data-plan=p1]", "opens in 5")
+	b.see("#members", "controller")
+	c.kill(c.controls()...)
+	c.kill(c.serversBut()...)
+	b.see("#verdict", "No answer from the controller")
+
+	t.Run("the timeline stands still", func(t *testing.T) {
+		b := tab{t, b.ctx}
+		// The age is written by the step that draws, so a new age shows that the timeline has been drawn again.
+		passTwoHours := func(age string) (axis string) {
+			evaluate[chromedp.Void](b, `{ const before = Date.now; Date.now = () => before() + 2 * 3600e3; }`)
+			b.see("#offline", "What is shown is "+age)
+			return evaluate[string](b, element("#axis")+".toDataURL()")
+		}
+		if passTwoHours("2 h") != passTwoHours("4 h") {
+			t.Error("the axis has moved")
+		}
+		b.see("[data-plan=p1]", "opens in 5")
+	})
+	t.Run("the members stay listed", func(t *testing.T) {
+		shown := evaluate[string](tab{t, b.ctx}, element("#members")+".innerText")
+		for _, address := range c.ControlAddresses() {
+			if !strings.Contains(shown, address+"\nwas ") {
+				t.Errorf("%s is not shown with its old state in %q", address, shown)
+			}
+		}
+	})
+	t.Run("a token's holder signs out", func(t *testing.T) {
+		b := tab{t, b.ctx}
+		b.click("#sign-out")
+		b.do(chromedp.WaitVisible(chromedp.CSS("#sign-in")))
+		if evaluate[int](b, "sessionStorage.length") > 0 {
+			t.Error("the tab still has the token")
+		}
+	})
+}
+
+func TestTheBusiestBucketsFollowLowRates(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	c.startConsole()
+	must(t, c.user("s1").createBucket("ink"))
+	must(t, c.user("s1").createBucket("oil"))
+	b := openBrowser(t)
+	b.do(chromedp.Navigate(c.Console))
+	b.signIn("ana", c.ConsolePassword)
+	// One client reads both buckets, so their rates are four to one however slow the machine is, and under 10 a second.
+	expectFirst := func(busy, calm string) {
+		var client sync.WaitGroup
+		defer client.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		client.Go(func() {
+			for ctx.Err() == nil {
+				for _, bucket := range []string{busy, busy, busy, busy, calm} {
+					send(c.signed("s1", http.MethodHead, bucket+"/file", nil))
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+		})
+		for giveUp := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+			shown := evaluate[map[string]int](b, `Object.fromEntries([...document.querySelectorAll('#busiest li:not(.empty)')]
+				.map(item => [item.firstChild.textContent, Number(item.lastChild.textContent)]))`)
+			if shown[busy] > 2*shown[calm] {
+				return
+			}
+			if time.Now().After(giveUp) {
+				t.Fatalf("%s gets four times the reads of %s, and the console shows %v", busy, calm, shown)
+			}
+		}
+	}
+	expectFirst("ink", "oil")
+	expectFirst("oil", "ink")
+}
