@@ -3,6 +3,7 @@
 package test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/backup"
 	"baton.example/baton/internal/ops/console"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
@@ -32,8 +34,9 @@ func (b tab) choose(what string) {
 
 // scriptedController is a controller that reports the states that a real cluster is slow to reach, and holds each for as long as a test needs.
 type scriptedController struct {
-	change  atomic.Pointer[func(*api.Overview)]
-	minutes atomic.Int64
+	change    atomic.Pointer[func(*api.Overview)]
+	minutes   atomic.Int64
+	snapshots func(context.Context) ([]backup.Snapshot, error) // of the console's vault, if it has one
 }
 
 // enter begins a state a minute after the last, so that none is judged by another's samples.
@@ -57,6 +60,7 @@ func (s *scriptedController) console(t *testing.T) (link func(name string) strin
 		return &wire.Reply{Attachment: payload}
 	})
 	page := console.New(admin.NewClient(env.Real(0), controller, []string{"c1"}), secret.Generate(), slog.New(slog.DiscardHandler))
+	page.Snapshots = s.snapshots
 	go page.Watch(t.Context())
 	server := httptest.NewServer(page.Server().Handler)
 	t.Cleanup(server.Close)

@@ -19,8 +19,9 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-func (c *cluster) startConsole() *os.Process {
+func (c *cluster) startConsole(flags ...string) *os.Process {
 	cmd := exec.Command(binary, "console", "--cluster", c.File, "--listen", strings.TrimPrefix(c.Console, "http://"))
+	cmd.Args = append(cmd.Args, flags...)
 	cmd.Stderr = c.t.Output()
 	must(c.t, cmd.Start())
 	c.t.Cleanup(func() { must(c.t, errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())) })

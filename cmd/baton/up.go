@@ -66,7 +66,7 @@ func runUp(cmd *cobra.Command, o local.Options) (err error) {
 		return err
 	}
 	defer cluster.Stop()
-	where, stop, err := serveConsole(cmd, cluster.Cluster, strings.TrimPrefix(cluster.Console, "http://"), &tlsFlags{})
+	where, stop, err := serveConsole(cmd, cluster.Cluster, &consoleFlags{listen: strings.TrimPrefix(cluster.Console, "http://")})
 	if err != nil {
 		return fmt.Errorf("the console: %w", err)
 	}

@@ -6,6 +6,7 @@
 package console
 
 import (
+	"context"
 	"embed"
 	"io/fs"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/backup"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/secret"
 )
@@ -34,6 +36,10 @@ type Console struct {
 	SecretInForce func() bool
 	// HasNewestSecret is for admin.Teams.
 	HasNewestSecret func() bool
+	// Gateways are asked whether they are ready.
+	Gateways Gateways
+	// Snapshots, if set, lists the vault of the cluster's backup.
+	Snapshots func(context.Context) ([]backup.Snapshot, error)
 
 	operator *admin.Client
 	secret   secret.Secret

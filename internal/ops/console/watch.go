@@ -42,6 +42,8 @@ type watcher struct {
 	servers   []api.Server // of the last overview that came
 	members   []admin.Member
 	answering string // what is known of the servers while there is no controller
+	gateways  []gatewayState
+	vault     vaultState
 }
 
 func (w *watcher) overview() (*api.Overview, error) {
@@ -85,7 +87,19 @@ func (c *Console) Watch(ctx context.Context) {
 	}
 	// Apart, so that a member that hangs holds up no sample.
 	go repeat(c.watcher.probeMembers)
+	go repeat(func() time.Duration { return c.probeGateways(ctx) })
+	if c.Snapshots != nil {
+		go repeat(func() time.Duration { return c.lookAtVault(ctx) })
+	}
 	repeat(c.watcher.sample)
+}
+
+func (c *Console) probeGateways(ctx context.Context) time.Duration {
+	gateways := c.Gateways.probeAll(ctx)
+	c.watcher.mu.Lock()
+	defer c.watcher.mu.Unlock()
+	c.watcher.gateways = gateways
+	return sampleEvery
 }
 
 func (w *watcher) probeMembers() time.Duration {
@@ -124,7 +138,11 @@ func (w *watcher) outage() error {
 func (c *Console) getOverview(w http.ResponseWriter, _ *http.Request, _ visitor) {
 	overview, err := c.watcher.overview()
 	c.watcher.mu.Lock()
-	members := c.watcher.members
+	members, gateways := c.watcher.members, c.watcher.gateways
+	var vault *vaultState
+	if c.Snapshots != nil {
+		vault = new(c.watcher.vault)
+	}
 	c.watcher.mu.Unlock()
 	if err != nil {
 		answer(w, http.StatusBadGateway, struct {
@@ -135,8 +153,10 @@ func (c *Console) getOverview(w http.ResponseWriter, _ *http.Request, _ visitor)
 	}
 	answer(w, http.StatusOK, struct {
 		*api.Overview
-		Members []admin.Member `json:"members"`
-	}{overview, members})
+		Members  []admin.Member `json:"members"`
+		Gateways []gatewayState `json:"gateways,omitempty"`
+		Backup   *vaultState    `json:"backup,omitempty"`
+	}{overview, members, gateways, vault})
 }
 
 func (c *Console) getSamples(w http.ResponseWriter, _ *http.Request, _ visitor) {

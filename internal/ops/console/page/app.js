@@ -3,6 +3,7 @@ import {Bucket} from './bucket.js';
 import {$, fill} from './dom.js';
 import {span} from './format.js';
 import {askToCancel, askToMove, toast} from './orders.js';
+import {showBackup, showGateways} from './outside.js';
 import {Past} from './past.js';
 import {Servers} from './servers.js';
 import {showChanges, showMembers, showOldMembers, showSummary, showVerdict} from './summary.js';
@@ -85,6 +86,8 @@ async function watch() {
     past.add(latest);
     showSummary(latest, past.recent());
     showChanges(latest);
+    showGateways(latest);
+    showBackup(latest);
     for (const panel of [timeline, servers, bucket]) panel.show(latest);
   }
 }

@@ -11,7 +11,7 @@ const slowWait = 1e9;
 const manyFailures = 0.01;
 
 // verdict names the worst thing that is known. The recent samples say what clients get, whatever the cause.
-function verdict({servers, routes, stopped, groups, storage, members, frozen, mass_outage: massOutage, lost_files: lost}, recent) {
+function verdict({servers, routes, stopped, groups, storage, members, gateways = [], frozen, mass_outage: massOutage, lost_files: lost}, recent) {
   const counted = has => servers.filter(has).length, sum = key => recent.reduce((total, s) => total + s[key], 0);
   const down = counted(s => s.health === 'down'), unknown = counted(s => s.health === 'unknown');
   const failing = sum('failed_rate') / sum('rate'), wait = Math.max(0, ...recent.map(s => s.p99_ns));
@@ -46,6 +46,8 @@ function verdict({servers, routes, stopped, groups, storage, members, frozen, ma
   const failed = servers.reduce((n, s) => n + failedDisks(s), 0);
   if (failed) return ['warn', `${plural(failed, 'disk')} failed`];
   if (full) return ['warn', `${plural(full, 'disk')} full`];
+  const unready = gateways.filter(g => g.state !== 'ready').length;
+  if (unready) return ['warn', `${plural(unready, 'gateway')} not ready`];
   return ['good', 'Healthy'];
 }
 
