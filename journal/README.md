@@ -124,7 +124,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The cost of a copied file](the-cost-of-a-copied-file.md)
 - [The console](console.md)
 - [What the console may call healthy](what-healthy-means.md)
-- [What the console still gets wrong](what-the-console-still-gets-wrong.md)
+- [What the console got wrong](what-the-console-got-wrong.md)
 - [Saying why a request was slow](logging-slow-requests.md)
 - [Formats that can change](formats-that-can-change.md)
 - [Leaving format 1](leaving-format-1.md)
