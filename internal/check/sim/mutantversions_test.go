@@ -2,7 +2,7 @@
 
 package sim_test
 
-// versionMutants break the rules of versions, V1 to V13.
+// versionMutants break the rules of versions, V1 to V15.
 func versionMutants() []scriptedMutant {
 	const (
 		sim, coord, rec = "check/sim", "server/coord", "proto/record"
@@ -10,6 +10,7 @@ func versionMutants() []scriptedMutant {
 		heads   = "proto/record/versions.go"
 		decide  = "server/coord/decide.go"
 		round   = "server/coord/versions.go"
+		rows    = "server/coord/rows.go"
 		batch   = "store/records/batch.go"
 		verdict = "server/reclaim/verdict.go"
 
@@ -22,6 +23,7 @@ func versionMutants() []scriptedMutant {
 		noLoser   = "TestAWriteThatLostIsNoVersion"
 		keeps     = "TestANoncurrentVersionKeepsItsBytesUntilItIsRemoved"
 		dies      = "TestARemovalWhoseWriterDiesIsHiddenAndThenFinished"
+		finds     = "TestASaveInDoubtFindsItsVersionBeyondTheLineage"
 		wrong     = "the versions are"
 	)
 	unasserted := edit{"server/coord/write.go", "w.versioned() == (w.Value.History != nil)", "true"}
@@ -92,6 +94,15 @@ func versionMutants() []scriptedMutant {
 			one("server/lifecycle/finish.go", "_ = f.Files.CountOnce(k)", "")},
 		{"v14-free-markers", sim, "TestDeleteMarkersKeepToTheQuota", "past the quota",
 			one("server/quota/charge.go", " && !c.keepsVersions()", "")},
+		{"v15-no-search", sim, finds, "may or may not", one(decide, "case s.beyondLineage():", "case false:")},
+		{"v15-one-page", sim, finds, "the save has made|held up",
+			one("server/coord/tombstones.go", "l.From <= end", `l.From == ""`)},
+		{"v15-rows-only", sim, "TestASaveInDoubtFindsItsVersionCurrentAfterManyRemovals", wrong,
+			one(rows, "ids = t.winner.Inherited()", "_ = t")},
+		{"v15-any-floor", sim, "TestASaveWhoseVersionMayBeForgottenStaysInDoubt", "the save ends",
+			one("server/coord/survey.go", "o.pinned, o.ownWindow = l.pinned, l.ownWindow", "")},
+		{"v15-final-unversioned", coord, decisions, "V15: but one",
+			one(decide, "s.shared.Swap || s.alwaysVersioned()", "s.shared.Swap || s.versioned()")},
 		{"v12-age-by-the-clock", "proto/config", "TestTheCalendarMakesNoFileOlderThanItIs", "counts as old: true",
 			one("proto/config/calendar.go", "i == 0 || s.From <= since", "i >= 0")},
 	}

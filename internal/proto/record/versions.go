@@ -178,6 +178,19 @@ func (r *Record) Carry(k Key) iter.Seq[Entry] {
 	}
 }
 
+// Inherited returns the ids of the versions that a head names, and that earlier heads have made. It needs the carry.
+func (r *Record) Inherited() []Ballot {
+	h := r.Head()
+	ids := slices.Concat(h.Gone, h.Buried)
+	if r.HasVersion() && h.ID != r.Origin {
+		ids = append(ids, h.ID)
+	}
+	if h.Carried != nil {
+		ids = append(ids, h.Carried.Origin)
+	}
+	return ids
+}
+
 // Carried returns the row that a head carries, or nil.
 func (r *Record) Carried() *Record {
 	if r.History == nil {

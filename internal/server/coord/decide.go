@@ -11,10 +11,8 @@ import (
 // This file has every decision that a write makes on the answer to a query. It sends nothing, and reads no clock.
 
 // keptLineage is how many conditional writes can overtake a writer before its outcome becomes indeterminate.
+// On a versioned key the rows then tell (rule V15).
 const keptLineage = 16
-
-// keptVersionedLineage is longer, since every save and every removal of a version is a link in it (rule V3).
-const keptVersionedLineage = 48
 
 var (
 	// errOvertaken means that a later value has won, and does not say whether ours came before it.
@@ -96,6 +94,10 @@ type situation struct {
 	versionedFrom record.WindowNum
 	// decided says that the winner is the key's value, or has been (rule V4).
 	decided bool
+	// removal says that the write makes no version.
+	removal bool
+	// allLost says that the key's rows have shown that no attempt under the shared reservation takes effect (rule V15).
+	allLost bool
 
 	step    step
 	winner  *record.Record
@@ -118,6 +120,7 @@ const (
 	giveWay      // to a rival's round, unless that has stood for too long
 	backOff      // and try another round
 	lookBack     // by a read, for a plain write that has replaced the value. Back off if there is none.
+	searchRows   // for a version that the write has made
 )
 
 // basis is what must become of the winner before the write may end on the strength of it.
@@ -155,6 +158,8 @@ func decide(s *situation) decision {
 		return d
 	}
 	switch {
+	case s.beyondLineage():
+		return decision{move: searchRows}
 	case s.step == looking:
 		return s.afterLook()
 	case s.step != promising:
@@ -193,6 +198,20 @@ func (s *situation) byDecidedLineage() (_ decision, known bool) {
 	d.lost = true
 	return d, true
 }
+
+// beyondLineage reports whether a write may have made a version that the winner's lineage is too short to show.
+func (s *situation) beyondLineage() bool {
+	mayHaveWon := s.exposure == inDoubt || s.shared != nil && !s.allLost
+	if !mayHaveWon || !s.alwaysVersioned() || s.removal || s.winner.History == nil {
+		return false
+	}
+	line := s.winner.Lineage
+	mayYetWin := s.exposure == inDoubt && !line[0].Above(s.ballot)
+	return !mayYetWin && line[len(line)-1].Above(s.first) && !slices.ContainsFunc(successionOf(s.winner), s.isOurs)
+}
+
+// alwaysVersioned reports whether every attempt that may have sent the value did so by a versioned round.
+func (s *situation) alwaysVersioned() bool { return s.versioned() && !s.straddles(s.first) }
 
 func (d decision) restingOn(b basis) decision {
 	if !errors.Is(d.outcome, errOvertaken) {
@@ -277,7 +296,7 @@ func (s *situation) judge() decision {
 		return s.replace()
 	case s.versioned() && s.exposure == settled && s.shared == nil:
 		return s.replace()
-	case !succession[len(succession)-1].Above(s.first):
+	case !succession[len(succession)-1].Above(s.first), s.allLost:
 		// Every value since ours was chosen is known, and ours is not among them.
 		return s.afterLosing()
 	case !s.conditional && !s.versioned() && len(s.winner.Lineage) < keptLineage:
@@ -332,6 +351,7 @@ func (s *situation) afterLosing() decision {
 func (s *situation) expire(ofAll bool) decision {
 	// A tombstone from an earlier window may yet be forgotten, and the key would then look as it did before.
 	lasts := s.winner.Origin.Window >= s.shared.Ballot.Window
-	noAttempt := ofAll && s.shared.Swap && lasts
+	// Without versions, another attempt at a plain write may still succeed unseen.
+	noAttempt := ofAll && (s.shared.Swap || s.alwaysVersioned()) && lasts
 	return decision{askCondition: s.conditional, outcome: ErrReservationExpired, noAttempt: noAttempt}
 }

@@ -37,6 +37,7 @@ func unconfirmed(s *situation)   { s.confirmed = false }
 func promised(s *situation)      { s.promise = rival(50) }
 
 func versioned(s *situation)     { s.versionedFrom, s.decided = 2, true }
+func aRemoval(s *situation)      { s.removal = true }
 func undecidedHead(s *situation) { s.decided = false }
 func justVersioned(s *situation) { s.versionedFrom, s.decided = 3, true }
 
@@ -137,6 +138,16 @@ func TestAWritesDecisions(t *testing.T) {
 			decision{origin: own(), basis: decidedLineage}},
 		{"V4: or a loss", is{versioned, sent, inRound}, head(rival(40), rival(30), rival(10)),
 			decision{move: propose, basis: inR, lost: true}},
+		{"V15: the lineage is too short", is{versioned, sent, looked, unconfirmed}, head(rival(40), rival(30)),
+			decision{move: searchRows}},
+		{"V15: a removal has no row", is{versioned, sent, inRound, aRemoval}, head(rival(40), rival(30)),
+			decision{outcome: errOvertaken}},
+		{"V15: another attempt may have one", is{versioned, reservedPlain, inRound}, head(rival(40), rival(30)),
+			decision{move: searchRows}},
+		{"V15: no attempt succeeds unseen", is{versioned, reservedPlain, inRound}, head(rival(30), rival(10)),
+			decision{outcome: ErrReservationExpired, basis: inR, noAttempt: true}},
+		{"V15: but one from before versioning may", is{justVersioned, reservedPlain, inRound}, head(rival(30), rival(10)),
+			decision{outcome: ErrReservationExpired, basis: inR}},
 
 		{"outbid by a promise alone", is{sent, outbid}, seen, decision{move: backOff}},
 		{"outbid by a plain write", is{sent, outbid}, plain, decision{move: lookBack}},

@@ -57,6 +57,11 @@ func (w *writer) pass() error {
 		return errBelowPromise
 	case lookBack:
 		return w.lookBack(w.Value.Ballot, errBelowPromise)
+	case searchRows:
+		if asked == promising {
+			w.withdraw(ballot)
+		}
+		return w.searchRows(&s)
 	case giveWay:
 		if !w.giveWay(w.Coordinator, t.promise) {
 			w.startRound(asked, t)
@@ -146,6 +151,7 @@ func (w *writer) situation(winner *record.Record, waited time.Duration) situatio
 		steady: w.Pulse.steadyFor(waited) && !w.Pulse.sawHidden(), trail: w.Pulse.trailOf(w.key),
 		winner: winner, floor: w.floor,
 		versionedFrom: w.versionedFrom(), decided: w.decided != nil && *w.decided == winner.Origin,
+		removal: w.Removal != nil, allLost: w.allLost,
 	}
 }
 
@@ -232,14 +238,12 @@ func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool)
 		return errBelowPromise // an owner has left the body out because another has a higher record
 	}
 	w.originate(ballot)
-	kept := keptLineage
 	if w.versioned() {
 		w.succeed(winner)
-		kept = keptVersionedLineage
 	}
 	if w.If != nil || late || w.versioned() {
 		succession := successionOf(winner)
-		w.Value.Lineage = succession[:min(len(succession), kept)]
+		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
 		w.Value.Blind = w.Blind && !late || w.If == nil && w.versioned()
 	}
 	err := w.commit()

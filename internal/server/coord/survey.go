@@ -105,6 +105,7 @@ func (l *lister) plan() (s *survey, servers []config.ServerID, err error) {
 		if o == nil {
 			o = l.newOp(ByID(l.key))
 			o.only, o.closing, o.peek = ref.ID, l.closing, l.peek
+			o.pinned, o.ownWindow = l.pinned, l.ownWindow
 			l.routes[ref.ID] = o
 		}
 		o.deadline = l.deadline
@@ -165,6 +166,9 @@ func (s *survey) take(id config.ServerID, reply *wire.Reply) (whole bool, refusa
 		v := reply.List.Routes[i]
 		if v.Status != wire.OK {
 			whole = false
+			if r.pinned && v.Status == wire.BelowMark {
+				refusal = errBelowMark // the phase does not see the statuses of routes, and would ask until its deadline
+			}
 			if refusal == nil {
 				refusal = r.refused(&wire.Reply{From: reply.From, Status: v.Status, Fence: v.Fence})
 			}

@@ -14,10 +14,21 @@ import (
 func (c *Coordinator) Tombstones(on record.Key, prefix string, timeout time.Duration) ([]record.Entry, error) {
 	o := c.newOp(ByID(on)).within(timeout)
 	l := lister{op: o, Selection: Selection{Prefix: prefix, Limit: 1}, routes: map[config.RouteID]*op{}, plainLeft: 1}
-	var all []record.Entry
-	for last := false; !last; {
+	all, err := l.entriesUpTo("")
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(all, func(a, b record.Entry) int {
+		return cmp.Or(a.Key.Compare(b.Key), b.Record.Ballot.Compare(a.Record.Ballot))
+	})
+	return slices.CompactFunc(all, func(a, b record.Entry) bool { return a.Key == b.Key }), nil
+}
+
+// entriesUpTo returns all that any server shows, until a quorum has been heard about the name end, or "" for all names.
+func (l *lister) entriesUpTo(end string) (all []record.Entry, _ error) {
+	for last := false; !last && (end == "" || l.From <= end); {
 		var s *survey
-		if err := o.run(func() (err error) {
+		if err := l.run(func() (err error) {
 			s, err = l.survey()
 			return err
 		}); err != nil {
@@ -30,8 +41,5 @@ func (c *Coordinator) Tombstones(on record.Key, prefix string, timeout time.Dura
 		}
 		l.From, last = s.reach()
 	}
-	slices.SortFunc(all, func(a, b record.Entry) int {
-		return cmp.Or(a.Key.Compare(b.Key), b.Record.Ballot.Compare(a.Record.Ballot))
-	})
-	return slices.CompactFunc(all, func(a, b record.Entry) bool { return a.Key == b.Key }), nil
+	return all, nil
 }
