@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -22,10 +23,20 @@ func TestAKeyWithManyVersions(t *testing.T) {
 	u, body := startCluster(t, local.Options{Servers: 3}).user("s1"), content(1, 100)
 	u.sdk = s3.New(u.sdk.Options(), func(o *s3.Options) { o.Retryer = retry.NewStandard() })
 	buckets := []string{"one", "many", "removed"}
+	const series = 3
+	calls := *manyVersions / 100
+	// Each call in the first bucket gets a key of its own, which has one version.
+	key := func(bucket, call int) string {
+		if bucket == 0 {
+			return fmt.Sprint(call)
+		}
+		return "key"
+	}
+	saves := []int{series * calls, *manyVersions, *manyVersions + 1}
 	must(t, errors.Join(race([]user{u, u, u}, func(i int, u user) error {
 		err := errors.Join(u.createBucket(buckets[i]), u.enableVersioning(buckets[i]))
-		for n := 0; n <= min(i, 1)**manyVersions && err == nil; n++ {
-			err = u.put(buckets[i], "key", body)
+		for n := 0; n < saves[i] && err == nil; n++ {
+			err = u.put(buckets[i], key(i, n), body)
 		}
 		return err
 	})...))
@@ -45,17 +56,20 @@ func TestAKeyWithManyVersions(t *testing.T) {
 		t.Fatalf("%d versions are left, with the error %v", len(left), err)
 	}
 
-	calls := *manyVersions / 100
-	for range 3 {
-		var puts, gets [3]time.Duration
+	for s := range series {
+		var puts, gets [3][]time.Duration
 		for n := range 3 * calls {
-			began := time.Now()
-			must(t, u.put(buckets[n%3], "key", body))
-			saved := time.Now()
-			must(t, u.expect(buckets[n%3], "key", body))
-			puts[n%3] += saved.Sub(began) / time.Duration(calls)
-			gets[n%3] += time.Since(saved) / time.Duration(calls)
+			i := (n + n/3) % 3 // the buckets take turns to go first
+			name, began := key(i, s*calls+n/3), time.Now()
+			must(t, u.expect(buckets[i], name, body))
+			read := time.Now()
+			must(t, u.put(buckets[i], name, body))
+			gets[i], puts[i] = append(gets[i], read.Sub(began)), append(puts[i], time.Since(read))
 		}
-		t.Logf("mean waits in %v: PUT %v, GET %v", buckets, puts, gets)
+		for i, bucket := range buckets {
+			slices.Sort(puts[i])
+			slices.Sort(gets[i])
+			t.Logf("median waits in %s: PUT %v, GET %v", bucket, puts[i][calls/2], gets[i][calls/2])
+		}
 	}
 }

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -28,26 +31,24 @@ func (s *versionScene) outrun() string {
 }
 
 // doubtedSave begins a save whose server is cut off once its commit has gone to some owners.
-func (s *versionScene) doubtedSave(made *record.VersionRef, takers ...*node) (end func() error, cutOff requests) {
+func (s *versionScene) doubtedSave(made *record.VersionRef, takers ...*node) (end func() error) {
 	sent := false
-	cutOff = requests(func(p *world.Packet) bool {
+	s.block(requests(func(p *world.Packet) bool {
 		sent = sent || commits()(p)
 		return commits().notTo(takers...)(p) || sent && queries()(p)
-	}).from(s.n)
-	s.block(cutOff)
-	return s.begin(saving("k", "doubted", 1, made)), cutOff
+	}).from(s.n))
+	return s.begin(saving("k", "doubted", 1, made))
 }
 
-// winningSave is a doubtedSave that a read has confirmed.
+// winningSave is a doubtedSave that repair has spread. After a write-back, owners would accept its commit.
 func (s *versionScene) winningSave(made *record.VersionRef) (end func() error, version record.VersionRef) {
-	end, cutOff := s.doubtedSave(made, s.a)
-	s.block(cutOff, queries().to(s.c))
+	end = s.doubtedSave(made, s.a)
+	s.Run(3 * time.Second)
 	s.do(s.t, s.other, func(c *session) error {
 		head, err := c.Records.Get(coord.Named("b", "k"), false)
 		version = head.Record.Version()
 		return err
 	})
-	s.block(cutOff)
 	return end, version
 }
 
@@ -84,7 +85,7 @@ func TestASaveInDoubtFindsItsVersionCurrentAfterManyRemovals(t *testing.T) {
 func TestASaveThatHasLostLearnsSoBeyondTheLineage(t *testing.T) {
 	s := newVersionScene(t)
 	s.save("first")
-	end, _ := s.doubtedSave(nil)
+	end := s.doubtedSave(nil)
 	want := s.outrun() + "first"
 	if err := end(); err == nil {
 		want = "doubted " + want
@@ -102,7 +103,10 @@ func TestASaveWhoseVersionMayBeForgottenStaysInDoubt(t *testing.T) {
 	s.do(t, s.other, removing(version))
 	want := s.outrun() + "first"
 	s.block(listings().from(s.n))
-	s.handOverAndForget()
+	s.commandAndRun(t, coord.Patience/2, func(c *admin.Client) error {
+		_, err := c.Move(api.Move{Bucket: "b", Replace: 1, In: time.Second})
+		return err
+	})
 	if err := end(); !errors.Is(err, coord.ErrIndeterminate) {
 		t.Errorf("the save ends with %v", err)
 	}
