@@ -1,0 +1,81 @@
+# The last check of format 5
+
+**Problem.** The tests of this release were written together with its code, and share its blind spots. This check is model-written, by a reader who wrote none of the product.
+It compares the promises with those of `0db1ea2`, checks recorded calls against them, and runs the scripts of the known bugs. Everything ran on one VM of 32 vCPUs.
+
+## The method
+
+The recorder and its checker are Python, share no code with Baton, and are kept outside the repository. Each process has its own network namespace, and its own ext4 image in memory. A power cut shuts that file system down without a flush.
+A run has six servers in three zones with clocks 2 s apart, three control members and two gateways. Forty clients, which never retry by themselves, send half of their calls directly and half through a gateway.
+Each round gives up to three orders, such as a move, loan, split, drain or redeploy, and puts a fault near their boundary. At the end every key and version is read, every bucket is listed, and `baton audit --read` runs.
+
+**The checker can fail.** It caught all 104 answers that were forged into a real record, of 23 kinds. No answer about quotas, keys or public files was forged.
+
+## The promises
+
+| Promise | Checked by |
+|---|---|
+| An acknowledged write outlives any one fault, also at a handover. No read or listing is stale, and no deleted file returns. | The record: each key's calls must have a linear order |
+| A refused write has no effect. A conditional write succeeds only if its condition held. Reserved attempts take effect once. | The record |
+| Bytes, ranges and ETags are right. Versions and dates never go back. | The record |
+| An upload is completed or aborted, never both. No bucket is deleted with a file in it. | The record |
+| No key is refused for over 60 s. | The record. No fault lasted that long, so this shows only that refusals end. |
+| **New:** each acknowledged save is one version, and no removed version returns. Tags are ordered. Lifecycle rules remove nothing early. A rewind restores each key. | The record |
+| **New:** a key with a prefix, an expiry or `--no-destroy` does no more than that. Only a policy's files are public. | The record |
+| A quota is passed by at most 1%. A revoked key works nowhere once the command has exited with 0. | The record, with one writer for each quota; scripts |
+| **New:** a second server may fail once the first has stand-ins. | The record |
+| **New:** through a gateway, a server's fault fails no call. | The record: **not kept in full** |
+| **New:** an abandoned write undoes none that began over 1.1 s later. | Scripts. The record checks 2 s. |
+| **New:** a backup only adds, and a restore undoes no save. | Scripts |
+| Earlier formats open whole, and 0.4.0 upgrades while it serves. | The record of an upgrade; the repository's specimens |
+| `drain`, `wait`, salvage, erasing, memory limits, the proxy files and the Go client | Only the scripts of their earlier bugs |
+| Speed, scale, fairness, stock SDKs, the console and the access log | **Not checked here** |
+
+Each test that the guarantees and the known issues name exists.
+
+### Promises that are weaker than at `0db1ea2`
+
+| Then | Now | Why |
+|---|---|---|
+| A release rolls out from 0.2.0 on. | Only from the release before it | On purpose |
+| A server that a revocation cannot reach refuses the key within 2 s. | Within 20 s, and never if most servers are cut off together. The command names them. | The 20 s date from 0.4.0. [No store could keep the rest](a-revoked-key-in-a-partition.md). |
+| Orders need only the control plane. | They need half of the servers too. | [On purpose](the-config-rests-on-most-servers.md) |
+| At 70% of capacity, a move beside a paused server fails no call, and its p99.9 is under 200 ms. | The README reports a run with failed calls, on other hardware. | **Not on purpose:** a known issue |
+| A flood keeps other buckets' p98 within 1.5 times. | It is still promised, and a known issue says that it is not kept. | **Not on purpose** |
+| HAProxy leaves a frozen server within a second. | A read does. A write waits about 4 s, and a transfer up to 56 s. | [The quick check cut healthy transfers](haproxy-cut-healthy-transfers.md). The gateway replaces it. |
+
+0.4.0's promise on held-up writes had no bound, and now has one of 1.1 s, [on purpose](late-writes-without-dates.md).
+0.4.0 had already narrowed these: a version 2 URL only reads; only the named SDKs' conditional retries are recognised; a dead server fails no request only for clients that retry; a write waits 8 s for room, not 20; a server that dies loses waiting lines about deletions; and keys, headers and codes have further limits.
+
+## Rehearsals
+
+Other work shared the machine, whose load was 40 to 200. So these runs say nothing about waits.
+
+| Commit | Run | Calls | Faults | Result |
+|---|---|---|---|---|
+| `708da80f` | Power cuts and pauses | 49,884 | 13 | No wrong answer |
+| `708da80f` | Any fault | 60,386 | 7 | No wrong answer |
+| `708da80f` | Upgrade from 0.4.0 | 0 | 0 | **Did not start:** the recorder gave 0.4.0 a setting that it lacks |
+| `708da80f` | The same, without that setting | 60,988 | 10 | No wrong answer |
+
+In the first, a removal of a busy key's version went through a healthy gateway 0.25 s before a server was paused, and had no answer when its client gave up after 8 s.
+
+## The scripts of the known bugs
+
+On `708da80f`, all 114 ran unchanged: 104 passed, 2 showed their bug, and 8 gave no result.
+
+| Scripts | Unchanged | Then |
+|---|---|---|
+| `restore/03`, `06`, `07` | No result: 0.2.0 may not run beside this program | They pass with 0.4.0. |
+| `restore/08`, `09`, `rights/01` | No result: `restore/07` had left a process of 0.2.0 on their ports | They pass unchanged on free ports. That probably explains [the earlier failure](the-known-bugs-scripts.md) of `rights/07`, which passes. |
+| `rights/11` | No result: `key revoke` exits with 2 | It passes when it demands that status and the paused server's name: 0 of 60 files are overwritten. |
+| `operator/10` | No result: no server starts while four of six are down | It passes if the new servers start first, and also with `control recover --lost`. Both copies first prove that all 600 files depend on the salvaged servers. On 0.3.0 the first copy loses 444. |
+| `outside/09` | Shows its bug: `mirror` fails on two files that MinIO cannot take, and names them | It passes with `baton backup`, which has replaced that use. |
+| `outside/12` | Shows its bug: SSE-S3 gets 501 | That commit has no encryption. |
+
+`outside/01`, `02`, `operator/04`, `restore/09` and both variants of `restore/08` also pass with `baton backup` in place of `mirror`. Those with two lost zones follow the manual's new step on endpoints.
+
+## Format 5's fields
+
+A type-checked count of each encoded field's readers and writers, outside tests and generated code, found no new field that nothing uses.
+Some older ones are kept only for 0.4.0 or for their place in a tuple: `Route.FormerFloor` is written and never read, and `Held.Counting` and `moveOp.Tag` are neither.
