@@ -15,7 +15,8 @@ func recoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Show what the control plane is waiting for, or tell it to stop waiting",
 		Long: "The control plane starts once most servers answer, and changes the config while half of them do.\n" +
-			"Name with --lost the ones that never will. A server or member that was declared lost must not return with its old disk.",
+			"Name with --lost the ones that never will. A member that was declared lost must not return with its old disk,\n" +
+			"nor a server before it is salvaged.",
 		Example: "  baton control recover\n  baton control recover --lost s4",
 		Args:    cobra.NoArgs,
 	}
