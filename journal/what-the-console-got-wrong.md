@@ -53,3 +53,10 @@ The cluster knows neither, so `baton console` takes `--gateways` and `--vault`, 
   and still looks good after the vault has been emptied.
 
 A bucket's versions are still counted with its files, since its usage has one count for both.
+
+## The deploy guide, as typed
+
+The guide was followed with one network namespace for each of its six machines, and without systemd or the user `baton`.
+`baton bench` failed with `certificate signed by unknown authority`: `init` came before the certificate, and so had no `--ca-file`.
+The two steps have changed places. After that, the bench, a redeploy, a gateway, and a move through a console with a credential all worked.
+`ca_file` is an absolute path, so a `cluster.json` that is copied to a console's machine must be edited before `--gateways` works. The error now says so.

@@ -64,7 +64,7 @@ func (f *consoleFlags) addOutside(page *console.Console, caFile string) error {
 	if len(f.gateways) > 0 {
 		trust, err := certs.Trust(caFile)
 		if err != nil {
-			return err
+			return fmt.Errorf("--gateways needs the ca_file in cluster.json: %w", err)
 		}
 		if page.Gateways, err = console.NewGateways(f.gateways, trust); err != nil {
 			return fmt.Errorf("--gateways: %w", err)

@@ -104,7 +104,7 @@ export function showSummary(overview, recent) {
     figure('Changing hands', count(routes.total - routes.complete), `${count(routes.planned)} with a plan pending`),
     figure('Short of copies', count(routes.short), `${count(routes.refusing)} refusing requests`, routes.refusing ? 'bad' : routes.short ? 'warn' : ''),
     figure('Groups', count(groups.total), `${count(groups.short)} short of a copy`, groups.unreadable ? 'bad' : groups.short ? 'warn' : ''),
-    figure('Stored for each byte', storage.file_bytes ? (storage.stored_bytes / storage.file_bytes).toFixed(2) : '–', `of ${bytes(storage.file_bytes)}`),
+    figure('Stored per byte', storage.file_bytes ? (storage.stored_bytes / storage.file_bytes).toFixed(2) : '–', `of ${bytes(storage.file_bytes)}`),
     figure('Coded', bytes(storage.coded_bytes), codingNote(storage)),
     figure('Failures to spare', count(storage.failures_tolerated), marginNote(storage), storage.failures_tolerated < 1 ? 'bad' : storage.failures_tolerated < 2 ? 'warn' : ''),
     figure('Clock skew', brief(skew), 'fastest less slowest', skew > toleratedSkew ? 'warn' : ''),
