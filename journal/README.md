@@ -445,6 +445,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A late write starved on a busy key](a-late-write-starved-on-a-busy-key.md)
 - [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
 - [Two more ways to lose an outcome with no stall (K46)](two-more-lost-outcomes.md)
+- [A write kept its ballot at a boundary, and lost its turn](a-turn-lost-at-a-boundary.md)
 - [A conditional write was excused for turns that it never waited for](turns-that-were-never-waited-for.md)
 - [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
 

@@ -1,11 +1,9 @@
 # A change feed from the logs that exist
 
-**The feed is not in the product.** Its code, tests and pages are on the branch `feed`, at a0267cde, where [one test of the simulator fails](#why-it-is-not-merged). The commands below run there.
-
 ## The problem
 
 An app could learn of a new file only by listing its bucket, which may hold two billion. A second site has the same need, and one more: it must be able to say "I have every write from before this time".
-The rules are in the branch's manual. They had held in a model of one route, with no splits, rounds, vouching, salvage or versions.
+The rules are in [the manual](../docs/internals/changes.md). They had held in a model of one route, with no splits, rounds, vouching, salvage or versions.
 
 A queue that writers fill would cost a sync, and lose events in a crash. `Scan` has its cursors by route, and reads each moved route whole. Neither was built.
 
@@ -56,7 +54,7 @@ A reviewer who had not written it ran it again. `TestFeed` passes on its quick s
 | The thumbnailer, with a team's key | It makes and removes the thumbnail of `a b+é.png`. It now hands boto3 its endpoint, since Debian's 1.26 is older than `AWS_ENDPOINT_URL` |
 | The two red tests of `internal/s3` | They pass, with bodies that name forbidden files |
 
-## Why it is not merged
+## The test that held it back
 
     go test ./internal/check/sim -v -run TestWithNoStallAConditionalWriteLearnsItsOutcome
 
@@ -65,12 +63,11 @@ A reviewer who had not written it ran it again. `TestFeed` passes on its quick s
 | 8296373d | 17,100 | 41,086 | 19,228 | 0 |
 | The same with the feed | 16,933 | 40,502 | 19,467 | 1 |
 
-That test runs no pass. So the feed shifts the simulator's course even when nobody uses it, and what shifts it has not been found. Any other seed or mutant may have shifted too.
-The failure looks like a [known issue](../docs/reference/known-issues.md): very rarely, a conditional write ends in a 500 with no stall. That is a guess, since the run has not been traced. If it is right, the test passes without the feed by luck. Another seed would only hide it.
+That test runs no pass. So the feed shifts the simulator's course even when nobody uses it, and what shifts it has not been found.
+The failure was [an older bug](a-turn-lost-at-a-boundary.md), which shows in one of 48 schedules. The feed was held back until that was traced and mended.
 
 ## What is left
 
-- **Trace that hidden outcome, and mend it.** Then run all seeds and mutants.
 - **The standby is not begun**: the role, swaps, origins, the lag, teams, the switch and the way back, with their mutants. The feed already gives it partitions, resolved times, deleted buckets and listings with sequencers.
 - What it costs the main job is not measured, with a follower or without.
 - It has not run beside 0.4.0. Passes and the routes' new fields wait for format 5, but the new fields of log lines and journal frames are written at once.
