@@ -73,7 +73,7 @@ func requestMutants() []mutant {
 		{"conditional-taken-as-replaced", safety, usual, one("server/coord/decide.go", "case !s.conditional && !s.versioned()", "case !s.versioned()")},
 		{"swap-speaks-for-hidden-attempts", safety, usual, one("server/coord/decide.go", "s.expire(noRoundBegun)", "s.expire(noRoundBegun || true)")},
 		{"list-past-a-truncated-answer", safety, usual, one("server/coord/survey.go", "r != nil && r.More &&", "r != nil && false &&")},
-		{"list-past-a-file-in-a-gap", safety, usual, one("store/records/changes.go", "t.s.gaps.cut(d.Key)", "")},
+		{"list-past-a-file-in-a-gap", safety, usual, one("store/records/changes.go", "t.s.gaps.cut(c.Digest.Key)", "")},
 		{"list-skips-a-split-route", safety, usual, one("server/coord/survey.go", "if v.Status != wire.OK {", "if v.Status != wire.OK && v.Status != wire.NoRoute {")},
 		{"delete-bucket-unfenced", safety, usual, one("server/coord/bucket.go", "o.closing = true\n\tif err := o.checkEmpty(); ", "o.closing = true\n\tif err := error(nil); ")},
 		{"delete-bucket-without-verdict", safety, rare, one("server/coord/bucket.go", "verdict, err := c.decideFate(closing{bucket, closedAt}, deleteBucket, o.deadline)", "verdict, err := deleteBucket, error(nil)")},

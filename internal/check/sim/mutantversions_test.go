@@ -51,7 +51,7 @@ func versionMutants() []scriptedMutant {
 			one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `seq = t.mergeCarry(e, rowBody, seq)
 			own := record.Entry{Key: e.Key.Row(e.Record.Origin), Record: e.Record}
 			own.Record.History = &record.History{ID: e.Record.Origin}
-			t.merge(t.entry(own.Key), &own, op.body(i, f), seq); seq++`)},
+			t.merge(t.entry(own.Key), &own, op.body(i, f), seq, op.Floor); seq++`)},
 		{"v5-keep-displaced", sim, noLoser, wrong, one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `_ = rowBody
 			own := *e
 			own.Record.History = old.Record.Adding(e.Record.Origin, record.Enabled)

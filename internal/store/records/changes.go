@@ -87,8 +87,7 @@ func (s *Store) eachChange(after, upTo record.Seq, yield func(record.Seq, *chang
 
 func (t *txn) logChange(seq record.Seq, c changeRow) {
 	t.put(changes.number(uint64(seq)), &c)
-	d := &c.Digest
-	t.s.gaps.cut(d.Key)
+	t.s.gaps.cut(c.Digest.Key)
 	t.s.state.Changes++
 	t.s.changed.Store(uint64(seq))
 	t.s.recent.add(change{seq, c}, t.s.tuning.recentChanges())
