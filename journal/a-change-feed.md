@@ -66,11 +66,24 @@ A reviewer who had not written it ran it again. `TestFeed` passes on its quick s
 That test runs no pass. So the feed shifts the simulator's course even when nobody uses it, and what shifts it has not been found.
 The failure was [an older bug](a-turn-lost-at-a-boundary.md), which shows in one of 48 schedules. The feed was held back until that was traced and mended.
 
+## The checks before it was merged
+
+| Check | Result |
+|---|---|
+| CI's step `simulator`, and 1,500 of `TestSeeds` | Passed |
+| All mutants | Two older ones still applied, but no longer compiled beside the feed. That failed 339 which share a build. `mutants-apply` cannot see this, and `mutants-compile` can |
+| `TestRollingUpgradeFromTheLastRelease` | "Servers first" passed. The other two orders timed out, on four cores of a machine with a load of over 200. All their servers and their controller still ran 0.4.0, and calls waited for 20 s. Each passed when it was run by itself |
+| 789 seeds of `TestFeed`, of which CI runs 200 | Seed 784 failed the simulator's check of floors, at b4198fde |
+
+Seed 784 is a false alarm, and needs no feed. Two planned owners had copied a file whose ballot is from window 4, but which was sent again with stamp 5. A tombstone with stamp 4 replaced it, and window 5 became the floor.
+Both servers drop the whole route as they apply that floor, whatever its stamps. The simulator's `leftover` expects that only of records that are stamped before the floor. If it goes by the ballot's window instead, the seed passes every other check.
+That change is not committed, since it relaxes a check, and the mutants have not been run against it.
+
 ## What is left
 
+- Mend `leftover`, as above.
 - **The standby is not begun**: the role, swaps, origins, the lag, teams, the switch and the way back, with their mutants. The feed already gives it partitions, resolved times, deleted buckets and listings with sequencers.
 - What it costs the main job is not measured, with a follower or without.
-- It has not run beside 0.4.0. Passes and the routes' new fields wait for format 5, but the new fields of log lines and journal frames are written at once.
 - The review's runs on processes ordered no split, and had no resync.
 - A pass for one bucket asks every server. With hundreds of servers and many teams, those that own nothing of the scope should be asked only now and then. Admission counts all passes as one bucket's.
 - Judging follows the number of routes, and not the changes.
