@@ -10,6 +10,7 @@ func holderMutants() []scriptedMutant {
 	in := func(file, from, to string) []edit { return one(dir+"/"+file, from, to) }
 	const lateSync, lostDisk = "TestACopyThatIsSyncedAfterItsEpochIsNotAcknowledged", "TestALostDiskBeginsAnEpoch"
 	const lateDisk, salvaged = "TestADiskThatGoesWhileItsServerIsDownIsAFaultUntilItReturns", "TestAPieceOfASalvagedGroupStaysUntilEveryHolderHasIt"
+	const unreadable = "TestABlobThatNoHolderCanReadHoldsUpNoOther"
 	return append(slices.Concat(codingMutants(), unevenMutants(), waitMutants(), pieceStoreMutants()), []scriptedMutant{
 		{"check-before-sync", dir, lateSync, "copies: ", in("answer.go", "_, err := h.under(id, epoch); err != nil", "false")},
 		{"ack-old-epoch", dir, lateSync, "copies: ", in("answer.go", "case g.Epoch > epoch:", "case false:")},
@@ -32,6 +33,9 @@ func holderMutants() []scriptedMutant {
 			in("group.go", "{ return s.read < s.needed }", "{ if s.read < s.needed { unread++ }; return unread > 1 }"))},
 		{"failed-fetch-skips", dir, "TestAFailedFetchIsNeverSkipped", "copies: ",
 			in("repair.go", "return o, cmp.Or(failures...)", "return o, nil")},
+		{"cursor-passes-unsupplied", dir, unreadable, "copies: ", in("follow.go", "if len(c.unsupplied) > 0 {", "if false {")},
+		{"unsupplied-is-not-retried", dir, unreadable, "copies: ", in("follow.go", "= s.ahead, s.unsupplied", "= s.ahead, nil")},
+		{"unsupplied-holds-up-the-rest", dir, unreadable, "stuck: ", in("follow.go", "c.more = page.More", "c.more = false")},
 		{"absent-piece-has-not-moved", dir, "TestAPieceThatMovesBetweenAnswersIsFound", "copies: ",
 			in("follow.go", "h.needAllAgain(c.source.group)", "")},
 		{"void-cursor-goes-on", dir, "TestACursorIsVoidOnceItsMemberHasGoneBack", "copies: ",

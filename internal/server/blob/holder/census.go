@@ -62,6 +62,7 @@ func (h *Holder) mendShort(q *wire.Mend) *wire.Reply {
 	for _, id := range q.Blobs {
 		missing[id.Group()] = append(missing[id.Group()], id)
 	}
+	var failure error // one group's must not hold up the others
 	for _, id := range slices.Sorted(maps.Keys(missing)) {
 		var c *config.Group
 		h.locked(func() {
@@ -74,10 +75,10 @@ func (h *Holder) mendShort(q *wire.Mend) *wire.Reply {
 		}
 		needed := slices.DeleteFunc(missing[id], func(piece record.BlobID) bool { return !h.hasSlotFor(c, piece) })
 		if o, err := h.repair.restore(c, needed); err != nil || len(o.left[open]) > 0 {
-			return replyTo(cmp.Or(err, o.unheard))
+			failure = cmp.Or(failure, err, o.unheard)
 		}
 	}
-	return &wire.Reply{}
+	return replyTo(failure)
 }
 
 // TakeUnmended reports whether, since the last call, this server has given up on a damaged piece that no other member has.

@@ -46,6 +46,8 @@
 //   - Whatever the reason why it lacks a piece, it asks all members what they have of the blob (a survey). It then
 //     fetches the piece, or has it rebuilt from a copy or k shards. If the answers are too few while a member is away,
 //     it lists the piece as lost and goes on.
+//   - If the members show a piece and cannot supply it, the cursor stays. The holder repairs later pages all the same,
+//     and asks for up to 512 such pieces again with each.
 //   - Pieces travel in batches of 256 KiB. The batches of all groups wait in the pacer's queue, those whose blobs
 //     can lose least first, and give way to requests.
 //   - Of the members that have a piece, those that have lately answered slowly are asked last.

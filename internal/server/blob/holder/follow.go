@@ -21,6 +21,8 @@ const (
 	lastRetryIfFull = 4 * time.Second
 	// writerLead is how long a writer has to deliver its third copy, or a coder its shard, before the holder gets one elsewhere.
 	writerLead = 500 * time.Millisecond
+	// maxUnsupplied bounds source.unsupplied. Members that fail to supply more are unlikely to supply later pieces.
+	maxUnsupplied = maxPage
 )
 
 // source is another member of a group, whose arrivals this holder follows. Holder.mu guards it.
@@ -28,6 +30,10 @@ type source struct {
 	group  *group
 	member config.ServerID
 	cursor record.Position
+	// unsupplied are the pieces between cursor and ahead that the members have shown, and failed to supply. While there
+	// are any, comparisons go on from ahead and ask for them again. The cursor stays, and the member does not count as read.
+	unsupplied []record.BlobID
+	ahead      record.Position
 	// ripe is a position whose pieces arrived more than writerLead ago. Only the task that follows the member uses it.
 	ripe record.Position
 
@@ -70,6 +76,10 @@ type comparison struct {
 	asked  uint64
 	// finished says that the holder had finished the epoch, so what it lacks is probably still on its way from a writer.
 	finished bool
+	// more says that another page follows.
+	more bool
+	// retried are the pieces that earlier pages have left unsupplied, and unsupplied those that this one leaves.
+	retried, unsupplied []record.BlobID
 }
 
 // follow runs while the member has not been read as far as was asked. After any failure it compares again from the cursor.
@@ -78,7 +88,7 @@ func (h *Holder) follow(s *source) {
 	for c, ok := h.nextComparison(s); ok; c, ok = h.nextComparison(s) {
 		page, err := h.askArrivals(c)
 		if err == nil {
-			err = h.makePieces(c, page)
+			err = h.makePieces(&c, page)
 		}
 		h.endComparison(c, page, err)
 		if err == nil {
@@ -99,8 +109,12 @@ func (h *Holder) nextComparison(s *source) (_ comparison, ok bool) {
 	defer h.mu.Unlock()
 	s.running = !s.ended && s.read < s.asked && !h.Tasks.Stopped()
 	assert.That(s.needed <= s.asked && s.read <= s.asked, "%d reads were asked for, %d are needed and %d done", s.asked, s.needed, s.read)
-	c := s.group.config
-	return comparison{source: s, config: c, after: s.cursor, asked: s.asked, finished: s.group.finished == c.Epoch}, s.running
+	g := s.group
+	c := comparison{source: s, config: g.config, after: s.cursor, asked: s.asked, finished: g.finished == g.config.Epoch}
+	if len(s.unsupplied) > 0 {
+		c.after, c.retried = s.ahead, s.unsupplied
+	}
+	return c, s.running
 }
 
 // askArrivals returns nil unless the member has answered under the comparison's epoch.
@@ -116,10 +130,11 @@ func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
 	return reply.Arrivals, nil
 }
 
-// makePieces returns nil once the cursor may pass the page.
-func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
+// makePieces returns nil once the cursor may pass the page, but for c.unsupplied.
+func (h *Holder) makePieces(c *comparison, page *wire.Arrivals) error {
 	g := c.source.group
-	lacking, err := h.depot.lacking(g.id, h.mayNeed(g, page.Blobs))
+	c.more = page.More
+	lacking, err := h.depot.lacking(g.id, append(h.mayNeed(g, page.Blobs), c.retried...))
 	ripe := page.Next.Run == c.source.ripe.Run && page.Next.Seq <= c.source.ripe.Seq
 	if err == nil && len(lacking) > 0 && c.finished && !ripe {
 		h.Tasks.Sleep(writerLead)
@@ -138,10 +153,13 @@ func (h *Holder) makePieces(c comparison, page *wire.Arrivals) error {
 	return h.restoreListed(c, lacking)
 }
 
-// restoreListed repairs pieces that a member's arrivals may call for. It returns nil once the cursor may pass them.
-func (h *Holder) restoreListed(c comparison, ids []record.BlobID) error {
+// restoreListed repairs pieces that a member's arrivals may call for. It returns nil once the cursor may pass them,
+// but for c.unsupplied. The last page leaves none unsupplied: it holds up no other, so it fails and is tried again.
+func (h *Holder) restoreListed(c *comparison, ids []record.BlobID) error {
 	o, err := h.repair.restore(c.config, ids)
-	if err != nil {
+	if errors.Is(err, errAbsent) && c.more && len(o.unmade) <= maxUnsupplied {
+		c.unsupplied = o.unmade
+	} else if err != nil {
 		return err
 	}
 	if len(o.left[gone])+len(o.left[nowhere]) > 0 {
@@ -185,8 +203,13 @@ func (h *Holder) endComparison(c comparison, page *wire.Arrivals, err error) {
 	if err != nil {
 		return
 	}
+	s.unsupplied, s.ahead, s.missing = c.unsupplied, page.Next, int64(len(c.unsupplied))
+	if len(c.unsupplied) > 0 {
+		assert.That(page.More, "the last page has left %d pieces unsupplied", len(c.unsupplied))
+		return
+	}
 	s.group.unsaved = s.group.unsaved || s.cursor != page.Next
-	s.cursor, s.missing = page.Next, 0
+	s.cursor = page.Next
 	if !page.More {
 		s.read = c.asked
 		h.checkFinished(s.group)

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -29,23 +28,6 @@ func TestAGroupCompletesOnceItsHoldersHaveLeftTheirBlankDisks(t *testing.T) {
 	var broken error
 	if g := r.group(); !g.IsComplete() {
 		broken = fmt.Errorf("every holder has every blob, and the group waits for a salvage, with the faults %v", g.Faults())
-	}
-	known.Bug(t, broken)
-}
-
-// A cursor passes a page only once every piece that the members show on it has been fetched.
-func TestABlobThatNoHolderCanReadHoldsUpNoOther(t *testing.T) {
-	r, a, b, c := newRig(t)
-	unreadable := r.put(a, b)
-	for _, s := range []*server{a, b} {
-		r.diskOf(s).FailReadsOf(unreadable.Data.Bytes()[:32])
-	}
-	r.fill(2*c.holder.Page, a, b)
-	last := r.put(a, b)
-	r.wait(time.Minute)
-	var broken error
-	if !r.has(c, last) {
-		broken = errors.New("after a minute, the third holder lacks a blob that both others can read")
 	}
 	known.Bug(t, broken)
 }

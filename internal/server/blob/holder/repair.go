@@ -50,10 +50,13 @@ type outcome struct {
 	survey
 	// left has those pieces, by the step that the answers called for.
 	left map[step][]record.BlobID
+	// unmade has the pieces that the answers called for, and that a failure has left lacking.
+	unmade []record.BlobID
 }
 
 // restore asks the members about some pieces of this server's slots, and gets those that the answers call for.
-// If it returns nil, each piece is synced here, or is dead, or is in the outcome. A failure stops no other batch.
+// If it returns nil or errAbsent, each piece is synced here, or is dead, or is in the outcome.
+// A failure stops no other batch.
 func (r *repairer) restore(c *config.Group, ids []record.BlobID) (o outcome, err error) {
 	r.depot.blobs.await(r.Runtime, blobsOf(ids)) // a writer's or a coder's piece may be waiting for its sync
 	defer r.groups.lock(r.Runtime, c.ID)()
@@ -80,13 +83,18 @@ func (r *repairer) restore(c *config.Group, ids []record.BlobID) (o outcome, err
 		}
 	}
 	orders := wanted.orders(r.Batch)
-	failures := make([]error, len(orders))
-	eachIndex(r.Runtime, len(orders), ordersAtOnce, func(i int) { failures[i] = r.fill(orders[i]) })
+	unfilled, failures := make([][]shown, len(orders)), make([]error, len(orders))
+	eachIndex(r.Runtime, len(orders), ordersAtOnce, func(i int) { unfilled[i], failures[i] = r.fill(orders[i]) })
+	for i, blobs := range unfilled {
+		for _, s := range blobs {
+			o.unmade = append(o.unmade, s.blob.Piece(orders[i].kind))
+		}
+	}
 	return o, cmp.Or(failures...)
 }
 
-// fill returns nil once each piece of an order is synced here, or is dead.
-func (r *repairer) fill(o order) error {
+// fill gets the pieces of an order. Its results are those of inTurn.
+func (r *repairer) fill(o order) (lacking []shown, _ error) {
 	lead := r.nextLead()
 	supplier := o.supplier(r.prefer(o.group(), lead))
 	if o.step == rebuild && r.speaksBatches() && supplier != r.Peers.Self {
@@ -96,17 +104,16 @@ func (r *repairer) fill(o order) error {
 			return r.delegate(supplier, o.kind, blobs)
 		})
 		if !errors.Is(failure, errAbsent) {
-			return failure // decoding here mends only a failure of that member
+			return o.blobs, failure // decoding here mends only a failure of that member
 		}
 	}
 	bytes := o.bytes(r.usualSize())
 	if o.step == rebuild {
 		supplier, bytes = 0, bytes*(o.group().Code.K+1)
 	}
-	_, failure := r.inTurn(o, supplier, bytes, func(blobs []shown) ([]pieces.Piece, error) {
+	return r.inTurn(o, supplier, bytes, func(blobs []shown) ([]pieces.Piece, error) {
 		return r.obtain(o.kind, blobs, lead)
 	})
-	return failure
 }
 
 // inTurn waits in the server's one queue of background work, gets an order's pieces and stores them.

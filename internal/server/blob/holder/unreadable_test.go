@@ -3,6 +3,7 @@ package holder
 import (
 	"testing"
 
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -41,4 +42,76 @@ func TestAPieceOnABadSectorIsReplaced(t *testing.T) {
 	}
 	r.wait(2 * aWhile)
 	r.checkWhole()
+}
+
+// putUnreadable stores a blob of group 1 on some holders, whose disks fail to read it until they are mended.
+func (r *rig) putUnreadable(holders ...*server) (_ *blob, mend func()) {
+	b := r.put(holders...)
+	var mends []func()
+	for _, s := range holders {
+		mends = append(mends, r.diskOf(s).FailReadsOf(b.Data.Bytes()[:32]))
+	}
+	return b, func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
+}
+
+func TestABlobThatNoHolderCanReadHoldsUpNoOther(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		r, a, b, c := newRig(t)
+		_, mend := r.putUnreadable(a, b)
+		r.fill(3*smallPage, a, b)
+		comparison := c.holder.CompareAll()
+		r.wait(aWhile + 2*saveEvery)
+		for _, later := range r.blobs[1:] {
+			if !r.has(c, later) {
+				t.Fatalf("stuck: the third holder lacks %s, which both others can read", later.Key.Name)
+			}
+		}
+		if comparison.IsOver(nil) || c.holder.Stats().Missing != 1 {
+			t.Fatalf("copies: the holder does not own up to lacking one: %+v", c.holder.Stats())
+		}
+		if restart {
+			r.boot(c)
+			r.wait(aWhile)
+			if r.group().IsComplete() {
+				t.Fatal("copies: the epoch is complete, though a holder lacks one")
+			}
+		}
+		mend()
+		r.finish()
+	}
+}
+
+func TestAShardThatCannotBeRebuiltHoldsUpNoOther(t *testing.T) {
+	r := newWideRig(t, 3, 3)
+	r.saveCoded(3 * smallPage)
+	var mends []func()
+	for slot := range 3 {
+		mends = append(mends, r.diskOf(r.holder(slot)).FailReadsOf(r.shards(r.blobs[0])[slot].Data.Bytes()[:32]))
+	}
+	r.destroy(5)
+	r.wait(2 * aWhile)
+	if got := r.holder(5).holder.Stats().Pieces; got != 3*smallPage-1 || r.group().IsComplete() {
+		t.Fatalf("stuck: the new holder has %d shards in %+v", got, *r.group())
+	}
+	for _, mend := range mends {
+		mend()
+	}
+	r.settle()
+}
+
+func TestAnAuditsRepairGoesOnPastAGroupThatFails(t *testing.T) {
+	r, a, b, c := newRig(t)
+	second := r.createGroup(a, b, c)
+	r.wait(aWhile)
+	r.block(announcements)
+	unreadable, _ := r.putUnreadable(a, b)
+	sound := r.putIn(second, a, b)
+	r.expect(wire.Failed, c, wire.Request{Mend: &wire.Mend{Blobs: []record.BlobID{unreadable.ID, sound.ID}}})
+	if !r.has(c, sound) {
+		t.Error("the second group's blob was not fetched")
+	}
 }
