@@ -6,6 +6,7 @@
 package console
 
 import (
+	"context"
 	"embed"
 	"io/fs"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/ops/backup"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/secret"
 )
@@ -34,6 +36,10 @@ type Console struct {
 	SecretInForce func() bool
 	// HasNewestSecret is for admin.Teams.
 	HasNewestSecret func() bool
+	// Gateways are asked whether they are ready.
+	Gateways Gateways
+	// Snapshots, if set, lists the vault of the cluster's backup.
+	Snapshots func(context.Context) ([]backup.Snapshot, error)
 
 	operator *admin.Client
 	secret   secret.Secret
@@ -59,7 +65,7 @@ func (c *Console) Server() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.HandleFunc("POST /api/session", c.signIn)
-	mux.Handle("POST /api/sign-out", c.allow(config.Watch, c.signOut))
+	mux.HandleFunc("POST /api/sign-out", c.signOut)
 	mux.Handle("GET /api/overview", gzhttp.GzipHandler(c.allow(config.Watch, c.getOverview)))
 	mux.Handle("GET /api/samples", gzhttp.GzipHandler(c.allow(config.Watch, c.getSamples)))
 	mux.Handle("GET /api/usage", c.allow(config.Watch, getUsage))
