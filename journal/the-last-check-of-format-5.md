@@ -19,7 +19,7 @@ Each round gives up to three orders, such as a move, loan, split, drain or redep
 | A refused write has no effect. A conditional write succeeds only if its condition held. Reserved attempts take effect once. | The record |
 | Bytes, ranges and ETags are right. Versions and dates never go back. | The record |
 | An upload is completed or aborted, never both. No bucket is deleted with a file in it. | The record |
-| No key is refused for over 60 s. | The record. No fault lasted that long, so this shows only that refusals end. |
+| No key is refused for over 60 s. | The record. Only one rehearsal had faults that lasted so long. |
 | **New:** each acknowledged save is one version, and no removed version returns. Tags are ordered. Lifecycle rules remove nothing early. A rewind restores each key. | The record |
 | **New:** a key with a prefix, an expiry or `--no-destroy` does no more than that. Only a policy's files are public. | The record |
 | A quota is passed by at most 1%. A revoked key works nowhere once the command has exited with 0. | The record, with one writer for each quota; scripts |
@@ -49,7 +49,7 @@ Each test that the guarantees and the known issues name exists.
 
 ## Rehearsals
 
-Other work shared the machine, whose load was 40 to 200. So these runs say nothing about waits.
+Other work shared the machine, whose load was 40 to over 200. So these runs say nothing about waits.
 
 | Commit | Run | Calls | Faults | Result |
 |---|---|---|---|---|
@@ -57,8 +57,22 @@ Other work shared the machine, whose load was 40 to 200. So these runs say nothi
 | `708da80f` | Any fault | 60,386 | 7 | No wrong answer |
 | `708da80f` | Upgrade from 0.4.0 | 0 | 0 | **Did not start:** the recorder gave 0.4.0 a setting that it lacks |
 | `708da80f` | The same, without that setting | 60,988 | 10 | No wrong answer |
+| `0fe86fb4` | Encrypted disks, two to a server, with faults of disks | 94,657 | 17 | No wrong answer |
+| `479df463` | Any fault, with the feed of changes | 81,373 | 19 | **529 alarms, all the checker's:** it did not know of the writes that test quotas. With that mended, the same record has no wrong answer or event. |
+| `fad6d715` | A second fault beside stand-ins | 184,693 | 22 | No wrong answer |
+| `eba32a4d` | Faults of 69 to 76 s | 90,140 | 5 | No wrong answer. **A full bucket waited.** |
+| `eba32a4d` | Nine full buckets, with power cuts; two runs | 116,946 | 9 | No wrong answer. **One bucket waited.** |
 
 In the first, a removal of a busy key's version went through a healthy gateway 0.25 s before a server was paused, and had no answer when its client gave up after 8 s.
+
+### A full bucket waited for a dead server
+
+A bucket had a quota of 100 files. Its one client deleted a file and sent six new ones, over and over, and gave each call 3 s. One server lost power among a chain of moves.
+From 11 s later until that server returned, which was 63 s, 19 of the 23 PUTs that reached a server got no answer in time. The servers' logs show 503 after 20 s: `other writes hold the rest of the quota, or the bucket has yet to be counted`.
+Listings and deletes worked, and the quota held. The manual's list of such waits has no case that lasts so long with one fault. The checker saw no breach of the 60 s, since some calls succeeded in between. A longer outage was not tried.
+
+It came again, for 21 s, in one of 72 pairs of a bucket and an outage. Three runs on loopback, with twelve full buckets and a killed server, did not show it in 7,245 PUTs.
+**The cause is unknown.** The first guess was that abandoned writes keep each other's holds alive, but the loopback run with a timeout of 3 s showed no first wait to begin that. It is a known issue, with no test.
 
 ## The scripts of the known bugs
 
