@@ -560,5 +560,6 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Past runs: the gateway and the hot path against 0.4.0](runs-against-0.4.0.md)
 - [Past runs: 60 and 1,000 machines](runs-on-many-machines.md)
 - [The target on sixty machines](the-target-on-sixty-machines.md)
+- [The goals of scale, and what the sizing rests on](the-goals-of-scale.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)

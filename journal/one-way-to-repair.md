@@ -91,3 +91,40 @@ A model that did not write the holder read it from `loss.go` to `checkFinished`.
 **On processes.** Nine servers with three disks each coded after 1 s, under a checked load, on two cores of a busy VM. Five losses came in turn: a data file cut while its server ran, a folder removed, a file cut after its server was killed and its tip forgotten, and twice a whole server wiped.
 Within about 3 s of each loss a second server was killed for 1 s, and then the repairing one. Each time, that one fetched more pieces after its restart, and all was complete within 8 s.
 The history of 12,394 calls was right, and `baton audit --read` found none of 1,255 files short, unreachable or lost. That is one run, with small disks, and no real power cut.
+
+## Going on past a piece that nobody supplies
+
+| Option | Verdict |
+|---|---|
+| List the piece as owed, and move the cursor | The first idea, and not built. The member would count as read, so the server would tell a roll call that it has every piece that its peers had. And every failed fetch is `errAbsent`, so a member that answers surveys and no fetch would have its whole group listed. |
+| **Leave the cursor, and read ahead of it** | Chosen. Nothing new is stored, and the cursor's invariant is as it was. |
+
+The holder remembers up to 512 such pieces, and asks for them again with each later page. The last page fails while any is left, so the member is not read and no epoch completes. After a restart the holder lists the later pages again, and finds that it has their pieces.
+An audit's repair had the same fault: it stopped at the first group that failed. It now goes on.
+
+Three new tests cover copies, shards and audits, and three new mutants break the rule. 5,000 disk seeds, 5,000 coding seeds and 500 redeploy seeds passed.
+
+**The coder has the same fault, and it is open.** It costs only space. A first test missed it: coded copies leave the page, so later ones move up until shards have filled it.
+Skipping the copy is no fix. While all three disks fail their reads for a while, the coders would skip their whole backlog for good.
+
+## A second review
+
+Another model that did not write the holder read the same path, with the controller's half in `groups/faults.go` and `groups/epochs.go`. It did not read the shedding of surplus pieces, and it wrote the change above, which has had no review. It found no way to lose a piece. The argument is a chain:
+
+1. **A loss cannot go unnoticed.** `store` acknowledges no piece until the synced inventory lists its group. The inventory is kept with the records, whose loss counts in every group.
+2. **An empty answer cannot count.** The holder is silent until the config has a later epoch that names it as wiped. The config outlasts the controller, and `Review` records a fault before it considers completing.
+3. **Only answers excuse a piece.** A fetch that fails is an error, whatever its cause. `plan` says `gone` or `nowhere` only if every member that is not given up has answered.
+4. **Progress cannot outlive the pieces.** Cursors and the list of owed pieces are in the piece store, and go with them.
+5. **Finishing is not enough.** With more faults than the code bears, "nobody has it" proves nothing, and `isBlocked` keeps the epoch open.
+
+**On processes.** Six servers held 1,200 files of 300 KB at 3+3, on four cores of a busy VM, with no load. One had two disks, and the data file of the second was removed. This is one run.
+
+| Seconds | That server's shards | Its unfinished groups | |
+|---|---|---|---|
+| 0 | 1,200 | 0 | The file is removed. |
+| 0.4 | 434 | 23 | It has noticed. |
+| 0.5 | 502 | 23 | It is killed in mid-repair, and started again. |
+| 0.8 | 992 | 23 | |
+| 1.5 | 1,200 | 0 | All is complete. The new process has fetched 616 of the 766, so it kept the rest. |
+
+Three other servers were then destroyed at once, so that every read needed this server's shard. All 1,200 files were right, whole and in a range.

@@ -44,7 +44,38 @@ The client meanwhile sent the bucket's calls to any server, and each of those co
 
 They were measured only together. **Calls still fail**, mostly with `SlowDown`. A half that moves can swamp its new owners, and each such step takes about 5 s.
 It cannot split again until its window is complete, which swamped owners are slow to finish. And no split helps a single key, of which the hottest took 290 requests a second.
-Splitting all the way before moving anything is the next thing to try.
+
+## Sudden skew on one machine
+On shared cores a hot server takes what the others leave, so 24 servers on three cores failed none of 3,000 skewed calls a second. A preload also splits the bucket before the load begins.
+So each server got `GOMAXPROCS=1` and was bound to one of the three cores, beside four busy loops on each. A fourth core ran
+
+    baton bench --client routing --buckets 1 --keys 1000 --zipf 0 --preload 0 --rate 2000 --duration 25s \
+        --puts 0.2074 --deletes 0.01 --heads 0 --lists 0 --new-keys 0 --timeout 5s
+
+At `708da80f`, 99 of 49,589 calls failed with `SlowDown`. The bucket had 4 routes after 6 s, 7 after 12 s, 16 after 14 s and 29 after 20 s. The median wait then fell from seconds to 6 ms, so the fleet had room for the load.
+
+**The bottleneck is the time that the bucket takes to spread, in steps of about 6 s.**
+
+- A step waits up to 2 s for a reading, 0.5 s for each halving, and 3 s for its window to start. The swamped owners must then complete that window.
+- A step hands half of the load to one triple, which is swamped in turn.
+- Strain ends at 1, so no reading says how many steps are needed.
+
+[Two changes](spreading-at-once.patch) were tried, in turns, at `--rate 2400`. Each run had about 59,500 calls, and every promise held.
+
+| | Failed calls | Longest wait, s |
+|---|---|---|
+| As it is | 384; 693; 0 | 21; 37; 0.3 |
+| A: split all the way, and then move the parts | 0; 33; 9 | 16; 19; 21 |
+| B: start the move after 0.5 s | 7; 3; 1 | 13; 10; 12 |
+| Both | 0; 0; 0 | 5; 8; 15 |
+
+**These runs rank nothing.** Other work kept the VM's 32 vCPUs at a load of 50 to 140, and the generator fell up to 20 s behind. The unchanged code had both the worst run and the best.
+
+**Neither change was kept.** A can leave a bucket on its swamped owners for good. It puts the move off because another split is expected, and a new reading or a new controller can call that split off.
+In the controller's fake time, a route that took all of its owners' cores fell from 840 calls a second to 760 between two halvings. A minute later its four quarters were still on one server, since each was under 200. Without A, no server had more than a quarter.
+B alone still failed calls. It also leaves less time for the config to spread and for the pre-copy, which no fault test has tried.
+
+To try next, on a quiet machine: both changes, with the postponed move written into the config as a plan that the next split replaces.
 
 ## A crash
 A first try, at 80,000 requests a second, overloaded every machine, and about 20 servers panicked. The view of peers' health read the clock before it took its lock.

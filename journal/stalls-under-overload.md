@@ -11,4 +11,4 @@ Coding [stalled for 110 s](reading-coded-blobs.md) in one soak, and [a backlog d
 - Beside repair or a move, coding gets one blob at a time, with 100 ms between them.
 - A group is not coded while its epoch is incomplete, or while any holder has been silent for a second. One failed shard costs it 4 s.
 
-**Since then,** K45 has been [reproduced and fixed](why-coding-stalled.md).
+**Since then,** K45 has been [reproduced and fixed](why-coding-stalled.md). K27 has been [reproduced](splitting-by-strain.md#sudden-skew-on-one-machine), and is open.
