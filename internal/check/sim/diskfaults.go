@@ -121,6 +121,9 @@ func (s *sim) replaceBay(n *node, b *bay, how Mark) {
 	if how == diskRolledBack && b.backup != nil {
 		n.pieceLoss.slight = s.Elapsed()-b.backedUp < unseenRollback
 		s.load(n, b, b.backup.Synced(s.Rand))
+		if b.gone { // the checks count the pieces of an absent disk, so the server must come to see the backup
+			b.gone, b.absent = false, false
+		}
 		return
 	}
 	s.load(n, b, disk.NewMem(s.Rand))
