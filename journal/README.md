@@ -59,6 +59,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Who waits for garbage on full disks](who-waits-for-garbage.md)
 - [Cuts that a start overlooked](cuts-that-a-start-overlooked.md)
 - [A boot that died unheard](a-boot-that-died-unheard.md)
+- [Three seeds beyond those of CI](three-seeds-beyond-ci.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)
