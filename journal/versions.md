@@ -2,7 +2,7 @@
 
 **Problem.** One wrong PUT or DELETE was final. A team's key emptied two buckets in 2 s, and nothing could bring them back.
 
-**The design** is [rules V1 to V14](../docs/internals/versions.md). A model of one key had checked the first twelve. The obvious design, in which an owner keeps the record that it displaces, lost data in 15% of that model's runs.
+**The design** is [rules V1 to V15](../docs/internals/versions.md). A model of one key had checked the first twelve. The obvious design, in which an owner keeps the record that it displaces, lost data in 15% of that model's runs.
 Rows with no head would make a GET step over removed versions. A head that points at rows written first would cost a round trip, and leave orphans.
 
 ## What the model left open
@@ -94,12 +94,48 @@ A bucket without versions is no slower. With them the median CPU is 1.18 times a
 
 **The medians are 1.21 and 1.56 times, so the goal of 1.2 is missed.** The first pair, just after the builds, was slow in both series. The hottest key has 30 saves a second, which take turns, and that probably made the 438 ms.
 
-The goal for a key with 100,000 versions is not measured. `TestAKeyWithManyVersions -many-versions 100000` makes them one after another, and had not ended after 270 s.
-
 A versioned PUT takes two round trips and one more sync. A removal takes two rounds. A bucket without versions sends the same messages as before, and its records are one byte longer.
+
+### Again, and why
+
+The same command on the same kind of machine, with the usual day, so the rule does not act. The build is `1ea898c5`, and the runs alternate. No call failed.
+
+| | CPU for each call, µs | p99.9, ms | Median PUT, ms |
+|---|---|---|---|
+| Without versioning | 2,157, 2,202, 2,225 | 10.0, 9.7, 10.2 | 5.0, 5.1, 5.3 |
+| Keeping ten | 2,723, 2,641, 2,643 | 15.9, 15.4, 13.5 | 7.0, 6.6, 6.6 |
+| The same at `708da80f`, with [48 origins](a-longer-lineage-for-versions.md) | 4,115, 2,728, 2,653 | 30.0, 15.8, 13.4 | 11.7, 6.8, 6.6 |
+| Data in memory, without versioning | 2,041, 1,940, 1,865 | 6.5, 6.0, 5.8 | 3.4, 3.2, 3.1 |
+| Data in memory, keeping ten | 2,326, 2,358, 2,199 | 12.5, 9.8, 6.9 | 3.7, 3.8, 3.6 |
+
+**The CPU is 1.20 times, just at the goal. The p99.9 is 1.54 times, which misses it.** The shorter lineage gained nothing that shows.
+
+**The tail is a PUT's wait for its record.** By `--explain`, 42 to 46 of the slowest 46 calls are PUTs. They spend 12 to 17 ms on the record, against 7 to 8 ms without versions. A versioned save syncs a promise and then a commit, and the saves of one key do so one after another.
+The ratio is 1.64 in memory, so faster syncs would not help, and the turns are the likely cause. One round for all the saves that wait would remove them. That needs a head which adds several versions, and is not built.
+
+**The CPU has no single cause.** These are from three cores of a busy machine at 500 to 700 calls a second, where versions cost only 1.1 times.
+
+| Guess | Finding |
+|---|---|
+| No bytes are freed, so every write takes new space | Wrong. Without versions, a call took 2,210 to 2,305 µs with `grace=2s`, and 2,214 to 2,380 with `grace=10m`. With versions it took 2,444 to 2,550. |
+| The promise | In one profile of each, system calls are 0.42 s of the extra 1.05 s. |
+| Lookups | They are 0.47 s of it. Queries miss the cache of rows, probably because a head with a lineage and a carry is longer than a slot's 492 bytes. And each carried row is looked up before it is stored. Neither was changed. |
+
+### A key with 100,000 versions
+
+    go test ./test -v -timeout 40m -run TestAKeyWithManyVersions -many-versions 100000
+
+Three servers shared three cores of a busy AMD EPYC VM with another test. So the three kinds of key take turns call by call. These are the medians of three series of 1,000 calls, with files of 100 bytes.
+
+| The key has | GET, ms | PUT, ms |
+|---|---|---|
+| One version | 0.99, 1.23, 0.92 | 2.68, 4.60, 2.56 |
+| 100,000 | 1.01, 1.18, 0.91 | 2.88, 4.73, 2.58 |
+| Had 100,000 removed, which took 11 s | 0.98, 1.23, 0.92 | 2.83, 4.20, 2.61 |
+
+The worst ratio is 1.07, so that goal is met. The test first compared with one key, which its own PUTs gave thousands of versions. Each such call now has a key of its own.
 
 ## Not solved
 
 - **A hot versioned key gives out first under overload.** Three clusters shared three cores of a crowded machine, and syncs stalled for up to 1.2 s. A key with three saves a second was then refused for 9 s, and keys without versions for 3 s. Its rounds are serial, and each late save spends one to be refused. One round for all the saves that wait would end that.
 - With 2 of 12 other seeds, the busy key's longest save is still 251 to 288 ms. Some bids start again in the new window, for no known reason.
-- A save that is in doubt ends in 500 if sixteen others pass it before it looks. That was seen once, in the simulator, with other timing in the stores and before the changes above. Its row could settle the doubt.
