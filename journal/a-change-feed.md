@@ -43,6 +43,22 @@ The first test on processes expected no event for a file from before the followe
 
 It deletes no code. A log line gains a flag and a stamp, and a journal frame a floor. A pass sends one request to the controller and one to each server, and reads each changed key. It also judges every route of its scope in memory: 4.1 ms for 40,000 buckets, on one core of a shared AMD EPYC (`go test ./internal/server/changes -bench .`).
 
+### Under the main job's mix
+
+Six servers, their control members, the generator and the follower shared four cores of a busy AMD EPYC, with their data in memory. The three rows took turns, three times.
+
+    baton up --set grace=2s
+    baton bench --buckets 200 --keys 5 --size 300KB --puts 0.22 --deletes 0 --heads 0 --lists 0 --new-keys 0 --rate 400 --duration 20s --keep
+
+| | Server CPU for each call, µs | p99, ms | p99.9, ms |
+|---|---|---|---|
+| No feed (1ea898c5) | 2,953, 2,800, 2,839 | 8.6, 7.7, 9.0 | 12, 11, 13 |
+| The feed, unused (e5d69923) | 2,852, 2,724, 2,702 | 8.1, 6.9, 10.3 | 11, 9, 22 |
+| `baton events` follows every bucket | 2,860, 2,935, 2,956 | 7.3, 8.6, 8.4 | 20, 25, 13 |
+
+No call failed. Unused, the feed has no cost that these runs can see. A follower adds 0 to 9% to the servers' CPU, and took 0.2 s of CPU itself for 2,650 events.
+Its median p99.9 is 1.8 times as long, where a standby's goal is 1.2. But that is the eighth slowest call of a short run, and the ranges overlap, so the goal is neither shown nor refuted.
+
 ## The review
 
 A reviewer who had not written it ran it again. `TestFeed` passes on its quick seeds, and all 26 mutants are caught. The first three rows are one run each of a throwaway test on processes, on three cores of a busy machine.
@@ -71,7 +87,8 @@ The failure was [an older bug](a-turn-lost-at-a-boundary.md), which shows in one
 | Check | Result |
 |---|---|
 | CI's step `simulator`, and 1,500 of `TestSeeds` | Passed |
-| All mutants | Two older ones still applied, but no longer compiled beside the feed. That failed 339 which share a build. `mutants-apply` cannot see this, and `mutants-compile` can |
+| All mutants | Two older ones still applied, but no longer compiled beside the feed. That failed 339 which share a build. `mutants-apply` cannot see this, and `mutants-compile` can. Once they were mended, all 582 were caught |
+| `split-forgets-the-fence` | Only seed 7,525 of its 15,000 caught it, after 448 s, so the next shift might have let it live. It now names a test of the owner, which always catches it |
 | `TestRollingUpgradeFromTheLastRelease` | "Servers first" passed. The other two orders timed out, on four cores of a machine with a load of over 200. All their servers and their controller still ran 0.4.0, and calls waited for 20 s. Each passed when it was run by itself |
 | 789 seeds of `TestFeed`, of which CI runs 200 | Seed 784 failed the simulator's check of floors, at b4198fde |
 
@@ -83,7 +100,7 @@ That change is not committed, since it relaxes a check, and the mutants have not
 
 - Mend `leftover`, as above.
 - **The standby is not begun**: the role, swaps, origins, the lag, teams, the switch and the way back, with their mutants. The feed already gives it partitions, resolved times, deleted buckets and listings with sequencers.
-- What it costs the main job is not measured, with a follower or without.
+- Its cost is not measured at capacity, in a storm, or with thousands of routes.
 - The review's runs on processes ordered no split, and had no resync.
 - A pass for one bucket asks every server. With hundreds of servers and many teams, those that own nothing of the scope should be asked only now and then. Admission counts all passes as one bucket's.
 - Judging follows the number of routes, and not the changes.

@@ -62,6 +62,8 @@ func scriptedMutants() []scriptedMutant {
 				"_, err := o.query(question{})\nballot := o.choose(id, 0)")},
 		{"restart-forgets-proposals", "server/owner", "TestARestartedOwnerTakesNoWriteUnderTheOldWindow", "got ok .*want not ready",
 			one("server/owner/proposals.go", "q.Under.FixedAt <= o.Boot", "false")},
+		{"split-forgets-the-fence", "server/owner", "TestChildrenInheritTheFenceAndCursorsThroughSeveralSplits", "want redirect",
+			one("server/owner/split.go", "children, values = append(", "child.Fence = 0\nchildren, values = append(")},
 		{"split-forgets-proposals", "server/owner", "TestBothHalvesOfASplitKeepTheProposals", "shows the proposal 0",
 			one("server/owner/split.go", ", proposals: parent.proposals.clone()", "")},
 		{"resent-part-may-lose", "server/owner", "TestAttemptsAtOnePartCountPastEachOther", "shows the proposal 0",

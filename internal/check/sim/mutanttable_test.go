@@ -51,7 +51,6 @@ func handoverMutants() []mutant {
 				"if r.Last().Num > max(r.Settled, r.Opened) { r.Windows = r.Windows[:len(r.Windows)-1] }\n"+
 					"r.Windows = append(slices.Clip(r.Windows), Window{"),
 			one("server/owner/admit.go", " || window.FixedAt != u.FixedAt", ""))},
-		{"split-forgets-the-fence", "fence", usual, one("server/owner/split.go", "children, values = append(", "child.Fence = 0\nchildren, values = append(")},
 	}
 }
 
