@@ -494,3 +494,4 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Past runs: 60 and 1,000 machines](runs-on-many-machines.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
+- [Encryption at rest (begun)](encryption-at-rest.md)
