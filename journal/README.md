@@ -38,6 +38,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [A redeploy behind a whole repair](a-redeploy-behind-a-repair.md)
 - [Who waits for garbage on full disks](who-waits-for-garbage.md)
 - [Cuts that a start overlooked](cuts-that-a-start-overlooked.md)
+- [A boot that died unheard](a-boot-that-died-unheard.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)
@@ -493,6 +494,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Past runs: whole clusters on one machine](runs-on-one-machine.md)
 - [Past runs: the gateway and the hot path against 0.4.0](runs-against-0.4.0.md)
 - [Past runs: 60 and 1,000 machines](runs-on-many-machines.md)
+- [The target on sixty machines](the-target-on-sixty-machines.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
 - [Encryption at rest (begun)](encryption-at-rest.md)
