@@ -139,6 +139,9 @@ type Queue struct {
 	// The unread bytes are [head, tail) of the slots, taken in order.
 	head, tail int64
 	sums       sums // of [0, tail)
+	keys       keys
+	// keyIsFresh says that the last key has encrypted nothing beyond tail, as a failed write may have.
+	keyIsFresh bool
 }
 
 // Queue returns an empty queue, which takes no room until it is written.
@@ -161,6 +164,10 @@ func (q *Queue) Write(p []byte) (int, error) {
 	if q.spool.stalled() {
 		return 0, ErrStalled
 	}
+	if !q.keyIsFresh {
+		q.keys.renew(q.tail)
+	}
+	q.keyIsFresh = false
 	for written := 0; written < len(p); {
 		place := q.tail + int64(written)
 		if place == int64(len(q.slots))*slotBytes {
@@ -169,11 +176,14 @@ func (q *Queue) Write(p []byte) (int, error) {
 			}
 		}
 		offset, part := q.locate(place, p[written:])
-		if err := q.file.write(part, offset); err != nil {
+		stored := make([]byte, len(part))
+		q.keys.xor(stored, part, place)
+		if err := q.file.write(stored, offset); err != nil {
 			return 0, err
 		}
 		written += len(part)
 	}
+	q.keyIsFresh = true
 	q.sums.add(q.tail, p)
 	q.tail += int64(len(p))
 	return len(p), nil
@@ -229,6 +239,7 @@ func (q *Queue) readBlocks(place int64, p []byte) ([]byte, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrDamaged, err.Error()) // not wrapped, since an io.EOF must not pass for the queue's end
 	}
+	q.keys.xor(blocks, blocks, place)
 	if !q.sums.match(place, blocks) {
 		return nil, ErrDamaged
 	}

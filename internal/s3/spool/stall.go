@@ -60,12 +60,12 @@ func (s *Spool) stalled() bool {
 }
 
 // write keeps the file locked until the disk has answered, so a write that was left cannot land on a later one.
-func (f *file) write(p []byte, offset int64) error {
+// The caller must not use the bytes again.
+func (f *file) write(own []byte, offset int64) error {
 	unlock, err := f.tryLock()
 	if err != nil {
 		return err
 	}
-	own := slices.Clone(p)
 	return leaveAfter(writePatience, func() error {
 		defer unlock()
 		_, err := f.WriteAt(own, offset)

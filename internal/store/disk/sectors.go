@@ -27,9 +27,12 @@ type indexFile struct {
 	next  int64 // where Read goes on
 }
 
-func (f *indexFile) Read(b []byte) (int, error) {
-	n, err := f.ReadAt(b, f.next)
-	f.next += int64(n)
+func (f *indexFile) Read(b []byte) (int, error) { return readOn(f, b, &f.next) }
+
+// readOn reads from *next, and advances it.
+func readOn(f io.ReaderAt, b []byte, next *int64) (int, error) {
+	n, err := f.ReadAt(b, *next)
+	*next += int64(n)
 	if n > 0 && errors.Is(err, io.EOF) {
 		err = nil
 	}

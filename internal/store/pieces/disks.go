@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/env"
 )
 
 // Disk is a place for pieces. Dirs and Memory make them.
 type Disk interface {
 	name() string
+	ring() keyfile.Ring
 	openFiles() (disk.FS, error)
 	// openIndex follows openFiles. With discard it must succeed whatever damage the index has.
 	openIndex(discard bool, user indexUser) (disk.Index, error)

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
+	crypt "baton.example/baton/internal/sys/seal"
 )
 
 // dataFiles is a disk's pages. File n has those from n × FilePages. The first begins with the label and the log.
@@ -24,6 +25,9 @@ type dataFiles struct {
 	logged atomic.Uint64
 	// warnOfHoles is called whenever the file system refuses to punch.
 	warnOfHoles func()
+	// key is nil in a plain folder. encrypted is the writer's buffer.
+	key       *crypt.Key
+	encrypted []byte
 }
 
 type dataFile struct {

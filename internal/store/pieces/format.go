@@ -36,7 +36,11 @@ const (
 )
 
 func seal(magic string, salt uint64, at page, body msgp.Marshaler) []byte {
-	b := append(make([]byte, sealSize, 256), encode(body)...)
+	return sealBytes(magic, salt, at, encode(body))
+}
+
+func sealBytes(magic string, salt uint64, at page, body []byte) []byte {
+	b := append(make([]byte, sealSize, 256), body...)
 	copy(b, magic)
 	binary.LittleEndian.PutUint16(b[4:], format)
 	binary.LittleEndian.PutUint16(b[6:], uint16(len(b)-sealSize))

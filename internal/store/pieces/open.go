@@ -63,6 +63,9 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	v.mu.Unlock()
 	v.newcomers, v.data.buffers = newNewcomers(v.tuning.Newcomers), v.rt.Buffers()
 	v.data.ahead = pagesFor(int(v.tuning.Ahead))
+	if v.data.key, err = v.unlock(); err != nil {
+		return err
+	}
 	if v.data.label, err = v.loadLabel(); err != nil {
 		return err
 	}

@@ -186,13 +186,20 @@ func (d *dataFiles) readPiece(r reading, row pieceRow, by path) (c content, _ er
 	} else if err != nil {
 		return c, err
 	}
-	if unseal(headerMagic, d.Salt, row.Extents[0].Start, pages.Bytes(), &c.header) != row.HeaderSize || c.ID != id {
+	size, stream, err := d.openHeader(row.Extents[0].Start, pages.Bytes(), &c.header)
+	if err != nil {
+		return content{}, err
+	}
+	if size != row.HeaderSize || c.ID != id {
 		return content{}, fmt.Errorf("%w: the piece's header is not there", ErrCorrupt)
 	}
 	if length == 0 {
 		return c, nil
 	}
 	data := pages.Slice(from-int(gap.bytes()), to-int(gap.bytes()))
+	if stream != nil {
+		stream.XOR(data.Bytes(), data.Bytes(), int64(firstBlock*record.BlockSize))
+	}
 	blocks := record.Blocks{Size: c.Size, First: firstBlock, Sums: c.Sums[firstBlock:endBlock], Data: data.Bytes()}
 	if err := blocks.Check(id); err != nil {
 		return content{}, fmt.Errorf("%w: %w", ErrCorrupt, err)

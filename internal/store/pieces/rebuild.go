@@ -88,7 +88,8 @@ func (v *volume) adopt(within extent) (displaced []Piece, _ error) {
 	err = v.transact(func(t *txn) {
 		for i := range within.Pages {
 			var h header
-			size := unseal(headerMagic, v.data.Salt, within.Start+i, b[i.bytes():][:pageSize], &h)
+			size, _, err := v.data.openHeader(within.Start+i, b[i.bytes():][:pageSize], &h)
+			t.check(err)
 			if size == 0 || slices.ContainsFunc(h.Extents, v.data.lacks) {
 				continue
 			}

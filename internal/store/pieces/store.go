@@ -11,6 +11,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
@@ -122,7 +123,7 @@ func (s *Store) awaitVolumes() error {
 		if err == nil {
 			continue
 		}
-		if errors.Is(v.cause, ErrFormat) {
+		if errors.Is(v.cause, ErrFormat) || errors.Is(v.cause, keyfile.ErrWrongSecret) {
 			return fmt.Errorf("%s: %w", v.disk.name(), v.cause)
 		}
 		failures = append(failures, err)

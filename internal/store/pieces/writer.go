@@ -52,18 +52,18 @@ func (v *volume) writePiece(c *change) error {
 		}
 	}
 	h := header{ID: p.ID, Key: p.Key, Size: p.Data.Len(), Sums: p.Sums}
-	pages := pagesFor(headerRoom(h) + p.Data.Len())
+	pages := pagesFor(headerRoom(h) + v.data.headerOverhead() + p.Data.Len())
 	h.Extents, err = v.allocate(pages, p.FreesMore)
 	if h.Extents == nil {
 		c.settled, c.err = true, ErrFull
 		return err
 	}
-	sealed := seal(headerMagic, v.data.Salt, h.Extents[0].Start, &h)
+	sealed, stored := v.data.storedForm(&h, p.Data.Bytes())
 	if err = v.data.lengthenFor(h.Extents...); err == nil {
 		err = v.data.renew(h.Extents)
 	}
 	if err == nil {
-		err = v.data.write(h.Extents, sealed, p.Data.Bytes(), v.padding[:int(pages.bytes())-len(sealed)-p.Data.Len()])
+		err = v.data.write(h.Extents, sealed, stored, v.padding[:int(pages.bytes())-len(sealed)-p.Data.Len()])
 	}
 	if errors.Is(err, disk.ErrNoSpace) {
 		c.settled, c.err = true, ErrFull

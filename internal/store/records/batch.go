@@ -49,7 +49,7 @@ func (s *Store) Submit(b Batch) *Ticket {
 		w.batch.Values = append(w.batch.Values, valueOp{v.Name, v.Data, v.Data == nil})
 	}
 	for i := range b.Merge {
-		if err := w.addEntry(b.Merge[i]); err != nil {
+		if err := w.addEntry(s.sealer, b.Merge[i]); err != nil {
 			return finished(err)
 		}
 	}
@@ -57,7 +57,7 @@ func (s *Store) Submit(b Batch) *Ticket {
 		if b.Commit.Record.LacksInline() {
 			return finished(fmt.Errorf("the commit of %q lacks its inline body", b.Commit.Key.Name))
 		}
-		if err := w.addEntry(*b.Commit); err != nil {
+		if err := w.addEntry(s.sealer, *b.Commit); err != nil {
 			return finished(err)
 		}
 	}
@@ -68,7 +68,7 @@ func (s *Store) Submit(b Batch) *Ticket {
 	return s.journal(w)
 }
 
-func (w *write) addEntry(e record.Entry) error {
+func (w *write) addEntry(sealer sealer, e record.Entry) error {
 	r := &e.Record
 	longest := max(len(r.Blobs), len(r.OldBlobs), len(r.Meta.Headers), len(r.Lineage))
 	if r.Manifest != nil {
@@ -82,9 +82,9 @@ func (w *write) addEntry(e record.Entry) error {
 	if r.IsAbridged() {
 		return fmt.Errorf("the record of %q lacks the rows that it carries", e.Key.Name)
 	}
-	body := w.addBody(r.Inline)
+	body := w.addBody(sealer.seal(useBody, r.Inline))
 	if r.Carried() != nil {
-		w.batch.CarriedBodies = append(w.batch.CarriedBodies, w.addBody(r.CarriedBody()))
+		w.batch.CarriedBodies = append(w.batch.CarriedBodies, w.addBody(sealer.seal(useBody, r.CarriedBody())))
 		r.SetCarriedBody(nil)
 	}
 	r.Inline = nil
@@ -110,10 +110,11 @@ func (w *write) addBody(data []byte) place {
 
 func (s *Store) journal(w *write) *Ticket {
 	w.batch.Clock = s.clock()
-	var err error
-	if w.frame.Meta, err = w.batch.MarshalMsg(nil); err != nil {
+	meta, err := w.batch.MarshalMsg(nil)
+	if err != nil {
 		return finished(err)
 	}
+	w.frame.Meta = s.sealer.seal(useMeta, meta)
 	if w.size() > seglog.MaxFrame {
 		return finished(fmt.Errorf("a batch of %d bytes is over the limit of %d", w.size(), seglog.MaxFrame))
 	}

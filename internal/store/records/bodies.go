@@ -56,7 +56,7 @@ func (s *Store) submitMove(lane laneID, op *moveOp, data []byte) *Ticket {
 	if err != nil {
 		return finished(err)
 	}
-	frame := seglog.Frame{Meta: meta, Data: [][]byte{data}, DataLen: len(data), DataSum: op.Sum}
+	frame := seglog.Frame{Meta: s.sealer.seal(useMeta, meta), Data: [][]byte{data}, DataLen: len(data), DataSum: op.Sum}
 	return s.lanes[lane].submit(&write{frame: frame, move: op, optional: len(data) > 0})
 }
 
@@ -65,7 +65,7 @@ func (s *Store) submitMove(lane laneID, op *moveOp, data []byte) *Ticket {
 func (t *txn) applyMove(op *moveOp, at place) {
 	if op.Kind != moveBody {
 		t.applyChunk(op, at)
-	} else if old := t.entry(op.Key); old.Record.Ballot == op.Ballot && old.Record.LacksInline() && old.Record.Size == int64(at.Len) {
+	} else if old := t.entry(op.Key); old.Record.Ballot == op.Ballot && old.Record.LacksInline() && t.s.sealer.storedSize(old.Record.Size) == int64(at.Len) {
 		t.setBody(op.Key, old, at)
 	} else {
 		t.s.noteDrop()

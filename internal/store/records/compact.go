@@ -143,7 +143,7 @@ func (s *Store) segmentBodies(id segmentID, yield func(body) bool) error {
 	var bad error
 	err = r.Frames(func(f seglog.Frame) bool {
 		var w *write
-		if w, bad = decodeFrame(id.lane(), f); bad != nil {
+		if w, bad = s.decodeFrame(id.lane(), f); bad != nil {
 			return false
 		}
 		for _, p := range w.bodies(id.lane()) {

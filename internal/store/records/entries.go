@@ -35,7 +35,11 @@ func (s *Store) withBody(k record.Key, r *entryRow) (_ record.Entry, err error) 
 		if r.lostBody() {
 			return e, fmt.Errorf("%w: the body of %q awaits repair", ErrCorrupt, k.Name)
 		}
-		if e.Record.Inline, err = s.readBody(body{k, r.Body, inline{}}); !errors.Is(err, errMoved) {
+		var stored []byte
+		if stored, err = s.readBody(body{k, r.Body, inline{}}); err == nil {
+			e.Record.Inline, err = s.sealer.open(useBody, stored)
+		}
+		if !errors.Is(err, errMoved) {
 			return e, err
 		}
 		r, err = s.entryRow(k)

@@ -37,7 +37,7 @@ func (s *Store) Heal(e record.Entry) *Ticket {
 	if r := &e.Record; !r.IsInline() || r.LacksInline() || r.Size == 0 {
 		return finished(fmt.Errorf("the record of %q has no inline body to heal with", e.Key.Name))
 	}
-	return s.submitMove(movedLane, &moveOp{Kind: moveBody, Key: e.Key, Ballot: e.Record.Ballot}, e.Record.Inline)
+	return s.submitMove(movedLane, &moveOp{Kind: moveBody, Key: e.Key, Ballot: e.Record.Ballot}, s.sealer.seal(useBody, e.Record.Inline))
 }
 
 func (t *txn) setMissing(k record.Key, missing bool, now record.Seq) {

@@ -44,7 +44,7 @@ func checkNotCondemned(d disk.FS) error {
 // It fails with ErrCorrupt if anything that had been synced, other than file bytes, is damaged or missing.
 func Open(o Options) (*Store, error) {
 	s := &Store{
-		Pacer: pace.New(o.Runtime), rt: o.Runtime, disk: o.Disk, index: o.Index, log: o.Log, fatal: o.Fatal,
+		Pacer: pace.New(o.Runtime), rt: o.Runtime, disk: o.Disk, index: o.Index, log: o.Log, fatal: o.Fatal, sealer: sealer{o.Key},
 		synced: env.NewMailbox[syncedGroup](o.Runtime), files: newFileCache(o.Disk), background: env.NewGroup(o.Runtime),
 		sizes: bucketSizes{rows: map[record.BucketID]sizeRow{}},
 	}
@@ -212,7 +212,7 @@ func (s *Store) replay(id laneID) error {
 		return s.transact(func(t *txn) { t.apply(id, page) })
 	}
 	log, err := seglog.Recover(s.logOptions(id), s.state.Applied[id], func(f seglog.Frame) error {
-		w, err := decodeFrame(id, f)
+		w, err := s.decodeFrame(id, f)
 		page = append(page, w)
 		if err == nil && len(page) == pageRows {
 			err = apply()
@@ -226,17 +226,18 @@ func (s *Store) replay(id laneID) error {
 	return apply()
 }
 
-func decodeFrame(id laneID, f seglog.Frame) (*write, error) {
+func (s *Store) decodeFrame(id laneID, f seglog.Frame) (*write, error) {
 	w := &write{frame: f, ticket: &Ticket{}}
+	meta, err := s.sealer.open(useMeta, f.Meta)
 	switch {
-	case len(f.Meta) == 0:
-		return w, nil
+	case err != nil || len(meta) == 0:
+		return w, err
 	case id != journalLane:
 		w.move = new(moveOp)
-		return w, decode(f.Meta, w.move)
+		return w, decode(meta, w.move)
 	}
 	w.batch = new(journalOp)
-	err := decode(f.Meta, w.batch)
+	err = decode(meta, w.batch)
 	if err == nil && len(w.batch.Bodies) != len(w.batch.Entries) {
 		err = fmt.Errorf("%w: a batch has %d entries and %d bodies", ErrCorrupt, len(w.batch.Entries), len(w.batch.Bodies))
 	}

@@ -15,10 +15,12 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/seal"
 )
 
 // rig runs a store in fake time, on a disk in memory. Everything but Pebble's own background work follows the seed.
 type rig struct {
+	key *seal.Key // nil for a plain store
 	*Store
 	t      *testing.T
 	world  *world.World
@@ -67,7 +69,7 @@ func (r *rig) crashPebble() *vfs.MemFS {
 // fork returns another machine with a copy of the disk as it is now.
 func (r *rig) fork() *rig {
 	f := newRig(r.t, r.world.Uint64())
-	f.tuning, f.mem = r.tuning, r.mem.Clone(f.world.Rand)
+	f.key, f.tuning, f.mem = r.key, r.tuning, r.mem.Clone(f.world.Rand)
 	if r.pebble != nil {
 		f.pebble = r.crashPebble()
 	}
@@ -111,13 +113,13 @@ func (r *rig) boot() (err error) {
 	files, index := r.mem.Mount(p)
 	if r.pebble != nil {
 		// Pebble may report from a thread of its own. The call that met the failure returns it too.
-		if index, err = disk.OpenPebble(r.pebble, "", 1<<28, log, func(error) {}); err != nil {
+		if index, err = disk.OpenPebble(disk.Encrypting(r.pebble, r.key), "", 1<<28, log, func(error) {}); err != nil {
 			return err
 		}
 	}
 	r.process, r.mounted = p, index
 	return r.do(func() (err error) {
-		r.Store, err = Open(Options{p, files, keptOpen{index}, log, fatal, r.tuning})
+		r.Store, err = Open(Options{p, files, keptOpen{index}, log, fatal, r.tuning, r.key})
 		if err == nil {
 			r.SetEraseDeadline(r.deadline)
 		}

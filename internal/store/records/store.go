@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/store/seglog"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
+	"baton.example/baton/internal/sys/seal"
 )
 
 var (
@@ -42,6 +43,8 @@ type Options struct {
 	// Until it has, every write fails.
 	Fatal  func(error)
 	Tuning Tuning
+	// Key seals the logs, and is nil in a plain folder. Index must encrypt its own files.
+	Key *seal.Key
 }
 
 // Tuning fits a store to its memory, and lets tests reach every path with few bytes.
@@ -92,6 +95,7 @@ type Store struct {
 	log    *slog.Logger
 	fatal  func(error)
 	tuning Tuning
+	sealer sealer
 
 	lanes   [laneCount]*lane
 	synced  *env.Mailbox[syncedGroup] // bounded by the lanes' queues

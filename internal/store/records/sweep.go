@@ -93,7 +93,7 @@ func (s *Store) sweep(id segmentID) error {
 // sort keeps a frame or lists it as dead, and reports whether to go on. It moves the live bodies out of a frame that
 // holds anything else, since one name cannot be blanked without the rest.
 func (w *sweeper) sort(f seglog.Frame) bool {
-	decoded, err := decodeFrame(w.lane, f)
+	decoded, err := w.s.decodeFrame(w.lane, f)
 	if err != nil {
 		w.err = err
 		return false

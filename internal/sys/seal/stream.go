@@ -17,6 +17,9 @@ func NewStream(random io.Reader) (s Stream) {
 	return s
 }
 
+// NewStream draws a key from the same source of randomness as k.
+func (k *Key) NewStream() Stream { return NewStream(k.random) }
+
 // XOR encrypts or decrypts src, which lies at an offset of the run. dst may be src itself.
 func (s Stream) XOR(dst, src []byte, offset int64) {
 	var counter, skipped [aes.BlockSize]byte
