@@ -57,7 +57,6 @@ func absentSettings() []operation {
 		read("GetObjectAcl", onKey, "acl", (*request).getACL),
 		read("GetBucketAccelerateConfiguration", onBucket, "accelerate", fixed("AccelerateConfiguration", "")),
 		read("GetBucketAcl", onBucket, "acl", (*request).getACL),
-		read("GetBucketEncryption", onBucket, "encryption", unset("ServerSideEncryptionConfigurationNotFoundError")),
 		read("GetBucketLogging", onBucket, "logging", fixed("BucketLoggingStatus", "")),
 		read("GetBucketNotificationConfiguration", onBucket, "notification", fixed("NotificationConfiguration", "")),
 		read("GetObjectLockConfiguration", onBucket, "object-lock", unset("ObjectLockConfigurationNotFoundError")),

@@ -65,7 +65,7 @@ type request struct {
 	found    *config.Bucket // the bucket in that config, or nil
 
 	// values backs the response's header values, which would otherwise cost an allocation each.
-	values [11]string
+	values [12]string
 	used   int
 	// made is the version that the request has written, and copied the one that it has copied.
 	made, copied record.VersionRef
@@ -149,6 +149,7 @@ func (q *request) serve() (err error) {
 		return err
 	}
 	q.setStamp()
+	q.setEncryption()
 	return q.serveInTurn(q.op)
 }
 

@@ -60,7 +60,7 @@ func (q *request) screenHeaders(op *operation) error {
 			return err
 		}
 	}
-	return nil
+	return q.screenEncryption(op)
 }
 
 func (op *operation) honours(header string) bool { return slices.Contains(op.headers, header) }
@@ -83,7 +83,7 @@ func refuseFeature(op *operation, name, value string) error {
 	case name == extension.TimeHeader && op.writes(), name == extension.OnceHeader && op.honours(extension.ReservationHeader):
 		return nil
 	case strings.HasPrefix(name, "X-Baton-"), op.writes() && (strings.HasPrefix(name, "If-") || name == "Range" || name == "Content-Range"):
-	case value == "":
+	case value == "", name == encryptionHeader, name == bucketKeyHeader: // screenEncryption judges those
 		return nil
 	case in("Server-Side-Encryption"):
 	case in("Expected-Bucket-Owner", "Source-Expected-Bucket-Owner") && value != soleOwner().ID:

@@ -1,0 +1,90 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+)
+
+// SSE-S3 is a fact about the whole cluster: either every folder is encrypted, or no request may ask for it.
+// So nothing is stored with a file or a bucket.
+
+const (
+	encryptionHeader    = "X-Amz-Server-Side-Encryption"
+	encryptionAlgorithm = "AES256"
+	// bucketKeyHeader only saves calls to a KMS, and S3 ignores it under SSE-S3.
+	bucketKeyHeader = encryptionHeader + "-Bucket-Key-Enabled"
+)
+
+// screenEncryption refuses a request for any encryption but the cluster's own.
+func (q *request) screenEncryption(op *operation) error {
+	algorithm := q.header(encryptionHeader)
+	if algorithm == "" {
+		return nil
+	}
+	if !op.writes() {
+		return invalidArgument("A read cannot have the header x-amz-server-side-encryption.")
+	}
+	return q.requireEncryption(algorithm)
+}
+
+func (q *request) requireEncryption(algorithm string) error {
+	if algorithm != encryptionAlgorithm {
+		return notImplemented("server-side encryption other than " + encryptionAlgorithm)
+	}
+	if !q.config.IsEncrypted() {
+		return notImplemented("server-side encryption until `baton status` shows that the cluster is encrypted")
+	}
+	return nil
+}
+
+// setEncryption comes before the operation, since a copy may send its headers early.
+func (q *request) setEncryption() {
+	if !q.config.IsEncrypted() {
+		return
+	}
+	switch q.op.name {
+	case "GetObject", "HeadObject", "PutObject", "PostObject", "CopyObject",
+		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload":
+		q.set(encryptionHeader, encryptionAlgorithm)
+	}
+}
+
+func (q *request) getBucketEncryption() error {
+	if !q.config.IsEncrypted() {
+		return unset("ServerSideEncryptionConfigurationNotFoundError")(q)
+	}
+	const rule = "<Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>" + encryptionAlgorithm +
+		"</SSEAlgorithm></ApplyServerSideEncryptionByDefault><BucketKeyEnabled>false</BucketKeyEnabled></Rule>"
+	return fixed("ServerSideEncryptionConfiguration", rule)(q)
+}
+
+func (q *request) putBucketEncryption() error {
+	var document struct {
+		XMLName  xml.Name                                        `xml:"ServerSideEncryptionConfiguration"`
+		Defaults []struct{ SSEAlgorithm, KMSMasterKeyID string } `xml:"Rule>ApplyServerSideEncryptionByDefault"`
+	}
+	if err := q.readDocument(maxCORSBytes, &document); err != nil {
+		return err
+	}
+	if len(document.Defaults) != 1 || document.Defaults[0].SSEAlgorithm == "" {
+		return badRequest("MalformedXML", "ServerSideEncryptionConfiguration must hold one Rule, with an SSEAlgorithm.")
+	}
+	asked := document.Defaults[0]
+	if err := q.requireEncryption(asked.SSEAlgorithm); err != nil {
+		return err
+	}
+	if asked.KMSMasterKeyID != "" {
+		return invalidArgument("A KMSMasterKeyID does not go with " + encryptionAlgorithm + ".")
+	}
+	return q.changeNothing(http.StatusOK)
+}
+
+// deleteBucketEncryption goes back to the default, as in S3, and a bucket never leaves that.
+func (q *request) deleteBucketEncryption() error { return q.changeNothing(http.StatusNoContent) }
+
+func (q *request) changeNothing(status int) error {
+	if err := q.requireTarget(); err != nil {
+		return err
+	}
+	return q.respond(status)
+}
