@@ -17,7 +17,6 @@ import (
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
-	"baton.example/baton/internal/sys/secret"
 )
 
 type controlFlags struct {
@@ -64,7 +63,7 @@ func (f *controlFlags) run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	if f.Secret, err = secret.Load(f.secretFile); err != nil {
+	if f.Secret, err = f.loadSecret(ctx); err != nil {
 		return err
 	}
 	f.Self = net.JoinHostPort(cmp.Or(f.advertise, host), port)
@@ -89,7 +88,7 @@ func (f *controlFlags) run(ctx context.Context) error {
 		return nil
 	})
 	rt := env.Real(0)
-	f.Log = log
+	f.Log, f.Plain = log, f.plain
 	network := rpc.NewClient(f.Secret.TLS())
 	defer network.Close()
 	f.Serve = func(l control.Ledger) (wire.Handler, func()) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,11 +16,15 @@ import (
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/sys/memory"
 	"baton.example/baton/internal/sys/prompt"
+	"baton.example/baton/internal/sys/seal"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // daemonFlags are what a server, a control member and a gateway have in common.
 type daemonFlags struct {
 	secretFile, monitor string
+	secretCommand       string
+	plain               bool
 	logLevel            slog.Level
 	logFormat           string
 	plan                memory.Plan    // set by start
@@ -29,8 +34,28 @@ type daemonFlags struct {
 
 func (f *daemonFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.secretFile, "secret-file", "", "the `FILE` that holds the cluster's secret")
-	cobra.CheckErr(cmd.MarkFlagRequired("secret-file"))
+	cmd.Flags().StringVar(&f.secretCommand, "secret-command", "", "a shell `COMMAND` that prints that file's content, in place of --secret-file")
+	cmd.MarkFlagsOneRequired("secret-file", "secret-command")
+	cmd.MarkFlagsMutuallyExclusive("secret-file", "secret-command")
+	cmd.Flags().BoolVar(&f.plain, "plain", false, plainUsage)
 	f.registerWithoutSecret(cmd)
+}
+
+// --plain saves the CPU that journal/encryption-at-rest.md measures. It is off because a stolen disk then shows every file.
+const plainUsage = "do not encrypt new directories, since their disks are encrypted already"
+
+func (f *daemonFlags) loadSecret(ctx context.Context) (secret.Secret, error) {
+	if err := seal.CheckCiphers(); err != nil {
+		return secret.Secret{}, err
+	}
+	if f.secretCommand == "" {
+		return secret.Load(f.secretFile)
+	}
+	s, err := secret.FromCommand(ctx, f.secretCommand)
+	if err != nil {
+		return s, fmt.Errorf("--secret-command: %w", err)
+	}
+	return s, nil
 }
 
 func (f *daemonFlags) registerWithoutSecret(cmd *cobra.Command) {

@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/host"
 	"baton.example/baton/internal/server/identity"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
@@ -18,7 +19,8 @@ import (
 	"baton.example/baton/internal/sys/tip"
 )
 
-// openRecords first checks that the directories are this server's. Nothing is written to one whose label says otherwise.
+// openRecords first checks that the directories are this server's, and that its secret opens them.
+// Otherwise nothing is written to any.
 func (f *serverFlags) openRecords(rt env.Runtime, self identity.Self, log *slog.Logger) (*records.Store, error) {
 	if err := pieces.CheckDirs(f.dirs, records.Folder); err != nil {
 		return nil, fmt.Errorf("--dir: %w", err)
@@ -32,7 +34,12 @@ func (f *serverFlags) openRecords(rt env.Runtime, self identity.Self, log *slog.
 	if err := self.Check(folders); err != nil {
 		return nil, err
 	}
-	st, err := host.OpenStore(rt, f.dirs[0], f.plan, f.synced[f.dirs[0]], log)
+	for _, folder := range folders {
+		if _, err := keyfile.Peek(pieces.PeekFile(folder.Path, keyfile.FileName), f.ring); err != nil {
+			return nil, fmt.Errorf("%s: %w", folder.Path, err)
+		}
+	}
+	st, err := host.OpenStore(rt, f.dirs[0], f.ring, f.plan, f.synced[f.dirs[0]], log)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +58,7 @@ func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *serv
 	held, err := pieces.Open(pieces.Options{
 		Runtime: rt, Log: log, EraseWithin: erasure.Within, KeepFree: func() int64 { return roomForRecords(st) },
 		TipOf:  func(dir string) pieces.Tip { return tip.Open(pieces.FolderIn(dir), log) },
-		Disks:  pieces.Directories{Paths: f.dirs, IndexCache: f.plan.PieceIndexCache, Synced: f.synced}.Disks(),
+		Disks:  pieces.Directories{Paths: f.dirs, Ring: f.ring, IndexCache: f.plan.PieceIndexCache, Synced: f.synced}.Disks(),
 		Tuning: pieces.Tuning{QueueBytes: max(f.plan.PieceQueue/int64(len(f.dirs)), 4*record.MaxBlobSize)},
 	})
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 	"baton.example/baton/internal/server/host"
 	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
@@ -45,6 +46,7 @@ type serverFlags struct {
 	accessLog                     accessLogFlags
 	proxies                       proxyFlags
 	connections                   host.ConnectionLimits
+	ring                          keyfile.Ring
 	watchdog                      *disk.Watchdog
 	synced                        map[string]func(took time.Duration) // by directory
 	cacheGiven                    bool
@@ -151,10 +153,11 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if f.connections, err = host.LimitConnections(); err != nil {
 		return err
 	}
-	key, err := secret.Load(f.secretFile)
+	key, err := f.loadSecret(ctx)
 	if err != nil {
 		return err
 	}
+	f.ring = keyfile.RingOf(key, f.plain)
 	log, watch, err := f.start("server")
 	if err != nil {
 		return err

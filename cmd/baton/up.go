@@ -42,6 +42,7 @@ func upCommand() *cobra.Command {
 	flags.BoolVar(&o.TLS, "tls", false, "serve S3 over TLS, with a certificate that DIR/ca.pem vouches for; later runs keep it")
 	flags.BoolVar(&o.AccessLog, "access-log", false,
 		"have each server log its S3 calls in DIR/SERVER.access.log, which keeps the names of erased files")
+	flags.BoolVar(&o.Plain, "plain", false, plainUsage)
 	return cmd
 }
 

@@ -1,11 +1,13 @@
 package scale
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -14,9 +16,11 @@ import (
 
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // oldFile is the i-th filled record of every bucket, with a random name and ETag so that it compresses as a real one does.
@@ -43,13 +47,19 @@ func fillCommand() *cobra.Command {
 	have := cmd.Flags().Int("have", 0, "how many records each has from earlier fills")
 	keys := cmd.Flags().Int("keys", 500, "how many each is to have")
 	withPieces := cmd.Flags().Bool("pieces", false, "add a piece's rows for each record, and a free extent for every four")
+	secretFile := cmd.Flags().String("secret-file", "", "the cluster's secret (default: the file secret beside DIR)")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		key, err := secret.Load(cmp.Or(*secretFile, filepath.Join(args[0], "..", "secret")))
+		if err != nil {
+			return err
+		}
+		ring := keyfile.RingOf(key, false)
 		var beside errgroup.Group
 		defer func() { err = errors.Join(err, beside.Wait()) }()
 		if *withPieces {
-			beside.Go(func() error { return pieces.Preload(args[0], *buckets*(*keys-*have), slog.Default()) })
+			beside.Go(func() error { return pieces.Preload(args[0], ring, *buckets*(*keys-*have), slog.Default()) })
 		}
-		st, err := records.OpenDir(env.Real(0), args[0], slog.Default(), records.Tuning{})
+		st, err := records.OpenDir(env.Real(0), args[0], ring, slog.Default(), records.Tuning{})
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/secret"
@@ -62,12 +63,15 @@ type contents struct {
 	history
 	// promised is the highest epoch that this member has entered. It never enters a lower one.
 	promised epoch
+	// plain says that the snapshot and the deltas are not sealed. It is settled when the file is first written.
+	plain bool
 }
 
 // archive is all that a member keeps across restarts.
 type archive struct {
 	path   string
 	stamps []clusterID
+	ring   keyfile.Ring
 	synced atomic.Pointer[contents]
 	failed func(error)               // told of the first write that fails
 	due    atomic.Pointer[time.Time] // when the write under way should have ended
@@ -78,12 +82,17 @@ type archive struct {
 }
 
 // openArchive treats a damaged file as a missing one. The config is then recovered from the other members or the servers.
-func openArchive(path string, ids []clusterID, log *slog.Logger, failed func(error)) (*archive, error) {
-	a := &archive{path: path, stamps: ids, failed: failed}
+func openArchive(path string, ids []clusterID, ring keyfile.Ring, log *slog.Logger, failed func(error)) (*archive, error) {
+	a := &archive{path: path, stamps: ids, ring: ring, failed: failed}
 	var c contents
 	b, err := os.ReadFile(path)
 	if err == nil {
 		c, err = parseArchive(b, ids...)
+	}
+	if err == nil {
+		err = c.open(ring)
+	} else {
+		c.plain = ring.Plain
 	}
 	if errors.Is(err, errDamaged) {
 		log.Warn("discarding a damaged copy of the config", "file", path)
@@ -92,6 +101,17 @@ func openArchive(path string, ids []clusterID, log *slog.Logger, failed func(err
 	}
 	a.synced.Store(&c)
 	return a, a.rewrite(c) // which drops a torn tail, and keeps older programs out
+}
+
+// open follows parseArchive. The records have passed their checksums, so one that does not open is not damage.
+// A plain archive has sealed deltas if a member of 0.4.0 copied them from etcd before it found the cluster too new.
+func (c *contents) open(ring keyfile.Ring) (err error) {
+	c.plain = !isSealed(c.Snapshot)
+	c.Snapshot, err = openConfig(ring, c.Snapshot)
+	for i := 0; i < len(c.Deltas) && err == nil; i++ {
+		c.Deltas[i], err = openConfig(ring, c.Deltas[i])
+	}
+	return err
 }
 
 func parseArchive(b []byte, ids ...clusterID) (c contents, err error) {
@@ -166,9 +186,16 @@ func number[T epoch | config.Version](n T) []byte {
 	return binary.BigEndian.AppendUint64(nil, uint64(n))
 }
 
-func appendDeltas(b []byte, deltas [][]byte) []byte {
+func (a *archive) storedForm(plain []byte) []byte {
+	if a.contents().plain {
+		return plain
+	}
+	return sealConfig(a.ring, plain)
+}
+
+func (a *archive) appendDeltas(b []byte, deltas [][]byte) []byte {
 	for _, delta := range deltas {
-		b = appendRecord(b, deltaRecord, delta)
+		b = appendRecord(b, deltaRecord, a.storedForm(delta))
 	}
 	return b
 }
@@ -217,7 +244,7 @@ func (a *archive) promise(e epoch) error {
 func (a *archive) append(deltas [][]byte) error {
 	return a.change(func(c *contents) error {
 		c.Deltas = append(c.Deltas, deltas...)
-		return a.extend(appendDeltas(nil, deltas))
+		return a.extend(a.appendDeltas(nil, deltas))
 	})
 }
 
@@ -248,12 +275,12 @@ func (a *archive) extend(records []byte) error {
 }
 
 func (a *archive) rewrite(c contents) (err error) {
-	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.stamps[0][:], number(c.Epoch), number(c.Base), c.Snapshot)
+	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.stamps[0][:], number(c.Epoch), number(c.Base), a.storedForm(c.Snapshot))
 	b = appendRecord(b, membersRecord, []byte(strings.Join(c.Members, " ")))
 	for _, id := range a.stamps[1:] {
 		b = appendRecord(b, secretRecord, id[:])
 	}
-	b = appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
+	b = a.appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
 	defer a.allow(len(b))()
 	if err := durable.WriteFile(a.path, b); err != nil {
 		return err

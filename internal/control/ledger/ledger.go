@@ -43,9 +43,10 @@ func (s *session) Append(v config.Version, delta []byte) error {
 	if !s.current().shows(v - 1) {
 		return control.ErrConflict
 	}
+	stored := s.sealer.storedForm(s.archive.ring, s.archive.contents().history, v, delta)
 	result, err := s.client.Txn(ctx).
 		If(clientv3.Compare(clientv3.Version(headKey), "=", int64(v-1-s.origin))).
-		Then(clientv3.OpPut(headKey, string(delta))).Commit()
+		Then(clientv3.OpPut(headKey, string(stored))).Commit()
 	if err == nil {
 		if problem := s.problem.Load(); !result.Succeeded && problem != nil {
 			return control.FrozenError(*problem)

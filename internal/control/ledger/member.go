@@ -18,6 +18,7 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/env"
@@ -84,7 +85,7 @@ func Run(ctx context.Context, o Options) error {
 
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterIDs(o.Secret), o.Log, fail)
+	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterIDs(o.Secret), keyfile.RingOf(o.Secret, o.Plain), o.Log, fail)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,9 @@ type Options struct {
 	// Witnesses are the peer addresses of some servers. They are how members with empty disks find the config.
 	Witnesses []string
 	Secret    secret.Secret
-	Log       *slog.Logger
+	// Plain leaves a new archive unencrypted.
+	Plain bool
+	Log   *slog.Logger
 	// Serve starts what runs on the ledger, each time that the member enters an epoch. stop is called as it leaves.
 	Serve func(control.Ledger) (handler wire.Handler, stop func())
 }

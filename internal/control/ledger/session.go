@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -78,6 +79,7 @@ type session struct {
 	net     wire.Network
 	log     *slog.Logger
 	archive *archive
+	sealer  etcdSealer
 	etcd    *embed.Etcd
 	client  *clientv3.Client
 	ctx     context.Context
@@ -122,7 +124,7 @@ func startSession(ctx context.Context, o *Options, net wire.Network, a *archive,
 	}
 	s := &session{
 		self: o.Self, members: o.Members, epoch: t.History.Epoch, origin: t.Origin, net: net, log: o.Log,
-		archive: a, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
+		archive: a, sealer: etcdSealer{before: &config.Config{}}, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
 	}
 	s.lost.Store(&t.Lost)
 	s.moved.Store(&addresses{})
@@ -185,7 +187,11 @@ func (s *session) follow(t admission) error {
 			} else if v := s.origin + config.Version(e.Kv.Version); v > have {
 				last := have + config.Version(len(deltas))
 				assert.That(v == last+1, "config version %d follows %d without a gap", v, last)
-				deltas = append(deltas, e.Kv.Value)
+				delta, err := openConfig(s.archive.ring, e.Kv.Value)
+				if err != nil {
+					return fmt.Errorf("config version %d: %w", v, err)
+				}
+				deltas = append(deltas, delta)
 			}
 		}
 		if len(deltas) > 0 {

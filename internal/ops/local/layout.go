@@ -36,6 +36,8 @@ type Options struct {
 	TLS     bool // on the S3 ports, in this run and later ones
 	// AccessLog has each server write Dir/SERVER.access.log, in this run.
 	AccessLog bool
+	// Plain leaves the directories that this run creates unencrypted.
+	Plain bool
 	// Settings are NAME=VALUE. Those of earlier runs in Dir stay unless they are named again.
 	Settings []string
 	// Adjust, if set, may change each process before it first starts.
@@ -122,10 +124,14 @@ func (l *layout) describe(o Options) *Cluster {
 		c.Controls = append(c.Controls, process("c"+strconv.Itoa(i+1), l.Port+2*(l.First+i), monitors+l.First+i))
 	}
 	common := func(p Process) []string {
-		return []string{
+		flags := []string{
 			"--monitor-listen", strings.TrimPrefix(p.Monitor, "http://"),
 			"--controls", strings.Join(c.ControlAddresses(), ","), "--secret-file", c.SecretFile,
 		}
+		if o.Plain {
+			flags = append(flags, "--plain")
+		}
+		return flags
 	}
 	for i := range l.Servers {
 		s3, peer, monitor := l.Port+i, l.Port+l.First+i, monitors+i

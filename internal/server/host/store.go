@@ -7,21 +7,24 @@ import (
 	"log/slog"
 	"time"
 
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/memory"
 )
 
-// OpenStore treats a damaged log or index as a lost disk: the server starts empty, and fails the disk check.
-func OpenStore(rt env.Runtime, dir string, plan memory.Plan, synced func(took time.Duration), log *slog.Logger) (*records.Store, error) {
+// OpenStore treats a damaged log, index or key as a lost disk: the server starts empty, and fails the disk check.
+func OpenStore(
+	rt env.Runtime, dir string, ring keyfile.Ring, plan memory.Plan, synced func(took time.Duration), log *slog.Logger,
+) (*records.Store, error) {
 	tuning := records.Tuning{IndexCache: plan.IndexCache, RowCache: plan.RowCache, LaneQueue: plan.LaneQueue, Synced: synced}
-	st, err := records.OpenDir(rt, dir, log, tuning)
-	if !errors.Is(err, records.ErrCorrupt) {
+	st, err := records.OpenDir(rt, dir, ring, log, tuning)
+	if !errors.Is(err, records.ErrCorrupt) && !errors.Is(err, keyfile.ErrKeyLost) {
 		return st, err
 	}
 	log.Error("the stored data is damaged; setting it aside as store.damaged and starting empty", "error", err)
 	if err := records.SetAside(dir); err != nil {
 		return nil, err
 	}
-	return records.OpenDir(rt, dir, log, tuning)
+	return records.OpenDir(rt, dir, ring, log, tuning)
 }

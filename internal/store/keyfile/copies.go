@@ -25,7 +25,7 @@ const (
 type copies [2][]seal.Wrap
 
 // read fails only if the device does, and no copy is sound.
-func read(f disk.File) (c copies, failure error) {
+func read(f io.ReaderAt) (c copies, failure error) {
 	for i := range c {
 		var err error
 		c[i], err = readCopy(f, i)
@@ -37,18 +37,15 @@ func read(f disk.File) (c copies, failure error) {
 	return c, failure
 }
 
-func readCopy(f disk.File, i int) (wraps []seal.Wrap, _ error) {
+func readCopy(f io.ReaderAt, i int) ([]seal.Wrap, error) {
 	page := make([]byte, disk.PageSize)
 	if _, err := f.ReadAt(page, int64(i)*disk.PageSize); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	count := int(page[sumSize])
-	if binary.LittleEndian.Uint32(page) != crc32.ChecksumIEEE(page[sumSize:]) || count > mostWraps {
+	if binary.LittleEndian.Uint32(page) != crc32.ChecksumIEEE(page[sumSize:]) {
 		return nil, nil
 	}
-	for w := range slices.Chunk(page[sumSize+1:][:count*wrapSize], wrapSize) {
-		wraps = append(wraps, seal.Wrap(w))
-	}
+	wraps, _ := cutWraps(page[sumSize:])
 	return wraps, nil
 }
 

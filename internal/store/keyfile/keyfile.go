@@ -6,6 +6,7 @@
 package keyfile
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -14,7 +15,10 @@ import (
 	"baton.example/baton/internal/sys/seal"
 )
 
-const fileName, markerPrefix = "key", "encrypted-"
+// FileName is the file that has the wraps.
+const FileName = "key"
+
+const markerPrefix = "encrypted-"
 
 var (
 	// ErrWrongSecret means that the folder's key is sound, and that no secret opens it.
@@ -39,7 +43,7 @@ func Unlock(dir disk.FS, ring Ring, used bool) (*seal.Key, error) {
 		return nil, err
 	}
 	marker := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, markerPrefix) })
-	hasFile := slices.Contains(names, fileName)
+	hasFile := slices.Contains(names, FileName)
 	switch {
 	case marker < 0 && !hasFile && (used || ring.Plain):
 		return nil, nil
@@ -48,7 +52,7 @@ func Unlock(dir disk.FS, ring Ring, used bool) (*seal.Key, error) {
 	case !hasFile:
 		return nil, ErrKeyLost
 	}
-	f, err := dir.Open(fileName)
+	f, err := dir.Open(FileName)
 	if err != nil {
 		return nil, err
 	}
@@ -67,10 +71,13 @@ func Unlock(dir disk.FS, ring Ring, used bool) (*seal.Key, error) {
 	}
 	// Each active secret opens the folder before a retired one ceases to.
 	extended := ring.extend(wraps, key)
-	if err := stored.replace(f, extended); err != nil {
+	kept := slices.DeleteFunc(slices.Clone(extended), ring.isRetired)
+	switch err := stored.replace(f, extended); {
+	case errors.Is(err, disk.ErrNoSpace) && slices.Equal(kept, wraps):
+		return key, nil // a full btrfs refuses overwrites too, and only the open store can make room
+	case err != nil:
 		return nil, err
 	}
-	kept := slices.DeleteFunc(slices.Clone(extended), ring.isRetired)
 	if len(kept) < len(extended) {
 		err = stored.replace(f, kept)
 	}
@@ -78,9 +85,21 @@ func Unlock(dir disk.FS, ring Ring, used bool) (*seal.Key, error) {
 	return key, errors.Join(err, dir.SyncDir())
 }
 
+// Peek returns the key in a file's content, or nil if that has no sound copy. It lets a process find ErrWrongSecret
+// in any of its folders before it writes to one.
+func Peek(content []byte, ring Ring) (*seal.Key, error) {
+	stored, _ := read(bytes.NewReader(content)) // memory does not fail
+	wraps := stored.wraps()
+	key := ring.unwrap(wraps)
+	if key == nil && len(wraps) > 0 {
+		return nil, ErrWrongSecret
+	}
+	return key, nil
+}
+
 func create(dir disk.FS, ring Ring) (*seal.Key, error) {
 	key := ring.Active[0].Generate()
-	f, err := dir.Create(fileName)
+	f, err := dir.Create(FileName)
 	if err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func TestNoPowerLossTakesAKey(t *testing.T) {
 
 func onFile(change func(disk.File) error) func(disk.FS) error {
 	return func(dir disk.FS) error {
-		f, err := dir.Open(fileName)
+		f, err := dir.Open(FileName)
 		if err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func TestAFolderThatDoesNotOpenGetsNoNewKey(t *testing.T) {
 	}{
 		"another secret":   {rot(), newSecret(), ErrWrongSecret},
 		"both copies bad":  {rot(0, 1), secret, ErrKeyLost},
-		"no file":          {func(dir disk.FS) error { return dir.Remove(fileName) }, secret, ErrKeyLost},
+		"no file":          {func(dir disk.FS) error { return dir.Remove(FileName) }, secret, ErrKeyLost},
 		"another folder's": {onFile(func(f disk.File) error { return new(copies).replace(f, foreign) }), secret, ErrKeyLost},
 	} {
 		f := newFolder(t, 1)

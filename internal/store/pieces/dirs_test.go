@@ -99,8 +99,8 @@ func TestACutDataFileCostsOnlyWhatWasCut(t *testing.T) {
 }
 
 func TestADiskThatCannotBeRecognizedIsLeftAlone(t *testing.T) {
-	later := label{}.sealed()
-	binary.LittleEndian.PutUint16(later[4:], format+1)
+	later := label{}.sealed(format)
+	binary.LittleEndian.PutUint16(later[4:], encryptedFormat+1)
 	binary.LittleEndian.PutUint64(later[8:], checksum(0, 0, later[:sealSize+len(encode(&label{}))]))
 	for want, firstPage := range map[error][]byte{ErrFormat: later, ErrDiskFailed: make([]byte, pageSize)} {
 		folder, _, _ := filled(t)
@@ -159,7 +159,7 @@ func TestOnlyTheFirstDirectoryIsRefilledUnasked(t *testing.T) {
 func TestListsOfDirectoriesThatCouldDoHarmAreRefused(t *testing.T) {
 	a, b, c, link := t.TempDir(), t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "link")
 	s, err := Open(Options{
-		Runtime: env.Real(0), Disks: Directories{Paths: []string{a, b, c}}.Disks(), Tuning: Small(),
+		Runtime: env.Real(0), Disks: Dirs(a, b, c), Tuning: Small(),
 		Log: slog.New(slog.DiscardHandler), EraseWithin: func() time.Duration { return time.Hour },
 	})
 	must(t, err)

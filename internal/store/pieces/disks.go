@@ -61,14 +61,18 @@ const (
 // Directories are real disks. The store keeps to a folder "pieces" in each, which it locks.
 type Directories struct {
 	Paths []string
+	// Ring opens the folders, and says whether a new one is encrypted.
+	Ring keyfile.Ring
 	// IndexCache is shared out among the disks: 128 MiB if it is zero.
 	IndexCache int64
 	// Synced has, for any of the paths, what is to be told how long each sync there has taken.
 	Synced map[string]func(took time.Duration)
 }
 
-// Dirs returns Directories' Disks, with the defaults.
-func Dirs(paths ...string) []Disk { return Directories{Paths: paths}.Disks() }
+// Dirs returns Directories' Disks, plain and with the defaults.
+func Dirs(paths ...string) []Disk {
+	return Directories{Paths: paths, Ring: keyfile.Ring{Plain: true}}.Disks()
+}
 
 // Disks serves one Open.
 func (dirs Directories) Disks() []Disk {

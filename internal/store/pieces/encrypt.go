@@ -20,7 +20,8 @@ func (d ringedDisk) ring() keyfile.Ring { return d.secrets }
 
 // A disk without secrets refuses an encrypted folder.
 func (memoryDisk) ring() keyfile.Ring { return keyfile.Ring{Plain: true} }
-func (*realDisk) ring() keyfile.Ring  { return keyfile.Ring{Plain: true} }
+
+func (d *realDisk) ring() keyfile.Ring { return d.all.Ring }
 
 // unlock comes before any piece is read: under a wrong key every piece would pass for rot.
 func (v *volume) unlock() (*crypt.Key, error) {
@@ -30,6 +31,17 @@ func (v *volume) unlock() (*crypt.Key, error) {
 	}
 	used := slices.Contains(names, labelName) || slices.Contains(names, dataName(0))
 	return keyfile.Unlock(v.dir, v.disk.ring(), used)
+}
+
+// encryptedFormat in the label keeps out whoever would take the pieces for plain ones: an older program,
+// or this one after the loss of both the key and its marker.
+const encryptedFormat = 2
+
+func (d *dataFiles) labelFormat() uint16 {
+	if d.key == nil {
+		return format
+	}
+	return encryptedFormat
 }
 
 // In an encrypted folder a header's body is the piece's own key and then the encoded header, under the folder's key.

@@ -1,12 +1,14 @@
 package pieces
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
 )
 
 // labelName holds a second copy of the first data file's first page. Without the label no piece can be recognized.
@@ -14,11 +16,11 @@ const labelName = "label"
 
 // loadLabel reads either copy of the label, or makes one for an empty disk, and leaves the copy in labelName sound.
 func (v *volume) loadLabel() (label, error) {
-	l, own, err := readLabel(v.dir, labelName)
+	l, own, err := readLabel(v.dir, labelName, v.data.labelFormat())
 	if err != nil || own == labelSound {
 		return l, err
 	}
-	l, inData, err := readLabel(v.dir, dataName(0))
+	l, inData, err := readLabel(v.dir, dataName(0), v.data.labelFormat())
 	switch {
 	case err != nil:
 		return l, err
@@ -27,10 +29,15 @@ func (v *volume) loadLabel() (label, error) {
 	case inData == labelMissing:
 		l = label{Salt: v.rt.Uint64(), LogPages: pagesFor(int(v.tuning.LogSize)), FilePages: pagesFor(int(v.tuning.FileSize))}
 	}
-	return l, createFile(v.dir, labelName, l.sealed())
+	return l, createFile(v.dir, labelName, l.sealed(v.data.labelFormat()))
 }
 
-func (l label) sealed() []byte { return padded(seal(labelMagic, 0, 0, &l)) }
+func (l label) sealed(level uint16) []byte {
+	b := seal(labelMagic, 0, 0, &l)
+	binary.LittleEndian.PutUint16(b[4:], level)
+	binary.LittleEndian.PutUint64(b[8:], checksum(0, 0, b))
+	return padded(b)
+}
 
 type labelState int
 
@@ -40,7 +47,7 @@ const (
 	labelSound
 )
 
-func readLabel(dir disk.FS, name string) (l label, _ labelState, _ error) {
+func readLabel(dir disk.FS, name string, level uint16) (l label, _ labelState, _ error) {
 	f, err := dir.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, labelMissing, nil
@@ -52,8 +59,11 @@ func readLabel(dir disk.FS, name string) (l label, _ labelState, _ error) {
 	if _, err := f.ReadAt(b, 0); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, disk.ErrIO) {
 		return l, labelDamaged, err
 	}
-	if sealedSize(labelMagic, 0, 0, b) > 0 && sealedFormat(b) != format {
-		return l, labelSound, fmt.Errorf("%w: the pieces have format %d, and this version reads %d", ErrFormat, sealedFormat(b), format)
+	if sealedSize(labelMagic, 0, 0, b) > 0 && sealedFormat(b) != level {
+		if sealedFormat(b) <= encryptedFormat {
+			return l, labelSound, keyfile.ErrKeyLost
+		}
+		return l, labelSound, fmt.Errorf("%w: the pieces have format %d, and this version reads %d", ErrFormat, sealedFormat(b), encryptedFormat)
 	}
 	if unseal(labelMagic, 0, 0, b, &l) == 0 {
 		return l, labelDamaged, nil

@@ -6,13 +6,14 @@ import (
 	"math/rand/v2"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/env"
 )
 
 // Preload adds rows to the index of a stopped store, for pieces of about 300 KB with a free extent after every fourth.
 // It is for measuring a large store, and no server calls it. The pieces lie in holes and belong to no group, so nothing reads them.
-func Preload(dir string, count int, log *slog.Logger) (err error) {
-	v := &volume{rt: env.Real(0), log: log, disk: Dirs(dir)[0], space: newSpace()}
+func Preload(dir string, ring keyfile.Ring, count int, log *slog.Logger) (err error) {
+	v := &volume{rt: env.Real(0), log: log, disk: WithRing(Dirs(dir)[0], ring), space: newSpace()}
 	if err := v.openFiles(Tuning{}); err != nil {
 		return err
 	}

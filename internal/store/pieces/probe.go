@@ -80,4 +80,6 @@ func (d *dataFiles) check() (err error) {
 	return err
 }
 
-func (d *dataFiles) writeLabel() error { return d.write([]extent{{0, 1}}, d.sealed()) }
+func (d *dataFiles) writeLabel() error {
+	return d.write([]extent{{0, 1}}, d.sealed(d.labelFormat()))
+}

@@ -3,11 +3,13 @@ package records
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -19,17 +21,21 @@ const (
 
 // OpenDir opens the store in dir on the real disk, and locks it against other processes.
 // If the disk fails later, the store logs why and ends the process.
-func OpenDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning) (*Store, error) {
-	return openDir(rt, dir, log, tuning, func(err error) {
+func OpenDir(rt env.Runtime, dir string, ring keyfile.Ring, log *slog.Logger, tuning Tuning) (*Store, error) {
+	return openDir(rt, dir, ring, log, tuning, func(err error) {
 		log.Error("stopping, since the disk cannot be trusted", "error", err)
 		os.Exit(1)
 	})
 }
 
-func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit func(error)) (*Store, error) {
+func openDir(rt env.Runtime, dir string, ring keyfile.Ring, log *slog.Logger, tuning Tuning, exit func(error)) (*Store, error) {
 	files, err := disk.OpenTimedDir(filepath.Join(dir, storeDir), tuning.Synced)
 	if err != nil {
 		return nil, err
+	}
+	key, err := unlock(files, ring)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, storeDir), err), files.Close())
 	}
 	// This comes before Pebble, whose background work could meet the damage again and end the process at every start.
 	if err := checkNotCondemned(files); err != nil {
@@ -43,9 +49,10 @@ func openDir(rt env.Runtime, dir string, log *slog.Logger, tuning Tuning, exit f
 		awaitRoom(rt, files, log)
 		return true
 	})
+	indexFiles = disk.Encrypting(indexFiles, key)
 	index, err := disk.OpenPebble(indexFiles, filepath.Join(dir, storeDir, indexDir), cmp.Or(tuning.IndexCache, 256<<20), log, fatal)
 	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}
-	return Open(Options{Runtime: rt, Disk: files, Index: index, Log: log, Fatal: fatal, Tuning: tuning})
+	return Open(Options{Runtime: rt, Disk: files, Index: index, Key: key, Log: log, Fatal: fatal, Tuning: tuning})
 }

@@ -1,6 +1,29 @@
 package records
 
-import "baton.example/baton/internal/sys/seal"
+import (
+	"slices"
+
+	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
+	"baton.example/baton/internal/store/seglog"
+	"baton.example/baton/internal/sys/seal"
+)
+
+// Plain reports whether the store is not encrypted.
+func (s *Store) Plain() bool { return s.sealer.key == nil }
+
+// unlock comes before the index is opened: under a wrong key the index would pass for corrupt.
+func unlock(files disk.FS, ring keyfile.Ring) (*seal.Key, error) {
+	names, err := files.List()
+	if err != nil {
+		return nil, err
+	}
+	used := slices.ContainsFunc(names, func(name string) bool {
+		_, _, isSegment := seglog.ParseFileName(name)
+		return isSegment || name == indexDir
+	})
+	return keyfile.Unlock(files, ring, used)
+}
 
 // Frames are sealed above seglog, so its checksums, replay and blanking see only ciphertext.
 // Each body is sealed by itself, and compaction moves it as it is.
