@@ -1,15 +1,13 @@
 package test
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"maps"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +15,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"baton.example/baton/internal/check/remains"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
@@ -275,15 +274,16 @@ func TestRottenShardsAreNeverServedAndAreMended(t *testing.T) {
 // Parity is searched for too, since k shards of any kind give a file back. One holder is away when the files are deleted.
 func TestTheShardsOfDeletedFilesAreErased(t *testing.T) {
 	a := startArchive(t, 6, config.NewCode(3, 3), "erase-within="+eraseWithin.String())
-	var doomed [][]byte
+	search, doomed := a.newSearch(), 0
 	for _, key := range []string{"0", "3", "parts"} {
 		blobs := a.locate(codedBucket, key).Blobs
 		_, shards := a.shardsOf(blobs[len(blobs)-1])
 		for _, shard := range shards {
-			doomed = append(doomed, shard[1000:][:32])
+			search.Add(fmt.Sprint("shard ", doomed), shard[1000:][:32])
+			doomed++
 		}
 	}
-	same(t, "the shards found before", a.countOnDisks(doomed), len(doomed))
+	same(t, "the shards found before", a.countOnDisks(search), doomed)
 	must(t, a.Terminate("s6"))
 	u := a.user("s1")
 	a.files["3"] = []byte("new")
@@ -293,19 +293,17 @@ func TestTheShardsOfDeletedFilesAreErased(t *testing.T) {
 	delete(a.files, "parts")
 	a.restart("s6")
 	time.Sleep(time.Until(deadline))
-	same(t, "the shards found at the deadline", a.countOnDisks(doomed), 0)
+	same(t, "the shards found at the deadline", a.countOnDisks(search), 0)
 	a.expectFiles()
 }
 
-// countOnDisks returns how many of some runs of bytes are in any file of any server.
-func (c *cluster) countOnDisks(sought [][]byte) int {
-	missing := slices.Clone(sought)
+// countOnDisks returns how many of a search's labels are in any file of any server.
+func (c *cluster) countOnDisks(search *remains.Search) int {
+	all := map[string][]string{}
 	for _, p := range c.Servers {
-		must(c.t, filepath.WalkDir(p.Dir, func(path string, _ fs.DirEntry, _ error) error {
-			data, _ := os.ReadFile(path) // a directory, or a file that has just gone, holds nothing
-			missing = slices.DeleteFunc(missing, func(run []byte) bool { return bytes.Contains(data, run) })
-			return nil
-		}))
+		found, err := search.InDir(p.Dir)
+		must(c.t, err)
+		maps.Copy(all, found)
 	}
-	return len(sought) - len(missing)
+	return len(all)
 }

@@ -197,7 +197,7 @@ func TestRotIsNeverServed(t *testing.T) {
 func (c *cluster) flipBit(server string, sought []byte) (found bool) {
 	must(c.t, filepath.WalkDir(c.Process(server).Dir, func(path string, _ fs.DirEntry, _ error) error {
 		data, _ := os.ReadFile(path) // a directory, or a file that has just gone, holds nothing
-		at := bytes.Index(data, sought)
+		at := max(bytes.Index(data, sought), bytes.Index(c.decrypt(path, data), sought))
 		if at < 0 {
 			return nil
 		}
@@ -205,7 +205,7 @@ func (c *cluster) flipBit(server string, sought []byte) (found bool) {
 		if err != nil {
 			return err
 		}
-		_, err = f.WriteAt([]byte{sought[0] ^ 1}, int64(at))
+		_, err = f.WriteAt([]byte{data[at] ^ 1}, int64(at))
 		found = true
 		return errors.Join(err, f.Close())
 	}))

@@ -35,7 +35,7 @@ const erasureBucket = "personal"
 func startErasure(t *testing.T, servers int) *erasure {
 	share(t)
 	c := startCluster(t, local.Options{Servers: servers, Settings: []string{"erase-within=" + eraseWithin.String()}})
-	e := &erasure{cluster: c, user: c.user("s1"), search: remains.New(1), want: map[string][]byte{}}
+	e := &erasure{cluster: c, user: c.user("s1"), search: c.newSearch(), want: map[string][]byte{}}
 	must(t, e.user.createBucket(erasureBucket))
 	// Files of each fate lie side by side. The last size is sent in parts.
 	for _, size := range []int{0, 20, 4 << 10, 16 << 10, 16<<10 + 1, 300 << 10, 2 << 20, minPart + 100} {

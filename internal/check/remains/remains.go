@@ -26,6 +26,9 @@ const (
 
 // Search is a set of things to look for, each with a label. It is for one goroutine at a time.
 type Search struct {
+	// Decrypt, if set, returns a file with plain bytes in place of their ciphertext, or nil if it has none.
+	Decrypt func(path string, stored []byte) []byte
+
 	random *rand.Rand
 	labels map[uint64]string // by fragment
 	filter []bool            // true at the hash of each fragment
@@ -33,7 +36,9 @@ type Search struct {
 
 // New returns an empty search. Searches with different seeds make different names and contents.
 func New(seed uint64) *Search {
-	return &Search{rand.New(rand.NewPCG(seed, 0)), map[uint64]string{}, make([]bool, 1<<filterBits)}
+	return &Search{
+		random: rand.New(rand.NewPCG(seed, 0)), labels: map[uint64]string{}, filter: make([]bool, 1<<filterBits),
+	}
 }
 
 func hash(fragment uint64) uint64 { return fragment * 0x9e3779b97f4a7c15 >> (64 - filterBits) }
@@ -61,8 +66,22 @@ func (s *Search) Content(label string, size int) []byte {
 	for i := range content {
 		content[i] = byte(s.random.Uint32())
 	}
-	s.add(label, content, contentStride)
+	s.Add(label, content)
 	return content
+}
+
+// Add looks for some random bytes from now on.
+func (s *Search) Add(label string, content []byte) { s.add(label, content, contentStride) }
+
+// learn looks from now on for the ciphertext of each fragment in plain. So it is still found once the header that had
+// its key has gone.
+func (s *Search) learn(plain, stored []byte) {
+	for at := 0; at+fragmentBytes <= len(plain); at++ {
+		fragment := binary.LittleEndian.Uint64(plain[at:])
+		if s.filter[hash(fragment)] && s.labels[fragment] != "" {
+			s.Add(s.labels[fragment], stored[at:at+fragmentBytes])
+		}
+	}
 }
 
 // In returns the labels of what b has a fragment of, in order.
@@ -84,6 +103,9 @@ func (s *Search) InDir(dir string) (map[string][]string, error) {
 		var content []byte
 		if err == nil && entry.Type().IsRegular() {
 			content, err = os.ReadFile(path)
+		}
+		if s.Decrypt != nil && len(content) > 0 {
+			s.learn(s.Decrypt(path, content), content)
 		}
 		for _, label := range s.In(content) {
 			found[label] = append(found[label], path)

@@ -12,18 +12,19 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/store/keyfile"
 )
 
 // sampleArchive returns a file that has seen every kind of write, and the size of its header.
 func sampleArchive(tb testing.TB) (file []byte, want contents, headerBytes int) {
 	path := filepath.Join(tb.TempDir(), "config")
-	a := must(openArchive(path, []clusterID{{1}}, slog.New(slog.DiscardHandler), func(err error) { tb.Error(err) }))
+	a := must(openArchive(path, []clusterID{{1}}, keyfile.Ring{Plain: true}, slog.New(slog.DiscardHandler), func(err error) { tb.Error(err) }))
 	defer a.close()
 	must(0, errors.Join(
 		a.promise(3), a.replace(history{Epoch: 3, Members: []string{"a:1", "b:1"}, Deltas: [][]byte{[]byte("one"), []byte("two")}}),
 		a.append([][]byte{[]byte("three")}), a.compact(2, []byte("snapshot")), a.compact(1, []byte("stale")), a.compact(9, []byte("early")),
 		a.append([][]byte{[]byte("four"), []byte("five")}), a.promise(4)))
-	want = contents{history{3, []string{"a:1", "b:1"}, 2, []byte("snapshot"), [][]byte{[]byte("three"), []byte("four"), []byte("five")}}, 4}
+	want = contents{history{3, []string{"a:1", "b:1"}, 2, []byte("snapshot"), [][]byte{[]byte("three"), []byte("four"), []byte("five")}}, 4, true}
 	return must(os.ReadFile(path)), want, recordPrefix + 1 + headerPrefix + len(want.Snapshot)
 }
 
@@ -62,7 +63,7 @@ func TestArchiveOfAnotherClusterOrFormatIsLeftAlone(t *testing.T) {
 	for problem, content := range map[string][]byte{"another secret": file, fmt.Sprint("has format ", format.Newest+1): newer} {
 		path := filepath.Join(t.TempDir(), "config")
 		must(0, os.WriteFile(path, content, 0o600))
-		_, err := openArchive(path, []clusterID{{2}}, slog.New(slog.DiscardHandler), nil)
+		_, err := openArchive(path, []clusterID{{2}}, keyfile.Ring{Plain: true}, slog.New(slog.DiscardHandler), nil)
 		if err == nil || !strings.Contains(err.Error(), problem) || !bytes.Equal(must(os.ReadFile(path)), content) {
 			t.Errorf("got %v, expected %q and an unchanged file", err, problem)
 		}
@@ -71,7 +72,7 @@ func TestArchiveOfAnotherClusterOrFormatIsLeftAlone(t *testing.T) {
 
 func TestFailedWriteIsNeverShownOrRetried(t *testing.T) {
 	failures := 0
-	a := must(openArchive(filepath.Join(t.TempDir(), "config"), []clusterID{{}}, slog.New(slog.DiscardHandler), func(error) { failures++ }))
+	a := must(openArchive(filepath.Join(t.TempDir(), "config"), []clusterID{{}}, keyfile.Ring{Plain: true}, slog.New(slog.DiscardHandler), func(error) { failures++ }))
 	must(0, a.file.Close())
 	if a.append([][]byte{{1}}) == nil || a.replace(history{Epoch: 1}) == nil || a.contents().rank() != (rank{}) || failures != 1 {
 		t.Errorf("%+v after %d failures", a.contents(), failures)

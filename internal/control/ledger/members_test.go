@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -147,7 +148,7 @@ func TestAnArchiveOpensWithTheNewSecretAlone(t *testing.T) {
 	both := must(secret.Generate().Extended())
 	path := filepath.Join(t.TempDir(), "config")
 	for _, s := range []secret.Secret{both.All()[0], both, both.Newest()} {
-		a, err := openArchive(path, clusterIDs(s), slog.New(slog.DiscardHandler), nil)
+		a, err := openArchive(path, clusterIDs(s), keyfile.RingOf(s, false), slog.New(slog.DiscardHandler), nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -203,7 +204,7 @@ func TestAMemberWithAnOldArchiveJoinsARebuiltEpoch(t *testing.T) {
 // The time is synctest's, so a claim lapses exactly when it should, however the machine stalls.
 func TestADeclarationDoesNotSilenceAServerWithANewerConfig(t *testing.T) {
 	log := slog.New(slog.DiscardHandler)
-	a := must(openArchive(filepath.Join(t.TempDir(), "config"), clusterIDs(secret.Generate()), log, nil))
+	a := must(openArchive(filepath.Join(t.TempDir(), "config"), clusterIDs(secret.Generate()), keyfile.Ring{Plain: true}, log, nil))
 	defer a.close()
 	synctest.Test(t, func(t *testing.T) {
 		m := &member{Options: Options{Log: log}, archive: a}

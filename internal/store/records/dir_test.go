@@ -28,7 +28,7 @@ func must(tb testing.TB, err error) {
 }
 
 func openReal(dir string, tuning Tuning) (*Store, error) {
-	return openDir(env.Real(0), dir, slog.New(slog.DiscardHandler), tuning, func(err error) { panic(err) })
+	return openDir(env.Real(0), dir, testRing(), slog.New(slog.DiscardHandler), tuning, func(err error) { panic(err) })
 }
 
 // TestReadsRaceWritesAndCompaction runs on real files and threads, mainly for the race detector.

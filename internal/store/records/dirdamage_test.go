@@ -122,7 +122,7 @@ func checkRightOrCorrupt(t *testing.T, dir string, files []file) {
 	before := readTree(t, dir)
 	exits := make(chan error, 1)
 	open := func() (*Store, error) {
-		return openDir(env.Real(0), dir, slog.New(slog.DiscardHandler), smallSegments, func(err error) {
+		return openDir(env.Real(0), dir, testRing(), slog.New(slog.DiscardHandler), smallSegments, func(err error) {
 			select {
 			case exits <- err:
 			default:

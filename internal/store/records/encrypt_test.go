@@ -11,10 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/seal"
 )
 
 func testKey() *seal.Key { return seal.NewKey([seal.KeySize]byte{1}, rand.Reader) }
+
+func testRing() keyfile.Ring { return keyfile.Ring{Active: []*seal.Key{testKey()}} }
 
 func TestOnlyAPlainStoreShowsNamesAndBytes(t *testing.T) {
 	for _, key := range []*seal.Key{nil, testKey()} {
