@@ -1,13 +1,12 @@
 package test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"maps"
-	"os"
 	"slices"
 	"strings"
 	"testing"

@@ -2,7 +2,7 @@ package test
 
 import (
 	"bytes"
-	"encoding/binary"
+	endian "encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -93,7 +93,7 @@ func decryptIndexFile(key *seal.Key, file []byte) {
 func decryptSegment(key *seal.Key, file []byte) {
 	const bodies, carriedBodies = 6, 10 // among the fields of a batch
 	for rest := file[min(seglog.HeaderSize, len(file)):]; len(rest) >= seglog.FrameOverhead; {
-		metaSize, dataSize := int(binary.LittleEndian.Uint32(rest[8:])), int(binary.LittleEndian.Uint32(rest[12:]))
+		metaSize, dataSize := int(endian.LittleEndian.Uint32(rest[8:])), int(endian.LittleEndian.Uint32(rest[12:]))
 		if rest = rest[seglog.FrameOverhead:]; metaSize+dataSize > len(rest) {
 			return
 		}
@@ -112,7 +112,7 @@ func decryptSegment(key *seal.Key, file []byte) {
 func decryptPiece(key *seal.Key, file []byte, at int) {
 	const prefixSize, extentsField = 16, 4
 	page := file[at:][:disk.PageSize]
-	headerSize := prefixSize + int(binary.LittleEndian.Uint16(page[6:]))
+	headerSize := prefixSize + int(endian.LittleEndian.Uint16(page[6:]))
 	if !bytes.HasPrefix(page, []byte("BPPC")) || headerSize > len(page) {
 		return
 	}

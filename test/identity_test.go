@@ -206,7 +206,7 @@ func TestDirectoriesOutliveTheSecretAndTheControlMembers(t *testing.T) {
 	port, release, err := local.FreePorts(local.PortsFor(3))
 	must(t, err)
 	t.Cleanup(release)
-	c := startStocked(t, local.Options{Servers: 3, Dir: dir, Port: port})
+	c := startStocked(t, local.Options{Servers: 3, Dir: dir, Port: port, Plain: true})
 	c.Stop()
 	for _, name := range c.controls() {
 		c.wipe(name)

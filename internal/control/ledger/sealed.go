@@ -51,3 +51,7 @@ func (e *etcdSealer) storedForm(ring keyfile.Ring, h history, v config.Version, 
 	}
 	return sealConfig(ring, delta)
 }
+
+// isPlain reports whether the member's directory may show a part of the config. A member that joins an epoch gets
+// etcd's old pages from the others, so only a new epoch ends what a plain delta began.
+func (s *session) isPlain() bool { return s.archive.contents().plain || !s.allSealed.Load() }

@@ -66,6 +66,8 @@ type admission struct {
 	Synced   map[string]config.Version
 	Shown    config.Version // 0 if none is known to be
 	Lost     []string       // as declared before the epoch
+	// Sealed says that etcd has held no plain delta in this epoch but the first of a cluster, which names nothing of its users.
+	Sealed bool
 }
 
 // session is one member's time in one etcd cluster, under one identity. It implements control.Ledger.
@@ -87,6 +89,7 @@ type session struct {
 	tasks   sync.WaitGroup
 
 	reconfiguring sync.Mutex
+	allSealed     atomic.Bool            // as admission.Sealed
 	commonFormat  atomic.Uint32          // a format.Level, as of the last poll of the members
 	allAnnounce   atomic.Bool            // no member shows a version without an announcement, as those of format 4 do
 	problem       atomic.Pointer[string] // why a released version is not shown, if that has lasted
@@ -127,6 +130,7 @@ func startSession(ctx context.Context, o *Options, net wire.Network, a *archive,
 		archive: a, sealer: etcdSealer{before: &config.Config{}}, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
 	}
 	s.lost.Store(&t.Lost)
+	s.allSealed.Store(t.Sealed)
 	s.moved.Store(&addresses{})
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	s.tasks.Go(func() { s.end(s.follow(t)) })
@@ -190,6 +194,9 @@ func (s *session) follow(t admission) error {
 				delta, err := openConfig(s.archive.ring, e.Kv.Value)
 				if err != nil {
 					return fmt.Errorf("config version %d: %w", v, err)
+				}
+				if v > 1 && !isSealed(e.Kv.Value) {
+					s.allSealed.Store(false)
 				}
 				deltas = append(deltas, delta)
 			}
@@ -321,7 +328,7 @@ func (s *session) admit(joiner string) (admission, error) {
 	// The archive may be ahead of p. The joiner skips the deltas that it gets twice.
 	return admission{
 		Peers: peers, Origin: s.origin, History: s.archive.contents().history,
-		Revision: p.revision, Synced: p.synced, Shown: p.shown, Lost: *s.lost.Load(),
+		Revision: p.revision, Synced: p.synced, Shown: p.shown, Lost: *s.lost.Load(), Sealed: s.allSealed.Load(),
 	}, err
 }
 

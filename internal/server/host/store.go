@@ -19,7 +19,7 @@ func OpenStore(
 ) (*records.Store, error) {
 	tuning := records.Tuning{IndexCache: plan.IndexCache, RowCache: plan.RowCache, LaneQueue: plan.LaneQueue, Synced: synced}
 	st, err := records.OpenDir(rt, dir, ring, log, tuning)
-	if !errors.Is(err, records.ErrCorrupt) && !errors.Is(err, keyfile.ErrKeyLost) {
+	if !errors.Is(err, records.ErrCorrupt) {
 		return st, err
 	}
 	log.Error("the stored data is damaged; setting it aside as store.damaged and starting empty", "error", err)

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"baton.example/baton/internal/store/disk"
@@ -22,7 +24,11 @@ func unlock(files disk.FS, ring keyfile.Ring) (*seal.Key, error) {
 		_, _, isSegment := seglog.ParseFileName(name)
 		return isSegment || name == indexDir
 	})
-	return keyfile.Unlock(files, ring, used)
+	key, err := keyfile.Unlock(files, ring, used)
+	if errors.Is(err, keyfile.ErrKeyLost) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return key, err
 }
 
 // Frames are sealed above seglog, so its checksums, replay and blanking see only ciphertext.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"testing"
 	"time"
 
@@ -48,6 +49,9 @@ func (r *rig) rawIndex() (all []byte) {
 	r.must(err)
 	for _, name := range names {
 		f, err := r.pebble.Open(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // Pebble deletes files in the background
+		}
 		r.must(err)
 		b, err := io.ReadAll(f)
 		r.must(errors.Join(err, f.Close()))
