@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/monitor"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/memory"
 	"baton.example/baton/internal/sys/prompt"
 	"baton.example/baton/internal/sys/seal"
@@ -94,9 +96,35 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 	return log, watch, nil
 }
 
+// logCipher seals the carried lines, unless they lie beside plain records.
+type logCipher struct {
+	ring  keyfile.Ring
+	plain bool
+}
+
+const (
+	useLog seal.Use = "unwritten log"
+	// sealedLog begins no plain file, which has a number first.
+	sealedLog = "sealed\n"
+)
+
+func (c logCipher) Seal(lines []byte) []byte {
+	if c.plain {
+		return lines
+	}
+	return append([]byte(sealedLog), c.ring.Seal(useLog, lines)...)
+}
+
+func (c logCipher) Open(stored []byte) ([]byte, error) {
+	if sealed, ok := bytes.CutPrefix(stored, []byte(sealedLog)); ok {
+		return c.ring.Open(useLog, sealed)
+	}
+	return stored, nil
+}
+
 // carryLog logs the lines that the last process in a directory could not. It returns what keeps this one's for the next.
-func (f *daemonFlags) carryLog(dir string, log *slog.Logger) (keep func() error) {
-	keep, err := f.logQueue.Carry(filepath.Join(dir, "unwritten.log"))
+func (f *daemonFlags) carryLog(dir string, cipher logCipher, log *slog.Logger) (keep func() error) {
+	keep, err := f.logQueue.Carry(filepath.Join(dir, "unwritten.log"), cipher)
 	if err != nil {
 		log.Error("the lines that the last process could not log cannot be read", "error", err)
 	}

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
@@ -70,6 +73,19 @@ func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *serv
 		}
 	}
 	return held, nil
+}
+
+// isBesideSecret reports whether a disk that is in use has the secret file too. Whoever takes that disk can read it.
+func (f *serverFlags) isBesideSecret(held *pieces.Store) bool {
+	var file, dir syscall.Stat_t
+	return syscall.Stat(f.secretFile, &file) == nil && slices.ContainsFunc(held.Disks(), func(d pieces.DiskStatus) bool {
+		return d.Err == nil && syscall.Stat(d.Name, &dir) == nil && dir.Dev == file.Dev
+	})
+}
+
+func keepsPlainStore(dir string) bool {
+	setAside, err := records.Damaged(dir)
+	return err != nil || slices.ContainsFunc(setAside, func(path string) bool { return !keyfile.IsEncrypted(os.DirFS(path)) })
 }
 
 // keepInodes runs until the process ends.

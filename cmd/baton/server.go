@@ -196,7 +196,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
-	keepLog := f.carryLog(f.dirs[0], log) // the store's lock covers the file
+	keepLog := f.carryLog(f.dirs[0], logCipher{f.ring, st.Plain()}, log) // the store's lock covers the file
 	defer func() { err = errors.Join(err, keepLog()) }()
 	erasure := &server.Erasure{}
 	held, err := f.openPieces(rt, log, erasure, st)
@@ -215,7 +215,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 		Busy: new(monitor.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
-		Unsupported: exitWith(log),
+		Unsupported: exitWith(log), BesideSecret: f.isBesideSecret(held), KeepsPlainStore: keepsPlainStore(f.dirs[0]),
 	})
 	erasure.Follow(node)
 	watch.RefusesWhile(node.Deposed)

@@ -191,6 +191,7 @@ func (m *Member) lead() error {
 	for !m.tasks.Stopped() && m.opts.Ledger.Leads() && t.current() {
 		t.round()
 		t.raiseFormat()
+		t.declareEncrypted()
 		m.compact()
 		m.wake.Wait(core.Tick)
 	}

@@ -31,7 +31,7 @@ func (q *request) requireEncryption(algorithm string) error {
 	if algorithm != encryptionAlgorithm {
 		return notImplemented("server-side encryption other than " + encryptionAlgorithm)
 	}
-	if !q.config.IsEncrypted() {
+	if !q.config.Encrypted {
 		return notImplemented("server-side encryption until `baton status` shows that the cluster is encrypted")
 	}
 	return nil
@@ -39,7 +39,7 @@ func (q *request) requireEncryption(algorithm string) error {
 
 // setEncryption comes before the operation, since a copy may send its headers early.
 func (q *request) setEncryption() {
-	if !q.config.IsEncrypted() {
+	if !q.config.Encrypted {
 		return
 	}
 	switch q.op.name {
@@ -50,7 +50,7 @@ func (q *request) setEncryption() {
 }
 
 func (q *request) getBucketEncryption() error {
-	if !q.config.IsEncrypted() {
+	if !q.config.Encrypted {
 		return unset("ServerSideEncryptionConfigurationNotFoundError")(q)
 	}
 	const rule = "<Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>" + encryptionAlgorithm +

@@ -51,6 +51,10 @@ type Options struct {
 	Controls   []string // the control members' addresses
 	// SecretDigest stands for the cluster in the labels of its directories, until it has an id.
 	SecretDigest uint64
+	// BesideSecret says that a directory is on the file system that has the secret file.
+	BesideSecret bool
+	// KeepsPlainStore says that a store which was set aside is not encrypted.
+	KeepsPlainStore bool
 
 	// Unsupported ends the process. It is called if the cluster has a format that this program does not speak.
 	Unsupported func(error)

@@ -90,6 +90,8 @@ func (m member) Leads() bool { return slices.Contains(m.l.Leaders, m.p.Name) }
 
 func (m member) CommonFormat() format.Level { return m.l.Format }
 
+func (member) PlainMembers() ([]string, bool) { return nil, false }
+
 func (m member) Append(v config.Version, delta []byte) error {
 	if err := m.hop(); err != nil {
 		return err

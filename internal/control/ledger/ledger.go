@@ -32,6 +32,20 @@ func (s *session) Leads() bool {
 // CommonFormat implements control.Ledger.
 func (s *session) CommonFormat() format.Level { return format.Level(s.commonFormat.Load()) }
 
+// PlainMembers implements control.Ledger.
+func (s *session) PlainMembers() (plain []string, allAnswered bool) {
+	present := s.polled.Load()
+	if present == nil {
+		return nil, false
+	}
+	for _, p := range *present {
+		if !p.value.Encrypted {
+			plain = append(plain, p.address)
+		}
+	}
+	return plain, len(*present) == len(s.members)
+}
+
 // Append implements control.Ledger. It returns once the version is shown.
 func (s *session) Append(v config.Version, delta []byte) error {
 	if v <= s.origin {

@@ -60,6 +60,17 @@ type Status struct {
 	FloorBucket string        `json:"floor_bucket,omitempty"`
 	Erasing     Erasing       `json:"erasing"`
 	MassOutage  bool          `json:"mass_outage"` // so many servers are down that none is replaced
+	Encryption  Encryption    `json:"encryption"`
+}
+
+// Encryption says which folders are encrypted at rest.
+type Encryption struct {
+	// Complete says that the cluster accepts SSE-S3, and refuses a server with a plain folder.
+	Complete bool `json:"complete"`
+	// Plain are the servers and control members that have a plain folder.
+	Plain []string `json:"plain,omitempty"`
+	// BesideSecret are the servers that have the secret file on the same file system as an encrypted folder.
+	BesideSecret []string `json:"beside_secret,omitempty"`
 }
 
 // Health is what the controller knows of a server.

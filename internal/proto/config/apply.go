@@ -34,7 +34,8 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.ForgetPlans, e.forgetPlan), each(d.PutPlans, e.putPlan), each(d.SealGroups, e.sealGroup), e.deleteGroups(d.DeleteGroups),
 		each(d.Unplan, e.unplan), each(d.Plan, e.plan), each(d.Fix, e.fix), each(d.Open, e.open),
 		each(d.Vouch, e.vouch), each(d.DeleteBuckets, e.deleteBucket), e.redeploy(d.Redeploy), each(d.Changes, e.noteChange),
-		e.reach(d.Reached), e.setControls(d.Controls))
+		e.reach(d.Reached), e.setControls(d.Controls),
+		e.noteEncryption(d.Encrypted, len(d.Boots)+len(d.Leave) > 0))
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}

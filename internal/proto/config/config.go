@@ -45,6 +45,8 @@ type Config struct {
 	Changes  []Change     `msg:"Audits"` // oldest first
 	Controls Controls
 	Calendar *Calendar `msg:",omitempty"` // nil before its first step
+	// Encrypted is set once no control member, and no server that is in use, has a plain folder.
+	Encrypted bool `msg:",omitempty"`
 
 	earlier hashList `msg:"Earlier"`
 	bulk    int      `msg:"-"` // see maxBulk

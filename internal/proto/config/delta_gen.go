@@ -11,8 +11,8 @@ import (
 func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -21,6 +21,10 @@ func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.InDoubt == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Encryption == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -74,6 +78,11 @@ func (z *Boot) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "InDoubt"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x44, 0x6f, 0x75, 0x62, 0x74)
 			o = msgp.AppendBool(o, z.InDoubt)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Encryption"
+			o = append(o, 0xaa, 0x45, 0x6e, 0x63, 0x72, 0x79, 0x70, 0x74, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint8(o, uint8(z.Encryption))
 		}
 	}
 	return
@@ -184,6 +193,16 @@ func (z *Boot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InDoubt")
 				return
 			}
+		case "Encryption":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Encryption")
+					return
+				}
+				z.Encryption = Encryption(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -202,7 +221,7 @@ func (z *Boot) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + msgp.BoolSize
+	s += 8 + msgp.BoolSize + 11 + msgp.Uint8Size
 	return
 }
 
@@ -210,8 +229,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(49)
-	var zb0001Mask uint64 /* 49 bits */
+	zb0001Len := uint32(50)
+	var zb0001Mask uint64 /* 50 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -389,17 +408,21 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Quotas == nil {
+	if z.Encrypted == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.CORS == nil {
+	if z.Quotas == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.EndRestores == nil {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
+	}
+	if z.EndRestores == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -973,6 +996,11 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+			// string "Encrypted"
+			o = append(o, 0xa9, 0x45, 0x6e, 0x63, 0x72, 0x79, 0x70, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Encrypted)
+		}
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Quotas"
 			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
@@ -984,7 +1012,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
@@ -1006,7 +1034,7 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "EndRestores"
 			o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.EndRestores)))
@@ -2621,6 +2649,12 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Encrypted":
+			z.Encrypted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Encrypted")
+				return
+			}
 		case "Quotas":
 			var zb0081 uint32
 			zb0081, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2889,7 +2923,7 @@ func (z *Delta) Msgsize() (s int) {
 	for za0037 := range z.Controls {
 		s += msgp.StringPrefixSize + len(z.Controls[za0037])
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 7 + msgp.ArrayHeaderSize
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 10 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0040 := range z.Quotas {
 		s += z.Quotas[za0040].Msgsize()
 	}

@@ -7,11 +7,39 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Encryption) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Encryption) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Encryption(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Encryption) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -40,6 +68,10 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.GivenUp == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Encryption == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -134,6 +166,11 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "GivenUp"
 			o = append(o, 0xa7, 0x47, 0x69, 0x76, 0x65, 0x6e, 0x55, 0x70)
 			o = msgp.AppendBool(o, z.GivenUp)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Encryption"
+			o = append(o, 0xaa, 0x45, 0x6e, 0x63, 0x72, 0x79, 0x70, 0x74, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint8(o, uint8(z.Encryption))
 		}
 	}
 	return
@@ -322,6 +359,16 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "GivenUp")
 				return
 			}
+		case "Encryption":
+			{
+				var zb0009 uint8
+				zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Encryption")
+					return
+				}
+				z.Encryption = Encryption(zb0009)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -340,7 +387,7 @@ func (z *Server) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 11 + msgp.Uint8Size
 	return
 }
 

@@ -8,6 +8,7 @@ package keyfile
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -95,6 +96,14 @@ func Peek(content []byte, ring Ring) (*seal.Key, error) {
 		return nil, ErrWrongSecret
 	}
 	return key, nil
+}
+
+// IsEncrypted reports whether a folder that is not open has a key or a marker.
+func IsEncrypted(folder fs.FS) bool {
+	entries, _ := fs.ReadDir(folder, ".") // one that cannot be read may be plain
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		return e.Name() == FileName || strings.HasPrefix(e.Name(), markerPrefix)
+	})
 }
 
 func create(dir disk.FS, ring Ring) (*seal.Key, error) {

@@ -66,6 +66,7 @@ func (v *volume) openFiles(tuning Tuning) (err error) {
 	if v.data.key, err = v.unlock(); err != nil {
 		return err
 	}
+	v.locked(func() { v.plain = v.data.key == nil })
 	if v.data.label, err = v.loadLabel(); err != nil {
 		return err
 	}

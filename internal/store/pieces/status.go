@@ -17,6 +17,8 @@ type DiskStatus struct {
 	EraseLate bool
 	// Retiring is true from Retire on. The disk has no Room then, and its Err becomes ErrRetired once it is empty.
 	Retiring bool
+	// Plain is true if the disk is in use, and not encrypted.
+	Plain bool
 	// Err is why the disk is out of use, or nil.
 	Err error
 }

@@ -5,16 +5,20 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/seal"
 )
 
 func testKey() *seal.Key { return seal.NewKey([seal.KeySize]byte{1}, rand.Reader) }
+
+func testRing() keyfile.Ring { return keyfile.Ring{Active: []*seal.Key{testKey()}} }
 
 func TestOnlyAPlainStoreShowsNamesAndBytes(t *testing.T) {
 	for _, key := range []*seal.Key{nil, testKey()} {
@@ -45,6 +49,9 @@ func (r *rig) rawIndex() (all []byte) {
 	r.must(err)
 	for _, name := range names {
 		f, err := r.pebble.Open(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // Pebble deletes files in the background
+		}
 		r.must(err)
 		b, err := io.ReadAll(f)
 		r.must(errors.Join(err, f.Close()))

@@ -27,7 +27,7 @@ func process(t *testing.T, path string, stuck bool, lines ...string) (logged str
 		} else {
 			close(to.open)
 		}
-		keep, unread := w.Carry(path)
+		keep, unread := w.Carry(path, noCipher{})
 		if unread != nil {
 			t.Fatal(unread)
 		}
@@ -94,7 +94,7 @@ func crampedProcess(t *testing.T, path string, to *cramped) string {
 	synctest.Test(t, func(t *testing.T) {
 		w := NewWriter(to, func(int64) {})
 		defer close(w.lines)
-		keep, err := w.Carry(path)
+		keep, err := w.Carry(path, noCipher{})
 		synctest.Wait()
 		if _, gone := os.Stat(path); err != nil || gone != nil {
 			t.Errorf("the file while the process runs: %v, %v", err, gone)
@@ -150,7 +150,7 @@ func TestACountOfLostLinesOutlastsALogThatFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := NewWriter(&cramped{err: syscall.EPIPE}, func(int64) {})
 		defer close(w.lines)
-		keep, err := w.Carry(path)
+		keep, err := w.Carry(path, noCipher{})
 		synctest.Wait()
 		if err := errors.Join(err, keep()); err != nil {
 			t.Error(err)
@@ -165,3 +165,8 @@ func TestACountOfLostLinesOutlastsALogThatFails(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+type noCipher struct{}
+
+func (noCipher) Seal(plain []byte) []byte           { return plain }
+func (noCipher) Open(stored []byte) ([]byte, error) { return stored, nil }
