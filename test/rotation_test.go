@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
@@ -32,6 +33,7 @@ func (c *cluster) expectNowhere(secrets ...string) {
 					return nil // the processes run, so files come and go
 				}
 				held, _ := os.ReadFile(path)
+				held = append(held, c.decrypt(path, held)...)
 				for i, s := range secrets {
 					if bytes.Contains(held, []byte(s)) {
 						c.t.Errorf("%s holds secret %d", path, i)
@@ -136,6 +138,13 @@ func TestRotatingTheSecretUnderLoadFailsNoRequest(t *testing.T) {
 	}
 	words := slices.DeleteFunc(strings.Fields(string(current.Reveal())), func(word string) bool { return word == "retired" })
 	c.expectNowhere(append(words, "PRIVATE KEY", oldKey.SecretKey, newRoot.SecretKey)...)
+
+	retired := filepath.Join(t.TempDir(), "secret")
+	must(t, os.WriteFile(retired, old.Reveal(), 0o600))
+	for _, p := range []*local.Process{c.Process("s1"), c.Process("c1")} {
+		c.kill(p.Name)
+		expectRefusal(t, withFlag(p.Command, "--secret-file", retired), p.Dir, keyfile.ErrWrongSecret.Error())
+	}
 }
 
 func TestASecretIsNotRetiredBehindTheBackOfASilentProcess(t *testing.T) {

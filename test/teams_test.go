@@ -175,6 +175,7 @@ func TestKeyCommands(t *testing.T) {
 			return err
 		}
 		held, err := os.ReadFile(path)
+		held = append(held, c.decrypt(path, held)...)
 		if bytes.Contains(held, []byte(ink.SecretKey)) || bytes.Contains(held, []byte(chief.SecretKey)) {
 			t.Errorf("%s holds a secret key", path)
 		}

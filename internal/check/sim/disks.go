@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/store/pieces"
 )
 
@@ -57,13 +58,13 @@ func (s *sim) someDisk(n *node) *disk.Mem { return world.Pick(s.World, n.disks()
 func (n *node) diskName(i int) string { return fmt.Sprint(n.name, "/", i) }
 
 // mountPieces returns what a server that starts now finds.
-func (n *node) mountPieces() (mounted []pieces.Disk) {
+func (n *node) mountPieces(ring keyfile.Ring) (mounted []pieces.Disk) {
 	n.pieceLoss.hidden = n.hidesPieceLoss()
 	for i, d := range n.disks() {
 		if i > 0 && n.bays[i-1].absent {
 			mounted = append(mounted, pieces.Absent(n.diskName(i)))
 		} else {
-			mounted = append(mounted, pieces.Memory(n.diskName(i), n.process, d.Folder(piecesFolder)))
+			mounted = append(mounted, pieces.WithRing(pieces.Memory(n.diskName(i), n.process, d.Folder(piecesFolder)), ring))
 		}
 	}
 	return mounted

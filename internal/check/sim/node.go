@@ -161,10 +161,10 @@ func (s *sim) boot(n *node) {
 func (s *sim) openStore(n *node) {
 	for n.store == nil {
 		fs, index := n.disk.Mount(n.process)
-		st, err := records.Open(records.Options{
+		st, err := openRecords(records.Options{
 			Runtime: n.process, Disk: fs, Index: index, Log: s.logger(n.name), Tuning: s.tuning,
 			Fatal: func(err error) { s.exit(n, err) },
-		})
+		}, s.ringFrom(s.World))
 		switch {
 		case errors.Is(err, records.ErrCorrupt) && n.rotten:
 			s.reach(corruptDiskSetAside)
@@ -188,7 +188,7 @@ func (s *sim) openPieces(n *node, erasure *server.Erasure) {
 	tuning := pieces.Small()
 	tuning.Reserve = s.tuning.Reserve * 3 / 2
 	st, err := pieces.Open(pieces.Options{
-		Runtime: n.process, Disks: n.mountPieces(), TipOf: cmp.Or(n.tip, &tip{}).pieces.Of,
+		Runtime: n.process, Disks: n.mountPieces(s.ringFrom(s.World)), TipOf: cmp.Or(n.tip, &tip{}).pieces.Of,
 		Log: s.logger(n.name), EraseWithin: erasure.Within, Tuning: tuning,
 	})
 	if err != nil {
@@ -258,10 +258,10 @@ func (s *sim) synced(n *node, d *disk.Mem) (st *records.Store) {
 	fs, index := copied.Mount(p)
 	err := errors.New("it takes too long")
 	p.Do(time.Minute, func() {
-		st, err = records.Open(records.Options{
+		st, err = openRecords(records.Options{
 			Runtime: p, Disk: fs, Index: index, Log: quiet(), Tuning: s.tuning,
 			Fatal: func(fatal error) { err = fatal; p.Kill() },
-		})
+		}, s.ringFrom(w))
 	})
 	if err != nil && !n.rotten {
 		s.failf(Restart, "after a power loss the disk of %s would not open: %v", n.name, errors.Join(err, w.Err()))

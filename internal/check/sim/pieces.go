@@ -27,7 +27,7 @@ func (s *sim) inSyncedPieces(n *node, look func(*pieces.Store)) {
 		copied := d.Synced(rand.New(rand.NewPCG(0, 0)))
 		copied.SetCapacity(roomy)
 		copied.SetSyncTime(0)
-		copies = append(copies, pieces.Memory(n.diskName(i), p, copied.Folder(piecesFolder)))
+		copies = append(copies, pieces.WithRing(pieces.Memory(n.diskName(i), p, copied.Folder(piecesFolder)), s.ringFrom(w)))
 	}
 	err := errors.New("it takes too long")
 	p.Do(time.Minute, func() {

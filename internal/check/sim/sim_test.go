@@ -141,6 +141,10 @@ func TestCoding(t *testing.T) {
 	runSeeds(t, sim.RunCoding, seedsOr(codingSeeds), sim.ExpectedOfCoding(), "TestTraceCoding")
 }
 
+func TestEncrypted(t *testing.T) {
+	runSeeds(t, sim.RunEncrypted, seedsOr(200), nil, "TestTraceEncrypted")
+}
+
 func TestLivedIn(t *testing.T) {
 	runSeeds(t, sim.RunLivedIn, seedsOr(livedInSeeds), sim.ExpectedOfLivedIn(), "TestTraceLivedIn")
 }
@@ -199,6 +203,8 @@ func TestTraceTeams(t *testing.T)     { trace(t, sim.RunTeams) }
 func TestTraceRedeploy(t *testing.T)  { trace(t, sim.RunRedeploy) }
 func TestTraceDownloads(t *testing.T) { trace(t, sim.RunDownloads) }
 func TestTraceDisks(t *testing.T)     { trace(t, sim.RunDisks) }
+
+func TestTraceEncrypted(t *testing.T) { trace(t, sim.RunEncrypted) }
 func TestTraceCoding(t *testing.T)    { trace(t, sim.RunCoding) }
 func TestTraceLivedIn(t *testing.T)   { trace(t, sim.RunLivedIn) }
 

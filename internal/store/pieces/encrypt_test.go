@@ -68,3 +68,15 @@ func TestTheLargestEncryptedHeaderFitsAPage(t *testing.T) {
 		t.Fatalf("it takes %d bytes", size)
 	}
 }
+
+func TestAFolderWithoutItsKeyAndMarkerDoesNotPassForPlain(t *testing.T) {
+	r := started(t, 1, withSecret(1, false))
+	r.put(piece(1, 1, 5000))
+	v := r.volumes[0]
+	r.must(func() error {
+		return errors.Join(v.dir.Remove(keyfile.FileName), v.dir.Remove("encrypted-"+v.data.key.ID()), v.dir.SyncDir())
+	})
+	if err := r.boot(); err == nil || !strings.Contains(err.Error(), keyfile.ErrKeyLost.Error()) {
+		t.Fatalf("got %v, want %v", err, keyfile.ErrKeyLost)
+	}
+}

@@ -33,7 +33,7 @@ func openDir(rt env.Runtime, dir string, ring keyfile.Ring, log *slog.Logger, tu
 	if err != nil {
 		return nil, err
 	}
-	key, err := unlock(files, ring)
+	key, err := Unlock(files, ring)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, storeDir), err), files.Close())
 	}

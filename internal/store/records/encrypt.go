@@ -14,8 +14,8 @@ import (
 // Plain reports whether the store is not encrypted.
 func (s *Store) Plain() bool { return s.sealer.key == nil }
 
-// unlock comes before the index is opened: under a wrong key the index would pass for corrupt.
-func unlock(files disk.FS, ring keyfile.Ring) (*seal.Key, error) {
+// Unlock returns Options.Key. It comes before the index is opened: under a wrong key the index would pass for corrupt.
+func Unlock(files disk.FS, ring keyfile.Ring) (*seal.Key, error) {
 	names, err := files.List()
 	if err != nil {
 		return nil, err
