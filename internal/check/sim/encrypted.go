@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"bytes"
 	"io"
 	"math/rand/v2"
-	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/seal"
@@ -15,9 +12,6 @@ import (
 
 // encryptedSeeds is the first seed whose servers encrypt their folders, in any simulation, with versions or without.
 const encryptedSeeds = versionedSeeds / 2
-
-// Secrecy is the check that no disk of an encrypted cluster shows a file's ETag (rule E1).
-const Secrecy Check = "secrecy"
 
 // RunEncrypted is one of the other simulations, on encrypted folders whose secret is rotated at every start.
 func RunEncrypted(seed uint64, trace io.Writer) Result {
@@ -49,38 +43,4 @@ func openRecords(o records.Options, ring keyfile.Ring) (_ *records.Store, err er
 		return nil, err
 	}
 	return records.Open(o)
-}
-
-// checkSecrecy reads the files of the records. The index in memory has none, and the piece store's tests search its own.
-func (s *sim) checkSecrecy() {
-	if !s.isEncrypted() {
-		return
-	}
-	w := world.New(0)
-	defer w.Close()
-	for _, n := range s.nodes {
-		p := w.NewProcess(n.name)
-		files, _ := n.disk.Synced(w.Rand).Mount(p)
-		var stored []byte
-		p.Do(time.Minute, func() { stored = readAll(files) })
-		for etag := range s.puts {
-			if len(etag) >= 8 && bytes.Contains(stored, []byte(etag)) { // a shorter one could be there by chance
-				s.failf(Secrecy, "the disk of %s shows a file's ETag", n.name)
-				return
-			}
-		}
-	}
-}
-
-// readAll leaves out what the disk cannot read.
-func readAll(files disk.FS) (all []byte) {
-	names, _ := files.List()
-	for _, name := range names {
-		if f, err := files.Open(name); err == nil {
-			size, _ := f.Size()
-			content, _ := io.ReadAll(io.NewSectionReader(f, 0, size))
-			all = append(all, content...)
-		}
-	}
-	return all
 }

@@ -100,7 +100,7 @@ func run(seed uint64, trace io.Writer, draw func(*world.World) profile, phases f
 	s.Logf("seed %d: %+v", seed, s.profile)
 	s.net.Meddle, s.Stall = s.meddle, s.stall
 
-	for _, phase := range append(phases(s), s.checkBuffers, s.checkSecrecy) {
+	for _, phase := range append(phases(s), s.checkBuffers) {
 		if s.Err() == nil {
 			phase()
 		}

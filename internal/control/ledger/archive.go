@@ -89,6 +89,7 @@ func openArchive(path string, ids []clusterID, ring keyfile.Ring, log *slog.Logg
 	if err == nil {
 		c, err = parseArchive(b, ids...)
 	}
+	found := c
 	if err == nil {
 		err = c.open(ring)
 	} else {
@@ -100,13 +101,17 @@ func openArchive(path string, ids []clusterID, ring keyfile.Ring, log *slog.Logg
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	a.synced.Store(&c)
-	return a, a.rewrite(c) // which drops a torn tail, and keeps older programs out
+	// Either write drops a torn tail, and keeps older programs out. A needless new seal would change a stranger's archive.
+	if isSealed(found.Snapshot) && ring.IsCurrent(found.Snapshot[len(sealedMark):]) {
+		return a, a.writeFile(found)
+	}
+	return a, a.rewrite(c)
 }
 
 // open follows parseArchive. The records have passed their checksums, so one that does not open is not damage.
 // A plain archive has sealed deltas if a member of 0.4.0 copied them from etcd before it found the cluster too new.
 func (c *contents) open(ring keyfile.Ring) (err error) {
-	c.plain = !isSealed(c.Snapshot)
+	c.plain, c.Deltas = !isSealed(c.Snapshot), slices.Clone(c.Deltas)
 	c.Snapshot, err = openConfig(ring, c.Snapshot)
 	for i := 0; i < len(c.Deltas) && err == nil; i++ {
 		c.Deltas[i], err = openConfig(ring, c.Deltas[i])
@@ -193,9 +198,16 @@ func (a *archive) storedForm(plain []byte) []byte {
 	return sealConfig(a.ring, plain)
 }
 
-func (a *archive) appendDeltas(b []byte, deltas [][]byte) []byte {
+func (a *archive) storedForms(deltas [][]byte) (stored [][]byte) {
 	for _, delta := range deltas {
-		b = appendRecord(b, deltaRecord, a.storedForm(delta))
+		stored = append(stored, a.storedForm(delta))
+	}
+	return stored
+}
+
+func appendDeltas(b []byte, deltas [][]byte) []byte {
+	for _, delta := range deltas {
+		b = appendRecord(b, deltaRecord, delta)
 	}
 	return b
 }
@@ -244,7 +256,7 @@ func (a *archive) promise(e epoch) error {
 func (a *archive) append(deltas [][]byte) error {
 	return a.change(func(c *contents) error {
 		c.Deltas = append(c.Deltas, deltas...)
-		return a.extend(a.appendDeltas(nil, deltas))
+		return a.extend(appendDeltas(nil, a.storedForms(deltas)))
 	})
 }
 
@@ -274,13 +286,19 @@ func (a *archive) extend(records []byte) error {
 	return a.file.Sync()
 }
 
-func (a *archive) rewrite(c contents) (err error) {
-	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.stamps[0][:], number(c.Epoch), number(c.Base), a.storedForm(c.Snapshot))
+func (a *archive) rewrite(c contents) error {
+	c.Snapshot, c.Deltas = a.storedForm(c.Snapshot), a.storedForms(c.Deltas)
+	return a.writeFile(c)
+}
+
+// writeFile takes the snapshot and the deltas in their stored form.
+func (a *archive) writeFile(c contents) (err error) {
+	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.stamps[0][:], number(c.Epoch), number(c.Base), c.Snapshot)
 	b = appendRecord(b, membersRecord, []byte(strings.Join(c.Members, " ")))
 	for _, id := range a.stamps[1:] {
 		b = appendRecord(b, secretRecord, id[:])
 	}
-	b = a.appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
+	b = appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
 	defer a.allow(len(b))()
 	if err := durable.WriteFile(a.path, b); err != nil {
 		return err

@@ -44,6 +44,12 @@ func (r Ring) Open(use seal.Use, sealed []byte) ([]byte, error) {
 	return key.Open(use, rest)
 }
 
+// IsCurrent reports whether each active secret opens what Seal returned, and no other secret does.
+func (r Ring) IsCurrent(sealed []byte) bool {
+	wraps, _ := cutWraps(sealed)
+	return slices.EqualFunc(r.Active, wraps, func(k *seal.Key, w seal.Wrap) bool { return k.Unwrap(w) != nil })
+}
+
 // cutWraps reads a count and so many wraps. It returns nothing if b is too short.
 func cutWraps(b []byte) (wraps []seal.Wrap, rest []byte) {
 	if len(b) == 0 || len(b) <= int(b[0])*wrapSize {

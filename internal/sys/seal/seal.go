@@ -5,11 +5,13 @@ package seal
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"hash"
 	"io"
+	"sync"
 )
 
 const (
@@ -32,18 +34,21 @@ type Key struct {
 	// material is a function so that no way of printing a Key can show it.
 	material func() []byte
 	random   io.Reader
+	// macs has HMACs under the material. Making one is a third of the cost of a small seal.
+	macs func() *sync.Pool
 }
 
 // NewKey takes uniformly random material. Outside a simulation, random is crypto/rand.Reader.
 func NewKey(material [KeySize]byte, random io.Reader) *Key {
-	return &Key{func() []byte { return material[:] }, random}
+	macs := &sync.Pool{New: func() any { return hmac.New(sha256.New, material[:]) }}
+	return &Key{func() []byte { return material[:] }, random, func() *sync.Pool { return macs }}
 }
 
 // Generate returns a new key, with the same source of randomness as k.
 func (k *Key) Generate() *Key { return NewKey(NewStream(k.random), k.random) }
 
 // ID names the key, and reveals nothing of it.
-func (k *Key) ID() string { return hex.EncodeToString(k.derive("id")[:idSize]) }
+func (k *Key) ID() string { return hex.EncodeToString(k.derive(nil, "id")[:idSize]) }
 
 // Seal returns a random salt, and plain encrypted under the key that the salt gives. It leaves plain as it is.
 func (k *Key) Seal(use Use, plain []byte) []byte {
@@ -83,11 +88,17 @@ func (k *Key) Unwrap(w Wrap) *Key {
 
 // once returns a cipher for one message, whose nonce may therefore be zero.
 func (k *Key) once(use Use, salt []byte) cipher.AEAD {
-	return must(cipher.NewGCM(must(aes.NewCipher(k.derive(string(salt) + string(use))))))
+	return must(cipher.NewGCM(must(aes.NewCipher(k.derive(salt, use)))))
 }
 
-func (k *Key) derive(info string) []byte {
-	return must(hkdf.Expand(sha256.New, k.material(), info, KeySize))
+// derive is HKDF-Expand for one block, whose info is the salt and the use.
+func (k *Key) derive(salt []byte, use Use) []byte {
+	mac := k.macs().Get().(hash.Hash)
+	defer k.macs().Put(mac)
+	info := append(append(make([]byte, 0, 2*KeySize), salt...), use...)
+	mac.Reset()
+	must(mac.Write(append(info, 1)))
+	return mac.Sum(info[:0])
 }
 
 // must is for calls whose arguments are fixed by this package, so that an error is a bug.
