@@ -57,6 +57,10 @@ func TestAServerThatIsStoppedBesideAFullLogLogsItsDeletionsWhenItStarts(t *testi
 			must(t, u.delete("files", fmt.Sprint(i)))
 		}
 	})
+	carried, err := os.ReadFile(filepath.Join(p.Dir, "unwritten.log"))
+	if err != nil || strings.Contains(string(carried), "msg=deleted") {
+		t.Errorf("the lines wait unencrypted, or not at all (error: %v)", err)
+	}
 	roomy := filepath.Join(t.TempDir(), "log")
 	run(roomy, func() {})
 	logged, err := os.ReadFile(roomy)

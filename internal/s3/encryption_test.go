@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 
