@@ -46,7 +46,7 @@ func plant(c *cluster) *planted {
 		key := p.search.Name(label("name ", size))
 		for _, version := range []string{"old", "new"} {
 			p.files[key] = p.search.Content(label(version, " content ", size), size)
-			_, err := u.PutObject(c.t.Context(), &s3.PutObjectInput{
+			_, err := u.sdk.PutObject(c.t.Context(), &s3.PutObjectInput{
 				Bucket: new(plantedBucket), Key: &key, Body: bytes.NewReader(p.files[key]),
 				Metadata: map[string]string{"note": p.search.Name(label(version, " metadata ", size))},
 				Tagging:  new("tag=" + p.search.Name(label(version, " tag ", size))),
@@ -85,7 +85,7 @@ func (p *planted) expectServed() {
 
 func (p *planted) putWithSSE() error {
 	const sse = types.ServerSideEncryptionAes256
-	stored, err := p.user("s1").PutObject(p.t.Context(),
+	stored, err := p.user("s1").sdk.PutObject(p.t.Context(),
 		&s3.PutObjectInput{Bucket: new(plantedBucket), Key: new("asked"), ServerSideEncryption: sse})
 	if err == nil && stored.ServerSideEncryption != sse {
 		return errors.New("the answer does not confirm the encryption")
