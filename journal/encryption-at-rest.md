@@ -1,16 +1,17 @@
-# Encryption at rest (begun)
+# Encryption at rest
 
 **The problem.** `grep` finds files' names and bytes on a server's disks.
 
-**A running server still writes plain folders.** The stores can encrypt, and only their tests give them a key. The spool is always encrypted.
+Now a new folder is encrypted unless its process has `--plain`. An old one stays plain until it is replaced.
 
 | Package | Job |
 |---|---|
 | `sys/seal` | Seals small things with AES-256-GCM, each under a key that HKDF derives from 24 random bytes. Wraps keys. Encrypts a run of bytes with AES-256-CTR, from any offset. |
 | `store/keyfile` | Keeps a folder's key, wrapped under each active secret, twice. Removes the wraps of retired secrets. Its test cuts the power at each sync of a creation and of a rotation. |
-| `store/pieces` | `WithRing` unlocks a disk's folder. Each piece has its own key, in its sealed header. |
-| `store/records` | `Options.Key` seals each frame's meta and each inline body. `OpenDir` does not set it. |
+| `store/pieces` | Each piece has its own key, in its sealed header. |
+| `store/records` | `Options.Key` seals each frame's meta and each inline body. |
 | `store/disk` | `Encrypting` wraps Pebble's files, each under its own key, and refuses all writes but appends. |
+| `control/ledger` | Seals each snapshot and delta, in the archive and in etcd. |
 | `s3/spool` | Each queue has random keys, only in memory. |
 
 ## Decisions
@@ -25,37 +26,50 @@
 
 **A wrong secret fails the whole store of pieces.** At first it counted as one failed disk, and the store would have gone on with the others.
 
+**A start tries the secret on every folder before it opens one.** Otherwise records whose key is lost would be set aside before the pieces showed that the secret is wrong.
+
+**Records whose key is lost are set aside,** like a damaged store, and deleted only once two other servers hold all that they held. Exiting would keep the server's good pieces out of use too.
+
+**The label of encrypted pieces has format 2.** Format 5's stamp already keeps 0.4.0 out, but it is in the index, which a rebuild removes. The label also gives away a folder that has lost both key and marker.
+
+**A control member has no file `key`.** It rewrites its archive at every start anyway, so each snapshot and delta carries its own key, wrapped under every active secret. That adds 121 bytes, and serves etcd too. Two other keys for etcd were rejected before they were built:
+
+- One from the oldest active secret. A member whose file has only the new secret can talk to the others, and could not read what they write.
+- A random one for each epoch. An epoch outlives a rolling upgrade, so an upgraded cluster would never begin to seal.
+
+Deltas in etcd are sealed from format 5 on. A member that joins gets etcd's old pages from the others, so it counts as plain until an epoch is founded at format 5. Stopping all members once does that.
+
+**Something is lost.** Plain directories outlive the secret. Encrypted ones need its line, if only as a retired one. `TestDirectoriesOutliveTheSecretAndTheControlMembers` now starts its cluster plain.
+
+## What went wrong
+
+- Sealing the archive afresh at each start changed another cluster's archive before the member could refuse it. The rewrite had always happened, but used to give the same bytes. `TestAnotherClustersDisksAreRefused` caught it. The seals now stay while the active secrets do.
+- A search of the simulator's disks for ETags could not fail: they are short numbers there, and had to be left out as chance matches. It was removed. The simulator asserts nothing about secrecy; the stores' tests and a test of real processes do.
+- Small calls went over the bounds of `TestTheAllocationsOfEachCall`: a PUT of 4 KiB took 78 KB, against 75. Each server copies the body as it seals it, and each seal made an HMAC and a cipher. The HMACs are now reused.
+
 ## Cost
 
-On one core of a busy Xeon VM, in three runs of `go test -bench . ./internal/sys/seal`:
+On one core of a busy Xeon VM, in three runs of `go test -bench . ./internal/sys/seal`, before HMACs were reused:
 
 | Step | Time |
 |---|---|
 | A new key, and CTR over 300 KB | 73 to 76 µs |
 | Sealing 300 bytes | 2.6 to 2.9 µs |
 
-A commit with an inline body seals twice in `Submit`, under the owner's lock. The cost to the main job, which may be at most 8%, has not been measured.
+`cmd/baton-lab/cpu-cost mix` has files of 300 KB, 22% PUTs and no cache. One build ran it with and without `--plain`, side by side on the same four cores of an overloaded VM, for 12 s:
 
-## A trial: the stores' own tests, encrypted
+| Run | Plain, µs of the servers' CPU for a call | Encrypted | More |
+|---|---|---|---|
+| 1 | 1,229 | 1,352 | 10.0% |
+| 2 | 1,500 | 1,634 | 8.9% |
+| 3 | 1,298 | 1,426 | 9.9% |
 
-With a key put into the rigs of `records` and `pieces`, 140 of their 157 earlier tests passed. Those that open real directories stayed plain. The causes below come from the tests' messages and code, and none of the 17 has been adapted.
+**That misses the goal of 8%.** The cipher explains most of it: three passes for a PUT and one for a GET come to 108 µs. So tuning will not do, and there must be fewer passes. The uploader could encrypt a blob once, and send it outside TLS's cipher for the holders to store as it is. The format on disk allows that. It has been neither built nor measured.
 
-| Tests | Why they fail |
-|---|---|
-| 7 of erasing records | The search cannot find a live name. They need a search that decrypts, so erasing from an encrypted store of records is untested. |
-| 4 of old chunks, and `TestARebuildKeepsBothOfTwoPiecesThatSharePages` | They plant unsealed frames or headers. |
-| `TestAStartThatCannotReadTheJournalIsNoProofOfDamage`, `TestARebuiltIndexKeepsTheHistoryOfAWholeDiskOnly`, `TestAFilesBytesCannotPassForAPiece` | They find their target by its plain bytes. |
-| `TestARetiredDiskIsEmptiedAndErasedThroughRestarts`, `TestOpeningReadsNoRowsOfPieces` | Their bounds leave out the key file's pages and reads. |
+## What the tests cover
 
-Some passes may be empty: `Mem.RotIn` does nothing if it does not find the bytes, and not every caller checks its result.
-
-## What is left, in order
-
-1. A ring from the secret file, and known answers at each start. A start must check every folder before it opens any, since `Unlock` writes to a folder that opens, and `realDisk.openFiles` notes its mounts before that.
-2. Give the ring to `records.OpenDir`, which must call `Unlock` and `Encrypting`, and to the pieces in `cmd/baton/disks.go`. A store that `server/host` sets aside must keep its key.
-3. A new format, so that older programs refuse these folders. **Do not turn encryption on without it:** an older program takes every encrypted piece for rot.
-4. Control members; `--plain` and `--secret-command`; status, rotation and the replacing of plain folders; SSE-S3, and `mirror`'s check of ETags.
-5. The simulator with keys, and mutants. The tests above, and those of real processes that search or damage disks. A test that plants text in a cluster and crashes it.
-6. The cost, by `cmd/baton-lab/cpu-cost`, and the manual.
+- Real processes run encrypted. Their searches for erased files decrypt the raw files with the secret, and remember the ciphertext of each find, so bytes whose header has gone are still found. Each test still requires that live files are found.
+- `TestEncrypted` runs four of the simulator's mixes on encrypted folders, and draws the active and retired secrets anew at each start. The other seeds stay plain.
+- The records' tests on real directories run encrypted. Most tests of the stores in memory stay plain: in a trial 140 of 157 passed with a key, and the other 17 find their targets by plain bytes, plant unsealed frames, or count pages.
 
 No cryptographer has read this.
