@@ -12,13 +12,13 @@ import (
 	"strings"
 	"testing"
 
-	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/secret"
 )

@@ -22,7 +22,7 @@ type Ledger interface {
 	Leads() bool
 	// CommonFormat returns the newest level that every member has lately said it speaks, or 0 if one is silent.
 	CommonFormat() format.Level
-	// PlainMembers returns those that have lately said that their archive is not encrypted, and whether all answered.
+	// PlainMembers returns those that have lately said that their directory is not encrypted, and whether all answered.
 	PlainMembers() (plain []string, allAnswered bool)
 	// Append writes a delta as the given version, if and only if the version before it is the latest.
 	// After any error but ErrConflict or a FrozenError, it may or may not have been written.

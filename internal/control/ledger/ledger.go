@@ -38,12 +38,15 @@ func (s *session) PlainMembers() (plain []string, allAnswered bool) {
 	if present == nil {
 		return nil, false
 	}
+	allAnswered = len(*present) == len(s.members)
 	for _, p := range *present {
-		if !p.value.Encrypted {
+		if isWaiting(p) {
+			allAnswered = false
+		} else if !p.value.Encrypted {
 			plain = append(plain, p.address)
 		}
 	}
-	return plain, len(*present) == len(s.members)
+	return plain, allAnswered
 }
 
 // Append implements control.Ledger. It returns once the version is shown.

@@ -55,7 +55,7 @@ type status struct {
 	Standing uint8             // always mayBeOld
 	Moved    map[string]string // by name, where each server has last called from, if its config gives another address
 
-	Encrypted bool // its archive is
+	Encrypted bool // its whole directory is, which it knows only in an epoch
 }
 
 // mayBeOld tells a founder of format 4 that an archive may have gone back. It would take zero for proof that it has not.
