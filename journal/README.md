@@ -561,4 +561,4 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The target on sixty machines](the-target-on-sixty-machines.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
-- [Encryption at rest (begun)](encryption-at-rest.md)
+- [Encryption at rest](encryption-at-rest.md)
