@@ -203,6 +203,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [Testing on a fleet that has been lived in](a-lived-in-fleet.md)
 - [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)
+- [The last check of format 5](the-last-check-of-format-5.md)
 - [Protocol code blocks, on a runtime that it is given](blocking-code-on-a-simulated-runtime.md)
 - [Steering the simulation](steering-the-simulation.md)
 - [Mutants that seeds do not catch](scripts-for-rare-states.md)
@@ -561,4 +562,4 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The target on sixty machines](the-target-on-sixty-machines.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
-- [Encryption at rest (begun)](encryption-at-rest.md)
+- [Encryption at rest](encryption-at-rest.md)
