@@ -563,3 +563,4 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
 - [Encryption at rest](encryption-at-rest.md)
+- [A review of the keys and nonces, and what a cluster may claim](encryption-review.md)

@@ -17,7 +17,7 @@ func encryptionMutants() []scriptedMutant {
 		{"encrypt-with-one-salt", "sys/seal", "TestNoTwoSealsShareAKeyStream", "sealed alike",
 			one(seal, "must(io.ReadFull(k.random, salt))", "")},
 		{"encrypt-for-any-use", "sys/seal", "TestOnlyItsKeyAndUseOpenUnchangedBytes", "gives <nil>",
-			one(seal, "string(salt) + string(use)", "string(salt)")},
+			one(seal, "k.derive(salt, use)", `k.derive(salt, "")`)},
 		{"encrypt-pieces-alike", pieces, "TestNoTwoWritesOfAPieceShareAKeyStream", "stored alike",
 			one(pieces+"/encrypt.go", "stream := d.key.NewStream()", "stream := crypt.Stream{}")},
 		{"encrypt-no-piece", pieces, "TestOnlyAPlainFolderShowsNamesAndBytes", shows, []edit{
