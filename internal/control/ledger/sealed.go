@@ -44,7 +44,8 @@ func (e *etcdSealer) storedForm(ring keyfile.Ring, h history, v config.Version, 
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !e.seals {
-		if e.before = h.advance(e.before, v-1); e.before.Format < format.Five {
+		e.before = h.advance(e.before, v-1)
+		if e.before.Format < format.Five {
 			return delta
 		}
 		e.seals, e.before = true, nil

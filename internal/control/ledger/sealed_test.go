@@ -31,7 +31,8 @@ func TestAnArchiveStaysSealedOrPlainThroughARotation(t *testing.T) {
 			if bytes.Contains(file, want.Snapshot) != plain || bytes.Contains(file, want.Deltas[0]) != plain {
 				t.Errorf("plain: %v, and the file has %q", plain, file)
 			}
-			if a = must(open(s, !plain)); !isPrefix(want, a.contents()) {
+			a = must(open(s, !plain))
+			if !isPrefix(want, a.contents()) {
 				t.Errorf("read back %+v", a.contents())
 			}
 		}

@@ -94,7 +94,8 @@ func (f *encryptedFile) Write(b []byte) (int, error) {
 	stored := make([]byte, len(f.keyPage)+len(b))
 	start := copy(stored, f.keyPage)
 	f.stream.XOR(stored[start:], b, f.next)
-	if _, f.refusal = f.File.Write(stored); f.refusal != nil {
+	_, f.refusal = f.File.Write(stored)
+	if f.refusal != nil {
 		return 0, f.refusal
 	}
 	f.keyPage, f.next = nil, f.next+int64(len(b))
