@@ -45,7 +45,7 @@ Deltas in etcd are sealed from format 5 on. A member that joins gets etcd's old 
 
 - Sealing the archive afresh at each start changed another cluster's archive before the member could refuse it. The rewrite had always happened, but used to give the same bytes. `TestAnotherClustersDisksAreRefused` caught it. The seals now stay while the active secrets do.
 - A search of the simulator's disks for ETags could not fail: they are short numbers there, and had to be left out as chance matches. It was removed. The simulator asserts nothing about secrecy; the stores' tests and a test of real processes do.
-- Small calls went over the bounds of `TestTheAllocationsOfEachCall`: a PUT of 4 KiB took 78 KB, against 75. Each server copies the body as it seals it, and each seal made an HMAC and a cipher. The HMACs are now reused.
+- Small calls went over the bounds of `TestTheAllocationsOfEachCall`: a PUT of 4 KiB took 78 KB, against 75. Each server copies the body as it seals it, and each seal made an HMAC and a cipher. With HMACs reused it takes 69 KB. That left too little margin, so the bounds of the calls of 4 KiB were raised by about what sealing adds: 20 KB for a PUT, and 7 for a GET.
 
 ## Cost
 

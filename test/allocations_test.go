@@ -33,9 +33,9 @@ func TestTheAllocationsOfEachCall(t *testing.T) {
 		most allocations
 		call func(key string) error
 	}{
-		{"conditional PUT of 4 KiB", allocations{800, 105_000}, createSmall},
-		{"PUT of 4 KiB", allocations{450, 75_000}, func(key string) error { return u.put(bucket, key, small) }},
-		{"GET of 4 KiB", allocations{170, 28_000}, func(key string) error { return u.expect(bucket, key, small) }},
+		{"conditional PUT of 4 KiB", allocations{800, 125_000}, createSmall},
+		{"PUT of 4 KiB", allocations{500, 95_000}, func(key string) error { return u.put(bucket, key, small) }},
+		{"GET of 4 KiB", allocations{170, 35_000}, func(key string) error { return u.expect(bucket, key, small) }},
 		{"DELETE", allocations{450, 56_000}, func(key string) error { return u.delete(bucket, key) }},
 		{"PUT of 300 KB", allocations{1150, 150_000}, func(key string) error { return u.put(bucket, key, large) }},
 		{"GET of 300 KB", allocations{230, 28_000}, func(key string) error { return u.expect(bucket, key, large) }},

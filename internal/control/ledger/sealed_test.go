@@ -38,7 +38,8 @@ func TestAnArchiveStaysSealedOrPlainThroughARotation(t *testing.T) {
 		}
 		a.close()
 		before := must(os.ReadFile(path))
-		if a, err := open(old, plain); plain {
+		a, err := open(old, plain)
+		if plain {
 			must(a, err).close()
 		} else if !errors.Is(err, keyfile.ErrWrongSecret) || !bytes.Equal(before, must(os.ReadFile(path))) {
 			t.Errorf("the retired secret got %v, or changed the file", err)
