@@ -49,8 +49,11 @@ The simulator's ledger never confirms its members, so seeds do not reach the fla
 | 0.4.0 on an encrypted server's and member's directory | It exited, and changed nothing. |
 | The right secret with a byte-order mark and CRLF | It opened. |
 | A rotation by the manual, with `kill -9` for each restart | The old secret was then refused. The new line alone opened all six processes, and 20 of 20 files were right. |
+| Four servers of 0.4.0, upgraded and then converted by the manual | 20 of 20 files were right, and `grep` found no name or bytes. SSE-S3 was accepted only after the last server. |
+| OpenTofu's S3 backend, with `encrypt = true` and a lock file | `init`, `apply` and `plan` worked. |
+| ceph/s3-tests, with `-k 'sse_s3 or bucket_encryption'` | 27 of 60 pass. By their names, 28 need SSE-KMS or SSE-C too, and three a policy that denies. Two expect a bucket with no encryption rule. |
 | **The right secret as `retired`, beside an active one that the cluster has never had** | The process takes that for a change of the secret. The right file then no longer opens the directory, and one with both lines does. A start cannot tell this from a deliberate change, so the manual says so. |
 
 `TestNoDiskOfACrashedClusterShowsANameOrAByte` plants 34 things, and finds none after a crash or a repair. `TestAPlainClusterIsEncryptedProcessByProcess` finds all 34 on plain disks, and none after the conversion. Tests catch each of 13 mutants.
 
-Not tried: ceph/s3-tests, OpenTofu's `encrypt = true`, a real KMS or TPM, and a processor without AES instructions.
+Not tried: the rest of ceph/s3-tests, OpenTofu's provider with an encryption rule, a real KMS or TPM, and a processor without AES instructions.
