@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/proto/config"
 )
 
 // Nothing shows that the blank disks, which are now away, have acknowledged no blob.
@@ -33,19 +34,21 @@ func TestAGroupCompletesOnceItsHoldersHaveLeftTheirBlankDisks(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-// A cursor passes a page only once every piece that the members show on it has been fetched.
-func TestABlobThatNoHolderCanReadHoldsUpNoOther(t *testing.T) {
-	r, a, b, c := newRig(t)
-	unreadable := r.put(a, b)
-	for _, s := range []*server{a, b} {
-		r.diskOf(s).FailReadsOf(unreadable.Data.Bytes()[:32])
+// A coder's cursor passes a page only once every copy on it has been coded.
+func TestABlobThatNoHolderCanReadHoldsUpNoCoding(t *testing.T) {
+	r := newWideRig(t, 3, 3)
+	unreadable := r.save(1)
+	for slot := range config.Copies {
+		r.diskOf(r.holder(slot)).FailReadsOf(unreadable.Data.Bytes()[:32])
 	}
-	r.fill(2*c.holder.Page, a, b)
-	last := r.put(a, b)
-	r.wait(time.Minute)
+	r.save(2 * smallPage)
+	r.codeAfter(time.Second)
+	r.wait(ample) // the shards of those blobs now fill the page
+	last := r.save(1)
+	r.wait(ample + 3*codersPatience)
 	var broken error
-	if !r.has(c, last) {
-		broken = errors.New("after a minute, the third holder lacks a blob that both others can read")
+	if r.has(r.coder(), last) {
+		broken = errors.New("a later blob, which every holder can read, is still in copies")
 	}
 	known.Bug(t, broken)
 }
