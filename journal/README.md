@@ -59,6 +59,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Who waits for garbage on full disks](who-waits-for-garbage.md)
 - [Cuts that a start overlooked](cuts-that-a-start-overlooked.md)
 - [A boot that died unheard](a-boot-that-died-unheard.md)
+- [Three seeds beyond those of CI](three-seeds-beyond-ci.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)
 - [Wide groups: the controller's part in coding](wide-groups.md)
@@ -141,7 +142,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Keys with a prefix and an expiry](narrow-keys.md)
 - [Tags and public files](tags-and-public-files.md)
 - [Trying to get past a prefix, an expiry and a public prefix](trying-the-guards.md)
-- [A longer lineage for versioned keys](a-longer-lineage-for-versions.md)
+- [The outcome of a versioned write](a-longer-lineage-for-versions.md)
 - [The S3 front end](s3-front-end.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
