@@ -143,6 +143,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Tags and public files](tags-and-public-files.md)
 - [Trying to get past a prefix, an expiry and a public prefix](trying-the-guards.md)
 - [The outcome of a versioned write](a-longer-lineage-for-versions.md)
+- [A review of outcomes by rows, and of turns at a boundary](a-review-of-outcomes-and-turns.md)
 - [The S3 front end](s3-front-end.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
