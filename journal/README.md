@@ -143,6 +143,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Tags and public files](tags-and-public-files.md)
 - [Trying to get past a prefix, an expiry and a public prefix](trying-the-guards.md)
 - [The outcome of a versioned write](a-longer-lineage-for-versions.md)
+- [A review of outcomes by rows, and of turns at a boundary](a-review-of-outcomes-and-turns.md)
 - [The S3 front end](s3-front-end.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
@@ -565,3 +566,5 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The goals of scale, and what the sizing rests on](the-goals-of-scale.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
+- [Encryption at rest](encryption-at-rest.md)
+- [A review of the keys and nonces, and what a cluster may claim](encryption-review.md)

@@ -32,6 +32,8 @@ type soloLedger struct {
 
 func (*soloLedger) CommonFormat() format.Level { return format.Newest }
 
+func (*soloLedger) PlainMembers() ([]string, bool) { return nil, false }
+
 func (*soloLedger) Leads() bool                          { return true }
 func (*soloLedger) Compact(config.Version, []byte) error { return nil }
 

@@ -4,13 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server"
 	"baton.example/baton/internal/server/host"
 	"baton.example/baton/internal/server/identity"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
@@ -18,7 +22,8 @@ import (
 	"baton.example/baton/internal/sys/tip"
 )
 
-// openRecords first checks that the directories are this server's. Nothing is written to one whose label says otherwise.
+// openRecords first checks that the directories are this server's, and that its secret opens them.
+// Otherwise nothing is written to any.
 func (f *serverFlags) openRecords(rt env.Runtime, self identity.Self, log *slog.Logger) (*records.Store, error) {
 	if err := pieces.CheckDirs(f.dirs, records.Folder); err != nil {
 		return nil, fmt.Errorf("--dir: %w", err)
@@ -32,7 +37,12 @@ func (f *serverFlags) openRecords(rt env.Runtime, self identity.Self, log *slog.
 	if err := self.Check(folders); err != nil {
 		return nil, err
 	}
-	st, err := host.OpenStore(rt, f.dirs[0], f.plan, f.synced[f.dirs[0]], log)
+	for _, folder := range folders {
+		if _, err := keyfile.Peek(pieces.PeekFile(folder.Path, keyfile.FileName), f.ring); err != nil {
+			return nil, fmt.Errorf("%s: %w", folder.Path, err)
+		}
+	}
+	st, err := host.OpenStore(rt, f.dirs[0], f.ring, f.plan, f.synced[f.dirs[0]], log)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +61,7 @@ func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *serv
 	held, err := pieces.Open(pieces.Options{
 		Runtime: rt, Log: log, EraseWithin: erasure.Within, KeepFree: func() int64 { return roomForRecords(st) },
 		TipOf:  func(dir string) pieces.Tip { return tip.Open(pieces.FolderIn(dir), log) },
-		Disks:  pieces.Directories{Paths: f.dirs, IndexCache: f.plan.PieceIndexCache, Synced: f.synced}.Disks(),
+		Disks:  pieces.Directories{Paths: f.dirs, Ring: f.ring, IndexCache: f.plan.PieceIndexCache, Synced: f.synced}.Disks(),
 		Tuning: pieces.Tuning{QueueBytes: max(f.plan.PieceQueue/int64(len(f.dirs)), 4*record.MaxBlobSize)},
 	})
 	if err != nil {
@@ -63,6 +73,19 @@ func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *serv
 		}
 	}
 	return held, nil
+}
+
+// isBesideSecret reports whether a disk that is in use has the secret file too. Whoever takes that disk can read it.
+func (f *serverFlags) isBesideSecret(held *pieces.Store) bool {
+	var file, dir syscall.Stat_t
+	return syscall.Stat(f.secretFile, &file) == nil && slices.ContainsFunc(held.Disks(), func(d pieces.DiskStatus) bool {
+		return d.Err == nil && syscall.Stat(d.Name, &dir) == nil && dir.Dev == file.Dev
+	})
+}
+
+func keepsPlainStore(dir string) bool {
+	setAside, err := records.Damaged(dir)
+	return err != nil || slices.ContainsFunc(setAside, func(path string) bool { return !keyfile.IsEncrypted(os.DirFS(path)) })
 }
 
 // keepInodes runs until the process ends.

@@ -46,7 +46,8 @@ func newController(m *Member) *controller {
 	c, term := m.Config(), core.NewTerm(m.rt, m.opts.Log, m.heartbeats)
 	t := &controller{
 		View: status.View{
-			Term: term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c),
+			PlainMembers: m.opts.Ledger.PlainMembers,
+			Term:         term, Routes: routes.NewTracker(term), Groups: groups.NewTracker(term, c),
 			Audits: m.opts.Audit != nil, Audited: &m.audited,
 		},
 		member: m, requests: &queue{rt: m.rt, wake: m.wake, frozen: &term.Frozen}, settings: c.Settings,

@@ -35,14 +35,36 @@ func (t *controller) raiseFormat() {
 }
 
 func (t *controller) allSpeak(level format.Level) bool {
-	if t.member.opts.Ledger.CommonFormat() < level {
-		return false
+	return t.member.opts.Ledger.CommonFormat() >= level &&
+		t.everyServer(func(s *config.Server) bool { return s.Formats.Newest >= level })
+}
+
+// declareEncrypted lets servers accept SSE-S3, and has plain folders refused from then on.
+// It waits for a first server, since the servers may run with --plain where the members do not.
+func (t *controller) declareEncrypted() {
+	if t.Config.Encrypted || t.Config.Format < format.Five || t.Config.ServerCount() == 0 {
+		return
 	}
+	m := t.member
+	if plain, allAnswered := m.opts.Ledger.PlainMembers(); len(plain) > 0 || !allAnswered {
+		return
+	}
+	if !t.current() || !t.everyServer(func(s *config.Server) bool { return s.Encryption != config.Plain }) {
+		return
+	}
+	if err := m.write((&config.Delta{Encrypted: true}).Encode()); err != nil {
+		m.note(err)
+		return
+	}
+	m.opts.Log.Info("every folder is encrypted, so the cluster now accepts SSE-S3")
+}
+
+func (t *controller) everyServer(passes func(*config.Server) bool) bool {
 	health := *t.Health.Load()
 	for s := range t.Config.Servers() {
 		// The config keeps for ever the servers that have been drained and switched off.
 		gone := s.Leaves != 0 && int(s.ID) < len(health) && health[s.ID] == place.Down && !t.Needs(s.ID)
-		if s.Formats.Newest < level && !gone {
+		if !passes(s) && !gone {
 			return false
 		}
 	}

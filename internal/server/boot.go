@@ -37,7 +37,7 @@ func (s *Server) register(stored *config.Config) (*config.Server, error) {
 			s.Log.Info("booted", "server", self.Name, "config", self.Boot, "disk_in_doubt", self.Doubted == self.Boot, "disk_intact", self.Lost != self.Boot)
 			return self, nil
 		}
-		if errors.Is(err, format.ErrUnsupported) || errors.Is(err, identity.ErrStranger) {
+		if errors.Is(err, format.ErrUnsupported) || errors.Is(err, identity.ErrStranger) || errors.Is(err, errPlain) {
 			return nil, err
 		}
 		if err := s.beginInterim(stored); err != nil {
@@ -56,6 +56,9 @@ func (s *Server) register(stored *config.Config) (*config.Server, error) {
 func (s *Server) tryToRegister(stored *config.Config, boot config.Boot) (*config.Server, error) {
 	cfg, err := s.join(stored)
 	if err != nil {
+		return nil, err
+	}
+	if boot.Encryption, err = s.encryption(cfg); err != nil {
 		return nil, err
 	}
 	registration := &wire.Register{Boot: boot}

@@ -16,6 +16,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/secret"
@@ -62,12 +63,15 @@ type contents struct {
 	history
 	// promised is the highest epoch that this member has entered. It never enters a lower one.
 	promised epoch
+	// plain says that the snapshot and the deltas are not sealed. It is settled when the file is first written.
+	plain bool
 }
 
 // archive is all that a member keeps across restarts.
 type archive struct {
 	path   string
 	stamps []clusterID
+	ring   keyfile.Ring
 	synced atomic.Pointer[contents]
 	failed func(error)               // told of the first write that fails
 	due    atomic.Pointer[time.Time] // when the write under way should have ended
@@ -78,12 +82,18 @@ type archive struct {
 }
 
 // openArchive treats a damaged file as a missing one. The config is then recovered from the other members or the servers.
-func openArchive(path string, ids []clusterID, log *slog.Logger, failed func(error)) (*archive, error) {
-	a := &archive{path: path, stamps: ids, failed: failed}
+func openArchive(path string, ids []clusterID, ring keyfile.Ring, log *slog.Logger, failed func(error)) (*archive, error) {
+	a := &archive{path: path, stamps: ids, ring: ring, failed: failed}
 	var c contents
 	b, err := os.ReadFile(path)
 	if err == nil {
 		c, err = parseArchive(b, ids...)
+	}
+	found := c
+	if err == nil {
+		err = c.open(ring)
+	} else {
+		c.plain = ring.Plain
 	}
 	if errors.Is(err, errDamaged) {
 		log.Warn("discarding a damaged copy of the config", "file", path)
@@ -91,7 +101,22 @@ func openArchive(path string, ids []clusterID, log *slog.Logger, failed func(err
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	a.synced.Store(&c)
-	return a, a.rewrite(c) // which drops a torn tail, and keeps older programs out
+	// Either write drops a torn tail, and keeps older programs out. A needless new seal would change a stranger's archive.
+	if isSealed(found.Snapshot) && ring.IsCurrent(found.Snapshot[len(sealedMark):]) {
+		return a, a.writeFile(found)
+	}
+	return a, a.rewrite(c)
+}
+
+// open follows parseArchive. The records have passed their checksums, so one that does not open is not damage.
+// A plain archive has sealed deltas if a member of 0.4.0 copied them from etcd before it found the cluster too new.
+func (c *contents) open(ring keyfile.Ring) (err error) {
+	c.plain, c.Deltas = !isSealed(c.Snapshot), slices.Clone(c.Deltas)
+	c.Snapshot, err = openConfig(ring, c.Snapshot)
+	for i := 0; i < len(c.Deltas) && err == nil; i++ {
+		c.Deltas[i], err = openConfig(ring, c.Deltas[i])
+	}
+	return err
 }
 
 func parseArchive(b []byte, ids ...clusterID) (c contents, err error) {
@@ -166,6 +191,20 @@ func number[T epoch | config.Version](n T) []byte {
 	return binary.BigEndian.AppendUint64(nil, uint64(n))
 }
 
+func (a *archive) storedForm(plain []byte) []byte {
+	if a.contents().plain {
+		return plain
+	}
+	return sealConfig(a.ring, plain)
+}
+
+func (a *archive) storedForms(deltas [][]byte) (stored [][]byte) {
+	for _, delta := range deltas {
+		stored = append(stored, a.storedForm(delta))
+	}
+	return stored
+}
+
 func appendDeltas(b []byte, deltas [][]byte) []byte {
 	for _, delta := range deltas {
 		b = appendRecord(b, deltaRecord, delta)
@@ -217,7 +256,7 @@ func (a *archive) promise(e epoch) error {
 func (a *archive) append(deltas [][]byte) error {
 	return a.change(func(c *contents) error {
 		c.Deltas = append(c.Deltas, deltas...)
-		return a.extend(appendDeltas(nil, deltas))
+		return a.extend(appendDeltas(nil, a.storedForms(deltas)))
 	})
 }
 
@@ -247,7 +286,13 @@ func (a *archive) extend(records []byte) error {
 	return a.file.Sync()
 }
 
-func (a *archive) rewrite(c contents) (err error) {
+func (a *archive) rewrite(c contents) error {
+	c.Snapshot, c.Deltas = a.storedForm(c.Snapshot), a.storedForms(c.Deltas)
+	return a.writeFile(c)
+}
+
+// writeFile takes the snapshot and the deltas in their stored form.
+func (a *archive) writeFile(c contents) (err error) {
 	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.stamps[0][:], number(c.Epoch), number(c.Base), c.Snapshot)
 	b = appendRecord(b, membersRecord, []byte(strings.Join(c.Members, " ")))
 	for _, id := range a.stamps[1:] {

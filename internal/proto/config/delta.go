@@ -55,6 +55,7 @@ type Delta struct {
 	Controls       []string          `msg:",omitempty"` // the new list of control members
 	Strays         []Strays          `msg:",omitempty"`
 	Calls          []BucketCall      `msg:",omitempty"`
+	Encrypted      bool              `msg:",omitempty"`
 
 	// Before format 5, these stood for Options.
 	Quotas      []QuotaChange     `msg:",omitempty"`
@@ -70,8 +71,9 @@ type Boot struct {
 	Log                           record.Position
 	Intact                        bool // it passed the disk check
 	Formats                       format.Range
-	Domains                       []string `msg:",omitempty"`
-	InDoubt                       bool     `msg:",omitempty"` // it passed, with no proof that the disk is whole
+	Domains                       []string   `msg:",omitempty"`
+	InDoubt                       bool       `msg:",omitempty"` // it passed, with no proof that the disk is whole
+	Encryption                    Encryption `msg:",omitempty"`
 }
 
 // Leaving sets a server's Leaves.

@@ -27,6 +27,7 @@ func full(t *testing.T) *Config {
 	d.ChangeOptions(c, c.Bucket(1), ItsCORS, func(o *Options) { o.CORS = []CORSRule{{ID: "rule"}} })
 	c = apply(t, c, d)
 	c.forgotRevoked = true // which takes more revocations than a test has time for
+	c.Encrypted = true
 	return c
 }
 

@@ -64,7 +64,9 @@ type volume struct {
 	calls   calls
 	// damaged counts the pieces that were found damaged or cut off in this run, and scrubbed the bytes that the scrubber has read.
 	damaged, scrubbed int64
-	unreadable        map[record.BlobID]struct{}
+	// plain is set once the folder is known to have no key.
+	plain      bool
+	unreadable map[record.BlobID]struct{}
 }
 
 func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
@@ -199,6 +201,7 @@ func (v *volume) status() DiskStatus {
 	status := DiskStatus{Name: v.disk.name(), Capacity: v.space.capacity, Damaged: v.damaged, Scrubbed: v.scrubbed, Retiring: v.space.retiring || v.space.vacated, Err: v.err}
 	if v.err == nil {
 		status.Free, status.Used, status.Room = v.space.free, v.state.Used.bytes(), v.space.room()
+		status.Plain = v.plain
 		freedAt, unerased := v.space.oldestUnerased()
 		status.Stalled, status.EraseLate = v.calls.stalled(), unerased && v.rt.Elapsed()-freedAt > within
 	}
