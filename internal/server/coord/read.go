@@ -32,6 +32,7 @@ func (r *reader) decidedSince(t *findings) *record.Record {
 	switch {
 	case t.winner.LacksInline() && r.inline != fromNobody:
 		r.inline = fromAll
+	case t.winner.Ballot != t.winner.Origin: // a lineage proves the origin, and not that a later round has won
 	case !r.met.Above(t.winner.Origin):
 		r.earlier = &t.winner
 	}
