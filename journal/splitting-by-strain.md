@@ -77,6 +77,8 @@ B alone still failed calls. It also leaves less time for the config to spread an
 
 To try next, on a quiet machine: both changes, with the postponed move written into the config as a plan that the next split replaces.
 
+`TestARouteThatSwampsItsOwnersSwampsNoOthersAsItSpreads` shows the half that one triple gets, in fake time. It is expected to fail, and with A it no longer does.
+
 ## A crash
 A first try, at 80,000 requests a second, overloaded every machine, and about 20 servers panicked. The view of peers' health read the clock before it took its lock.
 A task that was starved in between then shifted by a negative age. A paused server could have done the same.
