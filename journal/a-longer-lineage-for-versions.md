@@ -31,9 +31,12 @@ Without versions that is right, since the first attempt may still succeed unseen
 |---|---|---|
 | 48 origins, one run | 12,146 | 10 |
 | Both changes and 16 origins, two runs | 27,717 | 0 |
+| The same, eight runs, each begun beside two other clusters on those cores | 92,900 | 14, in three runs |
+
+The 10 were answers of 500. The 14 were 503, so none was in doubt. In every run the versions that were listed were exactly the acknowledged saves.
 
 The two changes were not run apart on processes. In the simulator each has its own test (`outcomerows_test.go`), and the rule has five mutants.
-`TestEverySaveIsAVersionAndNoRemovedOneReturns` passed 36 times of 36 on those cores.
+`TestEverySaveIsAVersionAndNoRemovedOneReturns` passed 44 times of 44 on those cores, and `TestSixteenWritersOfAVersionedKeyNoticeNoHandover` 8 of 8.
 To make searches common, `TestVersions` also ran with a lineage of one. Its first 150 seeds made over 100 searches, of which a third found the write's version. None of 2,272 seeds gave a wrong answer.
 
 ## What failed
@@ -42,5 +45,7 @@ To make searches common, `TestVersions` also ran with a lineage of one. Its firs
 - Seed 2103 of `TestTraceVersions` fails at `708da80f`, with or without this change: after disk faults, a server keeps a copy of a blob that is coded. The coder had told only two other servers. That wastes space, and was not traced further.
 
 ## Not solved
+
+The 14 calls were under way when a server paused, and were refused as late after 1.7 to 2.5 s. A gateway can start a write again only within 1 s (rule L7). We did not trace why these took longer to learn their outcome.
 
 After two of its reservations have expired, a gateway sends a write to one server, so that it cannot starve. If that server fails just then, the write waits or gets 500. In one run above, 79 writes lost one reservation, and two lost a second.
