@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,13 +15,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/internal/ops/monitor"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/memory"
 	"baton.example/baton/internal/sys/prompt"
+	"baton.example/baton/internal/sys/seal"
+	"baton.example/baton/internal/sys/secret"
 )
 
 // daemonFlags are what a server, a control member and a gateway have in common.
 type daemonFlags struct {
 	secretFile, monitor string
+	secretCommand       string
+	plain               bool
 	logLevel            slog.Level
 	logFormat           string
 	plan                memory.Plan    // set by start
@@ -29,8 +36,28 @@ type daemonFlags struct {
 
 func (f *daemonFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.secretFile, "secret-file", "", "the `FILE` that holds the cluster's secret")
-	cobra.CheckErr(cmd.MarkFlagRequired("secret-file"))
+	cmd.Flags().StringVar(&f.secretCommand, "secret-command", "", "a shell `COMMAND` that prints that file's content, in place of --secret-file")
+	cmd.MarkFlagsOneRequired("secret-file", "secret-command")
+	cmd.MarkFlagsMutuallyExclusive("secret-file", "secret-command")
+	cmd.Flags().BoolVar(&f.plain, "plain", false, plainUsage)
 	f.registerWithoutSecret(cmd)
+}
+
+// --plain saves the CPU that journal/encryption-at-rest.md measures. It is off because a stolen disk then shows every file.
+const plainUsage = "do not encrypt new directories, since their disks are encrypted already"
+
+func (f *daemonFlags) loadSecret(ctx context.Context) (secret.Secret, error) {
+	if err := seal.CheckCiphers(); err != nil {
+		return secret.Secret{}, err
+	}
+	if f.secretCommand == "" {
+		return secret.Load(f.secretFile)
+	}
+	s, err := secret.FromCommand(ctx, f.secretCommand)
+	if err != nil {
+		return s, fmt.Errorf("--secret-command: %w", err)
+	}
+	return s, nil
 }
 
 func (f *daemonFlags) registerWithoutSecret(cmd *cobra.Command) {
@@ -69,9 +96,35 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 	return log, watch, nil
 }
 
+// logCipher seals the carried lines, unless they lie beside plain records.
+type logCipher struct {
+	ring  keyfile.Ring
+	plain bool
+}
+
+const (
+	useLog seal.Use = "unwritten log"
+	// sealedLog begins no plain file, which has a number first.
+	sealedLog = "sealed\n"
+)
+
+func (c logCipher) Seal(lines []byte) []byte {
+	if c.plain {
+		return lines
+	}
+	return append([]byte(sealedLog), c.ring.Seal(useLog, lines)...)
+}
+
+func (c logCipher) Open(stored []byte) ([]byte, error) {
+	if sealed, ok := bytes.CutPrefix(stored, []byte(sealedLog)); ok {
+		return c.ring.Open(useLog, sealed)
+	}
+	return stored, nil
+}
+
 // carryLog logs the lines that the last process in a directory could not. It returns what keeps this one's for the next.
-func (f *daemonFlags) carryLog(dir string, log *slog.Logger) (keep func() error) {
-	keep, err := f.logQueue.Carry(filepath.Join(dir, "unwritten.log"))
+func (f *daemonFlags) carryLog(dir string, cipher logCipher, log *slog.Logger) (keep func() error) {
+	keep, err := f.logQueue.Carry(filepath.Join(dir, "unwritten.log"), cipher)
 	if err != nil {
 		log.Error("the lines that the last process could not log cannot be read", "error", err)
 	}

@@ -38,6 +38,8 @@ type rotation struct {
 	Silent []string `json:"silent"`
 	// Exposed are the access keys that derive from a retired secret.
 	Exposed []api.Key `json:"exposed_keys,omitempty"`
+	// OutOfUse are the disks whose key no start may have wrapped under the new secret.
+	OutOfUse []string `json:"disks_out_of_use,omitempty"`
 }
 
 func rotateCommand() *cobra.Command {
@@ -101,16 +103,38 @@ func retireCommand() *cobra.Command {
 			r.Behind = append(r.Behind, accepting(old, processes)...)
 		}
 		r.Behind = slices.Compact(slices.Sorted(slices.Values(r.Behind)))
+		if r.OutOfUse, err = disksOutOfUse(c.operator); err != nil {
+			return nil, err
+		}
 		r.Exposed, err = c.withSecret().KeysOfRetiredSecrets()
 		return r, err
 	}, func(w io.Writer, r *rotation) {
 		if r.show(w, "Still accepting a retired secret") {
 			fmt.Fprintf(w, "Give the root's clients the new credentials in cluster.json.\n"+rollOut, r.SecretFile)
 		}
+		if len(r.OutOfUse) > 0 {
+			fmt.Fprintf(w, "Out of use, and perhaps opened only by the retired secret, so keep its line: %s.\n",
+				strings.Join(r.OutOfUse, ", "))
+		}
 		if len(r.Exposed) > 0 {
 			fmt.Fprintf(w, "Access keys that derive from a retired secret: %d. They go on working. If it leaked, replace them; --json lists them.\n", len(r.Exposed))
 		}
 	})
+}
+
+func disksOutOfUse(operator *admin.Client) (disks []string, _ error) {
+	status, err := operator.Status()
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range status.Servers {
+		for _, d := range s.Disks {
+			if d.Problem != "" {
+				disks = append(disks, d.Dir+" on "+s.Name)
+			}
+		}
+	}
+	return disks, nil
 }
 
 // show reports whether any process is behind.

@@ -24,6 +24,7 @@ import (
 	"baton.example/baton/internal/server/host"
 	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
@@ -45,6 +46,7 @@ type serverFlags struct {
 	accessLog                     accessLogFlags
 	proxies                       proxyFlags
 	connections                   host.ConnectionLimits
+	ring                          keyfile.Ring
 	watchdog                      *disk.Watchdog
 	synced                        map[string]func(took time.Duration) // by directory
 	cacheGiven                    bool
@@ -151,10 +153,11 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	if f.connections, err = host.LimitConnections(); err != nil {
 		return err
 	}
-	key, err := secret.Load(f.secretFile)
+	key, err := f.loadSecret(ctx)
 	if err != nil {
 		return err
 	}
+	f.ring = keyfile.RingOf(key, f.plain)
 	log, watch, err := f.start("server")
 	if err != nil {
 		return err
@@ -193,7 +196,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
-	keepLog := f.carryLog(f.dirs[0], log) // the store's lock covers the file
+	keepLog := f.carryLog(f.dirs[0], logCipher{f.ring, st.Plain()}, log) // the store's lock covers the file
 	defer func() { err = errors.Join(err, keepLog()) }()
 	erasure := &server.Erasure{}
 	held, err := f.openPieces(rt, log, erasure, st)
@@ -212,7 +215,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 		Busy: new(monitor.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
-		Unsupported: exitWith(log),
+		Unsupported: exitWith(log), BesideSecret: f.isBesideSecret(held), KeepsPlainStore: keepsPlainStore(f.dirs[0]),
 	})
 	erasure.Follow(node)
 	watch.RefusesWhile(node.Deposed)

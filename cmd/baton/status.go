@@ -90,6 +90,7 @@ func showStatus(w io.Writer, s *api.Status) {
 		routeCount(r.Short), r.Refusing, plural(g.Short, "group"), g.Unreadable)
 	showStandIns(w, s)
 	showStorage(w, s.Storage)
+	showEncryption(w, s.Encryption)
 	if troubles := s.Troubles(); r.Short+s.Awaited.GroupsComplete > 0 && len(troubles) > 0 {
 		fmt.Fprintf(w, "Because of:\t%s\n", strings.Join(troubles, "; "))
 	}
@@ -146,6 +147,22 @@ func showStatus(w io.Writer, s *api.Status) {
 			end = timeText(p.End)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", p.Plan, p.Kind, p.Routes, timeText(p.Start), end, planState(p, s.Time))
+	}
+}
+
+func showEncryption(w io.Writer, e api.Encryption) {
+	folders, header := "every folder", "refused"
+	if len(e.Plain) > 0 {
+		folders = "not on " + strings.Join(e.Plain, ", ")
+	} else if !e.Complete {
+		folders = "not yet confirmed by every process"
+	}
+	if e.Complete {
+		header = "accepted"
+	}
+	fmt.Fprintf(w, "Encrypted:\t%s; SSE-S3 is %s\n", folders, header)
+	if len(e.BesideSecret) > 0 {
+		fmt.Fprintf(w, "Secret file:\ton a disk that it should protect, on %s\n", strings.Join(e.BesideSecret, ", "))
 	}
 }
 

@@ -63,6 +63,9 @@ type fakeLedger struct {
 	leads  bool
 	deaf   bool // it reads nothing new, as a member that lags does
 	faults []appendFault
+
+	plain       []string
+	allAnswered bool
 }
 
 const appendTime = 2 * time.Millisecond
@@ -74,6 +77,12 @@ func (l *fakeLedger) set(change func()) {
 }
 
 func (*fakeLedger) CommonFormat() format.Level { return format.Newest }
+
+func (l *fakeLedger) PlainMembers() (plain []string, allAnswered bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.plain, l.allAnswered
+}
 
 func (l *fakeLedger) Leads() (leads bool) {
 	l.set(func() { leads = l.leads })

@@ -24,6 +24,8 @@ func register(d *core.Draft, req *wire.Register) *wire.Reply {
 		return nil
 	}
 	switch s := d.Config.ServerNamed(boot.Name); {
+	case boot.Encryption == config.Plain && d.Config.RefusesPlain(s):
+		return wire.Fail(errors.New("the cluster is encrypted, and this server has a plain folder"))
 	case s != nil && req.Previous == s.Boot && s.Address != boot.Address && d.Health[s.ID] != place.Down:
 		// Only a process at the same address shows, by holding the port, that the earlier one has ended.
 		return core.NotReady(fmt.Sprintf("a process at %s is still reporting as %s: stop it, or give this one another name", s.Address, s.Name))

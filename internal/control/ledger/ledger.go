@@ -32,6 +32,23 @@ func (s *session) Leads() bool {
 // CommonFormat implements control.Ledger.
 func (s *session) CommonFormat() format.Level { return format.Level(s.commonFormat.Load()) }
 
+// PlainMembers implements control.Ledger.
+func (s *session) PlainMembers() (plain []string, allAnswered bool) {
+	present := s.polled.Load()
+	if present == nil {
+		return nil, false
+	}
+	allAnswered = len(*present) == len(s.members)
+	for _, p := range *present {
+		if isWaiting(p) {
+			allAnswered = false
+		} else if !p.value.Encrypted {
+			plain = append(plain, p.address)
+		}
+	}
+	return plain, allAnswered
+}
+
 // Append implements control.Ledger. It returns once the version is shown.
 func (s *session) Append(v config.Version, delta []byte) error {
 	if v <= s.origin {
@@ -43,9 +60,10 @@ func (s *session) Append(v config.Version, delta []byte) error {
 	if !s.current().shows(v - 1) {
 		return control.ErrConflict
 	}
+	stored := s.sealer.storedForm(s.archive.ring, s.archive.contents().history, v, delta)
 	result, err := s.client.Txn(ctx).
 		If(clientv3.Compare(clientv3.Version(headKey), "=", int64(v-1-s.origin))).
-		Then(clientv3.OpPut(headKey, string(delta))).Commit()
+		Then(clientv3.OpPut(headKey, string(stored))).Commit()
 	if err == nil {
 		if problem := s.problem.Load(); !result.Succeeded && problem != nil {
 			return control.FrozenError(*problem)

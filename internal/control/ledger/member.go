@@ -18,6 +18,7 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/durable"
 	"baton.example/baton/internal/sys/env"
@@ -84,7 +85,7 @@ func Run(ctx context.Context, o Options) error {
 
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterIDs(o.Secret), o.Log, fail)
+	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterIDs(o.Secret), keyfile.RingOf(o.Secret, o.Plain), o.Log, fail)
 	if err != nil {
 		return err
 	}
@@ -181,7 +182,7 @@ func (m *member) status(lost []string) (status, error) {
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
 		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: problem, Formats: format.Spoken(), Cluster: m.cluster,
 		Standing: mayBeOld, Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
-		Unshown: m.session != nil && m.session.current().shown < c.version(),
+		Unshown: m.session != nil && m.session.current().shown < c.version(), Encrypted: m.session != nil && !m.session.isPlain(),
 	}, nil
 }
 

@@ -22,6 +22,8 @@ type View struct {
 	// Audits says that the controller runs audits, and audited is the config.Time at which the last complete one began.
 	Audits  bool
 	Audited *atomic.Int64
+	// PlainMembers is the ledger's.
+	PlainMembers func() (plain []string, allAnswered bool)
 }
 
 // QueryStatus is Status, with the servers that have yet to answer the query's roll call.
@@ -151,7 +153,25 @@ func (v *View) Status(c *config.Config) *api.Status {
 	}
 	countLeavers(s, c, needed)
 	slices.SortFunc(s.Servers, func(a, b api.Server) int { return api.CompareNames(a.Name, b.Name) })
+	s.Encryption = v.encryption(c, s.Servers)
 	return s
+}
+
+func (v *View) encryption(c *config.Config, servers []api.Server) api.Encryption {
+	e := api.Encryption{Complete: c.Encrypted}
+	for _, s := range servers {
+		switch c.Server(s.ID).Encryption {
+		case config.Plain:
+			e.Plain = append(e.Plain, s.Name)
+		case config.BesideSecret:
+			e.BesideSecret = append(e.BesideSecret, s.Name)
+		case config.Protected:
+		}
+	}
+	members, _ := v.PlainMembers()
+	slices.Sort(members)
+	e.Plain = append(e.Plain, members...)
+	return e
 }
 
 // erasesLate reports whether a server may have files past erase-within. One that is down may run on behind a partition,

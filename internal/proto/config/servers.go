@@ -54,6 +54,33 @@ type Server struct {
 	HasStrays bool `msg:",omitempty"`
 	// GivenUp is set from a salvage that names it, in format 5 or later, until its next boot.
 	GivenUp bool `msg:",omitempty"`
+	// Encryption is that of its latest boot. A boot before format 5 counts as Plain.
+	Encryption Encryption `msg:",omitempty"`
+}
+
+// Encryption says how well a server's folders are protected.
+type Encryption uint8
+
+// The states of a server's folders.
+const (
+	Plain        Encryption = iota // at least one is not encrypted
+	BesideSecret                   // all are encrypted, but one is on the file system that has the secret file
+	Protected
+)
+
+// RefusesPlain reports whether a server, which is nil if it is new, must not boot with a plain folder.
+// A server that is leaving may: it is given no new files, and may have the last copy of an old one.
+func (c *Config) RefusesPlain(s *Server) bool { return c.Encrypted && (s == nil || s.Leaves == 0) }
+
+// noteEncryption follows the changes to servers. Taking back the drain of a plain server ends Encrypted.
+func (e *editor) noteEncryption(declared, serversChanged bool) error {
+	if !declared && !serversChanged {
+		return nil
+	}
+	plain := slices.ContainsFunc(e.servers, func(s *Server) bool { return s.Encryption == Plain && s.Leaves == 0 })
+	news := !e.Encrypted
+	e.Encrypted = (e.Encrypted || declared) && !plain
+	return require(!declared || news && !plain, "the cluster has a plain server, or is encrypted already")
 }
 
 // Server returns nil for an unknown id.
@@ -94,6 +121,9 @@ func (e *editor) boot(b Boot) error {
 	s.Zone, s.Weight, s.Address, s.Endpoint, s.Domains = b.Zone, b.Weight, b.Address, b.Endpoint, b.Domains
 	s.Build, s.Formats = b.Build, b.Formats
 	s.Boot, s.Log, s.Reached, s.GivenUp = e.Version, b.Log, 0, false
+	if e.Format >= format.Five {
+		s.Encryption = b.Encryption
+	}
 	if !b.Intact {
 		s.Lost = e.Version
 	}

@@ -17,13 +17,22 @@ import (
 // lastWait is how long the destination has to catch up when the process ends.
 const lastWait = time.Second
 
+// Cipher protects the file of carried lines, which name deleted files.
+type Cipher interface {
+	Seal(plain []byte) []byte
+	Open(stored []byte) ([]byte, error)
+}
+
 // Carry takes the lines that wait from one process to the next, in a file that no other process may use meanwhile.
 // It queues what the last process left, and removes the file once that is written. The caller calls keep as it ends,
 // even after an error. A line may be written twice. The file holds the number of lines dropped, a newline, and the lines that waited.
-func (w *Writer) Carry(path string) (keep func() error, err error) {
+func (w *Writer) Carry(path string, cipher Cipher) (keep func() error, err error) {
 	var removal sync.Once
 	remove := func() { _ = os.Remove(path) } // if it stays, its lines are only repeated
 	content, err := os.ReadFile(path)
+	if err == nil {
+		content, err = cipher.Open(content)
+	}
 	resumed := err == nil
 	if resumed {
 		count, text, _ := bytes.Cut(content, []byte("\n"))
@@ -53,7 +62,7 @@ func (w *Writer) Carry(path string) (keep func() error, err error) {
 			}
 			return nil
 		}
-		if err := durable.WriteFile(path, append(fmt.Appendln(nil, dropped), text...)); err != nil {
+		if err := durable.WriteFile(path, cipher.Seal(append(fmt.Appendln(nil, dropped), text...))); err != nil {
 			return fmt.Errorf("the log is stuck, and %d of its lines are lost: %w", dropped+linesIn(text), err)
 		}
 		return nil
