@@ -27,3 +27,9 @@ None was built. It is a [known issue](../docs/reference/known-issues.md), and it
 ## A new turn in a later window
 
 This change (`keptIn`) was read, and not scripted. Safety needs only that an owner remembers a proposal until a record or a floor stands for it. Both of the changed conditions drop fewer proposals than before, and a proposal that is announced again keeps its ballot. So a mistake there can cost a wait or a 500, but no wrong answer.
+
+## ceph/s3-tests
+
+At `4c954cc`, with encryption on, **395 of 886 pass**, 95 skip themselves and 396 fail. All the 288 that [passed before](versions.md) still do. Of the failures, 267 have ACLs, object lock, logging, policies or encryption in their names. They were not read one by one.
+
+These are `test_s3.py` and `test_headers.py` at `5b39871`, set up [as before](ignoring-what-s3-ignores.md#results), against `baton up --servers 3 --set lifecycle-day=10s`. They ran 16 at a time on four cores, in 187 s. `list_buckets_paginated` ran first and alone, since it counts all buckets.
