@@ -96,6 +96,12 @@ Seed 784 is a false alarm, and needs no feed. Two planned owners had copied a fi
 Both servers drop the whole route as they apply that floor, whatever its stamps. The simulator's `leftover` expects that only of records that are stamped before the floor. If it goes by the ballot's window instead, the seed passes every other check.
 That change is not committed, since it relaxes a check, and the mutants have not been run against it.
 
+### A read that trusted a lineage too far
+
+Merging encryption shifted the schedule again, and seed 57 of `TestVersions` failed the check `value`, at dcba14ca. A GET had returned a head under the ballot of a round that committed it again, and no quorum had that ballot.
+[Rule V13](../docs/internals/versions.md) takes a later head's lineage for proof. But a lineage names origins, so it proves the value and not the round. The client got the right file and version. A round that changes tags keeps the origin too, so such a read might show tags that then lose. That was not tried.
+The read now remembers only heads whose ballot is their origin. With that, `TestVersions` and `TestFeed` pass with `-all`, and so do 35 scripts. The fix has no script or mutant of its own, and the other suites and the mutants were not run again.
+
 ## What is left
 
 - Mend `leftover`, as above.
