@@ -560,6 +560,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The baseline](baseline.md)
 - [Past runs: whole clusters on one machine](runs-on-one-machine.md)
 - [Past runs: the gateway and the hot path against 0.4.0](runs-against-0.4.0.md)
+- [The goals for waits and CPU: what is met, and why the rest is not](the-goals-of-waits-and-cpu.md)
 - [Past runs: 60 and 1,000 machines](runs-on-many-machines.md)
 - [The target on sixty machines](the-target-on-sixty-machines.md)
 - [The goals of scale, and what the sizing rests on](the-goals-of-scale.md)

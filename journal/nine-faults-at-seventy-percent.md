@@ -94,7 +94,7 @@ So the servers used 11.4, 11.2 and 10.7 of their 12 cores over the whole load, a
 That fits, and is not proof: no profile or log of that run was kept, so what began the backlog is unknown.
 The next step is to give a pause and a kill the same `--rate`, with `--explain`, and to count the hedges and the late writes in each second.
 
-Calm, the other faults and 0.4.0 were not run beside these.
+Calm, the other faults and 0.4.0 were not run beside these. [Later runs](the-goals-of-waits-and-cpu.md#a-pause-at-70-of-capacity) showed that a calm call costs nearly as much.
 
 ## Twice the capacity
 At 4 KiB the served calls' p99 is set by writes. Their lane shrinks to a third while reads are overloaded, but keeps
@@ -113,6 +113,7 @@ The last meets the goal of 1 s, **and is not in the product**: it is [a patch](t
 budget, which then stays overdrawn, so every later refusal is late. That fails
 `TestASlowServerRefusesMoreAndNotLaterOnceItsQueueIsLong` on seven seeds of eight. Not charging them is the next thing
 to try. The test of reservations fails on those seeds too, and the patch's own test has a p99 of 1.05 s.
+The patch has [since been mended, and measured again](the-goals-of-waits-and-cpu.md#overload-and-floods).
 
 ## A flood's first second
 No gate can pass `TestAFloodHarmsNoOtherBucketInItsFirstSecond`. Its 3,000 requests take 60 ms to read, in the order
