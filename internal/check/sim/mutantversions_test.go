@@ -88,6 +88,8 @@ func versionMutants() []scriptedMutant {
 				"slices.Index(successionOf(&t.winner), r.earlier.Origin) != 0")},
 		{"v13-pass-no-round", coord, "TestAReadOfABusyKeyOutlastsTheRoundThatItMet", "has returned",
 			one("server/coord/read.go", "case !r.met.Above(t.winner.Origin):", "default:")},
+		{"v13-return-a-rewrite", coord, "TestAReadOfABusyKeyReturnsNoRewriteThatMayHaveLost", "has returned",
+			one("server/coord/read.go", "t.winner.Ballot != t.winner.Origin", "false")},
 		{"v6-many-unchecked", sim, "TestVersionsThatAreRemovedTogetherTakeNoOtherAlong", wrong,
 			one("server/object/removemany.go", "!present.VersionID().Above(rows[0].Origin)", "false")},
 		{"v14-count-twice", sim, "TestAVersionCountsOnceThoughAWriteThatLostHasCarriedIt", "counts as",

@@ -19,3 +19,19 @@ func TestAReadOfABusyKeyOutlastsTheRoundThatItMet(t *testing.T) {
 		}
 	}
 }
+
+// A round has committed the head again on one owner. The next head may have replaced the first copy, and not that one.
+func TestAReadOfABusyKeyReturnsNoRewriteThatMayHaveLost(t *testing.T) {
+	nth := func(n uint64) record.Ballot { return record.Ballot{Window: 1, Counter: n} }
+	var r reader
+	for _, head := range []record.Record{
+		{Ballot: nth(1), Origin: nth(1)},
+		{Ballot: nth(2), Origin: nth(1)},
+		{Ballot: nth(3), Origin: nth(3), Lineage: []record.Ballot{nth(1)}},
+	} {
+		head.History = new(record.History)
+		if got := r.decidedSince(&findings{winner: head, promise: head.Ballot}); got != nil && got.Ballot != nth(1) {
+			t.Errorf("the read has returned the copy under %v", got.Ballot)
+		}
+	}
+}
