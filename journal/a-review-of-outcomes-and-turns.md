@@ -22,7 +22,8 @@ Reading ruled out three more. The search asks for the carry, so it gets no abrid
 `adoptOrigin` asks the present head whether the write's version is null, and a head names only the present null version. The path by the lineage does so too, so this is older than V15. The id names nothing, and the stored versions are right.
 
 The mode of the ballot's window would tell, but that window may have left the config. The present mode could call a real version `null`, and a client that removed that would destroy another's save. A mark in the ballot would always be right, but changes the protocol.
-None was built. It is a [known issue](../docs/reference/known-issues.md), and its script is the only one that was kept.
+The mark was built: it is one bit of the ballot's attempt, and costs no byte or message. Ballots of unversioned windows are as before, and an origin from before versioning is null by its window.
+Each new head asserts that the mark agrees with its mode, so every versioned seed checks it. The script now passes, and catches the mutant `v8-mark-unread`. No script covers the origin from before versioning.
 
 ## A new turn in a later window
 

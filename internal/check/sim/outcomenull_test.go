@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -28,9 +26,7 @@ func TestAnotherAttemptCallsAReplacedNullVersionNull(t *testing.T) {
 	if !first.Null {
 		t.Fatalf("the first attempt has made %v", first)
 	}
-	var broken error
 	if second != first {
-		broken = fmt.Errorf("the second attempt says that it has made %v", second)
+		t.Fatalf("the second attempt says that it has made %v", second)
 	}
-	known.Bug(t, broken)
 }

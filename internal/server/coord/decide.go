@@ -277,7 +277,9 @@ func successionOf(r *record.Record) []record.Ballot {
 }
 
 // chose reports whether a ballot is one that this very attempt has chosen.
-func (s *situation) chose(b record.Ballot) bool { return b.Write == s.id && b.Attempt == s.attempt }
+func (s *situation) chose(b record.Ballot) bool {
+	return b.Write == s.id && b.Attempt|nullMark == s.attempt|nullMark
+}
 
 // isOurs reports whether a ballot is that of an attempt at this call.
 func (s *situation) isOurs(b record.Ballot) bool { return s.chose(b) || b.Write == s.id && !s.noRetry }

@@ -109,7 +109,7 @@ func (w *writer) ask(s step) (_ step, ballot record.Ballot, t *findings, err err
 		t, err = w.query(q)
 	case promising:
 		w.needRound() // in case this one is lost
-		ballot = w.choose(w.id, w.attempt)
+		ballot = w.choose(w.id, w.markedAttempt())
 		t, err = w.prepare(ballot, w.seen, fromAll)
 	case bidding:
 		return w.askBid(q)
@@ -126,7 +126,7 @@ func (w *writer) askBid(q question) (step, record.Ballot, *findings, error) {
 		w.versionBid(&q)
 	}
 	if q.ballot.IsZero() {
-		q.ballot = w.choose(w.id, w.attempt)
+		q.ballot = w.choose(w.id, w.markedAttempt())
 	}
 	w.needRound()
 	t, won, err := w.bid(q)
@@ -189,7 +189,7 @@ func (w *writer) end(d decision, asked step, ballot record.Ballot, winner record
 		w.settle()
 	}
 	if d.outcome == nil {
-		w.adoptOrigin(d.origin, &winner)
+		w.adoptOrigin(d.origin, &winner, w.versionedFrom())
 	}
 	if d.noAttempt {
 		return fmt.Errorf("%w: %w", ErrNoAttempt, d.outcome)

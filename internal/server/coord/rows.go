@@ -16,7 +16,7 @@ func (w *writer) searchRows(s *situation) error {
 		return err
 	}
 	if ours := slices.IndexFunc(ids, s.isOurs); ours >= 0 {
-		w.adoptOrigin(ids[ours], s.winner)
+		w.adoptOrigin(ids[ours], s.winner, s.versionedFrom)
 		return nil
 	}
 	w.settle()

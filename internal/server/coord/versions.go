@@ -6,6 +6,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // This file has what a write does under a versioned window. Its decisions are in decide.go.
@@ -38,6 +39,20 @@ func (w *writer) nextVersionedStep() step {
 	return bidding
 }
 
+// nullMark is a bit of a ballot's Attempt, which under a versioned window says that the version is null.
+// A head names only the present null version, so it cannot tell another attempt that an earlier one was null too.
+const nullMark = 2
+
+func (w *writer) markedAttempt() uint32 {
+	switch {
+	case !w.versioned():
+		return w.attempt
+	case w.window.Versioning == record.Suspended:
+		return w.attempt | nullMark
+	}
+	return w.attempt &^ nullMark
+}
+
 // choosyBids is how many bids in a row keep their expectations. Owners turn such a bid down in its turn, with no sync,
 // and its look then ends the write. If the look is not confirmed, only a round can.
 const choosyBids = 3
@@ -54,7 +69,7 @@ func (w *writer) versionBid(q *question) {
 		// the rest.
 		if r.Ballot.Window == w.window.Num && !w.bidReserved {
 			q.ballot = r.Ballot
-			q.ballot.Attempt = w.attempt
+			q.ballot.Attempt = w.markedAttempt()
 		}
 	}
 	w.bidReserved = true
@@ -103,12 +118,16 @@ func (w *writer) succeed(winner *record.Record) {
 	}
 	w.Value.History, w.Value.Meta.Modified = winner.Adding(origin, w.window.Versioning), origin.Date()
 	w.version = w.Value.History.Ref(origin)
+	assert.True(w.version.Null == (origin.Attempt&nullMark != 0), "an origin's mark is not that of its window")
 }
 
 // adoptOrigin notes under which origin a write has taken effect, as a later winner shows.
-func (w *writer) adoptOrigin(origin record.Ballot, winner *record.Record) {
+func (w *writer) adoptOrigin(origin record.Ballot, winner *record.Record, versionedFrom record.WindowNum) {
 	if known := origin == w.Value.Origin && w.Value.History != nil; !known && winner.History != nil {
 		w.version = winner.History.Ref(origin)
+		if origin.Window < versionedFrom || origin.Attempt&nullMark != 0 {
+			w.version = record.VersionRef{Null: true}
+		}
 	}
 	w.Value.Origin = origin
 }
