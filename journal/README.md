@@ -49,7 +49,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [A lone damaged write stopped its route](a-lone-damaged-write.md)
 - [Stand-ins: serving through a second fault](stand-ins.md)
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
-- [A change feed from the logs that exist (not merged)](a-change-feed.md)
+- [A change feed from the logs that exist (the standby is open)](a-change-feed.md)
 - [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
 
 ## Bytes and groups
@@ -447,6 +447,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A late write starved on a busy key](a-late-write-starved-on-a-busy-key.md)
 - [Over TLS, a write that was held up undid a later one](a-held-up-write-over-tls.md)
 - [Two more ways to lose an outcome with no stall (K46)](two-more-lost-outcomes.md)
+- [A write kept its ballot at a boundary, and lost its turn](a-turn-lost-at-a-boundary.md)
 - [A conditional write was excused for turns that it never waited for](turns-that-were-never-waited-for.md)
 - [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
 
