@@ -61,7 +61,8 @@ func (h *webhook) shows(want map[string]string) func() error {
 		defer h.mu.Unlock()
 		got := map[string]string{}
 		for path, e := range h.latest {
-			if got[path] = e.Name; e.Name == events.Created {
+			got[path] = e.Name
+			if e.Name == events.Created {
 				got[path] = e.S3.Object.ETag
 			}
 		}

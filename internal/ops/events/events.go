@@ -143,7 +143,8 @@ func (f *follower) resync(ctx context.Context) error {
 	if err := f.post(ctx, append(records, f.recordsOf(page.Files)...)); err != nil {
 		return err
 	}
-	if owed.From = page.Next; len(page.Next) == 0 {
+	owed.From = page.Next
+	if len(page.Next) == 0 {
 		f.Owed = f.Owed[1:]
 	}
 	return nil
