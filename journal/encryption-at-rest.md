@@ -64,7 +64,17 @@ On one core of a busy Xeon VM, in three runs of `go test -bench . ./internal/sys
 | 2 | 1,500 | 1,634 | 8.9% |
 | 3 | 1,298 | 1,426 | 9.9% |
 
-**That misses the goal of 8%.** The cipher explains most of it: three passes for a PUT and one for a GET come to 108 µs. So tuning will not do, and there must be fewer passes. The uploader could encrypt a blob once, and send it outside TLS's cipher for the holders to store as it is. The format on disk allows that. It has been neither built nor measured.
+Commits ceed19af and 4c954cc0, before and after, then ran in turns on an idle AMD EPYC VM of 32 cores. Three rows of `cpu-cost` ran at once, each on its own cores, for 15 s. No call failed.
+
+| Row | Before, µs in each run | After | Medians |
+|---|---|---|---|
+| `old`: coded files, half of the reads cold | 2,464; 2,550; 2,795 | 2,837; 2,731; 3,107 | +11% |
+| `mix` | 1,722; 1,550; 1,721 | 1,697; 1,488; 1,794 | -1% |
+| `small`: 4 KiB | 520; 491; 531 | 499; 470; 559 | -4% |
+
+Runs of one commit differ by up to 21%, so the last two rows show only noise.
+
+**The cost is about 10%, which misses the goal of 8%.** In the first table the cipher explains most of it: three passes for a PUT and one for a GET come to 108 µs. So tuning will not do, and there must be fewer passes. The uploader could encrypt a blob once, and send it outside TLS's cipher for the holders to store as it is. The format on disk allows that. It has been neither built nor measured.
 
 ## What the tests cover
 
