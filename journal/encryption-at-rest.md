@@ -74,7 +74,18 @@ Commits ceed19af and 4c954cc0, before and after, then ran in turns on an idle AM
 
 Runs of one commit differ by up to 21%, so the last two rows show only noise.
 
-**The cost is about 10%, which misses the goal of 8%.** In the first table the cipher explains most of it: three passes for a PUT and one for a GET come to 108 µs. So tuning will not do, and there must be fewer passes. The uploader could encrypt a blob once, and send it outside TLS's cipher for the holders to store as it is. The format on disk allows that. It has been neither built nor measured.
+At 9ee65a5e, plain and encrypted clusters then ran side by side on an idle VM, in memory, four times for 15 s. They alternated with a model of the second step, which is below. The host stole under 0.4 s in each round.
+
+| Row | Plain, µs | Encrypted | More, in each pair | The model |
+|---|---|---|---|---|
+| `uneven`: the main job's files and calls | 2,107; 2,123; 1,974; 2,017 | 2,234; 2,324; 2,125; 2,199 | 6.0, 9.5, 7.6 and 9.0% | 2,074; 2,135; 2,043; 2,257 |
+| `mix` | 1,811; 1,327; 1,341; 1,284 | 1,863; 1,428; 1,451; 1,530 | 2.9, 7.6, 8.2 and 19% | 1,374; 1,362; 1,288; 1,358 |
+
+**The cost is 8 to 11%, which misses the goal of 8%.** In the first table the cipher explains most of it: three passes for a PUT and one for a GET come to 108 µs. So tuning will not do, and there must be fewer passes. The uploader could encrypt a blob once, and send it outside TLS's cipher for the holders to store as it is. The format on disk allows that.
+
+[A model of that second step](encrypting-once.patch) spends the same cycles, and protects nothing: the uploader and the reader each make one pass, holders make none, and links compute only a GMAC.
+Its medians are 2% above the plain ones in both rows, so **the step would win back about three quarters of the cost**. Its runs vary by 10%, and it leaves out the coder's passes and the encryption of small messages, so it flatters the step.
+The step was not built. For about 6% of the CPU, it needs frames of our own in place of TLS's, and holders could no longer check what they store.
 
 ## What the tests cover
 
