@@ -26,6 +26,7 @@ Each round gives up to three orders, such as a move, loan, split, drain or redep
 | **New:** a second server may fail once the first has stand-ins. | The record |
 | **New:** through a gateway, a server's fault fails no call. | The record: **not kept in full** |
 | **New:** an abandoned write undoes none that began over 1.1 s later. | Scripts. The record checks 2 s. |
+| **New:** a disk shows no file's name, and SSE-S3 is accepted. | A search of the servers' raw images, which finds names on all six plain ones; the record |
 | **New:** a backup only adds, and a restore undoes no save. | Scripts |
 | Earlier formats open whole, and 0.4.0 upgrades while it serves. | The record of an upgrade; the repository's specimens |
 | `drain`, `wait`, salvage, erasing, memory limits, the proxy files and the Go client | Only the scripts of their earlier bugs |
@@ -62,6 +63,8 @@ Other work shared the machine, whose load was 40 to over 200. So these runs say 
 | `fad6d715` | A second fault beside stand-ins | 184,693 | 22 | No wrong answer |
 | `eba32a4d` | Faults of 69 to 76 s | 90,140 | 5 | No wrong answer. **A full bucket waited.** |
 | `eba32a4d` | Nine full buckets, with power cuts; two runs | 116,946 | 9 | No wrong answer. **One bucket waited.** |
+| `02b3d216` | Power cuts and pauses, with SSE-S3 | 19,615 | 5 | No wrong answer |
+| `a15dc319` | Any fault, with SSE-S3 | 80,832 | 8 | No wrong answer |
 
 In the first, a removal of a busy key's version went through a healthy gateway 0.25 s before a server was paused, and had no answer when its client gave up after 8 s.
 
@@ -89,7 +92,10 @@ On `708da80f`, all 114 ran unchanged: 104 passed, 2 showed their bug, and 8 gave
 
 `outside/01`, `02`, `operator/04`, `restore/09` and both variants of `restore/08` also pass with `baton backup` in place of `mirror`. Those with two lost zones follow the manual's new step on endpoints.
 
+**Encryption blinds the scripts that search disks.** On `02b3d216`, 19 of the 22 that touch disks or secrets passed. `bytes/07` reported its bug and `admitted/03` gave no result, since neither found a file's bytes. Both pass with `--plain`.
+Five more can no longer find what they search for, so the final run has them with `--plain` too. `s3/01` could not recognise the spool, which is always encrypted. Its copy flips a bit without looking, and the server answers 500.
+
 ## Format 5's fields
 
-A type-checked count of each encoded field's readers and writers, outside tests and generated code, found no new field that nothing uses.
+On `708da80f`, a type-checked count of each encoded field's readers and writers, outside tests and generated code, found no new field that nothing uses.
 Some older ones are kept only for 0.4.0 or for their place in a tuple: `Route.FormerFloor` is written and never read, and `Held.Counting` and `moveOp.Tag` are neither.
