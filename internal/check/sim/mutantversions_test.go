@@ -51,7 +51,7 @@ func versionMutants() []scriptedMutant {
 			one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `seq = t.mergeCarry(e, rowBody, seq)
 			own := record.Entry{Key: e.Key.Row(e.Record.Origin), Record: e.Record}
 			own.Record.History = &record.History{ID: e.Record.Origin}
-			t.merge(t.entry(own.Key), &own, op.body(i, f), seq); seq++`)},
+			t.merge(t.entry(own.Key), &own, op.body(i, f), seq, op.Floor); seq++`)},
 		{"v5-keep-displaced", sim, noLoser, wrong, one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `_ = rowBody
 			own := *e
 			own.Record.History = old.Record.Adding(e.Record.Origin, record.Enabled)
@@ -94,6 +94,8 @@ func versionMutants() []scriptedMutant {
 			one("server/lifecycle/finish.go", "_ = f.Files.CountOnce(k)", "")},
 		{"v14-free-markers", sim, "TestDeleteMarkersKeepToTheQuota", "past the quota",
 			one("server/quota/charge.go", " && !c.keepsVersions()", "")},
+		{"v8-mark-unread", sim, "TestAnotherAttemptCallsAReplacedNullVersionNull", "says that it has made",
+			one("server/coord/versions.go", " || origin.Attempt&nullMark != 0 {", " {")},
 		{"v15-no-search", sim, finds, "may or may not", one(decide, "case s.beyondLineage():", "case false:")},
 		{"v15-one-page", sim, finds, "the save has made|held up",
 			one("server/coord/tombstones.go", "l.From <= end", `l.From == ""`)},

@@ -32,6 +32,7 @@ func (r *reader) decidedSince(t *findings) *record.Record {
 	switch {
 	case t.winner.LacksInline() && r.inline != fromNobody:
 		r.inline = fromAll
+	case t.winner.Ballot != t.winner.Origin: // a lineage proves the origin, and not that a later round has won
 	case !r.met.Above(t.winner.Origin):
 		r.earlier = &t.winner
 	}
@@ -95,4 +96,14 @@ func (c *Coordinator) Get(ref Ref, withBody bool) (record.Entry, error) {
 func (c *Coordinator) Confirmed(k record.Key, timeout time.Duration) (record.Record, error) {
 	r := reader{op: c.newOp(ByID(k)).within(timeout)}
 	return r.resolve()
+}
+
+// Glance is Confirmed for a reader that must not hold up the deletion of a bucket.
+func (c *Coordinator) Glance(k record.Key, timeout time.Duration) (winner record.Record, err error) {
+	r := reader{op: c.newOp(ByID(k)).within(timeout)}
+	err = r.peeking(func() (_ bool, err error) {
+		winner, err = r.resolve()
+		return winner.HasVersion(), err
+	})
+	return winner, err
 }
