@@ -3,6 +3,8 @@
 **Problem.** The tests of this release were written together with its code, and share its blind spots. This check is model-written, by a reader who wrote none of the product.
 It compares the promises with those of `0db1ea2`, checks recorded calls against them, and runs the scripts of the known bugs. Everything ran on one VM of 32 vCPUs.
 
+**Result.** No record has a lost write or a wrong answer. The check found two bugs, which are open and have no test: [a full bucket can wait for a dead server](#a-full-bucket-waited-for-a-dead-server), and encryption has [brought back the bug of `restore/07`](#the-scripts-on-the-final-product). So the scripts do not all pass.
+
 ## The method
 
 The recorder and its checker are Python, share no code with Baton, and are kept outside the repository. Each process has its own network namespace, and its own ext4 image in memory. A power cut shuts that file system down without a flush.
@@ -27,6 +29,7 @@ Each round gives up to three orders, such as a move, loan, split, drain or redep
 | **New:** through a gateway, a server's fault fails no call. | The record: **not kept in full** |
 | **New:** an abandoned write undoes none that began over 1.1 s later. | Scripts. The record checks 2 s. |
 | **New:** a disk shows no file's name, and SSE-S3 is accepted. | A search of the servers' raw images, which finds names on all six plain ones; the record |
+| **New:** each event is of a real write, and a key's last change has one, unless a resync stands for its delete. | The record, with a follower that is killed and paused |
 | **New:** a backup only adds, and a restore undoes no save. | Scripts |
 | Earlier formats open whole, and 0.4.0 upgrades while it serves. | The record of an upgrade; the repository's specimens |
 | `drain`, `wait`, salvage, erasing, memory limits, the proxy files and the Go client | Only the scripts of their earlier bugs |
@@ -48,6 +51,23 @@ Each test that the guarantees and the known issues name exists.
 0.4.0's promise on held-up writes had no bound, and now has one of 1.1 s, [on purpose](late-writes-without-dates.md).
 0.4.0 had already narrowed these: a version 2 URL only reads; only the named SDKs' conditional retries are recognised; a dead server fails no request only for clients that retry; a write waits 8 s for room, not 20; a server that dies loses waiting lines about deletions; and keys, headers and codes have further limits.
 
+## The final product
+
+These ran on `9ee65a5e`, once each, with 120 s of rounds, encrypted disks and the feed. The scripts and other tests ran beside them, at a load of up to 195, so they say nothing about waits.
+
+| Faults | Calls | Faults made | Events | Wrong answers | Failed calls of the healthy gateway |
+|---|---|---|---|---|---|
+| Any | 51,143 | 17 | 13,932 | 0 | 5 of 12,896 |
+| One server's kill, pause, cut or loss of power | 51,318 | 15 | 13,500 | 0 | **6 of 13,878**, where none should |
+| A second fault beside stand-ins | 52,100 | 17 | 13,482 | 0 | 11 of 14,150 |
+| Empty, old and failing disks; a power cut of every machine | 63,212 | 14 | 16,865 | 0 | 1,708 of 17,057 |
+| Five at once, where only safety is promised | 44,998 | 43 | 10,345 | 0 | 1,761 of 12,507 |
+| All | 262,771 | 106 | 68,124 | 0 | |
+
+The six were four saves of versioned keys (503), a CreateBucket and a PUT under a quota (500).
+The faults were 34 pauses or series of them, 24 kills or stops, 19 of the network, 10 power cuts, 9 old or empty disks, 3 failing or hung disks, and 7 outages that lasted until stand-ins came.
+The longest refusal was 6.6 s. No disk's image showed a file's name. `TestSpecimensStillOpen` passes for formats 1 to 4, in a fresh clone.
+
 ## Rehearsals
 
 Other work shared the machine, whose load was 40 to over 200. So these runs say nothing about waits.
@@ -65,6 +85,11 @@ Other work shared the machine, whose load was 40 to over 200. So these runs say 
 | `eba32a4d` | Nine full buckets, with power cuts; two runs | 116,946 | 9 | No wrong answer. **One bucket waited.** |
 | `02b3d216` | Power cuts and pauses, with SSE-S3 | 19,615 | 5 | No wrong answer |
 | `a15dc319` | Any fault, with SSE-S3 | 80,832 | 8 | No wrong answer |
+| `a15dc319` | Hot keys on four servers | 93,280 | 17 | No wrong answer |
+| `a15dc319` | Nine servers | 111,047 | 16 | No wrong answer |
+| `a15dc319` | Versions, with pauses and hung disks | 50,163 | 18 | No wrong answer |
+| `a15dc319` | Five faults at once | 69,119 | 54 | No wrong answer |
+| `5639f73b` | Four runs | | | Stopped unchecked, since the product was about to change |
 
 In the first, a removal of a busy key's version went through a healthy gateway 0.25 s before a server was paused, and had no answer when its client gave up after 8 s.
 
@@ -95,7 +120,15 @@ On `708da80f`, all 114 ran unchanged: 104 passed, 2 showed their bug, and 8 gave
 **Encryption blinds the scripts that search disks.** On `02b3d216`, 19 of the 22 that touch disks or secrets passed. `bytes/07` reported its bug and `admitted/03` gave no result, since neither found a file's bytes. Both pass with `--plain`.
 Five more can no longer find what they search for, so the final run has them with `--plain` too. `s3/01` could not recognise the spool, which is always encrypted. Its copy flips a bit without looking, and the server answers 500.
 
+### The scripts on the final product
+
+On `9ee65a5e`, 106 scripts ran unchanged, 14 copies adapted, and 7 with `--plain`. Each of the 114 is among them. `outside/12` now passes, and `outside/09` again passes only with `baton backup`.
+
+- **`restore/07`, with 0.4.0, shows its bug**, as it did not before encryption. The old program exits on an empty directory, but leaves plain stores there. The new one then refuses it, and says to start on empty directories. Nothing is lost.
+- Fifteen did not start. Fourteen named a port that another process held. They ran again in network namespaces of their own.
+
 ## Format 5's fields
 
 On `708da80f`, a type-checked count of each encoded field's readers and writers, outside tests and generated code, found no new field that nothing uses.
 Some older ones are kept only for 0.4.0 or for their place in a tuple: `Route.FormerFloor` is written and never read, and `Held.Counting` and `moveOp.Tag` are neither.
+The fields that encryption and the feed added later were not counted.
