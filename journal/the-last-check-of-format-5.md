@@ -68,6 +68,9 @@ The six were four saves of versioned keys (503), a CreateBucket and a PUT under 
 The faults were 34 pauses or series of them, 24 kills or stops, 19 of the network, 10 power cuts, 9 old or empty disks, 3 failing or hung disks, and 7 outages that lasted until stand-ins came.
 The longest refusal was 6.6 s. No disk's image showed a file's name. `TestSpecimensStillOpen` passes for formats 1 to 4, in a fresh clone.
 
+An upgrade from 0.4.0 under load gave no wrong answer in 68,768 calls, with nine restarts and then a lost zone. Its first run failed before any load, since the recorder asked 0.4.0 for the feed.
+`go run ./cmd/baton demo` passes in a fresh clone, in 60 s with a warm build cache. The README's test command was not run in this check.
+
 ## Rehearsals
 
 Other work shared the machine, whose load was 40 to over 200. So these runs say nothing about waits.
@@ -125,7 +128,9 @@ Five more can no longer find what they search for, so the final run has them wit
 On `9ee65a5e`, 106 scripts ran unchanged, 14 copies adapted, and 7 with `--plain`. Each of the 114 is among them. `outside/12` now passes, and `outside/09` again passes only with `baton backup`.
 
 - **`restore/07`, with 0.4.0, shows its bug**, as it did not before encryption. The old program exits on an empty directory, but leaves plain stores there. The new one then refuses it, and says to start on empty directories. Nothing is lost.
-- Fifteen did not start. Fourteen named a port that another process held. They ran again in network namespaces of their own.
+- Fifteen did not start. Fourteen named a port that another process held. They ran again in network namespaces of their own, and passed.
+
+So 105 pass unchanged, 2 only with `--plain`, and 6 once adapted. One fails.
 
 ## Format 5's fields
 
