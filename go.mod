@@ -2,6 +2,9 @@ module baton.example/baton
 
 go 1.26.0
 
+// npm may be rewriting it while a pattern is matched.
+ignore node_modules
+
 require (
 	baton.example/baton/client v0.0.0
 	github.com/KimMachineGun/automemlimit v1.0.2
