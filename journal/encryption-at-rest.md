@@ -94,3 +94,11 @@ The step was not built. For about 6% of the CPU, it needs frames of our own in p
 - The records' tests on real directories run encrypted. Most tests of the stores in memory stay plain: in a trial 140 of 157 passed with a key, and the other 17 find their targets by plain bytes, plant unsealed frames, or count pages.
 
 No cryptographer has read this.
+
+## A stale image left plain stores
+
+The last check found that `restore/07` failed again. 0.4.0 creates its stores before it learns that the cluster is too new for it, and an encrypted cluster then refused them as plain.
+
+A server now empties plain folders, and creates them again, if none has a label, no disk has ever had a piece, and the open store has no entry or value. One trace of use in any folder keeps them all.
+The first try asked whether the log's head was zero. It never is, since a run does not count from there.
+Renaming the folders aside was rejected: it would keep nothing, and a plain store that is set aside counts against the cluster's encryption.

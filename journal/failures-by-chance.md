@@ -35,3 +35,12 @@ The first two whole runs failed five tests that set up a state which the new rul
 | `TestCommandsSayWhatTheyWaitForAndFinishedPlansSaySo` | A redeploy now begins with the dead server's zone, so it waited at once only if placement had chosen the lone server of a zone | That server is the one that dies |
 
 Three tests of HAProxy beside a frozen server had lost their limits of 2 and 5 s, in favour of a test that reads the configured waits. A review found that weaker, so they have their limits again.
+
+## The linter and npm
+
+`lint` failed once with `open test/clients/node_modules/bowser: no such file or directory`. It runs beside `tools`, whose `npm ci` rewrites that folder while `./...` walks it. `go.mod` and `gofmt`'s list now leave the folder out.
+
+## The fault matrix on a crowded machine
+
+Six cases of the matrix failed within eleven seconds when other work took the load to 280. In the two that were read, plain buckets waited up to 1 s, and a busy versioned key 5 to 13 s.
+Such a key takes one save at a time, in two round trips, so slow trips let its queue grow. That is a known issue of the product, and no test was changed.

@@ -46,6 +46,16 @@ func (f *serverFlags) openRecords(rt env.Runtime, self identity.Self, log *slog.
 	if err != nil {
 		return nil, err
 	}
+	// A stale image's 0.4.0 creates plain stores before it finds that the cluster is too new for it.
+	if st.Plain() && !f.ring.Plain && neverJoined(folders) && holdsNothing(st) {
+		if err := st.Close(); err != nil {
+			return nil, err
+		}
+		if err := emptyFolders(folders); err != nil {
+			return nil, fmt.Errorf("replacing plain stores that were never used: %w", err)
+		}
+		return f.openRecords(rt, self, log)
+	}
 	if err := server.CheckStored(self, st, folders); err != nil {
 		return nil, errors.Join(err, st.Close())
 	}
