@@ -87,3 +87,27 @@ The steps take 46,900 CPU-s, which is 24 minutes on 32 cores, so the machine was
 
 Five mutants took 10,800 of the 14,600 seeds of all hunts, and now have scripts. `mutants` fell from 6,440 CPU-s to 4,510, with about 60 more mutants. `race` now runs beside fake time, and so beside `readme-command`.
 One whole run at `a0a5ab0b` passed in 2,096 s, and took 45,000 CPU-s. `coding-seeds` has grown by 820. The last 120 s ran only `simulator`, on half of the cores.
+
+## With versions, encryption and the feed: 39 minutes
+
+One run at `38b33c66` took 1,738 s, and failed one test by a bug of the product. With encryption and the feed, on another VM, one passed in 2,341 s. Its build cache was warm, and a few small builds and tests ran beside its first ten minutes.
+
+| Step | Began, s | Took, s | CPU-s |
+|---|---|---|---|
+| The six first steps | 0 | 32 | 294 |
+| `storms` | 32 | 190 | 2,495 |
+| `fuzz` | 222 | 281 | 573 |
+| `lived-in`, `heavy`, `crowds` | 222 | 453 | 3,154 |
+| `coding-seeds` | 222 | 1,454 | 8,667 |
+| `race-in-fake-time` | 503 | 1,044 | 1,483 |
+| `processes` | 675 | 714 | 12,430 |
+| `readme-command`, `race-on-sockets`, `install` | 1,389 | 458 | 3,876 |
+| `race` | 1,389 | 415 | 3,638 |
+| `mutants` | 1,547 | 630 | 3,802 |
+| `simulator` | 1,676 | 665 | 3,469 |
+| `seeds`, `redeploy-seeds` | 1,848 | 271 | 2,825 |
+| `disk-seeds` | 1,848 | 404 | 6,193 |
+
+The steps take 52,900 CPU-s, which is 27.6 minutes of 32 full cores. So no order of them reaches 30 minutes while the tests in real time keep spare cores. What is left is to make the seeds and the tests on processes cheaper.
+
+The README's test command passed on two cores in 19 minutes, at `708da80f`. The simulator's package took 17 of them.
