@@ -3,7 +3,7 @@
 **Problem.** The tests of this release were written together with its code, and share its blind spots. This check is model-written, by a reader who wrote none of the product.
 It compares the promises with those of `0db1ea2`, checks recorded calls against them, and runs the scripts of the known bugs. Everything ran on one VM of 32 vCPUs.
 
-**Result.** No record has a lost write or a wrong answer. The check found two bugs, which are open and have no test: [a full bucket can wait for a dead server](#a-full-bucket-waited-for-a-dead-server), and encryption has [brought back the bug of `restore/07`](#the-scripts-on-the-final-product). So the scripts do not all pass.
+**Result.** No record has a lost write or a wrong answer. The check found two bugs: [a full bucket can wait for a dead server](#a-full-bucket-waited-for-a-dead-server), and encryption has [brought back the bug of `restore/07`](#the-scripts-on-the-final-product). The first is open, and has no test. The second was [mended afterwards](#after-the-last-fix).
 
 ## The method
 
@@ -137,3 +137,10 @@ So 105 pass unchanged, 2 only with `--plain`, and 6 once adapted. One fails.
 On `708da80f`, a type-checked count of each encoded field's readers and writers, outside tests and generated code, found no new field that nothing uses.
 Some older ones are kept only for 0.4.0 or for their place in a tuple: `Route.FormerFloor` is written and never read, and `Held.Counting` and `moveOp.Tag` are neither.
 The fields that encryption and the feed added later were not counted.
+
+## After the last fix
+
+`345338b3` [mends `restore/07`](encryption-at-rest.md#a-stale-image-left-plain-stores), and changes only how a server starts. Its author ran the adapted `restore/06` and `07` on it, which pass, and no other script.
+The same author repeated three of the recorder's runs, unchanged and on a quiet machine: any fault, one server's, and those of disks. They had 452,160 calls and 50 faults, and no wrong answer.
+
+Under one server's faults the healthy gateway failed 5 of 35,938 calls: two overlapping Completes and a removal of a version with 500, and two saves of versioned keys with 503. In two of the runs such a 503 also came with no fault.
