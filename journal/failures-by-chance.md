@@ -44,3 +44,12 @@ Three tests of HAProxy beside a frozen server had lost their limits of 2 and 5 s
 
 Six cases of the matrix failed within eleven seconds when other work took the load to 280. In the two that were read, plain buckets waited up to 1 s, and a busy versioned key 5 to 13 s.
 Such a key takes one save at a time, in two round trips, so slow trips let its queue grow. That is a known issue of the product, and no test was changed.
+
+## A pause that had not begun
+
+`TestAGatewayThatPausesInMidBodyUndoesNoConditionalWrite` got 200 for the PUT that should be refused. With 30 copies at once, 28 of 720 runs failed so, and in none was the later save undone.
+
+**Wrong guess:** the body's end was stuck in the client's socket. Its queue was empty in all twelve failures that were probed.
+
+`Pause` only sends the signal, so a gateway could pass the end on before it stopped, and the PUT rightly succeeded. Both tests of a paused gateway now wait until each of its threads has stopped, and assert what they did before. None of 360 runs then failed.
+Other tests that act at once after `Pause` may have the same race. The wait belongs in `Pause` itself, which has not been tried.
