@@ -37,6 +37,8 @@ type Store struct {
 	// Transport carries the calls, and Pause waits between attempts. Tests replace them.
 	Transport http.RoundTripper
 	Pause     func(context.Context, time.Duration)
+	// Worker makes every call that of a standby's worker. It needs the root's key.
+	Worker bool
 
 	keys      *sigv4.Keyring
 	region    string
@@ -143,7 +145,11 @@ func (s *Store) leastBusy() int {
 
 func (s *Store) attempt(ctx context.Context, to *endpoint, c Call, take func(*http.Response) error) error {
 	request := c.request(ctx, to.url)
-	if err := s.keys.SignIn(s.region, request, time.Now(), "Content-Md5", extension.TagsHeader); err != nil {
+	if s.Worker {
+		request.Header.Set(extension.WorkerHeader, "true")
+	}
+	signed := []string{"Content-Md5", extension.TagsHeader, extension.WorkerHeader}
+	if err := s.keys.SignIn(s.region, request, time.Now(), signed...); err != nil {
 		return err
 	}
 	to.waiting.Add(1)

@@ -74,6 +74,8 @@ type FileChange struct {
 	ETag      string    `json:"etag,omitempty"`
 	VersionID string    `json:"version_id,omitempty"`
 	Time      time.Time `json:"time,omitzero"`
+	// Source is only for a standby's workers. It is the same at both sites exactly if the copy is current.
+	Source string `json:"source,omitempty"`
 }
 
 // Resync asks for a page of the files in a range, from a name on.

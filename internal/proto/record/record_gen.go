@@ -676,8 +676,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -752,6 +752,18 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "History")
 			return
 		}
+	}
+	if z.From == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.From.Origin.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "From", "Origin")
+			return
+		}
+		o = msgp.AppendUint64(o, z.From.Tagged)
 	}
 	return
 }
@@ -1083,6 +1095,51 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.From = nil
+		} else {
+			if z.From == nil {
+				z.From = new(Source)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+			for zb0010 > 0 {
+				bts, err = z.From.Origin.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From", "Origin")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.From.Tagged, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "From", "Tagged")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1117,6 +1174,11 @@ func (z *Record) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.History.Msgsize()
+	}
+	if z.From == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.From.Origin.Msgsize() + msgp.Uint64Size
 	}
 	return
 }

@@ -122,3 +122,11 @@ func (m *Meta) Retag(tags Tags, by Ballot) {
 func (m *Meta) RetaggedSince(earlier *Meta) bool {
 	return m.header(retaggedHeader) > earlier.header(retaggedHeader)
 }
+
+// retaggedAt returns the counter of the ballot that Retag has noted, or zero.
+func (m *Meta) retaggedAt() (counter uint64) {
+	if _, rest, found := strings.Cut(m.header(retaggedHeader), "."); found {
+		_, _ = fmt.Sscanf(rest, "%x", &counter) // no user can write it
+	}
+	return counter
+}

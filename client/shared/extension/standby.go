@@ -1,0 +1,10 @@
+package extension
+
+const (
+	// StandbyCode comes with 503 from a standby site, which serves only its workers.
+	StandbyCode = "SiteIsStandby"
+	// WorkerHeader marks a request of the root's as that of a standby's worker.
+	WorkerHeader = "Baton-Worker"
+	// CopyParam selects a worker's calls on a key: POST reserves a copy, GET reads its original, and PUT writes it.
+	CopyParam = "baton-copy"
+)
