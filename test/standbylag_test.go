@@ -1,0 +1,154 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/check/bench/storm"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
+)
+
+// smallSite has the fewest servers that a cluster can have.
+func smallSite() local.Options { return local.Options{Servers: 3} }
+
+// restlessSite has skewed clocks, room for moves, and floors that rise every few seconds.
+func restlessSite() local.Options {
+	return local.Options{Servers: 4, Skew: storm.Skew, Settings: forgetful().Settings}
+}
+
+// underWatch runs faults while west follows east under load, and judges every resolved time that west reports.
+func underWatch(t *testing.T, ofEast, ofWest local.Options, faults func(east, west *site, l *scribes, w standbyWorker)) {
+	share(t)
+	east, west := startSites(t, ofEast, ofWest)
+	l := newScribes(east, west)
+	stop := l.start(east)
+	l.await(100) // for the first copy to find
+	finish := l.watch(west)
+	w := west.startWorker(east)
+	west.awaitCurrent()
+	faults(east, west, l, w)
+	l.await(50)
+	west.awaitCurrent()
+	stop()
+	finish()
+	expectEqual(east, west)
+}
+
+func TestTheLagIsTrueThroughFaultsOfWorkersAndTheLink(t *testing.T) {
+	underWatch(t, smallSite(), smallSite(), func(east, west *site, l *scribes, first standbyWorker) {
+		l.await(50)
+		first.signal(syscall.SIGSTOP)
+		l.await(100)
+		h, err := west.holdings()
+		must(t, err)
+		if l.judge(&site{name: "a liar"}, h, time.Now()) == nil {
+			t.Fatal("the judge would believe a standby with no worker that it has no lag")
+		}
+
+		second := west.startWorker(east)
+		west.awaitCurrent()
+		first.signal(syscall.SIGCONT) // with copies under way of files that have been replaced since
+		l.await(200)
+
+		east.isCut.Store(true)
+		l.await(300)
+		second.signal(syscall.SIGKILL)
+		east.isCut.Store(false)
+		west.awaitCurrent()
+
+		first.signal(syscall.SIGKILL)
+		west.startWorker(east)
+	})
+}
+
+func TestTheLagIsTrueThroughMovesSplitsAndALostDisk(t *testing.T) {
+	underWatch(t, restlessSite(), smallSite(), func(east, west *site, l *scribes, _ standbyWorker) {
+		east.move(api.Move{Routes: len(scribeBuckets()), In: 2 * time.Second})
+		east.prints("split ink --in 2s", "is complete")
+		west.awaitCurrent()
+
+		// The logs that hold these writes are lost or left behind before a worker can read them.
+		east.isCut.Store(true)
+		l.await(100)
+		victim := east.owners("paper")[0]
+		east.kill(victim)
+		east.wipe(victim)
+		east.restart(victim)
+		east.move(api.Move{Routes: len(scribeBuckets()), In: 2 * time.Second})
+		east.awaitComplete()
+		east.awaitFloorRise("paper")
+		east.isCut.Store(false)
+		east.kill(east.controller())
+	})
+}
+
+func TestTheLagIsTrueThroughFaultsOfTheStandby(t *testing.T) {
+	underWatch(t, smallSite(), restlessSite(), func(_, west *site, l *scribes, _ standbyWorker) {
+		west.move(api.Move{Routes: len(scribeBuckets()), In: 2 * time.Second})
+		west.prints("split ink --in 2s", "is complete")
+		victim := west.owners("paper")[0]
+		west.kill(victim)
+		l.await(100)
+		west.wipe(victim)
+		west.restart(victim)
+		west.awaitComplete()
+		west.kill(west.everyone()...)
+		l.await(100)
+		west.restart(west.everyone()...)
+	})
+}
+
+func (s *site) expectFile(bucket, key, text string) {
+	s.t.Helper()
+	f, err := s.inside.Head(s.t.Context(), bucket, key)
+	must(s.t, err)
+	if f.Exists() != (text != "") || f.Exists() && f.ETag != etagOfText(text) {
+		s.t.Fatalf("%s has %+v as %s/%s, want %q", s.name, f.Look, bucket, key, text)
+	}
+}
+
+func TestASourceThatWentBackCostsTheStandbyNothingUntilThatIsAccepted(t *testing.T) {
+	share(t)
+	east, west := startSites(t, smallSite(), smallSite())
+	u := east.user("s1")
+	must(t, errors.Join(u.createBucket("ink"), u.put("ink", "replaced", []byte("old"))))
+	west.startWorker(east)
+	goBack := east.snapshot()
+	u = east.user("s1")
+	must(t, errors.Join(u.put("ink", "replaced", []byte("new")), u.put("ink", "added", []byte("new"))))
+	must(t, errors.Join(u.createBucket("later"), u.put("later", "added", []byte("new"))))
+	west.awaitCurrent()
+
+	goBack()
+	must(t, east.user("s1").put("ink", "since", []byte("newer")))
+	west.eventually(func() error {
+		state, errState := west.state()
+		since, err := west.inside.Head(t.Context(), "ink", "since")
+		if !since.Exists() || !slices.Contains(state.Kept, "ink/replaced") || !slices.Contains(state.Kept, "ink/added") {
+			return errors.Join(errState, err, fmt.Errorf("the standby keeps %v, and has %+v", state.Kept, since.Look))
+		}
+		return nil
+	})
+	west.expectFile("ink", "replaced", "new")
+	west.expectFile("ink", "added", "new")
+	west.expectFile("later", "added", "new")
+
+	_, err := askStandby[any](t.Context(), "accept", "--from", east.File, "--to", west.File)
+	must(t, err)
+	west.eventually(func() error {
+		state, err := west.state()
+		if len(state.Kept) > 0 {
+			return fmt.Errorf("the standby still keeps %v", state.Kept)
+		}
+		return err
+	})
+	west.awaitCurrent()
+	west.expectFile("ink", "replaced", "old")
+	west.expectFile("ink", "added", "")
+	west.expectFile("ink", "since", "newer")
+}
