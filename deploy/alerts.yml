@@ -43,6 +43,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "So many servers are down that none is being replaced."}
 
+      - alert: BatonStandbyIsBehind
+        expr: max by (job) (baton_cluster_standby_lag_seconds) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Losing the first site now could lose more than a minute of writes."}
+
+      - alert: BatonStandbyAlarm
+        expr: max by (job) (baton_cluster_standby_alarms) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The standby needs an operator. `baton status` there says why."}
+
       - alert: BatonDiskFull
         expr: baton_disk_full == 1
         for: 1m

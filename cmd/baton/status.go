@@ -71,6 +71,12 @@ func showStatus(w io.Writer, s *api.Status) {
 	for _, advice := range s.Stopped.Advice() {
 		fmt.Fprintf(w, "Refusing:\t%s\n", advice)
 	}
+	if s.Standby != nil {
+		fmt.Fprintf(w, "Standby:\t%s\n", s.Standby.Summary())
+		for _, alarm := range s.Standby.Alarms() {
+			fmt.Fprintf(w, "Alarm:\t%s\n", alarm)
+		}
+	}
 	fmt.Fprintf(w, "Config:\tversion %d, in format %d, at %s\n", s.Version, s.Format, timeText(s.Time))
 	for _, host := range s.UnknownHosts {
 		_, parent, _ := strings.Cut(host, ".")

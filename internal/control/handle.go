@@ -105,21 +105,33 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 	case api.CommandCancel:
 		return order(t, from, payload, (*orders.Draft).Cancel)
 	case api.CommandCreateKey:
-		return order(t, from, payload, (*orders.Draft).CreateKey)
+		return order(t, from, payload, atPrimary((*orders.Draft).CreateKey))
 	case api.CommandRevokeKey:
-		return order(t, from, payload, (*orders.Draft).RevokeKey)
+		return order(t, from, payload, atPrimary((*orders.Draft).RevokeKey))
 	case api.CommandRevokeExpired:
-		return order(t, from, payload, (*orders.Draft).RevokeExpired)
+		return order(t, from, payload, atPrimary((*orders.Draft).RevokeExpired))
 	case api.CommandQuota:
-		return order(t, from, payload, (*orders.Draft).SetQuota)
+		return order(t, from, payload, atPrimary((*orders.Draft).SetQuota))
 	case api.CommandImportKey:
-		return order(t, from, payload, (*orders.Draft).ImportKey)
+		return order(t, from, payload, atPrimary((*orders.Draft).ImportKey))
 	case api.CommandImportBucket:
-		return order(t, from, payload, (*orders.Draft).ImportBucket)
+		return order(t, from, payload, atPrimary((*orders.Draft).ImportBucket))
 	case api.CommandCreateCredential:
 		return order(t, from, payload, (*orders.Draft).CreateCredential)
 	case api.CommandRevokeCredential:
 		return order(t, from, payload, (*orders.Draft).RevokeCredential)
+	case api.CommandDemote:
+		return order(t, from, payload, (*orders.Draft).Demote)
+	case api.CommandPromote:
+		return order(t, from, payload, (*orders.Draft).Promote)
+	case api.CommandAcceptBreak:
+		return order(t, from, payload, (*orders.Draft).AcceptBreak)
+	case api.CommandCarryTeams:
+		return order(t, from, payload, (*orders.Draft).CarryTeams)
+	case api.CommandRenewBucket:
+		return order(t, from, payload, (*orders.Draft).RenewBucket)
+	case api.CommandReportStandby:
+		return query(m, payload, t.HearStandby)
 	case api.CommandCredentials:
 		return query(m, payload, orders.ListCredentials)
 	case api.CommandCheckCredential:
@@ -153,6 +165,19 @@ func query[Args, Result any](m *Member, payload []byte, run func(*config.Config,
 		return wire.Fail(err)
 	}
 	return m.read(func(c *config.Config) *wire.Reply { return result(run(c, args)) })
+}
+
+// decision carries out an order on a draft.
+type decision[Args, Result any] = func(*orders.Draft, *Args) (*Result, error)
+
+// atPrimary refuses an order at a standby, whose teams are its source's (rule S6).
+func atPrimary[Args, Result any](run decision[Args, Result]) decision[Args, Result] {
+	return func(d *orders.Draft, args *Args) (*Result, error) {
+		if d.IsStandby() {
+			return nil, core.ErrStandby
+		}
+		return run(d, args)
+	}
 }
 
 // order runs a command that changes plans. It may touch any route, so it gets a draft in which none is claimed.

@@ -103,6 +103,22 @@ tests:
         eval_time: 40m
         exp_samples: [{labels: '{}', value: 19}]
 
+  - name: one standby is current, one has lost its workers, and one has never had any
+    interval: 1m
+    input_series:
+      - {series: 'baton_cluster_standby_lag_seconds{job="a"}', values: 2x10}
+      - {series: 'baton_cluster_standby_lag_seconds{job="b"}', values: 0+60x10}
+      - {series: 'baton_cluster_standby_lag_seconds{job="c"}', values: Inf Inf Inf Inf Inf Inf}
+      - {series: 'baton_cluster_standby_alarms{job="a"}', values: 1x10}
+      - {series: 'baton_cluster_standby_alarms{job="b"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="BatonStandbyIsBehind", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{job="b"}', value: 1}, {labels: '{job="c"}', value: 1}]
+      - expr: count by (job) (ALERTS{alertname="BatonStandbyAlarm", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{job="a"}', value: 1}]
+
   - name: the backup stops, and one shard's machine has an older file
     interval: 1m
     input_series:

@@ -22,6 +22,9 @@ const promptCall = 100 * time.Millisecond
 
 // ChangeBucket carries out a server's request. It returns nil if that must wait for a later draft.
 func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
+	if d.IsStandby() && isTheSources(req) {
+		return core.NotReady(core.ErrStandby.Error())
+	}
 	token := req.Token
 	if req.Action == wire.CreateBucket || req.Action == wire.BeginRestore {
 		return d.createBucket(req, token)

@@ -50,7 +50,7 @@ func probation(r *config.Route) time.Duration {
 		if time.Duration(w.Start-before.Start) >= CrashLoopGap {
 			break
 		}
-		if !w.Closed && !before.Closed && w.Versioning == before.Versioning {
+		if !w.Closed && !before.Closed && w.Versioning == before.Versioning && w.Standby == before.Standby {
 			renewals++
 		}
 	}

@@ -24,6 +24,8 @@ type View struct {
 	Audited *atomic.Int64
 	// PlainMembers is the ledger's.
 	PlainMembers func() (plain []string, allAnswered bool)
+
+	standby atomic.Pointer[heardStandby]
 }
 
 // QueryStatus is Status, with the servers that have yet to answer the query's roll call.
@@ -51,6 +53,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 	now := v.Time.Now()
 	s := &api.Status{Version: c.Version, Cluster: c.Cluster.Random, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
 	s.Format, s.UnknownHosts = c.Format, v.UnknownHosts(c)
+	s.Standby = v.describeStandby(c, s.Time)
 	if frozen := v.Frozen.Load(); frozen != nil {
 		s.Frozen = *frozen
 	}

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -30,13 +32,14 @@ type Client struct {
 	net   wire.Network
 	plane *wire.ControlPlane
 	by    string
+	known *atomic.Pointer[config.Config] // what Config has last returned
 	// Waiting, if set, is told what a command is waiting for whenever it looks. It must not block.
 	Waiting func(what string)
 }
 
 // NewClient takes the control members' addresses, of which there is at least one.
 func NewClient(rt env.Runtime, net wire.Network, controls []string) *Client {
-	return &Client{rt: rt, net: net, plane: wire.NewControlPlane(rt, net, controls)}
+	return &Client{rt: rt, net: net, plane: wire.NewControlPlane(rt, net, controls), known: new(atomic.Pointer[config.Config])}
 }
 
 // inDoubt follows the error of an order that may have reached the ledger.
@@ -47,6 +50,7 @@ const inDoubt = "The order is in doubt: it may have been recorded, and may take 
 var questions = []string{
 	api.CommandStatus, api.CommandRoutes, api.CommandOverview, api.CommandChanges, api.CommandProgress,
 	api.CommandBuckets, api.CommandKeys, api.CommandRevoked, api.CommandCredentials, api.CommandCheckCredential,
+	api.CommandReportStandby,
 }
 
 func call[Result, Args any](c *Client, command string, args Args, patience time.Duration) (*Result, error) {

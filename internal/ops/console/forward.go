@@ -79,6 +79,10 @@ func roleFor(command string, payload []byte) (config.Role, error) {
 	// A holder who could make credentials would outlast their own revocation. Keys are made by serveTeams.
 	case api.CommandCreateCredential, api.CommandCreateKey, api.CommandImportKey, api.CommandImportBucket:
 		return 0, errNeedsSecret
+	// A holder who could make the cluster a standby could give it any keys, and report any lag.
+	case api.CommandDemote, api.CommandPromote, api.CommandAcceptBreak,
+		api.CommandCarryTeams, api.CommandRenewBucket, api.CommandReportStandby:
+		return 0, errNeedsSecret
 	}
 	if strings.Contains(command, ".") { // the control members' own commands
 		return 0, errNeedsSecret

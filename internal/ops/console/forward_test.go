@@ -20,6 +20,7 @@ func TestNoCredentialActsAsAMember(t *testing.T) {
 	for _, r := range []*wire.Request{
 		{Commit: &wire.Commit{}}, {GetCopy: &wire.GetCopy{}}, {Drop: &wire.Drop{}}, {Watch: &wire.Watch{}}, {Register: &wire.Register{}},
 		{Bucket: &wire.BucketChange{}}, command("member.fetch"), command(api.CommandCreateCredential), command(api.CommandImportKey),
+		command(api.CommandDemote), command(api.CommandCarryTeams), command(api.CommandReportStandby),
 	} {
 		if _, role, err := screen(r); err == nil {
 			t.Errorf("the role %s may send %+v", api.NameOf(role), r)

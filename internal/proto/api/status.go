@@ -61,6 +61,8 @@ type Status struct {
 	Erasing     Erasing       `json:"erasing"`
 	MassOutage  bool          `json:"mass_outage"` // so many servers are down that none is replaced
 	Encryption  Encryption    `json:"encryption"`
+	// Standby is nil at a primary.
+	Standby *Standby `json:"standby,omitempty"`
 }
 
 // Encryption says which folders are encrypted at rest.

@@ -20,6 +20,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	e.succeed(encoded)
 	err := cmp.Or(
 		e.raiseFormat(d.Format), e.identify(d.Cluster), e.set(d.Settings), each(d.Strays, e.noteStrays),
+		e.setSite(d.Site), each(d.RevokeTokens, e.revokeToken),
 		each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
 		each(d.Migrated, e.migrated),
 		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.WidenGroups, e.widenGroup),
@@ -27,7 +28,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.GiveUpMembers, e.giveUpMember), each(d.LostDisks, e.loseDisk), each(d.HealMembers, e.healMember),
 		each(d.RecallMembers, e.recallMember), each(d.SalvageGroups, e.salvageGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
-		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey),
+		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Regrant, e.regrant),
 		each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS), each(d.EndRestores, e.endRestore),
 		each(d.Options, e.setOptions), each(d.Spend, e.spend), e.noteCalls(d.Calls), e.stepCalendar(d.Calendar),
 		each(d.Settle, func(p Progress) error { return e.settle(p, d.SettledAt) }), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
@@ -39,6 +40,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}
+	e.noteForStandby(&d)
 	if !slices.Equal(e.servers, c.servers) {
 		e.indexDomains()
 	}

@@ -33,6 +33,8 @@ type Bucket struct {
 	Created Time
 	Routes  []RouteRef
 	Token   Token `msg:",omitempty"`
+	// CopyOf is the Identity of the other site's bucket, if a standby has made this one as its copy.
+	CopyOf Time `msg:",omitempty"`
 
 	Options `msg:",flatten"`
 }
@@ -81,14 +83,16 @@ func (e *editor) createBucket(n NewBucket) error {
 	e.LastRoute++
 	e.addBucket(&Bucket{
 		ID: e.LastBucket, Name: n.Name, Created: n.Created, Token: n.Token, Routes: []RouteRef{{ID: e.LastRoute}},
-		Options: Options{Restoring: n.Restoring, Snapshot: n.Snapshot, Tags: n.Tags},
+		Options: Options{Restoring: n.Restoring, Snapshot: n.Snapshot, Tags: n.Tags}, CopyOf: n.CopyOf,
 	})
 	if n.Restoring {
 		e.forgetRemovals(n.Name)
 	}
 	e.routes.edit(e.Config).Set(e.LastRoute, &Route{
 		ID: e.LastRoute, Born: e.Version, Span: record.Span{Bucket: e.LastBucket, To: 1<<64 - 1}, Settled: 1, AllPulled: 1,
-		Windows: []Window{{Num: 1, Start: n.Created, Owners: n.Owners, FixedAt: e.Version, OpenEra: e.OpenEra}},
+		Windows: []Window{{
+			Num: 1, Start: n.Created, Owners: n.Owners, FixedAt: e.Version, OpenEra: e.OpenEra, Standby: e.Site.Standby,
+		}},
 	})
 	e.changed = append(e.changed, e.LastRoute)
 	return e.checkOwners(n.Owners)

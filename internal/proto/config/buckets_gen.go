@@ -10,44 +10,48 @@ import (
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Quota == (Quota{}) {
+	if z.CopyOf == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.CORS == nil {
+	if z.Quota == (Quota{}) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Restoring == false {
+	if z.CORS == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Snapshot == "" {
+	if z.Restoring == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Lifecycle == nil {
+	if z.Snapshot == "" {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x200
 	}
-	if z.Tags.IsZero() {
+	if z.Lifecycle == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Policy == nil {
+	if z.Tags.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.PublicBlock == nil {
+	if z.Policy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.PublicBlock == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -82,6 +86,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, uint64(z.Token))
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "CopyOf"
+			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x79, 0x4f, 0x66)
+			o = msgp.AppendInt64(o, int64(z.CopyOf))
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "Quota"
 			o = append(o, 0xa5, 0x51, 0x75, 0x6f, 0x74, 0x61)
 			// array header, size 2
@@ -89,7 +98,7 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.Quota.Bytes)
 			o = msgp.AppendInt64(o, z.Quota.Files)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
@@ -101,12 +110,12 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Restoring"
 			o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
 			o = msgp.AppendBool(o, z.Restoring)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendString(o, z.Snapshot)
@@ -118,7 +127,7 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Versioning")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Lifecycle"
 			o = append(o, 0xa9, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lifecycle)))
@@ -130,7 +139,7 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Tags"
 			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
 			o, err = z.Tags.MarshalMsg(o)
@@ -139,7 +148,7 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Policy"
 			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
 			if z.Policy == nil {
@@ -154,7 +163,7 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "PublicBlock"
 			o = append(o, 0xab, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 			if z.PublicBlock == nil {
@@ -278,20 +287,30 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Token = Token(zb0006)
 			}
+		case "CopyOf":
+			{
+				var zb0007 int64
+				zb0007, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopyOf")
+					return
+				}
+				z.CopyOf = Time(zb0007)
+			}
 		case "Quota":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quota")
 				return
 			}
-			for zb0007 > 0 {
+			for zb0008 > 0 {
 				z.Quota.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Quota", "Bytes")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Quota.Files, bts, err = msgp.ReadInt64Bytes(bts)
@@ -299,10 +318,10 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Quota", "Files")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -311,20 +330,20 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CORS":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			if zb0008 > zf88ce922limitArrays {
+			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0008) {
-				z.CORS = (z.CORS)[:zb0008]
+			if cap(z.CORS) >= int(zb0009) {
+				z.CORS = (z.CORS)[:zb0009]
 			} else {
-				z.CORS = make([]CORSRule, zb0008)
+				z.CORS = make([]CORSRule, zb0009)
 			}
 			for za0002 := range z.CORS {
 				bts, err = z.CORS[za0002].UnmarshalMsg(bts)
@@ -352,20 +371,20 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Lifecycle":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lifecycle")
 				return
 			}
-			if zb0009 > zf88ce922limitArrays {
+			if zb0010 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lifecycle) >= int(zb0009) {
-				z.Lifecycle = (z.Lifecycle)[:zb0009]
+			if cap(z.Lifecycle) >= int(zb0010) {
+				z.Lifecycle = (z.Lifecycle)[:zb0010]
 			} else {
-				z.Lifecycle = make([]LifecycleRule, zb0009)
+				z.Lifecycle = make([]LifecycleRule, zb0010)
 			}
 			for za0003 := range z.Lifecycle {
 				bts, err = z.Lifecycle[za0003].UnmarshalMsg(bts)
@@ -391,35 +410,35 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Policy == nil {
 					z.Policy = new(Policy)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Policy")
 					return
 				}
-				for zb0010 > 0 {
+				for zb0011 > 0 {
 					z.Policy.Text, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Policy", "Text")
 						return
 					}
-					if zb0010--; zb0010 == 0 {
+					if zb0011--; zb0011 == 0 {
 						break
 					}
-					var zb0011 uint32
-					zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0012 uint32
+					zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Policy", "Public")
 						return
 					}
-					if zb0011 > zf88ce922limitArrays {
+					if zb0012 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.Policy.Public) >= int(zb0011) {
-						z.Policy.Public = (z.Policy.Public)[:zb0011]
+					if cap(z.Policy.Public) >= int(zb0012) {
+						z.Policy.Public = (z.Policy.Public)[:zb0012]
 					} else {
-						z.Policy.Public = make([]string, zb0011)
+						z.Policy.Public = make([]string, zb0012)
 					}
 					for za0004 := range z.Policy.Public {
 						z.Policy.Public[za0004], bts, err = msgp.ReadStringBytes(bts)
@@ -428,10 +447,10 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
-					if zb0010--; zb0010 == 0 {
+					if zb0011--; zb0011 == 0 {
 						break
 					}
-					for ; zb0010 > 0; zb0010-- {
+					for ; zb0011 > 0; zb0011-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -471,7 +490,7 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bucket) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (len(z.Routes) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + msgp.Uint64Size + 6 + 1 + msgp.Int64Size + msgp.Int64Size + 5 + msgp.ArrayHeaderSize
+	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (len(z.Routes) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + msgp.Uint64Size + 7 + msgp.Int64Size + 6 + 1 + msgp.Int64Size + msgp.Int64Size + 5 + msgp.ArrayHeaderSize
 	for za0002 := range z.CORS {
 		s += z.CORS[za0002].Msgsize()
 	}

@@ -47,6 +47,7 @@ type Config struct {
 	Calendar *Calendar `msg:",omitempty"` // nil before its first step
 	// Encrypted is set once no control member, and no server that is in use, has a plain folder.
 	Encrypted bool `msg:",omitempty"`
+	Site      Site `msg:",omitzero"`
 
 	earlier hashList `msg:"Earlier"`
 	bulk    int      `msg:"-"` // see maxBulk

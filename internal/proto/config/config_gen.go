@@ -16,8 +16,8 @@ const (
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -31,17 +31,21 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.spent == nil {
+	if z.Site.IsZero() {
 		zb0001Len--
-		zb0001Mask |= 0x8000
+		zb0001Mask |= 0x800
 	}
-	if z.calls == nil {
+	if z.spent == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
+	if z.calls == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
 	if z.forgotRevoked == false {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -134,6 +138,15 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa9, 0x45, 0x6e, 0x63, 0x72, 0x79, 0x70, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Encrypted)
 		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Site"
+			o = append(o, 0xa4, 0x53, 0x69, 0x74, 0x65)
+			o, err = z.Site.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Site")
+				return
+			}
+		}
 		// string "Earlier"
 		o = append(o, 0xa7, 0x45, 0x61, 0x72, 0x6c, 0x69, 0x65, 0x72)
 		o, err = z.earlier.MarshalMsg(o)
@@ -169,7 +182,7 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "buckets")
 			return
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Spent"
 			o = append(o, 0xa5, 0x53, 0x70, 0x65, 0x6e, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.spent)))
@@ -177,7 +190,7 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.spent[za0005]))
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Calls"
 			o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.calls)))
@@ -250,7 +263,7 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "revoked")
 			return
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "ForgotRevoked"
 			o = append(o, 0xad, 0x46, 0x6f, 0x72, 0x67, 0x6f, 0x74, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.forgotRevoked)
@@ -489,6 +502,12 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Encrypted")
 				return
 			}
+		case "Site":
+			bts, err = z.Site.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Site")
+				return
+			}
 		case "Earlier":
 			bts, err = z.earlier.UnmarshalMsg(bts)
 			if err != nil {
@@ -725,7 +744,7 @@ func (z *Config) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Calendar.Stretches) * (13 + msgp.DurationSize + msgp.Int64Size))
 	}
-	s += 10 + msgp.BoolSize + 8 + z.earlier.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s += 10 + msgp.BoolSize + 5 + z.Site.Msgsize() + 8 + z.earlier.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0004 := range z.servers {
 		if z.servers[za0004] == nil {
 			s += msgp.NilSize

@@ -56,6 +56,9 @@ type Delta struct {
 	Strays         []Strays          `msg:",omitempty"`
 	Calls          []BucketCall      `msg:",omitempty"`
 	Encrypted      bool              `msg:",omitempty"`
+	Site           *SiteChange       `msg:",omitempty"`
+	RevokeTokens   []uint64          `msg:",omitempty"` // of keys that a standby's source has revoked, and it never had
+	Regrant        []Key             `msg:",omitempty"` // keys of a standby that has made one of their buckets anew
 
 	// Before format 5, these stood for Options.
 	Quotas      []QuotaChange     `msg:",omitempty"`
@@ -97,6 +100,7 @@ type NewBucket struct {
 	Restoring bool        `msg:",omitempty"`
 	Snapshot  string      `msg:",omitempty"`
 	Tags      record.Tags `msg:",omitzero"`
+	CopyOf    Time        `msg:",omitempty"`
 }
 
 // Progress names a window that has reached a state.

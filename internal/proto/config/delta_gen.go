@@ -229,8 +229,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(50)
-	var zb0001Mask uint64 /* 50 bits */
+	zb0001Len := uint32(53)
+	var zb0001Mask uint64 /* 53 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -412,17 +412,29 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Quotas == nil {
+	if z.Site == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.CORS == nil {
+	if z.RevokeTokens == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.EndRestores == nil {
+	if z.Regrant == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
+	}
+	if z.Quotas == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000000
+	}
+	if z.CORS == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000000
+	}
+	if z.EndRestores == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1001,47 +1013,86 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Encrypted)
 		}
 		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
-			// string "Quotas"
-			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
-			for za0040 := range z.Quotas {
-				o, err = z.Quotas[za0040].MarshalMsg(o)
+			// string "Site"
+			o = append(o, 0xa4, 0x53, 0x69, 0x74, 0x65)
+			if z.Site == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Standby"
+				o = append(o, 0x82, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
+				o = msgp.AppendBool(o, z.Site.Standby)
+				// string "Following"
+				o = append(o, 0xa9, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x69, 0x6e, 0x67)
+				o, err = z.Site.Following.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0040)
+					err = msgp.WrapError(err, "Site", "Following")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+			// string "RevokeTokens"
+			o = append(o, 0xac, 0x52, 0x65, 0x76, 0x6f, 0x6b, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokeTokens)))
+			for za0040 := range z.RevokeTokens {
+				o = msgp.AppendUint64(o, z.RevokeTokens[za0040])
+			}
+		}
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+			// string "Regrant"
+			o = append(o, 0xa7, 0x52, 0x65, 0x67, 0x72, 0x61, 0x6e, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Regrant)))
+			for za0041 := range z.Regrant {
+				o, err = z.Regrant[za0041].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Regrant", za0041)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+			// string "Quotas"
+			o = append(o, 0xa6, 0x51, 0x75, 0x6f, 0x74, 0x61, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
+			for za0042 := range z.Quotas {
+				o, err = z.Quotas[za0042].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Quotas", za0042)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "CORS"
 			o = append(o, 0xa4, 0x43, 0x4f, 0x52, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CORS)))
-			for za0041 := range z.CORS {
+			for za0043 := range z.CORS {
 				// array header, size 2
 				o = append(o, 0x92)
-				o, err = z.CORS[za0041].Bucket.MarshalMsg(o)
+				o, err = z.CORS[za0043].Bucket.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0041, "Bucket")
+					err = msgp.WrapError(err, "CORS", za0043, "Bucket")
 					return
 				}
-				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0041].Rules)))
-				for za0042 := range z.CORS[za0041].Rules {
-					o, err = z.CORS[za0041].Rules[za0042].MarshalMsg(o)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.CORS[za0043].Rules)))
+				for za0044 := range z.CORS[za0043].Rules {
+					o, err = z.CORS[za0043].Rules[za0044].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0041, "Rules", za0042)
+						err = msgp.WrapError(err, "CORS", za0043, "Rules", za0044)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "EndRestores"
 			o = append(o, 0xab, 0x45, 0x6e, 0x64, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.EndRestores)))
-			for za0043 := range z.EndRestores {
-				o, err = z.EndRestores[za0043].MarshalMsg(o)
+			for za0045 := range z.EndRestores {
+				o, err = z.EndRestores[za0045].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "EndRestores", za0043)
+					err = msgp.WrapError(err, "EndRestores", za0045)
 					return
 				}
 			}
@@ -2655,87 +2706,183 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Encrypted")
 				return
 			}
-		case "Quotas":
-			var zb0081 uint32
-			zb0081, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Quotas")
-				return
-			}
-			if zb0081 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Quotas) >= int(zb0081) {
-				z.Quotas = (z.Quotas)[:zb0081]
-			} else {
-				z.Quotas = make([]QuotaChange, zb0081)
-			}
-			for za0040 := range z.Quotas {
-				bts, err = z.Quotas[za0040].UnmarshalMsg(bts)
+		case "Site":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Quotas", za0040)
 					return
 				}
+				z.Site = nil
+			} else {
+				if z.Site == nil {
+					z.Site = new(SiteChange)
+				}
+				var zb0081 uint32
+				zb0081, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Site")
+					return
+				}
+				if zb0081 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0081 > 0 {
+					zb0081--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Site")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Standby":
+						z.Site.Standby, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Site", "Standby")
+							return
+						}
+					case "Following":
+						bts, err = z.Site.Following.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Site", "Following")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Site")
+							return
+						}
+					}
+				}
 			}
-		case "CORS":
+		case "RevokeTokens":
 			var zb0082 uint32
 			zb0082, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CORS")
+				err = msgp.WrapError(err, "RevokeTokens")
 				return
 			}
 			if zb0082 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0082) {
-				z.CORS = (z.CORS)[:zb0082]
+			if cap(z.RevokeTokens) >= int(zb0082) {
+				z.RevokeTokens = (z.RevokeTokens)[:zb0082]
 			} else {
-				z.CORS = make([]CORSChange, zb0082)
+				z.RevokeTokens = make([]uint64, zb0082)
 			}
-			for za0041 := range z.CORS {
-				var zb0083 uint32
-				zb0083, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0040 := range z.RevokeTokens {
+				z.RevokeTokens[za0040], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CORS", za0041)
+					err = msgp.WrapError(err, "RevokeTokens", za0040)
 					return
 				}
-				for zb0083 > 0 {
-					bts, err = z.CORS[za0041].Bucket.UnmarshalMsg(bts)
+			}
+		case "Regrant":
+			var zb0083 uint32
+			zb0083, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Regrant")
+				return
+			}
+			if zb0083 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Regrant) >= int(zb0083) {
+				z.Regrant = (z.Regrant)[:zb0083]
+			} else {
+				z.Regrant = make([]Key, zb0083)
+			}
+			for za0041 := range z.Regrant {
+				bts, err = z.Regrant[za0041].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Regrant", za0041)
+					return
+				}
+			}
+		case "Quotas":
+			var zb0084 uint32
+			zb0084, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quotas")
+				return
+			}
+			if zb0084 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Quotas) >= int(zb0084) {
+				z.Quotas = (z.Quotas)[:zb0084]
+			} else {
+				z.Quotas = make([]QuotaChange, zb0084)
+			}
+			for za0042 := range z.Quotas {
+				bts, err = z.Quotas[za0042].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Quotas", za0042)
+					return
+				}
+			}
+		case "CORS":
+			var zb0085 uint32
+			zb0085, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CORS")
+				return
+			}
+			if zb0085 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.CORS) >= int(zb0085) {
+				z.CORS = (z.CORS)[:zb0085]
+			} else {
+				z.CORS = make([]CORSChange, zb0085)
+			}
+			for za0043 := range z.CORS {
+				var zb0086 uint32
+				zb0086, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CORS", za0043)
+					return
+				}
+				for zb0086 > 0 {
+					bts, err = z.CORS[za0043].Bucket.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0041, "Bucket")
+						err = msgp.WrapError(err, "CORS", za0043, "Bucket")
 						return
 					}
-					if zb0083--; zb0083 == 0 {
+					if zb0086--; zb0086 == 0 {
 						break
 					}
-					var zb0084 uint32
-					zb0084, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0087 uint32
+					zb0087, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "CORS", za0041, "Rules")
+						err = msgp.WrapError(err, "CORS", za0043, "Rules")
 						return
 					}
-					if zb0084 > zf88ce922limitArrays {
+					if zb0087 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0041].Rules) >= int(zb0084) {
-						z.CORS[za0041].Rules = (z.CORS[za0041].Rules)[:zb0084]
+					if cap(z.CORS[za0043].Rules) >= int(zb0087) {
+						z.CORS[za0043].Rules = (z.CORS[za0043].Rules)[:zb0087]
 					} else {
-						z.CORS[za0041].Rules = make([]CORSRule, zb0084)
+						z.CORS[za0043].Rules = make([]CORSRule, zb0087)
 					}
-					for za0042 := range z.CORS[za0041].Rules {
-						bts, err = z.CORS[za0041].Rules[za0042].UnmarshalMsg(bts)
+					for za0044 := range z.CORS[za0043].Rules {
+						bts, err = z.CORS[za0043].Rules[za0044].UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "CORS", za0041, "Rules", za0042)
+							err = msgp.WrapError(err, "CORS", za0043, "Rules", za0044)
 							return
 						}
 					}
-					if zb0083--; zb0083 == 0 {
+					if zb0086--; zb0086 == 0 {
 						break
 					}
-					for ; zb0083 > 0; zb0083-- {
+					for ; zb0086 > 0; zb0086-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2745,25 +2892,25 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "EndRestores":
-			var zb0085 uint32
-			zb0085, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0088 uint32
+			zb0088, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "EndRestores")
 				return
 			}
-			if zb0085 > zf88ce922limitArrays {
+			if zb0088 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.EndRestores) >= int(zb0085) {
-				z.EndRestores = (z.EndRestores)[:zb0085]
+			if cap(z.EndRestores) >= int(zb0088) {
+				z.EndRestores = (z.EndRestores)[:zb0088]
 			} else {
-				z.EndRestores = make([]record.BucketID, zb0085)
+				z.EndRestores = make([]record.BucketID, zb0088)
 			}
-			for za0043 := range z.EndRestores {
-				bts, err = z.EndRestores[za0043].UnmarshalMsg(bts)
+			for za0045 := range z.EndRestores {
+				bts, err = z.EndRestores[za0045].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "EndRestores", za0043)
+					err = msgp.WrapError(err, "EndRestores", za0045)
 					return
 				}
 			}
@@ -2923,20 +3070,30 @@ func (z *Delta) Msgsize() (s int) {
 	for za0037 := range z.Controls {
 		s += msgp.StringPrefixSize + len(z.Controls[za0037])
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 10 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
-	for za0040 := range z.Quotas {
-		s += z.Quotas[za0040].Msgsize()
+	s += 7 + msgp.ArrayHeaderSize + (len(z.Strays) * (12 + msgp.Uint32Size + msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize + (len(z.Calls) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 10 + msgp.BoolSize + 5
+	if z.Site == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.BoolSize + 10 + z.Site.Following.Msgsize()
+	}
+	s += 13 + msgp.ArrayHeaderSize + (len(z.RevokeTokens) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
+	for za0041 := range z.Regrant {
+		s += z.Regrant[za0041].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0042 := range z.Quotas {
+		s += z.Quotas[za0042].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize
-	for za0041 := range z.CORS {
-		s += 1 + z.CORS[za0041].Bucket.Msgsize() + msgp.ArrayHeaderSize
-		for za0042 := range z.CORS[za0041].Rules {
-			s += z.CORS[za0041].Rules[za0042].Msgsize()
+	for za0043 := range z.CORS {
+		s += 1 + z.CORS[za0043].Bucket.Msgsize() + msgp.ArrayHeaderSize
+		for za0044 := range z.CORS[za0043].Rules {
+			s += z.CORS[za0043].Rules[za0044].Msgsize()
 		}
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0043 := range z.EndRestores {
-		s += z.EndRestores[za0043].Msgsize()
+	for za0045 := range z.EndRestores {
+		s += z.EndRestores[za0045].Msgsize()
 	}
 	return
 }
@@ -3156,8 +3313,8 @@ func (z Leaving) Msgsize() (s int) {
 func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -3174,6 +3331,10 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Tags.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.CopyOf == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3215,6 +3376,11 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tags")
 				return
 			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "CopyOf"
+			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x79, 0x4f, 0x66)
+			o = msgp.AppendInt64(o, int64(z.CopyOf))
 		}
 	}
 	return
@@ -3308,6 +3474,16 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tags")
 				return
 			}
+		case "CopyOf":
+			{
+				var zb0006 int64
+				zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopyOf")
+					return
+				}
+				z.CopyOf = Time(zb0006)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3322,7 +3498,7 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewBucket) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 5 + z.Tags.Msgsize()
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 5 + z.Tags.Msgsize() + 7 + msgp.Int64Size
 	return
 }
 

@@ -169,6 +169,18 @@ func (e *editor) createKey(k Key) error {
 	return cmp.Or(require(!replaced && (k.ID.Born == e.Version || k.Imported), "a key needs a token of its own, and this version"), e.checkKey(&k))
 }
 
+func (e *editor) regrant(from Key) error {
+	old := e.Key(from.ID)
+	if old == nil || !e.Site.Standby {
+		return require(false, "only a key of a standby takes other grants")
+	}
+	k := *old
+	k.Grants = from.Grants
+	e.keys.edit(e.Config).Set(k.ID.Token, &k)
+	e.bulk += k.Bulk() - old.Bulk()
+	return e.checkKey(&k)
+}
+
 func (e *editor) revokeKey(id KeyID) error {
 	k := e.Key(id)
 	if k != nil && k.Role == NoRole {

@@ -86,6 +86,16 @@ func (d *Delta) ChangeOptions(c *Config, b *Bucket, of Removable, set func(*Opti
 	d.Options = append(d.Options, change)
 }
 
+// ReplaceOptions adds a change of all of a bucket's options, in format 5. Those that it loses count as removed.
+func (d *Delta) ReplaceOptions(b *Bucket, o Options) {
+	d.Options = append(d.Options, OptionsChange{Bucket: b.ID, Options: o, Of: WholeBucket})
+	for _, what := range []Removable{ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock} {
+		if o.lacks(what) && !b.lacks(what) {
+			d.Options = append(d.Options, OptionsChange{Bucket: b.ID, Options: o, Of: what})
+		}
+	}
+}
+
 func (e *editor) setOptions(c OptionsChange) error {
 	if e.Format < format.Five {
 		return errors.New("an older process would skip the change")

@@ -18,6 +18,11 @@ func (c *Config) Revoked() []uint64 { return c.revoked.Keys() }
 // KnowsEveryRevocation reports whether a key that HasRevoked does not know is sure never to have been revoked here.
 func (c *Config) KnowsEveryRevocation() bool { return c.Format >= RevokedFormat && !c.forgotRevoked }
 
+func (e *editor) revokeToken(token uint64) error {
+	e.rememberRevoked(KeyID{Token: token})
+	return require(e.Site.Standby, "only a standby revokes a key that it does not have")
+}
+
 // rememberRevoked must be called for each access key that is removed.
 func (e *editor) rememberRevoked(id KeyID) {
 	switch {

@@ -41,6 +41,8 @@ type Window struct {
 	OpenEra record.Era
 	// Versioning is its bucket's as it was fixed. A write takes the mode of its window (rule V1).
 	Versioning record.Versioning
+	// Standby is the cluster's role as it was fixed. Such a window serves only a standby's workers (rule S1).
+	Standby bool
 }
 
 // Quorum returns how many of the window's owners a query or pull must hear from.

@@ -723,8 +723,8 @@ func (z Vouch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Num.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Num")
@@ -755,6 +755,7 @@ func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Versioning")
 		return
 	}
+	o = msgp.AppendBool(o, z.Standby)
 	return
 }
 
@@ -903,6 +904,14 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Standby, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Standby")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -917,6 +926,6 @@ func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Window) Msgsize() (s int) {
-	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize)) + msgp.BoolSize + msgp.Uint64Size + z.OpenEra.Msgsize() + z.Versioning.Msgsize()
+	s = 1 + z.Num.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (3 * (msgp.BoolSize)) + msgp.BoolSize + msgp.Uint64Size + z.OpenEra.Msgsize() + z.Versioning.Msgsize() + msgp.BoolSize
 	return
 }

@@ -145,7 +145,7 @@ func (e *editor) fix(f Fix) error {
 		r.Windows = append(slices.Clip(r.Windows), Window{
 			Num: r.Last().Num + 1, Start: max(f.Start, r.Last().Start), Owners: f.Owners,
 			FixedAt: e.Version, Loan: f.Loan, Closed: f.Closed, Periodic: f.Periodic, Back: f.Back, Plan: f.Plan, OpenEra: e.OpenEra,
-			Versioning: e.Bucket(r.Span.Bucket).Versioning,
+			Versioning: e.Bucket(r.Span.Bucket).Versioning, Standby: e.Site.Standby,
 		})
 		if r.Last().Versioning != record.Unversioned {
 			r.VersionedFrom = cmp.Or(r.VersionedFrom, r.Last().Num)

@@ -97,7 +97,8 @@ type expirer struct {
 
 func policyOf(cfg *config.Config, id record.BucketID) *policy {
 	p := &policy{calendar: cfg.Calendar, settings: cfg.Settings}
-	if b := cfg.Bucket(id); b != nil && !b.Restoring {
+	// A standby removes what its source has removed, and nothing else (rule S7).
+	if b := cfg.Bucket(id); b != nil && !b.Restoring && !cfg.Site.Standby {
 		p.rules = b.Lifecycle
 	}
 	return p

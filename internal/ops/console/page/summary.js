@@ -11,7 +11,7 @@ const slowWait = 1e9;
 const manyFailures = 0.01;
 
 // verdict names the worst thing that is known. The recent samples say what clients get, whatever the cause.
-function verdict({servers, routes, stopped, groups, storage, members, gateways = [], frozen, mass_outage: massOutage, lost_files: lost}, recent) {
+function verdict({servers, routes, stopped, groups, storage, members, gateways = [], frozen, standby, mass_outage: massOutage, lost_files: lost}, recent) {
   const counted = has => servers.filter(has).length, sum = key => recent.reduce((total, s) => total + s[key], 0);
   const down = counted(s => s.health === 'down'), unknown = counted(s => s.health === 'unknown');
   const failing = sum('failed_rate') / sum('rate'), wait = Math.max(0, ...recent.map(s => s.p99_ns));
@@ -48,7 +48,18 @@ function verdict({servers, routes, stopped, groups, storage, members, gateways =
   if (full) return ['warn', `${plural(full, 'disk')} full`];
   const unready = gateways.filter(g => g.state !== 'ready').length;
   if (unready) return ['warn', `${plural(unready, 'gateway')} not ready`];
-  return ['good', 'Healthy'];
+  return standby ? standbyVerdict(standby) : ['good', 'Healthy'];
+}
+
+// longLag is the seconds from which a standby is behind, as in the alert.
+const longLag = 60;
+
+function standbyVerdict({reported, lag_seconds: lag, broken, kept, missing_secrets: missing}) {
+  if (!reported) return ['warn', 'Standby: no worker has reported'];
+  if (broken || kept) return ['bad', 'Standby: the first site may have lost writes'];
+  if (missing) return ['bad', 'Standby: a site lacks the secret of the other'];
+  if (lag === null) return ['warn', 'Standby: the first full copy has not ended'];
+  return [lag > longLag ? 'bad' : 'good', `Standby, ${span(lag * 1000)} behind`];
 }
 
 const fullDisks = s => s.health === 'up' ? Math.max(Number(s.full), (s.disks ?? []).filter(d => d.full).length) : 0;

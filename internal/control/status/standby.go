@@ -1,0 +1,35 @@
+package status
+
+import (
+	"time"
+
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+)
+
+// heardStandby is a worker's report, and the RoleAt under which it came.
+type heardStandby struct {
+	api.StandbyReport
+	roleAt config.Version
+}
+
+// HearStandby keeps a worker's report for this term.
+func (v *View) HearStandby(c *config.Config, report api.StandbyReport) (*struct{}, error) {
+	v.standby.Store(&heardStandby{report, c.Site.RoleAt})
+	return &struct{}{}, nil
+}
+
+// describeStandby returns nil at a primary. The lag goes on growing if the workers stop.
+func (v *View) describeStandby(c *config.Config, now time.Time) *api.Standby {
+	if !c.Site.Standby {
+		return nil
+	}
+	s := &api.Standby{Source: c.Site.Source.Cluster}
+	if heard := v.standby.Load(); heard != nil && heard.roleAt == c.Site.RoleAt {
+		s.Reported, s.StandbyReport = true, heard.StandbyReport
+	}
+	if !s.Resolved.IsZero() {
+		s.Lag = new(max(0, now.Sub(s.Resolved).Seconds()))
+	}
+	return s
+}

@@ -1,0 +1,136 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
+)
+
+// Config returns a config that is no older than the call. Only the changes since the last call are fetched.
+func (c *Client) Config() (*config.Config, error) {
+	known := c.known.Load()
+	latest, err := c.plane.Call(&wire.Request{Latest: &wire.Latest{}}, attempt, patience)
+	if err = refusal(latest, err); err != nil {
+		return nil, err
+	}
+	if known == nil || known.Version > latest.Version || known.Cluster != latest.Cluster {
+		known = new(config.Config)
+	}
+	// It watches even if the versions are equal, since the cluster may have gone back, and come as far again.
+	for began := c.rt.Elapsed(); c.rt.Elapsed()-began < patience; {
+		if known, err = c.extend(known, latest.Version); err != nil {
+			return nil, err
+		}
+		if known.Version >= latest.Version {
+			c.known.Store(known)
+			return known, nil
+		}
+	}
+	return nil, errors.New("the controller does not send its config")
+}
+
+// extend applies the next changes to a config. It returns the empty config if the cluster's history lacks that one.
+func (c *Client) extend(known *config.Config, wanted config.Version) (*config.Config, error) {
+	watch := &wire.Watch{Have: known.Version, Hash: known.Hash}
+	if known.Version < wanted {
+		watch.Wait = followPoll
+	}
+	reply, err := c.plane.Call(&wire.Request{Watch: watch}, patience, patience)
+	if err == nil && reply.Status == wire.Conflict {
+		return new(config.Config), nil
+	}
+	if err = refusal(reply, err); err != nil || reply.Watch == nil {
+		return known, err
+	}
+	if len(reply.Watch.Snapshot) > 0 {
+		return config.Decode(reply.Watch.Snapshot)
+	}
+	for _, delta := range reply.Watch.Deltas {
+		if known, _, err = known.Apply(delta); err != nil {
+			return nil, err
+		}
+	}
+	return known, nil
+}
+
+// awaitConfig returns the first config that it sees to be ready. It outlasts a change of controller.
+func (c *Client) awaitConfig(ctx context.Context, ready func(*config.Config) bool) (*config.Config, error) {
+	for ; ; env.Sleep(c.rt, waitPoll) {
+		latest, err := c.Config()
+		if err == nil && ready(latest) {
+			return latest, nil
+		}
+		if ctx.Err() != nil {
+			return nil, errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+func give[Args any](c *Client, command string, args Args) error {
+	_, err := call[struct{}](c, command, args, patience)
+	return err
+}
+
+// Demote makes the cluster a standby of source, unless its role has changed since its config own.
+func (c *Client) Demote(own, source *config.Config) error {
+	if source.Format < format.Five {
+		return errors.New("a standby's source needs format 5: finish its upgrade first")
+	}
+	following := config.Following{Source: source.Point(), Accepted: source.Version, SourceLed: !source.Site.Standby}
+	// A former primary may have the only good copy of what the source has lost since it took over.
+	if own.LastBucket != 0 && following.SourceLed {
+		following.Accepted = source.Site.RoleAt
+	}
+	return give(c, api.CommandDemote, api.RoleOrder{RoleAt: own.Site.RoleAt, Following: following})
+}
+
+// Promote makes the cluster a primary, unless its role has changed since its config own.
+func (c *Client) Promote(own *config.Config) error {
+	return give(c, api.CommandPromote, api.RoleOrder{RoleAt: own.Site.RoleAt})
+}
+
+// AcceptBreak has a standby trust its source's history up to the given config.
+func (c *Client) AcceptBreak(own, source *config.Config) error {
+	following := config.Following{Source: source.Point(), Accepted: source.Version, AcceptedAt: own.Site.AcceptedAt}
+	return give(c, api.CommandAcceptBreak, api.RoleOrder{RoleAt: own.Site.RoleAt, Following: following})
+}
+
+// AwaitRole returns a config in which the cluster's role has settled.
+func (c *Client) AwaitRole(ctx context.Context) (*config.Config, error) {
+	return c.awaitConfig(ctx, (*config.Config).RoleHasSettled)
+}
+
+// Renew gives each route of a standby's bucket a new window, and returns once that is its floor (rule S3).
+// Until then a copy from an earlier window could still turn up on a lone owner.
+func (c *Client) Renew(ctx context.Context, id record.BucketID) error {
+	before, err := c.Config()
+	if err != nil {
+		return err
+	}
+	if err := give(c, api.CommandRenewBucket, api.RenewBucket{Bucket: id, After: before.Version}); err != nil {
+		return err
+	}
+	isOld := func(r *config.Route) bool { return r.Windows[0].FixedAt <= before.Version }
+	_, err = c.awaitConfig(ctx, func(latest *config.Config) bool {
+		return !slices.ContainsFunc(latest.RoutesIn(record.Span{Bucket: id, To: 1<<64 - 1}), isOld)
+	})
+	return err
+}
+
+// CarryTeams has a standby apply a page of differences. Its next config shows what it has applied.
+func (c *Client) CarryTeams(page *api.CarriedTeams) error {
+	return give(c, api.CommandCarryTeams, page)
+}
+
+// ReportStandby tells the controller what to show in its status and metrics. It does not wait out an election.
+func (c *Client) ReportStandby(report api.StandbyReport) error {
+	_, err := call[struct{}](c, api.CommandReportStandby, report, attempt)
+	return err
+}

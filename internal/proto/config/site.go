@@ -1,0 +1,118 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"baton.example/baton/internal/proto/format"
+)
+
+// StandbyBucket holds the checkpoints and leases of a standby's workers. Each site has its own, which is never copied.
+const StandbyBucket = "baton-standby"
+
+// Site is a cluster's place in a pair of a primary and a standby. It is zero until the cluster has format 5.
+type Site struct {
+	// Standby is the role of the windows that are fixed from now on (rule S1). RoleAt is the version that set it.
+	Standby bool    `msg:",omitempty"`
+	RoleAt  Version `msg:",omitempty"`
+	// TeamsAt is the last version that changed a bucket's settings, the set of buckets, or a key.
+	TeamsAt Version `msg:",omitempty"`
+	// BrokenAt is the last version at which this cluster may have lost an acknowledged write (rule S4).
+	BrokenAt Version `msg:",omitempty"`
+
+	Following `msg:",flatten"`
+}
+
+// IsZero keeps the site out of a snapshot before format 5.
+func (s Site) IsZero() bool { return s == Site{} }
+
+// Following is what a standby knows of its source. A promotion leaves it as it was.
+type Following struct {
+	// Source is the latest point of the source's history from which teams have been carried.
+	Source Point
+	// Accepted is a version of the source's config. A break up to that version does not hold back the standby.
+	Accepted Version `msg:",omitempty"`
+	// AcceptedAt is the standby's own version at which an operator last accepted a break.
+	AcceptedAt Version `msg:",omitempty"`
+	// SourceLed is set once the source has been seen as the primary. Until then, the source is the one that is behind.
+	SourceLed bool `msg:",omitempty"`
+}
+
+// Trusts reports whether the source's history is intact, as far as its config shows (rule S4).
+func (f Following) Trusts(source *Config) bool {
+	return source.Site.BrokenAt <= f.Accepted && source.HasMarksOf(f.Source)
+}
+
+// SiteChange sets a cluster's role, and what it knows of its source.
+type SiteChange struct {
+	Standby   bool
+	Following Following
+}
+
+// RoleHasSettled reports whether no request can be answered any more in the cluster's former role.
+func (c *Config) RoleHasSettled() bool {
+	isFormer := func(w Window) bool { return w.FixedAt < c.Site.RoleAt }
+	for r := range c.Routes() {
+		if slices.ContainsFunc(r.Consulted(r.Last().Num), isFormer) {
+			return false
+		}
+	}
+	return true
+}
+
+// Identity is equal for a bucket and its copy at another site, and differs for a later bucket of the same name.
+func (b *Bucket) Identity() Time { return cmp.Or(b.CopyOf, b.Created) }
+
+func (e *editor) setSite(change *SiteChange) error {
+	if change == nil {
+		return nil
+	}
+	if e.Format < format.Five {
+		return errors.New("an older process would skip the change of role")
+	}
+	if change.Standby != e.Site.Standby {
+		e.Site.Standby, e.Site.RoleAt = change.Standby, e.Version
+	}
+	e.Site.Following = change.Following
+	return nil
+}
+
+// ChangesTeams reports whether the delta changes a bucket's settings, the set of buckets, or a key.
+func (d *Delta) ChangesTeams() bool {
+	ofBuckets := len(d.CreateBuckets) + len(d.DeleteBuckets) + len(d.Options) + len(d.Quotas) + len(d.CORS)
+	return ofBuckets+len(d.CreateKeys)+len(d.RevokeKeys)+len(d.RevokeTokens)+len(d.Regrant) > 0
+}
+
+// noteForStandby records what a delta, which has been applied, means to a standby of this cluster.
+func (e *editor) noteForStandby(d *Delta) {
+	if e.Format < format.Five {
+		return
+	}
+	if d.ChangesTeams() {
+		e.Site.TeamsAt = e.Version
+	}
+	mayDoubt := len(d.GiveUp) > 0 || slices.ContainsFunc(d.Boots, func(b Boot) bool { return b.InDoubt || !b.Intact })
+	if len(d.WriteOff) > 0 || mayDoubt && e.doubtsAQuorum() {
+		e.Site.BrokenAt = e.Version
+	}
+}
+
+// doubtsAQuorum reports whether this version leaves two owners of a window with disks that may have gone back.
+// A write that only those two had acknowledged would be gone.
+func (c *Config) doubtsAQuorum() bool {
+	for r := range c.Routes() {
+		for _, w := range r.Consulted(r.Last().Num) {
+			unproven, latest := 0, Version(0)
+			for _, id := range w.Owners {
+				if since := c.Server(id).Proven(); !w.Counts(id, since) {
+					unproven, latest = unproven+1, max(latest, since)
+				}
+			}
+			if unproven >= Quorum && latest == c.Version {
+				return true
+			}
+		}
+	}
+	return false
+}
