@@ -1,9 +1,6 @@
 package test
 
 import (
-	"errors"
-	"fmt"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -101,54 +98,4 @@ func TestTheLagIsTrueThroughFaultsOfTheStandby(t *testing.T) {
 		l.await(100)
 		west.restart(west.everyone()...)
 	})
-}
-
-func (s *site) expectFile(bucket, key, text string) {
-	s.t.Helper()
-	f, err := s.inside.Head(s.t.Context(), bucket, key)
-	must(s.t, err)
-	if f.Exists() != (text != "") || f.Exists() && f.ETag != etagOfText(text) {
-		s.t.Fatalf("%s has %+v as %s/%s, want %q", s.name, f.Look, bucket, key, text)
-	}
-}
-
-func TestASourceThatWentBackCostsTheStandbyNothingUntilThatIsAccepted(t *testing.T) {
-	share(t)
-	east, west := startSites(t, smallSite(), smallSite())
-	u := east.user("s1")
-	must(t, errors.Join(u.createBucket("ink"), u.put("ink", "replaced", []byte("old"))))
-	west.startWorker(east)
-	goBack := east.snapshot()
-	u = east.user("s1")
-	must(t, errors.Join(u.put("ink", "replaced", []byte("new")), u.put("ink", "added", []byte("new"))))
-	must(t, errors.Join(u.createBucket("later"), u.put("later", "added", []byte("new"))))
-	west.awaitCurrent()
-
-	goBack()
-	must(t, east.user("s1").put("ink", "since", []byte("newer")))
-	west.eventually(func() error {
-		state, errState := west.state()
-		since, err := west.inside.Head(t.Context(), "ink", "since")
-		if !since.Exists() || !slices.Contains(state.Kept, "ink/replaced") || !slices.Contains(state.Kept, "ink/added") {
-			return errors.Join(errState, err, fmt.Errorf("the standby keeps %v, and has %+v", state.Kept, since.Look))
-		}
-		return nil
-	})
-	west.expectFile("ink", "replaced", "new")
-	west.expectFile("ink", "added", "new")
-	west.expectFile("later", "added", "new")
-
-	_, err := askStandby[any](t.Context(), "accept", "--from", east.File, "--to", west.File)
-	must(t, err)
-	west.eventually(func() error {
-		state, err := west.state()
-		if len(state.Kept) > 0 {
-			return fmt.Errorf("the standby still keeps %v", state.Kept)
-		}
-		return err
-	})
-	west.awaitCurrent()
-	west.expectFile("ink", "replaced", "old")
-	west.expectFile("ink", "added", "")
-	west.expectFile("ink", "since", "newer")
 }

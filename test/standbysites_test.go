@@ -186,3 +186,12 @@ func (s *site) awaitCurrent() {
 	})
 	s.logf("%s has caught up in %.1f s", s.name, time.Since(now).Seconds())
 }
+
+func (s *site) expectFile(bucket, key, text string) {
+	s.t.Helper()
+	f, err := s.inside.Head(s.t.Context(), bucket, key)
+	must(s.t, err)
+	if f.Exists() != (text != "") || f.Exists() && f.ETag != etagOfText(text) {
+		s.t.Fatalf("%s has %+v as %s/%s, want %q", s.name, f.Look, bucket, key, text)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/cmd/baton-lab/compare"
 	"baton.example/baton/cmd/baton-lab/scale"
 	"baton.example/baton/cmd/baton-lab/slow"
+	"baton.example/baton/cmd/baton-lab/twosites"
 	"baton.example/baton/cmd/baton-lab/uploads"
 )
 
@@ -24,7 +25,7 @@ func main() {
 	}
 	root.AddCommand(
 		untilSignal(compare.Command()), untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
-		untilSignal(standInsCommand()), untilSignal(recordsCommand()),
+		untilSignal(standInsCommand()), untilSignal(recordsCommand()), untilSignal(twosites.Command(program())),
 		untilSignal(codingCommand()), untilSignal(codedReadsCommand()), scale.Command(), slow.Command(), uploads.Command())
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "baton-lab:", err)
