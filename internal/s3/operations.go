@@ -54,6 +54,11 @@ func operations() []operation {
 	}
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
 	return append(absentSettings(), []operation{
+		{"BatonReserveCopy", onKey, http.MethodPost, extension.CopyParam, access.Write, (*request).reserveCopy, nil, nil},
+		{"BatonReadOriginal", onKey, http.MethodGet, extension.CopyParam, access.Read, (*request).readOriginal,
+			version, []string{"Range"}},
+		{"BatonWriteCopy", onKey, http.MethodPut, extension.CopyParam, access.Write, (*request).writeCopy,
+			[]string{uploadIDParam}, reservation},
 		{"GetObjectTagging", onKey, http.MethodGet, "tagging", access.Read, (*request).getObjectTagging, version, nil},
 		{"PutObjectTagging", onKey, http.MethodPut, "tagging", access.Write,
 			(*request).putObjectTagging, version, digests},

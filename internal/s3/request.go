@@ -144,6 +144,9 @@ func (q *request) serve() (err error) {
 	if q.op, err = q.operation(); err != nil {
 		return err
 	}
+	if err := q.admitToSite(q.op); err != nil {
+		return err
+	}
 	q.redeemTicket(q.op)
 	if err := q.authorize(q.op); err != nil {
 		return err

@@ -12,6 +12,7 @@ type purpose byte
 const (
 	forDeletion purpose = 0x80 + iota
 	forTicket
+	forCopy
 )
 
 func (p purpose) digest(content []byte) []byte {

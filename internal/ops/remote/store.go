@@ -116,7 +116,7 @@ func (s *Store) retry(ctx context.Context, c Call, take func(*http.Response) err
 	first := s.leastBusy()
 	for attempt := 0; ; attempt++ {
 		err := s.attempt(ctx, s.endpoints[(first+attempt)%len(s.endpoints)], c, take)
-		if err == nil || attempt == attempts-1 || !mayPass(err) || ctx.Err() != nil {
+		if err == nil || attempt == attempts-1 || !mayPass(err) || isSpent(c.Body) || ctx.Err() != nil {
 			return err
 		}
 		s.backOff(ctx, attempt)

@@ -23,9 +23,12 @@ const (
 	NoBodyParam = "x-baton-no-body"
 )
 
+// PresentParam, on the write of a copy, has the ETag of the file that its reservation showed, if any. It saves two round trips.
+const PresentParam = "x-baton-present"
+
 // The headers of the answers.
 const (
-	// IntactHeader comes with an original if the source's history is intact.
+	// IntactHeader comes with an original, and says whether the source's history is intact.
 	IntactHeader = "X-Baton-Intact"
 	// SlotHeader comes with a reservation: the bucket's id, the standby's term and the window's mode, by SlotLayout.
 	SlotHeader = "X-Baton-Slot"

@@ -64,7 +64,7 @@ func JudgeCopy(present, source *Record, intact, released bool) CopyVerdict {
 	have, want := present.Source(), source.Source()
 	absent := want == Source{}
 	switch {
-	case !absent && have == want && present.Live == source.Live:
+	case !absent && have == want && present.Live == source.Live && !present.Lost:
 		return CopyIsCurrent
 	case !present.HasVersion(), !absent && !want.Before(have):
 		return CopyIsDue

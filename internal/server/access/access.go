@@ -38,8 +38,10 @@ type Caller struct {
 	Age, Waited func() time.Duration
 	// Flowing, when set, says for how long a gateway has passed the request's body on without a gap.
 	Flowing func() time.Duration
-	// Unmetered exempts the request from quotas. It is for the root's restore, of files that have had their room before.
+	// Unmetered exempts the request from quotas. It is for restores and copies, of files that have had their room before.
 	Unmetered bool
+	// Worker is set for the root as a standby's worker, and for the server's own tidying. A standby serves nobody else (rule S1).
+	Worker bool
 	// Fills is set for a restore's write, which only a bucket that is being restored takes.
 	Fills bool
 	// Born, when set, is when the bucket that a restore means was created, in milliseconds since 1970.
@@ -83,7 +85,8 @@ func (g *Gate) Pass(c Caller) *Pass { return g.PassTo(c, Find, "") }
 // PassTo returns the Pass of a request that is about a record's file, or the files under a prefix.
 func (g *Gate) PassTo(c Caller, action Action, name string) *Pass {
 	p := &Pass{Caller: c, gate: g, name: record.ParseName(name).File}
-	p.Records = g.records.Guarded(func(cfg *config.Config, b *config.Bucket) error { return p.check(cfg, b, action) })
+	guard := func(cfg *config.Config, b *config.Bucket) error { return p.check(cfg, b, action) }
+	p.Records = g.records.Guarded(guard, !c.Worker)
 	return p
 }
 

@@ -48,6 +48,7 @@ func New(records *coord.Coordinator, gate *access.Gate) *Service {
 // pass is one call. It turns its Checkpoint into the next.
 type pass struct {
 	*Service
+	forWorker bool
 	Checkpoint
 	scope  record.Scope
 	config *config.Config
@@ -59,7 +60,7 @@ type pass struct {
 // Pass returns the changes since a checkpoint. Its front end must see to it that the checkpoint is one that this
 // cluster has returned, to the same key and for the same Follow.
 func (s *Service) Pass(c access.Caller, req api.Pass) (*api.Passed, error) {
-	p := &pass{Service: s}
+	p := &pass{Service: s, forWorker: c.Worker}
 	if err := p.begin(c, req); err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (p *pass) readKeys() (unread map[config.RouteID]bool) {
 		}
 		switch {
 		case r.done:
-			p.answer.Changes = append(p.answer.Changes, r.change())
+			p.answer.Changes = append(p.answer.Changes, withSource(p.forWorker, r.change(), &r.found))
 			p.Open = append(p.Open, r.stillOpen()...)
 		case r.tried:
 			failed = append(failed, r.hints...)
@@ -138,6 +138,14 @@ func changeOf(k record.Key, r *record.Record) api.FileChange {
 	}
 	if !origin.IsZero() {
 		c.Sequencer, c.Time = sequencer(origin, 0), time.Unix(0, origin.Date()).UTC()
+	}
+	return c
+}
+
+// withSource tells a standby's worker what the record is a copy of.
+func withSource(forWorker bool, c api.FileChange, r *record.Record) api.FileChange {
+	if forWorker {
+		c.Source = r.Source().String()
 	}
 	return c
 }

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"cmp"
+	"sort"
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -28,9 +29,15 @@ func (s *Service) Resync(c access.Caller, req api.Resync) (*api.Resynced, error)
 			return nil, err
 		}
 	}
+	// A standby is listed by its source's ranges, which may begin inside one of its own routes.
+	routes := span
+	if b := s.records.Config().Bucket(span.Bucket); b != nil {
+		later := sort.Search(len(b.Routes), func(i int) bool { return b.Routes[i].From > span.From })
+		routes.From = b.Routes[later-1].From
+	}
 	page, err := s.records.ListByID(span.Bucket, coord.Selection{
 		Prefix: scope.Prefix, From: max(string(req.From), scope.Prefix), Limit: resyncPage,
-		Spans: []record.Span{span}, Markers: true,
+		Spans: []record.Span{routes}, Markers: true,
 	})
 	if err := cmp.Or(err, s.gate.Pass(c).Allows(0, access.SignIn)); err != nil {
 		return nil, err
@@ -38,7 +45,7 @@ func (s *Service) Resync(c access.Caller, req api.Resync) (*api.Resynced, error)
 	answer := &api.Resynced{Files: make([]api.FileChange, 0, len(page.Files))}
 	for _, f := range page.Files {
 		if key := (record.Key{Bucket: span.Bucket, Name: f.Name}); span.Has(key) && scope.Has(key) {
-			answer.Files = append(answer.Files, changeOf(key, &f.Record))
+			answer.Files = append(answer.Files, withSource(c.Worker, changeOf(key, &f.Record), &f.Record))
 		}
 	}
 	if !page.Last {

@@ -57,7 +57,7 @@ func (d *rivalDates) hear(r *wire.Reply) {
 
 // markDate notes in a file that is about to be sent whether clients, who see whole seconds, may know another by its date.
 func (w *writer) markDate() {
-	if w.dates.marked == w.Value.Origin || w.Removal != nil {
+	if w.dates.marked == w.Value.Origin || w.Removal != nil || w.Copy {
 		return
 	}
 	meta := &w.Value.Meta

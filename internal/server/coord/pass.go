@@ -11,7 +11,7 @@ import (
 
 // pass makes one query, and does what decide makes of the answer.
 func (w *writer) pass() error {
-	if w.outlived() {
+	if w.outlived() || w.leftItsWindow() {
 		return ErrReservationExpired
 	}
 	asked := w.nextStep()

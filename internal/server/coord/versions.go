@@ -116,7 +116,10 @@ func (w *writer) succeed(winner *record.Record) {
 		}
 		return
 	}
-	w.Value.History, w.Value.Meta.Modified = winner.Adding(origin, w.window.Versioning), origin.Date()
+	w.Value.History = winner.Adding(origin, w.window.Versioning)
+	if !w.Copy {
+		w.Value.Meta.Modified = origin.Date()
+	}
 	w.version = w.Value.History.Ref(origin)
 	assert.True(w.version.Null == (origin.Attempt&nullMark != 0), "an origin's mark is not that of its window")
 }

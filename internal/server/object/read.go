@@ -28,13 +28,18 @@ type opener struct {
 
 // Read returns a file's record.
 func (s *Service) Read(c access.Caller, req Read) (*File, error) {
-	records := s.Gate.PassTo(c, access.ToDownload(req.Version), req.Key).Records
-	r := &opener{Locator: s.Locator(records), rt: s.rt, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
-	r.file = &File{Opener: r}
+	r := s.newOpener(c, req)
 	if err := r.readRecord(); err != nil {
 		return nil, err
 	}
 	return r.file, nil
+}
+
+func (s *Service) newOpener(c access.Caller, req Read) *opener {
+	records := s.Gate.PassTo(c, access.ToDownload(req.Version), req.Key).Records
+	r := &opener{Locator: s.Locator(records), rt: s.rt, req: req, giveUp: s.rt.Elapsed() + coord.Patience}
+	r.file = &File{Opener: r}
+	return r
 }
 
 func (r *opener) readRecord() error {

@@ -32,7 +32,7 @@ func (s *Service) Expired(id record.UploadID, state *record.Record) bool {
 // Tidy ends an upload that has expired, and settles a claim that its Complete has left. If the upload has ended, it deletes the parts that its file does not name.
 // Their bytes then go as those of any deleted record do. It is safe at any time, from any server.
 func (s *Service) Tidy(bucket record.BucketID, u record.Upload) error {
-	m := &multipart{s, s.files.Gate.Pass(access.Caller{}), bucket, u}
+	m := &multipart{s, s.files.Gate.Pass(access.Caller{Worker: true}), bucket, u}
 	state, err := m.readWhole(m.Name())
 	if err != nil {
 		return err

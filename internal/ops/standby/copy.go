@@ -1,0 +1,260 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+// This file makes one key of the standby equal to the source's (rules S2 and S4).
+
+const (
+	// copyTries bounds the times that a copy, or one of its parts, starts again.
+	copyTries = 5
+	// answerWait bounds a call that moves no file's bytes, so that a stalled server holds a key up no longer.
+	answerWait = 5 * time.Second
+)
+
+var (
+	errKept      = errors.New("the standby's copy is kept, since the source may have lost it")
+	errTerm      = errors.New("the standby's role has changed")
+	errNoBucket  = errors.New("the standby does not have the bucket")
+	errVersioned = errors.New("the key has versions")
+)
+
+// job is one key to copy.
+type job struct {
+	Bucket, Key string
+	// Term is the standby's Site.RoleAt when the worker began. Under any other, the source may be the site that is behind.
+	Term  config.Version
+	Trust api.Trust
+	// Release, when set, says whether an older record of the source may replace this one.
+	Release func(present *record.Record) bool
+	// Before, when set, runs before a file of the standby is replaced or deleted. Its error is the copy's.
+	Before func(ctx context.Context, present *record.Record) error
+}
+
+// copyKey returns nil once the standby has what the source had when the call began, or something later.
+func (p Pair) copyKey(ctx context.Context, j job) error {
+	return untilSwapped(func() error { return p.copyOnce(ctx, j) })
+}
+
+// untilSwapped starts again for as long as either site's record changes under an attempt.
+func untilSwapped(attempt func() error) (err error) {
+	for range copyTries {
+		if err = attempt(); !remote.IsRefusedSwap(err) && !errors.Is(err, remote.ErrChanged) {
+			break
+		}
+	}
+	return err
+}
+
+func (p Pair) copyOnce(ctx context.Context, j job) error {
+	slot, err := p.reserve(ctx, j)
+	if errors.Is(err, errNoBucket) {
+		return p.needNoBucket(ctx, j)
+	} else if err != nil {
+		return err
+	}
+	if slot.Versioning != record.Unversioned {
+		return errVersioned
+	}
+	wanted := remote.OriginalOf{Bucket: j.Bucket, Key: j.Key, Trust: j.Trust}
+	if !slot.Present.Lost {
+		wanted.Unless = slot.Present.Source()
+	}
+	original, err := p.original(ctx, wanted)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	if original.Record.History != nil {
+		return errVersioned
+	}
+	released := j.Release != nil && j.Release(&slot.Present)
+	switch record.JudgeCopy(&slot.Present, &original.Record, original.Intact, released) {
+	case record.CopyIsCurrent:
+		return nil
+	case record.CopyIsKept:
+		return errKept
+	case record.CopyIsDue:
+	}
+	if j.Before != nil && slot.Present.Live {
+		if err := j.Before(ctx, &slot.Present); err != nil {
+			return err
+		}
+	}
+	return p.transfer(ctx, j, slot, original)
+}
+
+// reserve is the first step of every change to the standby's files.
+func (p Pair) reserve(ctx context.Context, j job) (*remote.Slot, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	slot, err := p.To.Store.ReserveCopy(ctx, j.Bucket, j.Key)
+	switch {
+	case remote.HasCode(err, "NoSuchBucket"):
+		return nil, errNoBucket
+	case remote.HasCode(err, extension.PrimaryCode), err == nil && slot.Term != j.Term:
+		return nil, errTerm
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", p.To.Name, err)
+	}
+	return slot, nil
+}
+
+// original reads the source. The caller closes it.
+func (p Pair) original(ctx context.Context, of remote.OriginalOf) (*remote.Original, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer time.AfterFunc(answerWait, cancel).Stop()
+	original, err := p.From.Store.Original(ctx, of)
+	if remote.HasCode(err, "NoSuchKey") || remote.HasCode(err, "NoSuchVersion") { // it went while it was being opened
+		err = remote.ErrChanged
+	}
+	if err != nil {
+		cancel()
+		return nil, fmt.Errorf("%s: %w", p.From.Name, err)
+	}
+	original.ReadCloser = cancelling{original.ReadCloser, cancel}
+	return original, nil
+}
+
+// cancelling frees a download's context when it is closed.
+type cancelling struct {
+	io.ReadCloser
+	cancel func()
+}
+
+func (c cancelling) Close() error {
+	defer c.cancel()
+	return c.ReadCloser.Close()
+}
+
+// needNoBucket returns errNoBucket unless the source has nothing under the key.
+func (p Pair) needNoBucket(ctx context.Context, j job) error {
+	original, err := p.original(ctx, remote.OriginalOf{Bucket: j.Bucket, Key: j.Key, NoBody: true})
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	// If the bucket has come meanwhile, another worker may have read a file that has gone since. Only a tombstone stops it.
+	if _, err := p.reserve(ctx, j); original.Record.HasVersion() || !errors.Is(err, errNoBucket) {
+		return errNoBucket
+	}
+	return nil
+}
+
+// dropKey deletes a file from a bucket of the standby that the source has deleted.
+func (p Pair) dropKey(ctx context.Context, j job, from record.BucketID) error {
+	return untilSwapped(func() error {
+		slot, err := p.reserve(ctx, j)
+		switch {
+		case errors.Is(err, errNoBucket), err == nil && slot.Bucket != from:
+			return nil
+		case err != nil:
+			return err
+		case slot.Versioning != record.Unversioned:
+			return errVersioned
+		}
+		return p.transfer(ctx, j, slot, &remote.Original{ReadCloser: http.NoBody})
+	})
+}
+
+// transfer writes an original on a slot that was reserved before the original was read.
+func (p Pair) transfer(ctx context.Context, j job, slot *remote.Slot, original *remote.Original) error {
+	file := remote.Write{Bucket: j.Bucket, Key: j.Key}
+	if original.Record.Manifest == nil {
+		return p.To.Store.WriteCopy(ctx, file, slot, &original.Record, original)
+	}
+	upload, err := p.To.Store.Begin(ctx, file)
+	if err != nil {
+		return err
+	}
+	if err = p.sendParts(ctx, upload, original); err == nil {
+		err = upload.CompleteCopy(ctx, slot, &original.Record)
+	}
+	for try := 0; remote.IsRefusedSwap(err) && try < copyTries; try++ {
+		if slot, err = p.reserveAgain(ctx, j, slot, original); err == nil {
+			err = upload.CompleteCopy(ctx, slot, &original.Record)
+		}
+	}
+	if err != nil {
+		upload.Abort(ctx)
+	}
+	return err
+}
+
+// reserveAgain saves the parts of a file whose transfer has outlasted a window. It repeats the reservation and then
+// the read of the source, and returns remote.ErrChanged unless both show what they did before.
+func (p Pair) reserveAgain(ctx context.Context, j job, old *remote.Slot, was *remote.Original) (*remote.Slot, error) {
+	slot, err := p.reserve(ctx, j)
+	if err != nil {
+		return nil, err
+	}
+	if slot.Bucket != old.Bucket || slot.Versioning != old.Versioning || slot.Present.Origin != old.Present.Origin {
+		return nil, remote.ErrChanged
+	}
+	of := was.Of
+	of.NoBody = true
+	again, err := p.sameOriginal(ctx, of, was)
+	if err != nil {
+		return nil, err
+	}
+	return slot, again.Close()
+}
+
+// sameOriginal reads the source again, and returns remote.ErrChanged unless it answers as before.
+func (p Pair) sameOriginal(ctx context.Context, of remote.OriginalOf, was *remote.Original) (*remote.Original, error) {
+	again, err := p.original(ctx, of)
+	if err == nil && (again.Record.Source() != was.Record.Source() || was.Intact && !again.Intact) {
+		_ = again.Close()
+		return nil, remote.ErrChanged
+	}
+	return again, err
+}
+
+// sendParts takes all parts from one download, which the source finishes even if the file is replaced meanwhile.
+// After a failure it goes on from the start of that part.
+func (p Pair) sendParts(ctx context.Context, upload *remote.Upload, original *remote.Original) error {
+	rest, download := original.Of, original
+	send := func(size int64) (err error) {
+		if download == nil {
+			if download, err = p.sameOriginal(ctx, rest, original); err != nil {
+				return err
+			}
+		}
+		body, err := remote.Passing(download, size)
+		if err != nil {
+			return err
+		}
+		return upload.Send(ctx, body, nil)
+	}
+	hangUp := func() {
+		if download != nil {
+			_ = download.Close()
+		}
+		download = nil
+	}
+	defer hangUp()
+	for _, part := range original.Record.Manifest.Parts {
+		err := send(part.Blob.Size)
+		for try := 1; err != nil && !errors.Is(err, remote.ErrChanged) && try < copyTries; try++ {
+			hangUp()
+			err = send(part.Blob.Size)
+		}
+		if err != nil {
+			return err
+		}
+		rest.Offset += part.Blob.Size
+	}
+	return nil
+}
