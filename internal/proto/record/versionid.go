@@ -64,7 +64,23 @@ func (r *Record) Version() (none VersionRef) {
 	if r.History == nil {
 		return none
 	}
-	return r.History.Ref(r.History.ID)
+	return r.History.RefOf(r)
+}
+
+// RefOf names one of this head's versions for clients.
+func (h History) RefOf(version *Record) VersionRef {
+	if ref := h.Ref(version.VersionID()); ref.Null {
+		return ref
+	}
+	return VersionRef{ID: version.ShownID()}
+}
+
+// ShownID is VersionID, except that a standby's copy shows its source's (rule S7).
+func (r *Record) ShownID() Ballot {
+	if r.From != nil && r.HasVersion() {
+		return r.From.Origin
+	}
+	return r.VersionID()
 }
 
 // bytes sorts as ballots do.

@@ -63,6 +63,14 @@ type History struct {
 	Buried  []Ballot
 	// Abridged marks a copy that was read without those two. It must not be stored.
 	Abridged bool
+
+	// Edited is the date of the last head that did anything but add a version. A standby that has copied that head need
+	// not compare the older rows again (rule S7).
+	Edited int64
+	// CopyOf is the origin of the source's head, if a standby's worker has made this one and all its rows equal to that.
+	CopyOf Ballot
+	// HasCopies says that some version may show another id than its own.
+	HasCopies bool
 }
 
 // VersionID returns the id of the version that the record holds, or zero.
@@ -137,6 +145,7 @@ func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
 		next.ID = value.VersionID()
 	}
 	value.Ballot, value.Origin, value.History = origin, origin, r.handOver(next, origin)
+	next.Edited = origin.Date()
 	return value
 }
 
@@ -144,7 +153,9 @@ func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
 func (r *Record) handOver(next *History, origin Ballot) *History {
 	old := r.Head()
 	next.Cut, next.Buried = old.Cut, old.Gone
+	next.Edited, next.HasCopies = old.Edited, old.HasCopies
 	if len(next.Gone) > 0 || !r.HasVersion() {
+		next.Edited = origin.Date()
 		next.Cut = origin
 	}
 	if r.HasVersion() && old.ID != next.ID && !slices.Contains(next.Gone, old.ID) {

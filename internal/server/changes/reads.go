@@ -145,7 +145,7 @@ func changeOf(k record.Key, r *record.Record) api.FileChange {
 // withSource tells a standby's worker what the record is a copy of.
 func withSource(forWorker bool, c api.FileChange, r *record.Record) api.FileChange {
 	if forWorker {
-		c.Source = r.Source().String()
+		c.Source = r.State().String()
 	}
 	return c
 }

@@ -53,6 +53,7 @@ func (w *writer) leftItsWindow() bool { return w.Copy && w.window.Num != w.Reser
 
 // countPastSource has every later write of the key dated after the copy's source, whatever the two sites' clocks say.
 func (w *writer) countPastSource() {
+	w.counter = max(w.counter, w.Placing.CopyOf.Counter)
 	if from := w.Value.From; from != nil {
 		w.counter = max(w.counter, from.Counter(), uint64(max(w.Value.Meta.Modified, 0)))
 	}

@@ -1,6 +1,8 @@
 package coord
 
 import (
+	"cmp"
+
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/assert"
 )
@@ -15,7 +17,12 @@ type Retag struct {
 	Allowed func() error
 	// Sent is set once they have been. A failure is indeterminate from then on.
 	Sent bool
+	// Copy, when set, makes it a standby's. It has the only window under which the tags may be sent, and the counter of
+	// the source's change.
+	Copy record.Ballot
 }
+
+func (r *Retag) hasLeft(window record.WindowNum) bool { return !r.Copy.IsZero() && r.Copy.Window != window }
 
 // apply gives the tags to a record of the version. If any change has come since the call began, this one has taken
 // effect already, or does so unseen just before that one (rule T2).
@@ -28,7 +35,7 @@ func (r *Retag) apply(version *record.Record, ballot record.Ballot) error {
 	if err := r.Allowed(); err != nil {
 		return err
 	}
-	version.Meta.Retag(r.Tags, ballot)
+	version.Meta.Retag(r.Tags, cmp.Or(r.Copy, ballot))
 	r.Sent = true
 	return nil
 }
@@ -36,7 +43,11 @@ func (r *Retag) apply(version *record.Record, ballot record.Ballot) error {
 // RetagHead commits a key's winner again, with the tags if it still holds the version (rule T1), and returns it.
 func (c *Coordinator) RetagHead(r *Retag) (head record.Record, err error) {
 	o := c.newOp(ByID(r.Key)).above(r.Seen.Ballot)
+	o.counter = max(o.counter, r.Copy.Counter)
 	err = o.run(func() (err error) {
+		if r.hasLeft(o.window.Num) {
+			return ErrReservationExpired
+		}
 		head, err = o.rewriteAs(nil, fromAll, func(winner *record.Record, ballot record.Ballot) error {
 			if winner.VersionID() != r.Seen.VersionID() {
 				return nil
@@ -54,6 +65,9 @@ func (c *Coordinator) RetagRow(r *Retag, ballot record.Ballot) (done bool, err e
 	o := c.newOp(ByID(r.Key.Row(r.Seen.VersionID()))).above(ballot)
 	err = o.run(func() error {
 		done = false
+		if r.hasLeft(o.window.Num) {
+			return ErrReservationExpired
+		}
 		t, err := o.query(question{inline: fromAll})
 		row := t.winner
 		switch {

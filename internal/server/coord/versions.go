@@ -47,10 +47,21 @@ func (w *writer) markedAttempt() uint32 {
 	switch {
 	case !w.versioned():
 		return w.attempt
-	case w.window.Versioning == record.Suspended:
+	case w.mode() == record.Suspended:
 		return w.attempt | nullMark
 	}
 	return w.attempt &^ nullMark
+}
+
+// mode is the window's (rule V1), but for a copy, which is null if its source is (rule S7).
+func (w *writer) mode() record.Versioning {
+	switch {
+	case !w.Copy:
+		return w.window.Versioning
+	case w.Placing.Null:
+		return record.Suspended
+	}
+	return record.Enabled
 }
 
 // choosyBids is how many bids in a row keep their expectations. Owners turn such a bid down in its turn, with no sync,
@@ -111,13 +122,16 @@ func (w *writer) succeed(winner *record.Record) {
 	w.replaced = nil
 	if r := w.Removal; r != nil {
 		w.Value = winner.Removing(r.IDs, r.Heir, origin)
+		w.Value.History.CopyOf = w.Placing.CopyOf
 		if r.HasRow {
 			w.Value.History.Restored = winner.CurrentSince()
 		}
 		return
 	}
-	w.Value.History = winner.Adding(origin, w.window.Versioning)
-	if !w.Copy {
+	w.Value.History = winner.Adding(origin, w.mode())
+	if w.Copy {
+		w.Value.History.CopyOf, w.Value.History.HasCopies = w.Placing.CopyOf, true
+	} else {
 		w.Value.Meta.Modified = origin.Date()
 	}
 	w.version = w.Value.History.Ref(origin)

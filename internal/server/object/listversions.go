@@ -79,11 +79,15 @@ func (l *versionLister) addKey(head coord.Listed) error {
 	l.keys++
 	history := head.Record.Head()
 	below := history.ID
+	marker, err := l.markerIn(&head)
+	if err != nil {
+		return err
+	}
 	// If the null version has gone, the key starts again. That repeats some versions, and leaves none out.
-	if marker := history.Resolve(l.Below); head.Name == l.From && !marker.IsZero() && !marker.Above(below) {
+	if !marker.IsZero() && !marker.Above(below) {
 		below = marker
 	} else {
-		l.add(Version{head, history.Ref(history.ID), true})
+		l.add(Version{head, history.RefOf(&head.Record), true})
 	}
 	if head.Record.History == nil || l.page.More || record.Folder(head.Name, l.Prefix, l.Delimiter) != "" {
 		return nil
@@ -96,11 +100,23 @@ func (l *versionLister) addKey(head coord.Listed) error {
 			return err
 		}
 		if id := row.Record.Origin; history.Covers(id) {
-			l.add(Version{coord.Listed{Name: head.Name, Record: row.Record}, history.Ref(id), false})
+			l.add(Version{coord.Listed{Name: head.Name, Record: row.Record}, history.RefOf(&row.Record), false})
 		}
 		from.Name = row.Name
 	}
 	return nil
+}
+
+// markerIn returns the id below which a key's versions are listed, or zero.
+func (l *versionLister) markerIn(head *coord.Listed) (none record.Ballot, _ error) {
+	switch history := head.Record.Head(); {
+	case head.Name != l.From:
+		return none, nil
+	case !history.HasCopies || l.Below.ID.IsZero():
+		return history.Resolve(l.Below), nil
+	}
+	key := record.Key{Bucket: l.bucket, Name: head.Name}
+	return ownMarker(l.records, &record.Entry{Key: key, Record: head.Record}, l.Below.ID)
 }
 
 // rowFrom returns the first row from a name on, or nil. The names of successive calls rise.

@@ -3,6 +3,7 @@ package object
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
@@ -46,7 +47,7 @@ type version struct {
 	head record.Entry
 }
 
-func (v *version) ref() record.VersionRef { return v.head.Record.Head().Ref(v.Record.VersionID()) }
+func (v *version) ref() record.VersionRef { return v.head.Record.Head().RefOf(&v.Record) }
 
 // findVersion is rule V9 for one version. For the zero VersionRef it returns the head, whatever that holds.
 func findVersion(records *coord.Coordinator, key coord.Ref, ref record.VersionRef, body bool) (v version, err error) {
@@ -62,6 +63,11 @@ func findVersion(records *coord.Coordinator, key coord.Ref, ref record.VersionRe
 		}
 		head := v.head.Record.Head()
 		id := head.Resolve(ref)
+		if head.HasCopies && !ref.Null {
+			if id, err = ownID(records, &v.head, id); err != nil {
+				return err
+			}
+		}
 		switch {
 		case id.IsZero(), id != head.ID && !head.Covers(id), missedUnder != nil && missedUnder.Cut == head.Cut:
 			return ErrNoSuchVersion
@@ -179,10 +185,13 @@ func (s *Service) commitRemoval(records *coord.Coordinator, k record.Key, w coor
 	return nil
 }
 
-// heirOf returns the newest row of a head's history, whole, or nil.
-func heirOf(records *coord.Coordinator, head *record.Entry) (*record.Record, error) {
+// heirOf returns the newest row of a head's history, whole, or nil. It passes over the rows that go with the head.
+func heirOf(records *coord.Coordinator, head *record.Entry, going ...record.Ballot) (*record.Record, error) {
 	var newest record.Ballot
 	err := eachRow(records, head, head.Record.VersionID(), 2, func(row *record.Record) bool {
+		if slices.Contains(going, row.Origin) {
+			return true
+		}
 		newest = row.Origin
 		return false
 	})

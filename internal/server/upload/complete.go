@@ -24,12 +24,13 @@ type Completion struct {
 	// Assemble is given the upload's headers, and of each number the sending that is meant, or else the latest.
 	// It picks the file's parts, in order of number, and describes the file. It may be called several times.
 	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
-	// If, Abandoned, Reserved, Since and Copy are as in a Write.
+	// If, Abandoned, Reserved, Since, Copy and Placing are as in a Write.
 	If        func(present *record.Record) error
 	Abandoned func() bool
 	Reserved  *coord.Reservation
 	Since     *coord.Reservation
 	Copy      *record.Source
+	Placing   record.Placing
 }
 
 var (
@@ -135,7 +136,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 	}
 	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.First, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
 	w.Sight, w.Blind = sight, req.If == nil
-	w.Value.From, w.Copy = req.Copy, req.Copy != nil
+	w.Value.From, w.Copy, w.Placing = req.Copy, req.Copy != nil, req.Placing
 	w.Call.First = true // whether another attempt has made the file is for the condition to say
 	w.If = func(present *record.Record) error {
 		switch {

@@ -1,0 +1,128 @@
+package record
+
+import "slices"
+
+// This file says what a standby must do to have the versions of its source (rule S7). It sends nothing, and reads no clock.
+
+// Placing is what the copy of a version takes from its source's head.
+type Placing struct {
+	// Null stands in for the window's mode, which may have changed since the version was written.
+	Null bool
+	// CopyOf is for the new head's History.
+	CopyOf Ballot
+}
+
+// Placing returns what Place has noted.
+func (r *Record) Placing() Placing {
+	h := r.Head()
+	return Placing{Null: h.ID == h.Null, CopyOf: h.CopyOf}
+}
+
+// Place notes a Placing in an original that is on its way to a standby.
+func (r *Record) Place(p Placing) {
+	r.History = &History{ID: r.VersionID(), CopyOf: p.CopyOf}
+	if p.Null {
+		r.History.Null = r.History.ID
+	}
+}
+
+// State is Source for a key with all its versions. It is equal at two sites only if every version is.
+func (r *Record) State() Source {
+	s := r.Source()
+	if h := r.History; h != nil {
+		if s.Origin = h.CopyOf; s.Origin.IsZero() {
+			s.Origin = r.Origin
+		}
+	}
+	return s
+}
+
+// Listed is as much of a version as a standby's worker compares.
+type Listed struct {
+	// ID is its own site's.
+	ID         Ballot
+	Source     Source
+	Tags       Tags
+	Null, Lost bool
+}
+
+// Listed describes one of this head's versions.
+func (h History) Listed(version *Record) Listed {
+	id := version.VersionID()
+	return Listed{ID: id, Source: version.Source(), Tags: version.Meta.Tags(), Null: id == h.Null, Lost: version.Lost}
+}
+
+// Date is that of the client's write. It rises with a key's ids at both sites.
+func (v Listed) Date() int64 { return v.Source.Origin.Date() }
+
+// Histories is what a worker has read of a key, after it reserved the standby's head.
+type Histories struct {
+	// Have is the standby's, and Want the source's, oldest first. Both may leave out the same oldest versions.
+	Have, Want []Listed
+	// State is that of the source's head, and Intact is true of every answer of the source.
+	State  Source
+	Intact bool
+	// Released reports whether an operator has let one of the standby's versions go.
+	Released func(Listed) bool
+}
+
+// VersionPlan has the steps that make a standby's key equal to its source's, in their order. Each list is oldest first.
+type VersionPlan struct {
+	// Retag has the source's versions under the standby's ids.
+	Retag []Listed
+	// Clear makes way for an older version, since a key takes new ones only on top. Only a break or a fail-back needs that.
+	Clear  []Listed
+	Append []Listed
+	Remove []Listed
+	// Kept says that the key will still differ, by rule S4.
+	Kept bool
+}
+
+// Plan is rule S7.
+func (h *Histories) Plan() (p VersionPlan) {
+	wanted, held := map[Ballot]Listed{}, map[Ballot]bool{}
+	for _, v := range h.Want {
+		wanted[v.Source.Origin] = v
+	}
+	var newest, pinned int64 // the dates of the standby's newest version, and of the newest that must stay where it is
+	for _, v := range h.Have {
+		original, isWanted := wanted[v.Source.Origin]
+		mayGo := h.Intact && !original.Lost
+		switch {
+		case !isWanted:
+			mayGo = h.showsRemoval(v)
+			p.Kept = p.Kept || !mayGo
+			if mayGo {
+				p.Remove = append(p.Remove, v)
+			}
+		case original.Source.Before(v.Source): // tags never go back, so the version must be copied again
+			mayGo = mayGo && h.Released(v)
+			p.Kept, isWanted = p.Kept || !mayGo, !mayGo
+		case original.Source != v.Source:
+			original.ID = v.ID
+			p.Retag = append(p.Retag, original)
+		}
+		held[v.Source.Origin], newest = isWanted, v.Date()
+		if !mayGo {
+			pinned = v.Date()
+		}
+	}
+	for i, v := range h.Want {
+		switch {
+		case held[v.Source.Origin], v.Lost && v.Date() < newest:
+		case v.Date() <= pinned:
+			p.Kept = true
+		default:
+			isOlder := func(other Listed) bool { return other.Date() < v.Date() }
+			p.Append, p.Clear = h.Want[i:], slices.DeleteFunc(slices.Clone(h.Have), isOlder)
+			p.Remove = slices.DeleteFunc(p.Remove, func(other Listed) bool { return !isOlder(other) })
+			return p
+		}
+	}
+	return p
+}
+
+// showsRemoval is rule S4 for a version that the source lacks. A head from before the version has not removed it.
+func (h *Histories) showsRemoval(v Listed) bool {
+	return h.Intact && (h.State == Source{} || h.State.Origin.Date() >= v.Date() || h.Released(v))
+}
