@@ -38,7 +38,7 @@ func (q *request) admitToSite(op *operation) error {
 		return nil
 	case q.config.Site.Standby:
 		return coord.ErrStandby
-	case op.selector == extension.CopyParam:
+	case op.selector == extension.CopyParam, op.selector == extension.CopyVersionsParam:
 		return access.ErrDenied
 	case q.bucket == config.StandbyBucket && q.found == nil && op.name == "CreateBucket":
 		return badRequest("InvalidBucketName", "That name is kept for the workers of a standby site.")
@@ -159,14 +159,14 @@ func (q *request) writeCopy() error {
 	if original.Manifest != nil {
 		_, err = q.Multipart.Complete(q.caller, upload.Completion{
 			Bucket: q.bucket, Upload: q.upload(), ETag: cmp.Or(meta.ETag, "-"),
-			If: object.AnyValue, Abandoned: q.abandoned, Reserved: reserved, Copy: &from,
+			If: object.AnyValue, Abandoned: q.abandoned, Reserved: reserved, Copy: &from, Placing: original.Placing(),
 			Assemble: func(_ []record.Header, stored []upload.Part) ([]record.Part, record.Meta, error) {
 				parts, err := partsOfCopy(&original, stored)
 				return parts, meta, err
 			},
 		})
 	} else {
-		err = q.storeCopy(&original, meta, b, object.Write{Reserved: reserved, Copy: &from})
+		err = q.storeCopy(&original, meta, b, object.Write{Reserved: reserved, Copy: &from, Placing: original.Placing()})
 	}
 	if err != nil {
 		return err

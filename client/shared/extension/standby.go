@@ -9,4 +9,6 @@ const (
 	WorkerHeader = "Baton-Worker"
 	// CopyParam selects a worker's calls on a key: POST reserves a copy, GET reads its original, and PUT writes it.
 	CopyParam = "baton-copy"
+	// CopyVersionsParam selects a worker's calls on a key's versions: POST lists them, and PUT changes them.
+	CopyVersionsParam = "baton-copy-versions"
 )

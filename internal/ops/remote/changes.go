@@ -21,12 +21,17 @@ func (s *Store) Resync(ctx context.Context, resync api.Resync) (*api.Resynced, e
 	return postJSON[api.Resynced](ctx, s, extension.ResyncParam, resync)
 }
 
-func postJSON[Answer any](ctx context.Context, s *Store, param string, request any) (answer *Answer, _ error) {
+func postJSON[Answer any](ctx context.Context, s *Store, param string, request any) (*Answer, error) {
+	return askJSON[Answer](ctx, s, Call{Method: http.MethodPost, Query: url.Values{param: {""}}}, request)
+}
+
+// askJSON gives a call its body.
+func askJSON[Answer any](ctx context.Context, s *Store, call Call, request any) (answer *Answer, _ error) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	call := Call{Method: http.MethodPost, Query: url.Values{param: {""}}, Body: bytes.NewReader(body)}
+	call.Body = bytes.NewReader(body)
 	err = s.retry(ctx, call, func(r *http.Response) error {
 		defer r.Body.Close()
 		answer = new(Answer)

@@ -28,7 +28,7 @@ var (
 	errKept      = errors.New("the standby's copy is kept, since the source may have lost it")
 	errTerm      = errors.New("the standby's role has changed")
 	errNoBucket  = errors.New("the standby does not have the bucket")
-	errVersioned = errors.New("the key has versions")
+	errVersioned = errors.New("the standby's bucket does not keep versions yet")
 )
 
 // job is one key to copy.
@@ -39,13 +39,15 @@ type job struct {
 	Trust api.Trust
 	// Release, when set, says whether an older record of the source may replace this one.
 	Release func(present *record.Record) bool
-	// Before, when set, runs before a file of the standby is replaced or deleted. Its error is the copy's.
-	Before func(ctx context.Context, present *record.Record) error
 }
 
 // copyKey returns nil once the standby has what the source had when the call began, or something later.
 func (p Pair) copyKey(ctx context.Context, j job) error {
-	return untilSwapped(func() error { return p.copyOnce(ctx, j) })
+	err := untilSwapped(p.attempt(ctx, j).Copy)
+	if errors.Is(err, errNoBucket) {
+		return p.needNoBucket(ctx, j)
+	}
+	return err
 }
 
 // untilSwapped starts again for as long as either site's record changes under an attempt.
@@ -58,21 +60,20 @@ func untilSwapped(attempt func() error) (err error) {
 	return err
 }
 
-func (p Pair) copyOnce(ctx context.Context, j job) error {
-	slot, err := p.reserve(ctx, j)
-	if errors.Is(err, errNoBucket) {
-		return p.needNoBucket(ctx, j)
-	} else if err != nil {
+// Copy is rule S2.
+func (a Attempt) Copy() error {
+	slot, err := a.Reserve()
+	if err != nil {
 		return err
 	}
 	if slot.Versioning != record.Unversioned {
-		return errVersioned
+		return a.copyVersions(slot)
 	}
-	wanted := remote.OriginalOf{Bucket: j.Bucket, Key: j.Key, Trust: j.Trust}
+	var unless record.Source
 	if !slot.Present.Lost {
-		wanted.Unless = slot.Present.Source()
+		unless = slot.Present.Source()
 	}
-	original, err := p.original(ctx, wanted)
+	original, err := a.Original(record.VersionRef{}, unless)
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (p Pair) copyOnce(ctx context.Context, j job) error {
 	if original.Record.History != nil {
 		return errVersioned
 	}
-	released := j.Release != nil && j.Release(&slot.Present)
+	released := a.Release != nil && a.Release(&slot.Present)
 	switch record.JudgeCopy(&slot.Present, &original.Record, original.Intact, released) {
 	case record.CopyIsCurrent:
 		return nil
@@ -88,12 +89,7 @@ func (p Pair) copyOnce(ctx context.Context, j job) error {
 		return errKept
 	case record.CopyIsDue:
 	}
-	if j.Before != nil && slot.Present.Live {
-		if err := j.Before(ctx, &slot.Present); err != nil {
-			return err
-		}
-	}
-	return p.transfer(ctx, j, slot, original)
+	return a.Transfer(slot, original)
 }
 
 // reserve is the first step of every change to the standby's files.
@@ -163,7 +159,7 @@ func (p Pair) dropKey(ctx context.Context, j job, from record.BucketID) error {
 		case err != nil:
 			return err
 		case slot.Versioning != record.Unversioned:
-			return errVersioned
+			return p.attempt(ctx, j).dropVersions(slot)
 		}
 		return p.transfer(ctx, j, slot, &remote.Original{ReadCloser: http.NoBody})
 	})

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -57,6 +57,13 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Abridged)
+	o = msgp.AppendInt64(o, z.Edited)
+	o, err = z.CopyOf.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CopyOf")
+		return
+	}
+	o = msgp.AppendBool(o, z.HasCopies)
 	return
 }
 
@@ -178,6 +185,30 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Edited, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Edited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.CopyOf.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyOf")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasCopies, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasCopies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -206,7 +237,7 @@ func (z *History) Msgsize() (s int) {
 	for za0002 := range z.Buried {
 		s += z.Buried[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -22,7 +22,9 @@ type Retag struct {
 	Copy record.Ballot
 }
 
-func (r *Retag) hasLeft(window record.WindowNum) bool { return !r.Copy.IsZero() && r.Copy.Window != window }
+func (r *Retag) hasLeft(window record.WindowNum) bool {
+	return !r.Copy.IsZero() && r.Copy.Window != window
+}
 
 // apply gives the tags to a record of the version. If any change has come since the call began, this one has taken
 // effect already, or does so unseen just before that one (rule T2).

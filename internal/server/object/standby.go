@@ -25,29 +25,41 @@ type Original struct {
 
 // ReadOriginal is the second step of a copy, at the source. A bucket or a version that does not exist holds nothing.
 func (s *Service) ReadOriginal(c access.Caller, req Read, trust api.Trust) (*Original, error) {
+	r := s.newOpener(c, req)
+	intact, err := s.readIntact(req, trust, func() (bool, error) {
+		r.began = s.rt.Elapsed()
+		found, err := findVersion(r.records, coord.Named(req.Bucket, req.Key), req.Version, req.ToOpen)
+		if err == nil {
+			r.key, r.file.Record = found.Key, found.Record
+		}
+		return r.file.HasVersion(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Original{r.file, intact}, nil
+}
+
+// readIntact runs a read of the source, and reports whether its history is intact (rule S4).
+// read reports whether it has found all that it could.
+func (s *Service) readIntact(file Read, trust api.Trust, read func() (bool, error)) (_ bool, err error) {
 	before := s.Config()
 	if before.Version < trust.Point.Version {
-		var err error
 		if before, err = s.Latest(); err != nil {
-			return nil, err
+			return false, err
 		}
 	}
-	r := s.newOpener(c, req)
-	r.began = s.rt.Elapsed()
-	found, err := findVersion(r.records, coord.Named(req.Bucket, req.Key), req.Version, req.ToOpen)
-	switch {
-	case err == nil:
-		r.key, r.file.Record = found.Key, found.Record
-	case !errors.Is(err, coord.ErrNoSuchBucket) && !errors.Is(err, ErrNoSuchVersion):
-		return nil, err
+	foundAll, err := read()
+	if err != nil && !errors.Is(err, coord.ErrNoSuchBucket) && !errors.Is(err, ErrNoSuchVersion) {
+		return false, err
 	}
 	// This config knows of every salvage that the read has met.
 	after := s.Config()
 	intact := after.Site.BrokenAt <= trust.Accepted && after.HasMarksOf(trust.Point)
-	if intact && !r.file.HasVersion() && (isFilling(before, req) || isFilling(after, req)) {
-		return nil, fmt.Errorf("%w: the file may yet be restored", coord.ErrUnavailable)
+	if intact && !foundAll && (isFilling(before, file) || isFilling(after, file)) {
+		return false, fmt.Errorf("%w: the file may yet be restored", coord.ErrUnavailable)
 	}
-	return &Original{r.file, intact}, nil
+	return intact, nil
 }
 
 // isFilling reports whether a file may be missing only because a restore or a salvage has yet to bring it.

@@ -1,0 +1,72 @@
+package standby
+
+import (
+	"context"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+)
+
+// Sites has the calls that a copy of one key makes to the two clusters. The simulator has its own.
+type Sites interface {
+	Reserve() (*remote.Slot, error)
+	// Original reads the source. It leaves the bytes out if the record has that Source.
+	Original(version record.VersionRef, unless record.Source) (*remote.Original, error)
+	Transfer(*remote.Slot, *remote.Original) error
+
+	SourceVersions(below record.Ballot, limit int) (*api.Versions, error)
+	StandbyVersions(below record.Ballot, limit int) (*api.Versions, error)
+	// Edit returns the origin of the head that it has made.
+	Edit(*remote.Slot, api.VersionEdit) (record.Ballot, error)
+}
+
+// Attempt is one try at making a key of the standby equal to the source's.
+type Attempt struct {
+	Sites
+	// Release is as in a job.
+	Release func(present *record.Record) bool
+}
+
+func (p Pair) attempt(ctx context.Context, j job) Attempt {
+	return Attempt{overS3{p, ctx, j}, j.Release}
+}
+
+// overS3 implements Sites, for one call of copyKey.
+type overS3 struct {
+	Pair
+	ctx context.Context
+	job job
+}
+
+func (s overS3) Reserve() (*remote.Slot, error) { return s.reserve(s.ctx, s.job) }
+
+func (s overS3) Original(version record.VersionRef, unless record.Source) (*remote.Original, error) {
+	return s.original(s.ctx, remote.OriginalOf{
+		Bucket: s.job.Bucket, Key: s.job.Key, Version: version.String(), Trust: s.job.Trust, Unless: unless,
+	})
+}
+
+func (s overS3) Transfer(slot *remote.Slot, original *remote.Original) error {
+	return s.transfer(s.ctx, s.job, slot, original)
+}
+
+func (s overS3) SourceVersions(below record.Ballot, limit int) (*api.Versions, error) {
+	return s.versionsAt(s.From, api.VersionsBelow{ID: below, Limit: limit, Trust: s.job.Trust})
+}
+
+func (s overS3) StandbyVersions(below record.Ballot, limit int) (*api.Versions, error) {
+	return s.versionsAt(s.To, api.VersionsBelow{ID: below, Limit: limit})
+}
+
+func (s overS3) versionsAt(site *Site, q api.VersionsBelow) (*api.Versions, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, answerWait)
+	defer cancel()
+	return site.Store.VersionsBelow(ctx, s.job.Bucket, s.job.Key, q)
+}
+
+func (s overS3) Edit(slot *remote.Slot, edit api.VersionEdit) (record.Ballot, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, answerWait)
+	defer cancel()
+	return s.To.Store.EditVersions(ctx, s.job.Bucket, s.job.Key, slot, edit)
+}

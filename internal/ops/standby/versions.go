@@ -1,0 +1,228 @@
+package standby
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+)
+
+// This file makes the versions of one key of the standby equal to the source's (rule S7).
+//
+// That takes several writes, each on a new reservation. Each reservation must show the head that the last write has
+// made, so together they stand for the first, from before the source was read. The last write names the source's head.
+// It is made even if no version differs, since a paused worker may hold one that has come and gone.
+
+const (
+	// firstPage is enough for a key that is copied as it changes.
+	firstPage = 16
+	// mostVersions bounds the memory for comparing one key, at about 1 GB.
+	mostVersions = 1 << 21
+)
+
+// versionCopy is one attempt at a key.
+type versionCopy struct {
+	Attempt
+	slot *remote.Slot
+	// isOurs is set once the slot is used, and knows the head which that write has made.
+	isOurs func(present *record.Record) bool
+	head   *remote.Original // the source's
+	record.Histories
+}
+
+func (a Attempt) copyVersions(slot *remote.Slot) error {
+	head, err := a.Original(record.VersionRef{}, slot.Present.Source())
+	if err != nil {
+		return err
+	}
+	defer head.Close()
+	c := versionCopy{Attempt: a, slot: slot, head: head}
+	c.State, c.Intact, c.Released = head.Record.State(), head.Intact, c.isReleased
+	if c.State != (record.Source{}) && c.State == slot.Present.State() {
+		return nil
+	}
+	if err := c.readHistories(); err != nil {
+		return err
+	}
+	plan := c.Plan()
+	if err := c.carryOut(plan); err != nil || !plan.Kept {
+		return err
+	}
+	return errKept
+}
+
+func (c *versionCopy) isReleased(v record.Listed) bool {
+	version := &record.Record{Origin: v.ID, Live: true, From: &v.Source, History: &record.History{ID: v.ID}}
+	return c.Release != nil && c.Release(version)
+}
+
+// readHistories reads only the new versions if the source has done nothing but add those.
+func (c *versionCopy) readHistories() (err error) {
+	present, source := &c.slot.Present, &c.head.Record
+	if copyOf := present.Head().CopyOf; present.HasVersion() && !copyOf.IsZero() && source.Head().Edited <= copyOf.Date() {
+		newest := present.Head().Listed(present)
+		if c.Want, err = c.list(c.sourcePage, source, newest.Date()); err != nil {
+			return err
+		}
+		if len(c.Want) > 0 && c.Want[0].Source.Origin == newest.Source.Origin {
+			c.Have = []record.Listed{newest}
+			return nil
+		}
+	}
+	if c.Have, err = c.list(c.StandbyVersions, present, 0); err == nil {
+		c.Want, err = c.list(c.sourcePage, source, 0)
+	}
+	return err
+}
+
+type pager func(below record.Ballot, limit int) (*api.Versions, error)
+
+func (c *versionCopy) sourcePage(below record.Ballot, limit int) (*api.Versions, error) {
+	page, err := c.SourceVersions(below, limit)
+	c.Intact = c.Intact && err == nil && page.Intact
+	return page, err
+}
+
+// list returns a head's versions, oldest first. It begins with the newest that is no later than a date.
+func (*versionCopy) list(next pager, head *record.Record, since int64) (versions []record.Listed, _ error) {
+	if !head.HasVersion() {
+		return nil, nil
+	}
+	history := head.Head()
+	versions = append(versions, history.Listed(head))
+	isOld := func(v record.Listed) bool { return v.Date() <= since }
+	isFirst := history.Cut == history.ID && !head.IsUnfinished() && history.ID == head.Origin
+	for more, limit := !isFirst, firstPage; more && !isOld(versions[len(versions)-1]); limit = api.MostVersionsListed {
+		if len(versions) > mostVersions {
+			return nil, fmt.Errorf("the key has more than %d versions", mostVersions)
+		}
+		page, err := next(versions[len(versions)-1].ID, limit)
+		if err != nil {
+			return nil, err
+		}
+		versions, more = append(versions, page.Versions...), len(page.Versions) == limit
+	}
+	if i := slices.IndexFunc(versions, isOld); i >= 0 {
+		versions = versions[:i+1]
+	}
+	slices.Reverse(versions)
+	return versions, nil
+}
+
+func (c *versionCopy) carryOut(plan record.VersionPlan) error {
+	for _, v := range plan.Retag {
+		if _, err := c.Edit(c.slot, api.VersionEdit{Retag: &v}); err != nil {
+			return err
+		}
+	}
+	if err := c.remove(plan.Clear, record.Ballot{}); err != nil {
+		return err
+	}
+	var whole record.Ballot
+	if !plan.Kept {
+		whole = c.State.Origin
+	}
+	var lost error
+	for i, v := range plan.Append {
+		placing := record.Placing{Null: v.Null}
+		isLast := i == len(plan.Append)-1 && len(plan.Remove) == 0
+		if isLast {
+			placing.CopyOf = whole
+		}
+		switch err := c.add(v, placing); {
+		case err != nil && v.Lost && i < len(plan.Append)-1: // it must not hold the newer ones up
+			lost, whole = err, record.Ballot{}
+		case err != nil, isLast:
+			return cmp.Or(err, lost)
+		}
+	}
+	if len(plan.Remove) == 0 {
+		return c.edit(api.VersionEdit{CopyOf: whole})
+	}
+	return cmp.Or(c.remove(plan.Remove, whole), lost)
+}
+
+// reserveNext gives the next write its slot.
+func (c *versionCopy) reserveNext() error {
+	if c.isOurs == nil {
+		return nil
+	}
+	slot, err := c.Reserve()
+	if err != nil {
+		return err
+	}
+	if slot.Bucket != c.slot.Bucket || !c.isOurs(&slot.Present) {
+		return remote.ErrChanged
+	}
+	c.slot, c.isOurs = slot, nil
+	return nil
+}
+
+// add puts one of the source's versions on top, unless it is a noncurrent one that has been removed since.
+func (c *versionCopy) add(v record.Listed, placing record.Placing) (err error) {
+	original, isCurrent := c.head, v.ID == c.head.Record.VersionID()
+	hasBody := isCurrent && c.isOurs == nil && v.Source != c.slot.Present.Source()
+	if err := c.reserveNext(); err != nil {
+		return err
+	}
+	if !hasBody {
+		if original, err = c.Original(record.VersionRef{ID: v.ID}, record.Source{}); err != nil {
+			return err
+		}
+		defer original.Close()
+	}
+	if !original.Record.HasVersion() {
+		if isCurrent {
+			return remote.ErrChanged
+		}
+		return nil
+	}
+	original.Of.Version = record.VersionRef{ID: v.ID}.String() // for any further read of it
+	original.Record.Place(placing)
+	if err := c.Transfer(c.slot, original); err != nil {
+		return err
+	}
+	c.isOurs = func(present *record.Record) bool {
+		isNew := present.VersionID() == present.Origin && present.Head().CopyOf.IsZero()
+		return isNew && present.Source().Origin == v.Source.Origin
+	}
+	return nil
+}
+
+// remove takes the oldest first, so the current version changes only once.
+func (c *versionCopy) remove(versions []record.Listed, whole record.Ballot) error {
+	left := len(versions)
+	for batch := range slices.Chunk(versions, record.MostGone) {
+		var edit api.VersionEdit
+		for _, v := range batch {
+			edit.Remove = append(edit.Remove, v.ID)
+		}
+		if left -= len(batch); left == 0 {
+			edit.CopyOf = whole
+		}
+		if err := c.edit(edit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *versionCopy) edit(edit api.VersionEdit) error {
+	if err := c.reserveNext(); err != nil {
+		return err
+	}
+	origin, err := c.Edit(c.slot, edit)
+	c.isOurs = func(present *record.Record) bool { return present.Origin == origin }
+	return err
+}
+
+// dropVersions removes every version of a key whose bucket the source has deleted.
+func (a Attempt) dropVersions(slot *remote.Slot) error {
+	c := versionCopy{Attempt: a, slot: slot}
+	versions, err := c.list(c.StandbyVersions, &slot.Present, 0)
+	return errors.Join(err, c.remove(versions, record.Ballot{}))
+}

@@ -1,0 +1,47 @@
+package s3
+
+import (
+	"fmt"
+
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+)
+
+// This file has a standby's worker's calls on a key's versions (rule S7).
+
+// maxEditBytes has room for record.MostGone ids, or a version's tags.
+const maxEditBytes = 128 << 10
+
+func (q *request) listVersionsToCopy() error {
+	var below api.VersionsBelow
+	if err := q.readJSON(maxHeaderBytes, &below); err != nil {
+		return err
+	}
+	if below.Limit < 1 || below.Limit > api.MostVersionsListed {
+		return invalidArgument(fmt.Sprintf("A page has from 1 to %d versions.", api.MostVersionsListed))
+	}
+	page, err := q.Backend.VersionsBelow(q.caller, q.bucket, q.key, below)
+	if err != nil {
+		return err
+	}
+	return q.respondJSON(page)
+}
+
+func (q *request) editCopiedVersions() error {
+	reserved, err := q.slot()
+	if err != nil {
+		return err
+	}
+	var edit api.VersionEdit
+	if err := q.readJSON(maxEditBytes, &edit); err != nil {
+		return err
+	}
+	if len(edit.Remove) > record.MostGone {
+		return invalidArgument(fmt.Sprintf("One call removes at most %d versions.", record.MostGone))
+	}
+	origin, err := q.Backend.EditVersions(q.caller, q.bucket, q.key, reserved, edit)
+	if err != nil {
+		return err
+	}
+	return q.respondJSON(origin)
+}
