@@ -179,6 +179,9 @@ func (q *request) listBuckets() error {
 		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.takesRegion(region) {
 			continue
 		}
+		if b.Name == config.StandbyBucket && cfg.Site.RoleAt != 0 {
+			continue // a backup or a mirror could not create it elsewhere
+		}
 		if paged && len(list.Buckets.Bucket) == limit {
 			list.ContinuationToken = pageToken(b.Name)
 			break
