@@ -25,6 +25,12 @@ import (
 
 // This file has the calls by which a worker copies one key from a source to its standby (rules S1, S2 and S4).
 
+// Copies is what a worker needs of an object.Service, which states each method's contract.
+type Copies interface {
+	ReserveCopy(c access.Caller, bucket, key string) (coord.Slot, error)
+	ReadOriginal(access.Caller, object.Read, api.Trust) (*object.Original, error)
+}
+
 // admitToSite keeps clients from a standby and from its workers' calls and bucket.
 func (q *request) admitToSite(op *operation) error {
 	switch {
@@ -47,7 +53,7 @@ func (q *request) admitToSite(op *operation) error {
 }
 
 func (q *request) reserveCopy() error {
-	slot, err := q.Backend.ReserveCopy(q.caller, q.bucket, q.key)
+	slot, err := q.Copies.ReserveCopy(q.caller, q.bucket, q.key)
 	if err != nil {
 		return err
 	}
@@ -92,7 +98,7 @@ func (q *request) readOriginal() error {
 		}
 		d.ranged = true
 	}
-	original, err := q.Backend.ReadOriginal(q.caller, read, q.trust())
+	original, err := q.Copies.ReadOriginal(q.caller, read, q.trust())
 	if err != nil {
 		return err
 	}
@@ -166,7 +172,7 @@ func (q *request) writeCopy() error {
 			},
 		})
 	} else {
-		err = q.storeCopy(&original, meta, b, object.Write{Reserved: reserved, Copy: &from})
+		err = q.storeOriginal(&original, meta, b, object.Write{Reserved: reserved, Copy: &from})
 	}
 	if err != nil {
 		return err
@@ -176,7 +182,7 @@ func (q *request) writeCopy() error {
 
 func errDamagedCopy() error { return badRequest("BadDigest", "The copy does not match its original.") }
 
-func (q *request) storeCopy(original *record.Record, meta record.Meta, b *body, write object.Write) error {
+func (q *request) storeOriginal(original *record.Record, meta record.Meta, b *body, write object.Write) error {
 	if b.size = b.left; b.size != original.Size {
 		return errDamagedCopy()
 	}

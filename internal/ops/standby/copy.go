@@ -39,8 +39,6 @@ type job struct {
 	Trust api.Trust
 	// Release, when set, says whether an older record of the source may replace this one.
 	Release func(present *record.Record) bool
-	// Before, when set, runs before a file of the standby is replaced or deleted. Its error is the copy's.
-	Before func(ctx context.Context, present *record.Record) error
 }
 
 // copyKey returns nil once the standby has what the source had when the call began, or something later.
@@ -87,11 +85,6 @@ func (p Pair) copyOnce(ctx context.Context, j job) error {
 	case record.CopyIsKept:
 		return errKept
 	case record.CopyIsDue:
-	}
-	if j.Before != nil && slot.Present.Live {
-		if err := j.Before(ctx, &slot.Present); err != nil {
-			return err
-		}
 	}
 	return p.transfer(ctx, j, slot, original)
 }
