@@ -20,7 +20,7 @@ func (q *request) listVersionsToCopy() error {
 	if below.Limit < 1 || below.Limit > api.MostVersionsListed {
 		return invalidArgument(fmt.Sprintf("A page has from 1 to %d versions.", api.MostVersionsListed))
 	}
-	page, err := q.Backend.VersionsBelow(q.caller, q.bucket, q.key, below)
+	page, err := q.Copies.VersionsBelow(q.caller, q.bucket, q.key, below)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (q *request) editCopiedVersions() error {
 	if len(edit.Remove) > record.MostGone {
 		return invalidArgument(fmt.Sprintf("One call removes at most %d versions.", record.MostGone))
 	}
-	origin, err := q.Backend.EditVersions(q.caller, q.bucket, q.key, reserved, edit)
+	origin, err := q.Copies.EditVersions(q.caller, q.bucket, q.key, reserved, edit)
 	if err != nil {
 		return err
 	}
