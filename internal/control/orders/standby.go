@@ -20,6 +20,8 @@ func (d *Draft) Demote(order *api.RoleOrder) (*struct{}, error) {
 		return nil, errors.New("a standby must follow another cluster")
 	case site.Standby && site.Source.Cluster != source:
 		return nil, errors.New("the cluster is the standby of another")
+	case !site.Standby && order.IfEmpty && d.Config.HasTeamBuckets():
+		return nil, errors.New("the cluster has been given a bucket meanwhile, so it is not new")
 	}
 	return &struct{}{}, d.setRole(order.RoleAt, config.SiteChange{Standby: true, Following: order.Following})
 }

@@ -85,10 +85,11 @@ func (c *Client) Demote(own, source *config.Config) error {
 	}
 	following := config.Following{Source: source.Point(), Accepted: source.Version, SourceLed: !source.Site.Standby}
 	// A former primary may have the only good copy of what the source has lost since it took over.
-	if own.LastBucket != 0 && following.SourceLed {
+	if own.HasTeamBuckets() && following.SourceLed {
 		following.Accepted = source.Site.RoleAt
 	}
-	return give(c, api.CommandDemote, api.RoleOrder{RoleAt: own.Site.RoleAt, Following: following})
+	order := api.RoleOrder{RoleAt: own.Site.RoleAt, Following: following, IfEmpty: !own.HasTeamBuckets()}
+	return give(c, api.CommandDemote, order)
 }
 
 // Promote makes the cluster a primary, unless its role has changed since its config own.

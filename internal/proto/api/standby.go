@@ -23,6 +23,8 @@ type RoleOrder struct {
 	// RoleAt is the cluster's, as the sender saw it. So an order that was held up cannot undo a later one.
 	RoleAt    config.Version   `json:"role_at"`
 	Following config.Following `json:"following"`
+	// IfEmpty refuses to demote a cluster that has been given a bucket meanwhile, which its workers would delete.
+	IfEmpty bool `json:"if_empty,omitempty"`
 }
 
 // RenewBucket asks for windows on all of a bucket's routes that are fixed after a version.

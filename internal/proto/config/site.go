@@ -61,6 +61,11 @@ func (c *Config) RoleHasSettled() bool {
 	return true
 }
 
+// HasTeamBuckets reports whether there is any bucket but StandbyBucket.
+func (c *Config) HasTeamBuckets() bool {
+	return c.names.Len() > 1 || c.names.Len() == 1 && c.BucketNamed(StandbyBucket) == nil
+}
+
 // Identity is equal for a bucket and its copy at another site, and differs for a later bucket of the same name.
 func (b *Bucket) Identity() Time { return cmp.Or(b.CopyOf, b.Created) }
 
