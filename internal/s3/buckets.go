@@ -176,7 +176,8 @@ func (q *request) listBuckets() error {
 	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
 	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
 	for b := range q.visibleBuckets(cfg, from) {
-		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.takesRegion(region) {
+		isTeams := b.Name != config.StandbyBucket // a backup or a mirror of that one could not be put back
+		if !isTeams || !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.takesRegion(region) {
 			continue
 		}
 		if paged && len(list.Buckets.Bucket) == limit {

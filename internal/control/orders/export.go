@@ -19,6 +19,9 @@ const bucketsPage = 1000
 func ListBuckets(c *config.Config, query api.BucketsQuery) (*[]api.Bucket, error) {
 	page, size := []api.Bucket{}, 0
 	for b := range c.BucketsFrom(query.From) {
+		if b.Name == config.StandbyBucket {
+			continue
+		}
 		page, size = append(page, api.BucketOf(b)), size+1+len(b.CORS)+len(b.Lifecycle)
 		if size >= bucketsPage {
 			break

@@ -66,6 +66,9 @@ func (d *Draft) draftKey(order *api.CreateKey) (_ config.Key, err error) {
 			if err != nil {
 				return k, err
 			}
+			if name == config.StandbyBucket {
+				return k, errors.New("the bucket " + name + " is only for a standby's workers")
+			}
 			rights[b.ID] = config.Right(right)
 		}
 	}

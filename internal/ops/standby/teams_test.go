@@ -11,6 +11,7 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/secret"
@@ -61,7 +62,7 @@ func (p *controlPair) expectEqual() {
 	p.expect(p.carry().Whole, "the teams are never whole")
 	got, want := api.ExportOf(p.b.config(), p.b.Secret.Digest()), api.ExportOf(p.a.config(), p.a.Secret.Digest())
 	if !reflect.DeepEqual(got, want) {
-		p.Fatalf("the teams differ: the standby has %+v, and its source %+v", got, want)
+		p.Fatalf("the teams differ: the standby has %.999s, and its source %.999s", fmt.Sprint(got), fmt.Sprint(want))
 	}
 }
 
@@ -309,4 +310,31 @@ func TestAMissingSecretIsAnAlarm(t *testing.T) {
 		p.b.check(err)
 		p.expect(pair.strandedKeys(carried) == 0 && len(pair.missingSecrets(carried)) == 1, "the alarm stays")
 	})
+}
+
+// BenchmarkComparingTeams has 40,000 buckets, with a key for each.
+func BenchmarkComparingTeams(b *testing.B) {
+	d := config.Delta{Format: format.Five, Boots: []config.Boot{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	for id := range record.BucketID(40_000) {
+		key := config.Key{ID: config.KeyID{Born: 1, Token: uint64(id)}}
+		key.Grants = []config.Grant{{Bucket: id + 1, Right: config.Write}}
+		d.CreateKeys = append(d.CreateKeys, key)
+		d.CreateBuckets = append(d.CreateBuckets, config.NewBucket{Name: fmt.Sprint(id), Owners: config.Owners{1, 2, 3}})
+	}
+	source, _, err := new(config.Config).Apply(d.Encode())
+	if err != nil {
+		b.Fatal(err)
+	}
+	own := *source
+	own.Site.Following = config.Following{Source: source.Point(), Accepted: source.Version}
+	equal, _ := new(teams).next(source, &own, 0)
+	for name, last := range map[string]*teams{"after a change": {}, "unchanged": equal} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if t, _ := last.next(source, &own, 0); !t.Whole {
+					b.Fatal("equal teams differ")
+				}
+			}
+		})
+	}
 }

@@ -45,7 +45,9 @@ func (l *soleLedger) Append(_ config.Version, delta []byte) error {
 }
 
 func (l *soleLedger) Read(after config.Version, wait time.Duration) (deltas [][]byte, snapshot []byte, _ error) {
-	time.Sleep(wait)
+	if len(l.all()[after:]) == 0 {
+		time.Sleep(wait)
+	}
 	return l.all()[after:], nil, nil
 }
 

@@ -56,7 +56,9 @@ func RevokedIn(c *config.Config) (tokens []KeyToken) {
 func ExportOf(c *config.Config, oldestSecret uint64) *Export {
 	export := &Export{Format: ExportFormat, Buckets: []Bucket{}, Keys: []Key{}, Revoked: RevokedIn(c)}
 	for b := range c.BucketsFrom("") {
-		export.Buckets = append(export.Buckets, BucketOf(b))
+		if b.Name != config.StandbyBucket {
+			export.Buckets = append(export.Buckets, BucketOf(b))
+		}
 	}
 	for k := range c.KeysFrom(0) {
 		key := KeyOf(c, k)
