@@ -334,7 +334,7 @@ func (l *scribes) watch(standby *site) (finish func()) {
 	}
 }
 
-// expectEqual compares two sites at rest: their files' bytes, and their versions' ids, order and dates.
+// expectEqual compares two sites at rest: their versions' order, ids, dates, bytes, tags and headers.
 func expectEqual(primary, standby *site) {
 	t := primary.t
 	t.Helper()
@@ -359,19 +359,23 @@ func expectEqual(primary, standby *site) {
 }
 
 func (s *site) inventory() (all []string) {
-	ctx := s.t.Context()
 	for _, bucket := range scribeBuckets() {
-		for v, err := range s.inside.Versions(ctx, remote.Listing{Bucket: bucket}) {
+		for v, err := range s.inside.Versions(s.t.Context(), remote.Listing{Bucket: bucket}) {
 			must(s.t, err)
-			sum := md5.New()
-			if v.IsFile() {
-				file, err := s.inside.Get(ctx, remote.Read{Bucket: bucket, Key: v.Key, Version: v.ID})
-				must(s.t, err)
-				_, err = io.Copy(sum, file)
-				must(s.t, errors.Join(err, file.Close()))
-			}
-			all = append(all, fmt.Sprintf("%s/%s %s %s %v %x", bucket, v.Key, v.ID, v.ETag, v.LastModified, sum.Sum(nil)))
+			all = append(all, fmt.Sprintf("%s/%s %s %v %s", bucket, v.Key, v.ID, v.LastModified, s.describe(bucket, v)))
 		}
 	}
 	return all
+}
+
+func (s *site) describe(bucket string, v remote.Version) string {
+	if !v.IsFile() {
+		return "(a delete marker)"
+	}
+	file, err := s.inside.Get(s.t.Context(), remote.Read{Bucket: bucket, Key: v.Key, Version: v.ID, Checksum: true})
+	must(s.t, err)
+	body, err := io.ReadAll(file)
+	must(s.t, errors.Join(err, file.Close()))
+	return fmt.Sprintf("%s %x %q %v %v",
+		v.ETag, md5.Sum(body), v.BatonTags, file.Headers(remote.IsStored), file.Headers(remote.IsChecksum))
 }
