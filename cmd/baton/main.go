@@ -67,7 +67,7 @@ func rootCommand() *cobra.Command {
 		drainCommand(), rebalanceCommand(), splitCommand(), resumeCommand(), salvageCommand())
 	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand(), exportCommand(), importCommand())
 	group("Move in, back up and restore:", backupCommand(), mirrorCommand(), rewindCommand())
-	group("Follow its changes:", eventsCommand())
+	group("Follow its changes:", eventsCommand(), standbyCommand())
 	root.AddCommand(versionCommand())
 	completeNames(root)
 	takeTypedValues(root)

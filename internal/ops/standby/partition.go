@@ -1,0 +1,207 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+)
+
+const (
+	// passEvery is the time from a pass that has left nothing to read to the next.
+	passEvery = 500 * time.Millisecond
+	// saveEvery is also how often a lease is renewed.
+	saveEvery = 500 * time.Millisecond
+	// A paused server would hold a call for a minute. These bound the first attempt, and each further one has longer.
+	passWait, saveWait = 4 * time.Second, 1500 * time.Millisecond
+
+	// maxOwed is how many files a partition may owe and still begin a pass. A listing leaves half of that to passes.
+	maxOwed  = 4096
+	roomPoll = 20 * time.Millisecond
+)
+
+// partition follows some of the buckets. Passes, copies, listings and saves do not wait for one another.
+type partition struct {
+	*worker
+	part   int
+	etag   string
+	toCopy *queue[*owedFile]
+	toList *queue[*owedListing]
+
+	mu sync.Mutex
+	*progress
+}
+
+// follow takes a partition's lease, and works until it has lost that or the context ends.
+func (w *worker) follow(ctx context.Context, part int) error {
+	p, err := w.takeLease(ctx, part)
+	if err != nil {
+		return err
+	}
+	p.toCopy.add(p.Files...)
+	p.toList.add(p.Listings...)
+	working, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { p.runPasses(working) })
+	tasks.Go(func() { p.toCopy.serve(working, w.copySlots, p.copy) })
+	tasks.Go(func() { p.toList.serve(working, w.listSlots, p.list) })
+	err = p.keepSaving(ctx)
+	stop()
+	tasks.Wait()
+	if err != nil {
+		return err
+	}
+	p.Worker = "" // so that another need not wait for the lease to end
+	return p.save(context.WithoutCancel(ctx), saveWait)
+}
+
+func (w *worker) takeLease(ctx context.Context, part int) (*partition, error) {
+	var last saved
+	etag, err := w.To.load(ctx, partitionFile(part), &last)
+	switch {
+	case err != nil:
+		return nil, err
+	case last.Term > w.Term:
+		return nil, errPromoted
+	case last.Term < w.Term:
+		last = saved{summary: summary{Term: w.Term}}
+	}
+	last.Worker = w.name
+	p := &partition{worker: w, part: part, etag: etag, progress: resume(last)}
+	p.toCopy, p.toList = newQueue[*owedFile](), newQueue[*owedListing]()
+	return p, p.save(ctx, leaseFor)
+}
+
+// keepSaving returns nil once the context has ended.
+func (p *partition) keepSaving(ctx context.Context) error {
+	for failures := 0; pause(ctx, saveEvery); {
+		switch err := p.save(context.WithoutCancel(ctx), saveWait<<min(failures, 2)); {
+		case err == nil:
+			failures = 0
+		case isOvertaken(err):
+			return err
+		default:
+			failures++
+			p.warn(ctx, "save a checkpoint", err)
+		}
+	}
+	return nil
+}
+
+func (p *partition) save(ctx context.Context, wait time.Duration) error {
+	p.mu.Lock()
+	seen := p.view.Load().sight
+	p.noteBreaks(seen.breaks)
+	p.sum(seen)
+	header, text, err := p.encode()
+	p.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	etag, err := p.To.store(ctx, partitionFile(p.part), p.etag, header, text)
+	if isOvertaken(err) { // perhaps by a save of its own, whose answer was lost
+		var stored summary
+		var loadErr error
+		if etag, loadErr = p.To.load(ctx, partitionFile(p.part), &stored); loadErr != nil || stored.Worker == p.name {
+			err = loadErr
+		}
+	}
+	if err == nil {
+		p.etag = etag
+	}
+	return err
+}
+
+func (p *partition) runPasses(ctx context.Context) {
+	for failures := 0; p.awaitRoom(ctx, maxOwed); {
+		began := time.Now()
+		more, err := p.pass(ctx, passWait<<min(failures, 2))
+		if err != nil {
+			failures++
+			p.warn(ctx, "read the changes", err)
+		} else {
+			failures = 0
+		}
+		if !more {
+			pause(ctx, passEvery-time.Since(began))
+		}
+	}
+}
+
+func followOf(part int) api.Follow { return api.Follow{Part: uint32(part), Parts: partitions} }
+
+func (p *partition) pass(ctx context.Context, wait time.Duration) (more bool, _ error) {
+	p.mu.Lock()
+	request, under := api.Pass{Follow: followOf(p.part), Checkpoint: p.Checkpoint, Sent: now()}, p.Breaks
+	p.Sent = later(p.Sent, request.Sent)
+	p.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	passed, err := p.From.Store.Pass(ctx, request)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if remote.HasCode(err, "InvalidCheckpoint") {
+		p.Checkpoint = nil
+	}
+	if err != nil || under != p.Breaks {
+		return false, err
+	}
+	files, listings := p.take(passed)
+	p.toCopy.add(files...)
+	p.toList.add(listings...)
+	return passed.More, nil
+}
+
+// now has no monotonic reading, so that it compares alike before and after it has been saved.
+func now() time.Time { return time.Now().UTC() }
+
+// awaitRoom reports whether the context has outlasted it.
+func (p *partition) awaitRoom(ctx context.Context, most int) bool {
+	for ctx.Err() == nil {
+		p.mu.Lock()
+		owed := len(p.files) - p.named
+		p.mu.Unlock()
+		if owed < most {
+			return true
+		}
+		pause(ctx, roomPoll)
+	}
+	return false
+}
+
+func (p *partition) copy(ctx context.Context, f *owedFile) {
+	p.mu.Lock()
+	f.copying = true
+	p.mu.Unlock()
+
+	var keptIn string
+	v := p.view.Load()
+	b, err := v.copyOf(f.Bucket)
+	if b != nil {
+		err = p.copyFile(ctx, v, f.Bucket, b, f.Key)
+	}
+	switch {
+	case err == nil, errors.Is(err, errNoBucketYet):
+	case errors.Is(err, errKept), remote.IsLost(err):
+		keptIn = b.Name
+		p.warn(ctx, "replace a file", err, "bucket", b.Name, "key", f.Key)
+	default:
+		p.warn(ctx, "copy a file", err, "bucket", b.Name, "key", f.Key)
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case err == nil && p.copied(f):
+		p.toCopy.add(f)
+	case err != nil && ctx.Err() == nil && p.failed(f, keptIn):
+		time.AfterFunc(retryAfter(f.failures), func() { p.toCopy.add(f) })
+	}
+}

@@ -1,0 +1,239 @@
+package standby
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+// This file has the decisions of rule S5. It sends nothing, and reads no clock.
+
+// maxKept is how many kept files a partition names and tries again. It only counts the others.
+const maxKept = 1000
+
+// saved is what the standby stores of one partition. Each change up to its checkpoint has been applied, or is owed.
+type saved struct {
+	summary
+	Checkpoint []byte `json:"checkpoint"`
+	// Sent is the latest of any pass, and Passed is the resolved time that came with the checkpoint.
+	Sent     time.Time      `json:"sent"`
+	Passed   time.Time      `json:"passed"`
+	Files    []*owedFile    `json:"files"`
+	Listings []*owedListing `json:"listings"`
+	// Unnamed counts the kept files past maxKept. They are owed since UnnamedSince, until everything is listed again.
+	Unnamed      int       `json:"unnamed"`
+	UnnamedSince time.Time `json:"unnamed_since"`
+}
+
+// summary is the part of a partition that other workers and the commands watch.
+type summary struct {
+	Term config.Version `json:"term"`
+	// Worker holds the lease, for as long as Saves rises.
+	Worker string `json:"worker"`
+	Saves  uint64 `json:"saves"`
+	Breaks breaks `json:"breaks"`
+	// Resolved is zero, or the standby has every write that was acknowledged before it.
+	Resolved     time.Time `json:"resolved"`
+	OwedFiles    int       `json:"owed_files"`
+	OwedListings int       `json:"owed_listings"`
+	Kept         int       `json:"kept"`
+	// Drained is a term in which the source was demoted, and the standby had all of its writes (rule S8).
+	Drained config.Version `json:"drained"`
+}
+
+// breaks names the latest of the events after which everything must be listed again.
+type breaks struct {
+	Source   config.Version `json:"source"`
+	Standby  config.Version `json:"standby"`
+	Accepted config.Version `json:"accepted"`
+}
+
+func breaksOf(source, standby *config.Config) breaks {
+	return breaks{source.Site.BrokenAt, standby.Site.BrokenAt, standby.Site.AcceptedAt}
+}
+
+// owedFile is a key of which the standby may lack a write, though none that was acknowledged before Since.
+type owedFile struct {
+	Bucket record.BucketID `json:"bucket"`
+	Key    string          `json:"key"`
+	Since  time.Time       `json:"since"`
+	// KeptIn is the bucket's name, if the standby keeps its copy by rule S4 or because the source has lost the bytes.
+	KeptIn string `json:"kept_in,omitempty"`
+
+	// A copy that is under way may have read the source before a later hint's write. The key is then owed again.
+	copying, again bool
+	againSince     time.Time
+	failures       int
+}
+
+// owedListing is a range whose keys are owed from From on.
+type owedListing struct {
+	api.Resync
+	Since time.Time `json:"since"`
+}
+
+// progress is a partition as its worker has it in memory.
+type progress struct {
+	saved
+	files    map[record.Key]*owedFile
+	listings map[api.KeyRange]*owedListing
+	named    int // of the kept files
+	// Each pass that was sent after demotedBy began once the source's demotion in the term demoted had settled.
+	demoted   config.Version
+	demotedBy time.Time
+}
+
+func resume(s saved) *progress {
+	p := &progress{saved: s, files: map[record.Key]*owedFile{}, listings: map[api.KeyRange]*owedListing{}}
+	for _, f := range s.Files {
+		p.files[record.Key{Bucket: f.Bucket, Name: f.Key}] = f
+		if f.KeptIn != "" {
+			p.named++
+		}
+	}
+	for _, l := range s.Listings {
+		p.listings[l.Range] = l
+	}
+	return p
+}
+
+// noteBreaks reports whether the feed must begin again, which lists everything. That finds the unnamed files too.
+func (p *progress) noteBreaks(b breaks) bool {
+	if b == p.Breaks {
+		return false
+	}
+	p.Passed, p.Unnamed = p.appliedUntil(), 0
+	if b.Standby != p.Breaks.Standby {
+		p.Passed, p.Resolved = time.Time{}, time.Time{}
+	}
+	p.Breaks, p.Checkpoint, p.Drained = b, nil, 0
+	return true
+}
+
+// take moves to a pass's checkpoint, and returns the debts that are new.
+func (p *progress) take(passed *api.Passed) (files []*owedFile, listings []*owedListing) {
+	for _, c := range passed.Changes {
+		if f := p.owe(c.Bucket, c.Key, p.Passed); f != nil {
+			files = append(files, f)
+		}
+	}
+	for _, r := range passed.Resync {
+		l := &owedListing{Resync: api.Resync{Range: r}, Since: p.Passed}
+		if begun := p.listings[r]; begun != nil {
+			l.Since = earlier(l.Since, begun.Since)
+		}
+		p.listings[r], listings = l, append(listings, l)
+	}
+	p.Checkpoint, p.Passed = passed.Checkpoint, later(p.Passed, passed.Resolved)
+	return files, listings
+}
+
+// owe returns nil if the key is owed already.
+func (p *progress) owe(bucket record.BucketID, name string, since time.Time) *owedFile {
+	key := record.Key{Bucket: bucket, Name: name}
+	f := p.files[key]
+	if f == nil {
+		p.files[key] = &owedFile{Bucket: bucket, Key: name, Since: since}
+		return p.files[key]
+	}
+	f.Since = earlier(f.Since, since)
+	switch {
+	case f.again:
+		f.againSince = earlier(f.againSince, since)
+	case f.copying:
+		f.again, f.againSince = true, since
+	}
+	return nil
+}
+
+// copied reports whether the key is still owed, after a copy that has succeeded.
+func (p *progress) copied(f *owedFile) bool {
+	p.setKept(f, "")
+	if !f.again {
+		delete(p.files, record.Key{Bucket: f.Bucket, Name: f.Key})
+		return false
+	}
+	f.Since, f.copying, f.again, f.failures = f.againSince, false, false, 0
+	return true
+}
+
+// failed reports whether to try the key again. keptIn is empty unless the standby keeps what it has.
+func (p *progress) failed(f *owedFile, keptIn string) bool {
+	p.setKept(f, keptIn)
+	if p.named <= maxKept || keptIn == "" || f.again {
+		f.copying, f.again = false, false
+		f.failures++
+		return true
+	}
+	if p.Unnamed == 0 || f.Since.Before(p.UnnamedSince) {
+		p.UnnamedSince = f.Since
+	}
+	p.Unnamed++
+	return p.copied(f)
+}
+
+func (p *progress) setKept(f *owedFile, keptIn string) {
+	if f.KeptIn != "" {
+		p.named--
+	}
+	if f.KeptIn = keptIn; keptIn != "" {
+		p.named++
+	}
+}
+
+// appliedUntil is the latest resolved time with nothing owed.
+func (p *progress) appliedUntil() time.Time {
+	until := p.Passed
+	for _, f := range p.files {
+		until = earlier(until, f.Since)
+	}
+	for _, l := range p.listings {
+		until = earlier(until, l.Since)
+	}
+	if p.Unnamed > 0 {
+		until = earlier(until, p.UnnamedSince)
+	}
+	return until
+}
+
+// sight is what a worker has last learned of the two sites' configs.
+type sight struct {
+	breaks breaks
+	// teamsUntil is a time as of which the standby has the source's teams, and hasTeams says that it has the latest.
+	teamsUntil time.Time
+	hasTeams   bool
+	// demoted is the source's term, if that is a standby's and has settled.
+	demoted config.Version
+}
+
+// sum brings the saved part up to date.
+func (p *progress) sum(s sight) {
+	applied := p.appliedUntil()
+	p.Resolved = later(p.Resolved, earlier(applied, s.teamsUntil))
+	if s.demoted != p.demoted {
+		p.demoted, p.demotedBy = s.demoted, p.Sent
+	}
+	if s.demoted != 0 && s.hasTeams && applied.After(p.demotedBy) {
+		p.Drained = s.demoted
+	}
+	p.Files, p.Listings = slices.Collect(maps.Values(p.files)), slices.Collect(maps.Values(p.listings))
+	p.OwedFiles, p.OwedListings, p.Kept = len(p.Files)+p.Unnamed, len(p.Listings), p.named+p.Unnamed
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,188 @@
+package standby
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+const (
+	// DefaultCopies fills 2 Gbit/s with files of 100 KB, if each copy takes 100 ms.
+	DefaultCopies = 256
+	// listingsAtOnce is high because a listing first waits for a new window, and most buckets are small.
+	listingsAtOnce = 64
+
+	teamsEvery = 500 * time.Millisecond
+	watchEvery = 500 * time.Millisecond
+	// warnEvery is how often the log tells of one kind of failure.
+	warnEvery = 10 * time.Second
+)
+
+var (
+	errPromoted    = errors.New("the standby has been promoted")
+	errNoBucketYet = errors.New("the standby does not have the bucket yet")
+)
+
+// worker is one `baton standby run`. It has no state but in the standby.
+type worker struct {
+	Pair
+	name                 string
+	log                  *slog.Logger
+	copySlots, listSlots chan struct{}
+	view                 atomic.Pointer[view]
+	warnings             sync.Map // a *rate.Sometimes for each message
+}
+
+// view is the outcome of carrying the teams once.
+type view struct {
+	*teams
+	sight
+}
+
+// copyOf returns the standby's bucket for one of the source's. It returns nil and no error if none needs its files.
+func (v *view) copyOf(id record.BucketID) (*config.Bucket, error) {
+	source := v.Source.Bucket(id)
+	switch {
+	case v.Copies[id] != nil:
+		return v.Copies[id], nil
+	case source != nil && source.Name == config.StandbyBucket:
+		return nil, nil
+	case source == nil && id <= v.Source.LastBucket && v.hasTeams: // it has been deleted at both sites
+		return nil, nil
+	}
+	return nil, errNoBucketYet
+}
+
+// Run makes a new cluster a standby, and keeps it current until it is promoted or the context ends. Once it has begun,
+// it outlasts any outage of either site. It has up to so many copies under way.
+func (p Pair) Run(ctx context.Context, copies int, log *slog.Logger) (err error) {
+	if p.Term, err = p.attach(ctx); err != nil {
+		return err
+	}
+	host, _ := os.Hostname() // the rest of the name is enough to tell workers apart
+	w := &worker{
+		Pair: p, name: fmt.Sprintf("%s-%d-%s", url.PathEscape(host), os.Getpid(), rand.Text()[:6]), log: log,
+		copySlots: make(chan struct{}, copies), listSlots: make(chan struct{}, listingsAtOnce),
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	begin := sync.OnceFunc(func() {
+		log.Info("following the changes", "worker", w.name)
+		tasks.Go(func() { w.watchLeases(ctx, &tasks) })
+		tasks.Go(func() { w.dropBuckets(ctx) })
+	})
+	for ; ctx.Err() == nil; pause(ctx, teamsEvery) {
+		switch err := w.look(ctx); {
+		case err == nil:
+			begin()
+		case errors.Is(err, errPromoted):
+			log.Info(err.Error())
+			return nil
+		default:
+			w.warn(ctx, "carry the buckets and keys", err)
+		}
+	}
+	return nil
+}
+
+// look carries the teams, and replaces the view.
+func (w *worker) look(ctx context.Context) error {
+	var next view
+	if last := w.view.Load(); last != nil {
+		next = *last
+	}
+	// The standby is asked first and by itself, since a promotion must be noticed while the source is away.
+	own, err := w.To.config(ctx)
+	if err != nil {
+		return err
+	} else if own.Site.RoleAt != w.Term {
+		return errPromoted
+	}
+	began := now()
+	if next.teams, err = w.carryTeams(ctx, next.teams); err != nil {
+		return err
+	}
+	next.breaks, next.hasTeams, next.demoted = breaksOf(next.Source, next.Standby), next.Whole && len(next.Gone) == 0, 0
+	if next.hasTeams {
+		next.teamsUntil = began
+	}
+	if next.Source.Site.Standby && next.Source.RoleHasSettled() {
+		next.demoted = next.Source.Site.RoleAt
+	}
+	w.view.Store(&next)
+	if next.Broken {
+		w.warn(ctx, "carry the buckets and keys", errors.New("the source's history has a break: see baton standby accept"))
+	}
+	return nil
+}
+
+// watchLeases starts a task for each partition that this worker should take, and reports the whole standby's lag.
+func (w *worker) watchLeases(ctx context.Context, tasks *sync.WaitGroup) {
+	var seen leases
+	var running [partitions]bool
+	var reporting atomic.Bool
+	ended := make(chan int, partitions)
+	for ; ctx.Err() == nil; pause(ctx, watchEvery) {
+		for len(ended) > 0 {
+			running[<-ended] = false
+		}
+		asked := time.Now()
+		all, err := w.To.summaries(ctx, w.Term)
+		if err != nil {
+			w.warn(ctx, "read the leases", err)
+			continue
+		}
+		seen.see(all, time.Now())
+		for _, part := range seen.toTake(w.name, running, asked) {
+			running[part] = true
+			tasks.Go(func() {
+				if err := w.follow(ctx, part); err != nil && !isOvertaken(err) {
+					w.warn(ctx, "take a partition", err)
+				}
+				ended <- part
+			})
+		}
+		if reporting.CompareAndSwap(false, true) { // an election at the standby must not hold up the leases
+			go func() {
+				w.report(ctx, all)
+				reporting.Store(false)
+			}()
+		}
+	}
+}
+
+func (w *worker) report(ctx context.Context, all [partitions]summary) {
+	v := w.view.Load()
+	sum := total(all, v.Standby)
+	if err := w.To.Admin.ReportStandby(api.StandbyReport{
+		Resolved: sum.Resolved, OwedFiles: sum.OwedFiles, OwedListings: sum.OwedListings, Kept: sum.Kept,
+		Broken: v.Broken, MissingSecrets: w.missingSecrets(v.teams),
+	}); err != nil {
+		w.warn(ctx, "report the lag", err)
+	}
+}
+
+func (w *worker) warn(ctx context.Context, what string, err error, details ...any) {
+	if ctx.Err() != nil {
+		return
+	}
+	limit, _ := w.warnings.LoadOrStore(what, &rate.Sometimes{Interval: warnEvery})
+	limit.(*rate.Sometimes).Do(func() {
+		w.log.Warn("could not "+what+", and will try again", append(details, "error", err)...)
+	})
+}

@@ -1,0 +1,123 @@
+package standby
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/config"
+)
+
+const (
+	// partitions is how many parts the buckets are dealt into, and so how many workers have work.
+	// Each part costs the source a request to every server in each pass.
+	partitions = 8
+
+	// The files of config.StandbyBucket are this one, and one for each partition.
+	pairingFile = "source"
+	// summaryHeader repeats a partition's summary, so that a HEAD is enough to watch it.
+	summaryHeader = "X-Amz-Meta-Summary"
+)
+
+// pairing says that a standby may follow a source in one term: it holds nothing that the source has never had.
+type pairing struct {
+	Term   config.Version   `json:"term"`
+	Source config.ClusterID `json:"source"`
+}
+
+func partitionFile(part int) string { return fmt.Sprint("partition-", part) }
+
+// load returns an empty ETag, and leaves into alone, if there is no such file.
+func (s *Site) load(ctx context.Context, name string, into any) (etag string, _ error) {
+	file, err := s.Store.Get(ctx, remote.Read{Bucket: config.StandbyBucket, Key: name})
+	if remote.StatusOf(err) == http.StatusNotFound {
+		return "", nil
+	} else if err != nil {
+		return "", s.failure(err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	if err == nil {
+		err = json.Unmarshal(text, into)
+	}
+	return file.ETag, s.failure(err)
+}
+
+// store replaces the file that load has found.
+func (s *Site) store(ctx context.Context, name, etag string, header http.Header, text []byte) (string, error) {
+	w := remote.Write{Bucket: config.StandbyBucket, Key: name, Header: header, IfETag: etag, IfAbsent: etag == ""}
+	etag, err := s.Store.Put(ctx, w, bytes.NewReader(text), nil)
+	return etag, s.failure(err)
+}
+
+func isOvertaken(err error) bool {
+	return remote.StatusOf(err) == http.StatusPreconditionFailed || remote.HasCode(err, "NoSuchKey")
+}
+
+func (s *Site) failure(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", s.Name, err)
+}
+
+// pair stores a pairing, unless one of that term or a later one is there.
+func (s *Site) pair(ctx context.Context, want pairing) error {
+	text, err := json.Marshal(want)
+	if err != nil {
+		return err
+	}
+	if err := s.Store.CreateBucket(ctx, config.StandbyBucket); err != nil {
+		return s.failure(err)
+	}
+	for {
+		var has pairing
+		etag, err := s.load(ctx, pairingFile, &has)
+		if err != nil || has.Term >= want.Term {
+			return err
+		}
+		if _, err = s.store(ctx, pairingFile, etag, nil, text); !isOvertaken(err) {
+			return err
+		}
+	}
+}
+
+// encode counts a save, so that no two have the same ETag.
+func (s *saved) encode() (http.Header, []byte, error) {
+	s.Saves++
+	head, err := json.Marshal(s.summary)
+	if err != nil {
+		return nil, nil, err
+	}
+	text, err := json.Marshal(s)
+	return http.Header{summaryHeader: {string(head)}}, text, err
+}
+
+// summaries has a zero summary for each partition that has not begun in this term.
+func (s *Site) summaries(ctx context.Context, term config.Version) (all [partitions]summary, _ error) {
+	err := eachPartition(ctx, func(ctx context.Context, part int) error {
+		file, err := s.Store.Head(ctx, config.StandbyBucket, partitionFile(part))
+		if file.Exists() {
+			err = json.Unmarshal([]byte(file.Header.Get(summaryHeader)), &all[part])
+		}
+		if all[part].Term != term {
+			all[part] = summary{}
+		}
+		return s.failure(err)
+	})
+	return all, err
+}
+
+func eachPartition(ctx context.Context, do func(ctx context.Context, part int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for part := range partitions {
+		group.Go(func() error { return do(ctx, part) })
+	}
+	return group.Wait()
+}
