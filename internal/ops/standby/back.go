@@ -1,0 +1,288 @@
+package standby
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+)
+
+const (
+	// StrandedBucket is an ordinary bucket of the promoted site.
+	StrandedBucket = "baton-stranded"
+
+	rescuesAtOnce = 8 // in each partition
+	rescuePart    = 8 << 20
+	// These are S3's limits.
+	mostParts, longestKey = 10_000, 1024
+)
+
+// Stranded says where the files are that only the former primary had. Each is named Prefix + BUCKET/KEY, with
+// "?versionId=ID" if it was not the current version.
+type Stranded struct {
+	Files  int    `json:"stranded"`
+	Bucket string `json:"bucket"`
+	Prefix string `json:"prefix"`
+}
+
+// Rejoin makes To, the former primary, a standby of From, which was promoted without it (rule S9). No worker follows
+// into To until each file that From may never have had is in From's StrandedBucket.
+func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
+	from, to, err := p.configs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var followed, led pairing
+	_, fromErr := p.From.load(ctx, pairingFile, &followed)
+	_, toErr := p.To.load(ctx, pairingFile, &led)
+	paired, err := p.isPaired(ctx, from, to)
+	switch err := cmp.Or(fromErr, toErr, err); {
+	case err != nil:
+		return nil, err
+	case from.Site.Standby:
+		return nil, fmt.Errorf("%s is a standby: give the promoted site as --from", p.From.Name)
+	case followed.Source != to.Cluster && led.Source != from.Cluster:
+		return nil, fmt.Errorf("neither of %s and %s has been the other's standby", p.From.Name, p.To.Name)
+	}
+	say("demoting " + p.To.Name)
+	if to, err = p.To.demote(ctx, to, from); err != nil {
+		return nil, err
+	}
+	r := &rescue{old: p.To, promoted: p.From, buckets: to, prefix: fmt.Sprint(to.Site.RoleAt, "/")}
+	if !paired {
+		say("looking for stranded files")
+		var places [partitions]saved // with no checkpoint, everything is compared
+		if followed.Source == to.Cluster {
+			if places, err = p.From.loadPartitions(ctx, followed.Term); err != nil {
+				return nil, err
+			}
+		}
+		if err := r.run(ctx, places, from); err != nil {
+			return nil, err
+		}
+		if err := p.To.pair(ctx, pairing{to.Site.RoleAt, from.Cluster}); err != nil {
+			return nil, err
+		}
+	}
+	return r.count(ctx)
+}
+
+// rescue copies the stranded files of one demotion.
+type rescue struct {
+	old, promoted *Site
+	buckets       *config.Config // the old site's
+	prefix        string
+	createBucket  func() error
+}
+
+func (r *rescue) run(ctx context.Context, places [partitions]saved, promoted *config.Config) error {
+	r.createBucket = sync.OnceValue(func() error { return r.promoted.Store.CreateBucket(ctx, StrandedBucket) })
+	return eachPartition(ctx, func(ctx context.Context, part int) error {
+		place := places[part]
+		if place.Unnamed > 0 || place.Breaks.Standby != promoted.Site.BrokenAt {
+			place.Checkpoint = nil
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(rescuesAtOnce)
+		err := r.suspects(ctx, part, place, func(id record.BucketID, key string) {
+			if b := r.buckets.Bucket(id); b != nil && b.Name != config.StandbyBucket {
+				group.Go(func() error { return r.rescueKey(ctx, b, key) })
+			}
+		})
+		return cmp.Or(group.Wait(), err)
+	})
+}
+
+// suspects yields each key that a partition owed, or that has changed since its checkpoint.
+func (r *rescue) suspects(ctx context.Context, part int, place saved, yield func(record.BucketID, string)) error {
+	for _, f := range place.Files {
+		yield(f.Bucket, f.Key)
+	}
+	var listings []api.Resync
+	for _, l := range place.Listings {
+		listings = append(listings, l.Resync)
+	}
+	// Sent is only a mark here, which the servers hand back once these passes have resolved every route.
+	pass := api.Pass{Follow: followOf(part), Checkpoint: place.Checkpoint}
+	pass.Sent = later(now(), place.Sent).Add(time.Second).Truncate(time.Second)
+	for resolved := false; !resolved; {
+		passed, err := r.old.Store.Pass(ctx, pass)
+		if remote.HasCode(err, "InvalidCheckpoint") && pass.Checkpoint != nil {
+			pass.Checkpoint = nil
+			continue
+		} else if err != nil {
+			return r.old.failure(err)
+		}
+		for _, c := range passed.Changes {
+			yield(c.Bucket, c.Key)
+		}
+		for _, keys := range passed.Resync {
+			listings = append(listings, api.Resync{Range: keys})
+		}
+		pass.Checkpoint, resolved = passed.Checkpoint, passed.Resolved.Equal(pass.Sent)
+		if !resolved && !passed.More {
+			pause(ctx, passEvery)
+		}
+	}
+	for _, l := range listings {
+		for more := r.buckets.Bucket(l.Range.Bucket) != nil; more; more = len(l.From) > 0 {
+			page, err := r.old.Store.Resync(ctx, l)
+			if err != nil {
+				return r.old.failure(err)
+			}
+			for _, f := range page.Files {
+				yield(f.Bucket, f.Key)
+			}
+			l.From = page.Next
+		}
+	}
+	return nil
+}
+
+// rescueKey also saves a file that the promoted site had, and has replaced since. Nothing shows that it had it.
+func (r *rescue) rescueKey(ctx context.Context, b *config.Bucket, key string) error {
+	rescue := r.rescueVersions
+	if b.Versioning == record.Unversioned {
+		rescue = r.rescueFile
+	}
+	if err := rescue(ctx, b.Name, key); err != nil {
+		return fmt.Errorf("saving %q of the bucket %s: %w", key, b.Name, err)
+	}
+	return nil
+}
+
+func (r *rescue) rescueFile(ctx context.Context, bucket, key string) error {
+	old, err := r.old.Store.Head(ctx, bucket, key)
+	if err != nil || !old.Exists() {
+		return r.old.failure(err)
+	}
+	has, err := r.promoted.Store.Head(ctx, bucket, key)
+	sameHeaders := maps.EqualFunc(old.Headers(remote.IsStored), has.Headers(remote.IsStored), slices.Equal)
+	if err != nil || has.HasBytesOf(old.Look) && sameHeaders {
+		return r.promoted.failure(err)
+	}
+	return r.save(ctx, remote.Read{Bucket: bucket, Key: key}, "")
+}
+
+func (r *rescue) rescueVersions(ctx context.Context, bucket, key string) error {
+	has := map[string]remote.Look{}
+	if err := r.promoted.eachVersion(ctx, bucket, key, func(v remote.Version) error {
+		has[v.ID] = v.Look()
+		return nil
+	}); err != nil {
+		return err
+	}
+	return r.old.eachVersion(ctx, bucket, key, func(v remote.Version) error {
+		file := remote.Read{Bucket: bucket, Key: key, Version: v.ID}
+		switch {
+		case !v.IsFile() || has[v.ID] == v.Look():
+			return nil
+		case v.IsLatest:
+			return r.save(ctx, file, "")
+		}
+		return r.save(ctx, file, "?versionId="+v.ID)
+	})
+}
+
+func (s *Site) eachVersion(ctx context.Context, bucket, key string, do func(remote.Version) error) error {
+	for v, err := range s.Store.Versions(ctx, remote.Listing{Bucket: bucket, Prefix: key}) {
+		if err != nil && !remote.HasCode(err, "NoSuchBucket") {
+			return s.failure(err)
+		}
+		if v.Key != key {
+			break
+		}
+		if err := do(v); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// strandedName ends with a hash of the whole name, if that is too long for a key.
+func strandedName(name string) string {
+	if len(name) <= longestKey {
+		return name
+	}
+	end := fmt.Sprintf("~%x", sha256.Sum256([]byte(name)))
+	return strings.ToValidUTF8(name[:longestKey-len(end)], "") + end
+}
+
+func (r *rescue) save(ctx context.Context, read remote.Read, suffix string) error {
+	file, err := r.old.Store.Get(ctx, read)
+	if remote.IsLost(err) { // nothing is left to save
+		return nil
+	} else if err != nil {
+		return r.old.failure(err)
+	}
+	defer file.Close()
+	if err := r.createBucket(); err != nil {
+		return r.promoted.failure(err)
+	}
+	name := strandedName(r.prefix + read.Bucket + "/" + read.Key + suffix)
+	return r.write(ctx, remote.Write{Bucket: StrandedBucket, Key: name, Header: file.Headers(remote.IsStored)}, file)
+}
+
+func (r *rescue) write(ctx context.Context, w remote.Write, file *remote.Download) error {
+	left := file.Size
+	buffer := make([]byte, min(left, max(rescuePart, left/mostParts+1)))
+	next := func(send func(context.Context, remote.Payload, http.Header) error) error {
+		part := buffer[:min(left, int64(len(buffer)))]
+		if _, err := io.ReadFull(file, part); err != nil {
+			return r.old.failure(err)
+		}
+		left -= int64(len(part))
+		sum := md5.Sum(part)
+		digests := http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}}
+		return r.promoted.failure(send(ctx, bytes.NewReader(part), digests))
+	}
+	if left <= rescuePart {
+		return next(func(ctx context.Context, body remote.Payload, digests http.Header) error {
+			_, err := r.promoted.Store.Put(ctx, w, body, digests)
+			return err
+		})
+	}
+	upload, err := r.promoted.Store.Begin(ctx, w)
+	if err != nil {
+		return r.promoted.failure(err)
+	}
+	for left > 0 && err == nil {
+		err = next(upload.Send)
+	}
+	if err == nil {
+		_, err = upload.Complete(ctx)
+	}
+	if err != nil {
+		upload.Abort(ctx)
+	}
+	return err
+}
+
+// count goes by a listing, so it includes what an interrupted run has saved.
+func (r *rescue) count(ctx context.Context) (*Stranded, error) {
+	stranded := &Stranded{Bucket: StrandedBucket, Prefix: r.prefix}
+	for page, err := range r.promoted.Store.Pages(ctx, remote.Listing{Bucket: StrandedBucket, Prefix: r.prefix}) {
+		if err != nil && !remote.HasCode(err, "NoSuchBucket") {
+			return nil, r.promoted.failure(err)
+		}
+		stranded.Files += len(page)
+	}
+	return stranded, nil
+}
