@@ -42,6 +42,7 @@ func withSite(cmd *cobra.Command, flag string, do func(*standby.Site) error) err
 	if err := cmp.Or(c.needSecret(), err); err != nil {
 		return fmt.Errorf("%s: %w", file, err)
 	}
+	store.Worker = true
 	return do(&standby.Site{Name: file, Store: store, Admin: c.operator, Secret: c.secret})
 }
 

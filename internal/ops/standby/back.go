@@ -58,7 +58,7 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 		return nil, err
 	case from.Site.Standby:
 		return nil, fmt.Errorf("%s is a standby: give the promoted site as --from", p.From.Name)
-	case followed.Source != to.Cluster && led.Source != from.Cluster:
+	case followed.Source != to.Cluster.Random && led.Source != from.Cluster.Random:
 		return nil, fmt.Errorf("neither of %s and %s has been the other's standby", p.From.Name, p.To.Name)
 	}
 	say("demoting " + p.To.Name)
@@ -69,7 +69,7 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 	if !paired {
 		say("looking for stranded files")
 		var places [partitions]saved // with no checkpoint, everything is compared
-		if followed.Source == to.Cluster {
+		if followed.Source == to.Cluster.Random {
 			if places, err = p.From.loadPartitions(ctx, followed.Term); err != nil {
 				return nil, err
 			}
@@ -77,7 +77,7 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 		if err := r.run(ctx, places, from); err != nil {
 			return nil, err
 		}
-		if err := p.To.pair(ctx, pairing{to.Site.RoleAt, from.Cluster}); err != nil {
+		if err := p.To.release(ctx, to, from); err != nil {
 			return nil, err
 		}
 	}

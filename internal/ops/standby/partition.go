@@ -64,10 +64,10 @@ func (w *worker) takeLease(ctx context.Context, part int) (*partition, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case last.Term > w.Term:
+	case last.Term > w.term:
 		return nil, errPromoted
-	case last.Term < w.Term:
-		last = saved{summary: summary{Term: w.Term}}
+	case last.Term < w.term:
+		last = saved{summary: summary{Term: w.term}}
 	}
 	last.Worker = w.name
 	p := &partition{worker: w, part: part, etag: etag, progress: resume(last)}
@@ -185,7 +185,7 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 	v := p.view.Load()
 	b, err := v.copyOf(f.Bucket)
 	if b != nil {
-		err = p.copyFile(ctx, v, f.Bucket, b, f.Key)
+		err = p.copyKey(ctx, p.jobOf(v, b, f.Key))
 	}
 	switch {
 	case err == nil, errors.Is(err, errNoBucketYet):

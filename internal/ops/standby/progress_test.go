@@ -192,7 +192,7 @@ func TestPagesAreComparedOnlyAsFarAsBothReach(t *testing.T) {
 	page := func(next string, files ...string) *api.Resynced {
 		p := &api.Resynced{Next: []byte(next)}
 		for _, f := range files {
-			p.Files = append(p.Files, api.FileChange{Key: f[:1], Identity: f[1:2], VersionID: f[2:]})
+			p.Files = append(p.Files, api.FileChange{Key: f[:1], Source: f[1:2], VersionID: f[2:]})
 		}
 		return p
 	}

@@ -6,13 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/abandon"
 )
 
 // list pays a listing by owing each key that differs (rule S3). After a failure it goes on from the same page.
@@ -20,7 +22,8 @@ func (p *partition) list(ctx context.Context, l *owedListing) {
 	b, err := p.view.Load().copyOf(l.Range.Bucket)
 	if b != nil {
 		// A paused worker's write could land behind the listing, and no hint would be left to mend it.
-		if err = p.To.failure(p.To.Admin.Renew(ctx, b.ID)); err == nil {
+		_, err = abandon.OnCancel(ctx, func() (any, error) { return nil, p.To.failure(p.To.Admin.Renew(ctx, b.ID)) })
+		if err == nil {
 			err = p.listPages(ctx, l, b)
 		}
 	}
@@ -96,7 +99,7 @@ func differing(source, standby *api.Resynced) (keys []string, next []byte) {
 
 // isCurrent is false for every key with versions, since equal heads say nothing of the older ones.
 func isCurrent(copied, source api.FileChange) bool {
-	return source.VersionID == "" && copied.Identity == source.Identity
+	return source.VersionID == "" && copied.Source == source.Source
 }
 
 // dropBuckets empties and deletes the buckets that the source has deleted.
@@ -106,7 +109,7 @@ func (w *worker) dropBuckets(ctx context.Context) {
 		group.SetLimit(listingsAtOnce)
 		for _, b := range w.view.Load().Gone {
 			group.Go(func() error {
-				if err := w.dropBucket(ctx, b); err != nil {
+				if err := w.dropBucket(ctx, b); err != nil && !remote.HasCode(err, "NoSuchBucket") {
 					return fmt.Errorf("%s: %w", b.Name, err)
 				}
 				return nil
@@ -129,14 +132,15 @@ func (w *worker) dropBucket(ctx context.Context, b *config.Bucket) error {
 			w.copySlots <- struct{}{}
 			group.Go(func() error {
 				defer func() { <-w.copySlots }()
-				return w.dropKey(ctx, b, f.Key)
+				return w.dropKey(ctx, w.jobOf(w.view.Load(), b, f.Key), b.ID)
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
 		if rest.From = page.Next; len(rest.From) == 0 {
-			return w.deleteBucket(ctx, b)
+			_, err := w.To.Store.Ask(ctx, remote.Call{Method: http.MethodDelete, Bucket: b.Name})
+			return err
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/abandon"
 )
 
 const (
@@ -39,6 +40,8 @@ var (
 // worker is one `baton standby run`. It has no state but in the standby.
 type worker struct {
 	Pair
+	// term is the standby's Site.RoleAt. A worker changes nothing under any other.
+	term                 config.Version
 	name                 string
 	log                  *slog.Logger
 	copySlots, listSlots chan struct{}
@@ -50,6 +53,13 @@ type worker struct {
 type view struct {
 	*teams
 	sight
+	trust    api.Trust
+	released time.Time // the pairing's
+}
+
+func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
+	isReleased := func(present *record.Record) bool { return time.Unix(0, present.Origin.Date()).Before(v.released) }
+	return job{Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: isReleased}
 }
 
 // copyOf returns the standby's bucket for one of the source's. It returns nil and no error if none needs its files.
@@ -68,13 +78,15 @@ func (v *view) copyOf(id record.BucketID) (*config.Bucket, error) {
 
 // Run makes a new cluster a standby, and keeps it current until it is promoted or the context ends. Once it has begun,
 // it outlasts any outage of either site. It has up to so many copies under way.
-func (p Pair) Run(ctx context.Context, copies int, log *slog.Logger) (err error) {
-	if p.Term, err = p.attach(ctx); err != nil {
+func (p Pair) Run(ctx context.Context, copies int, log *slog.Logger) error {
+	term, err := p.attach(ctx)
+	if err != nil {
 		return err
 	}
 	host, _ := os.Hostname() // the rest of the name is enough to tell workers apart
 	w := &worker{
-		Pair: p, name: fmt.Sprintf("%s-%d-%s", url.PathEscape(host), os.Getpid(), rand.Text()[:6]), log: log,
+		Pair: p, term: term, log: log,
+		name:      fmt.Sprintf("%s-%d-%s", url.PathEscape(host), os.Getpid(), rand.Text()[:6]),
 		copySlots: make(chan struct{}, copies), listSlots: make(chan struct{}, listingsAtOnce),
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -110,12 +122,24 @@ func (w *worker) look(ctx context.Context) error {
 	own, err := w.To.config(ctx)
 	if err != nil {
 		return err
-	} else if own.Site.RoleAt != w.Term {
+	} else if own.Site.RoleAt != w.term {
 		return errPromoted
 	}
 	began := now()
-	if next.teams, err = w.carryTeams(ctx, next.teams); err != nil {
+	last := next.teams
+	next.teams, err = abandon.OnCancel(ctx, func() (*teams, error) { return w.carryTeams(ctx, last) })
+	if err != nil {
 		return err
+	}
+	if site := next.Standby.Site; last == nil || site.AcceptedAt != next.breaks.Accepted {
+		var paired pairing
+		if _, err := w.To.load(ctx, pairingFile, &paired); err != nil {
+			return err
+		}
+		next.trust, next.released = api.Trust{Point: site.Source, Accepted: site.Accepted}, paired.Released
+	}
+	if !next.Broken && next.Source.HasMarksOf(next.trust.Point) {
+		next.trust.Point = next.Source.Point()
 	}
 	next.breaks, next.hasTeams, next.demoted = breaksOf(next.Source, next.Standby), next.Whole && len(next.Gone) == 0, 0
 	if next.hasTeams {
@@ -142,7 +166,7 @@ func (w *worker) watchLeases(ctx context.Context, tasks *sync.WaitGroup) {
 			running[<-ended] = false
 		}
 		asked := time.Now()
-		all, err := w.To.summaries(ctx, w.Term)
+		all, err := w.To.summaries(ctx, w.term)
 		if err != nil {
 			w.warn(ctx, "read the leases", err)
 			continue

@@ -5,7 +5,6 @@ package standby
 import (
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/remote"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -20,9 +19,3 @@ type Site struct {
 
 // Pair is a source and its standby.
 type Pair struct{ From, To *Site }
-
-// bucket is one of the source's. The standby's has the same name.
-type bucket struct {
-	ID   record.BucketID `json:"id"`
-	Name string          `json:"name"`
-}

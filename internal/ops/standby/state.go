@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,8 +28,14 @@ const (
 
 // pairing says that a standby may follow a source in one term: it holds nothing that the source has never had.
 type pairing struct {
-	Term   config.Version   `json:"term"`
-	Source config.ClusterID `json:"source"`
+	Term   config.Version `json:"term"`
+	Source uint64         `json:"source"`
+	// Released is by the standby's clock. An older file of the source may replace one that was stored before it.
+	Released time.Time `json:"released"`
+}
+
+func pairingOf(standby, source *config.Config) pairing {
+	return pairing{Term: standby.Site.RoleAt, Source: source.Cluster.Random}
 }
 
 func partitionFile(part int) string { return fmt.Sprint("partition-", part) }
@@ -67,7 +74,7 @@ func (s *Site) failure(err error) error {
 	return fmt.Errorf("%s: %w", s.Name, err)
 }
 
-// pair stores a pairing, unless one of that term or a later one is there.
+// pair stores a pairing, unless a later one is there.
 func (s *Site) pair(ctx context.Context, want pairing) error {
 	text, err := json.Marshal(want)
 	if err != nil {
@@ -79,13 +86,28 @@ func (s *Site) pair(ctx context.Context, want pairing) error {
 	for {
 		var has pairing
 		etag, err := s.load(ctx, pairingFile, &has)
-		if err != nil || has.Term >= want.Term {
+		if err != nil || has.Term > want.Term || has.Term == want.Term && !has.Released.Before(want.Released) {
 			return err
 		}
 		if _, err = s.store(ctx, pairingFile, etag, nil, text); !isOvertaken(err) {
 			return err
 		}
 	}
+}
+
+// release pairs the site, and lets go of all the files that it has now (rule S4).
+func (s *Site) release(ctx context.Context, own, source *config.Config) error {
+	file, err := s.Store.Head(ctx, config.StandbyBucket, pairingFile)
+	if err != nil {
+		return s.failure(err)
+	}
+	date, err := http.ParseTime(file.Header.Get("Date"))
+	if err != nil {
+		return s.failure(err)
+	}
+	want := pairingOf(own, source)
+	want.Released = date.Add(remote.RipeAge)
+	return s.pair(ctx, want)
 }
 
 // encode counts a save, so that no two have the same ETag.

@@ -26,7 +26,7 @@ func (p Pair) configs(ctx context.Context) (from, to *config.Config, err error) 
 	if from, err = p.From.config(ctx); err != nil {
 		return nil, nil, err
 	}
-	if to, err = p.To.config(ctx); err == nil && from.Cluster == to.Cluster {
+	if to, err = p.To.config(ctx); err == nil && from.Cluster.Random == to.Cluster.Random {
 		err = fmt.Errorf("%s and %s are the same cluster", p.From.Name, p.To.Name)
 	}
 	return from, to, err
@@ -59,12 +59,12 @@ func (p Pair) isPaired(ctx context.Context, from, to *config.Config) (bool, erro
 	if !to.Site.Standby {
 		return false, nil
 	}
-	if to.Site.Source.Cluster != from.Cluster {
+	if to.Site.Source.Cluster != from.Cluster.Random {
 		return false, fmt.Errorf("%s is the standby of another cluster than %s", p.To.Name, p.From.Name)
 	}
 	var has pairing
 	_, err := p.To.load(ctx, pairingFile, &has)
-	return has == pairing{to.Site.RoleAt, from.Cluster}, err
+	return has.Term == to.Site.RoleAt, err
 }
 
 // attach returns the standby's term. It pairs only a cluster that has nothing to lose.
@@ -87,7 +87,7 @@ func (p Pair) attach(ctx context.Context) (config.Version, error) {
 		return 0, fmt.Errorf("%s has buckets or keys of its own, which following %s would destroy. "+
 			"Use a new cluster, or baton standby rejoin if it is the former primary", p.To.Name, p.From.Name)
 	}
-	return to.Site.RoleAt, p.To.pair(ctx, pairing{to.Site.RoleAt, from.Cluster})
+	return to.Site.RoleAt, p.To.pair(ctx, pairingOf(to, from))
 }
 
 func isNew(c *config.Config) bool {
@@ -96,8 +96,10 @@ func isNew(c *config.Config) bool {
 			return false
 		}
 	}
-	for range c.Keys() {
-		return false
+	for k := range c.KeysFrom(0) {
+		if k.Role == config.NoRole {
+			return false
+		}
 	}
 	return true
 }
@@ -126,7 +128,7 @@ func (p Pair) Switch(ctx context.Context, say func(string)) error {
 	}
 	say("promoting " + p.To.Name)
 	if err = p.To.promote(ctx, to); err == nil {
-		err = p.From.pair(ctx, pairing{from.Site.RoleAt, to.Cluster})
+		err = p.From.pair(ctx, pairingOf(from, to))
 	}
 	if err != nil {
 		return fmt.Errorf("%w. Run this again to finish the switch", err)
@@ -240,6 +242,9 @@ func (p Pair) Accept(ctx context.Context) error {
 		return err
 	} else if !paired {
 		return fmt.Errorf("%s is not a standby that follows %s", p.To.Name, p.From.Name)
+	}
+	if err := p.To.release(ctx, to, from); err != nil { // first, since workers look at it once the break is accepted
+		return err
 	}
 	return p.To.failure(p.To.Admin.AcceptBreak(to, from))
 }
