@@ -66,7 +66,8 @@ func TestTheLagIsTrueThroughFaultsOfWorkersAndTheLink(t *testing.T) {
 func TestTheLagIsTrueThroughMovesSplitsAndALostDisk(t *testing.T) {
 	underWatch(t, restlessSite(), smallSite(), func(east, west *site, l *scribes, _ standbyWorker) {
 		east.move(api.Move{Routes: len(scribeBuckets()), In: 2 * time.Second})
-		east.prints("split ink --in 2s", "is complete")
+		east.prints("split ink --in 2s", "halves 1 route")
+		east.awaitComplete()
 		west.awaitCurrent()
 
 		// The logs that hold these writes are lost or left behind before a worker can read them.
@@ -87,7 +88,8 @@ func TestTheLagIsTrueThroughMovesSplitsAndALostDisk(t *testing.T) {
 func TestTheLagIsTrueThroughFaultsOfTheStandby(t *testing.T) {
 	underWatch(t, smallSite(), restlessSite(), func(_, west *site, l *scribes, _ standbyWorker) {
 		west.move(api.Move{Routes: len(scribeBuckets()), In: 2 * time.Second})
-		west.prints("split ink --in 2s", "is complete")
+		west.prints("split ink --in 2s", "halves 1 route")
+		west.awaitComplete()
 		victim := west.owners("paper")[0]
 		west.kill(victim)
 		l.await(100)
