@@ -1,0 +1,56 @@
+//go:build mutants
+
+package sim_test
+
+// standbyMutants break the rules by which a standby becomes equal to its source, S1 to S4 and S7.
+func standbyMutants() []scriptedMutant {
+	const (
+		sim = "check/sim"
+
+		role     = "server/coord/standby.go"
+		verdict  = "proto/record/source.go"
+		plan     = "proto/record/copies.go"
+		versions = "ops/standby/versions.go"
+		ids      = "server/object/copyversions.go"
+
+		back     = "TestAPausedWorkerBringsNoFileBack"
+		resync   = "TestAResyncStopsAPausedWorker"
+		lost     = "TestAStandbyKeepsWhatItsSourceHasLost"
+		stranded = "TestAnOldPrimaryKeepsItsLastWritesUntilTheyAreReleased"
+		old      = "TestChangesToOldVersionsReachTheStandby"
+
+		differ, gone = "standby: .*the sites differ", "standby: .*the only copy is gone"
+	)
+	return []scriptedMutant{
+		{"s1-serve-clients", sim, "TestAStandbyServesNoClient", "has served a client",
+			one(role, "return o.forClient && o.window.Standby", "return false")},
+		{"s2-reserve-after-reading", sim, "TestAPausedWorkerPutsNoOlderFileOnTop", differ,
+			one("ops/standby/copy.go", "return a.Transfer(slot, original)",
+				"if slot, err = a.Reserve(); err != nil { return err }\nreturn a.Transfer(slot, original)")},
+		{"s2-no-tombstone-over-nothing", sim, back, differ,
+			one(verdict, "\tabsent := want",
+				"if !present.Live && !source.Live { return CopyIsCurrent }\nabsent := want")},
+		{"s3-copy-under-any-window", sim, resync, differ,
+			one(role, "w.Copy && w.window.Num != w.Reserved.Ballot.Window", "false")},
+		{"s3-no-renewal", sim, resync, differ,
+			one("ops/admin/standby.go", "if err := give(c, api.CommandRenewBucket",
+				"if id != 0 { return nil }\nif err := give(c, api.CommandRenewBucket")},
+		{"s4-any-history-is-intact", sim, lost, gone,
+			one("server/object/standby.go", " && after.HasMarksOf(trust.Point)", "")},
+		{"s4-older-replaces-newer", sim, stranded, gone, one(verdict, "!want.Before(have)", "true")},
+		{"s7-remove-without-evidence", sim, lost, gone, one(plan, "return h.Intact && (", "return (")},
+		{"s7-remove-for-an-older-head", sim, stranded, gone, one(plan, "h.State.Origin.Date() >= v.Date()", "true")},
+		{"s7-no-write-if-equal", sim, back, differ,
+			one(versions, "return c.edit(api.VersionEdit{CopyOf: whole})", "return nil")},
+		{"s7-go-on-over-any-head", sim, "TestAWorkerThatPausesBetweenVersionsAddsNoneTwice", differ,
+			one(versions, " || !c.isOurs(&slot.Present)", "")},
+		{"s7-only-new-versions", sim, old, differ, one(versions, " && source.Head().Edited <= copyOf.Date()", "")},
+		{"s7-resync-by-current-version", sim, old, differ,
+			one("server/changes/reads.go", "r.State().String()", "r.Source().String()")},
+		{"s7-null-by-the-window", sim, old, differ, one("server/coord/versions.go", "case !w.Copy:", "case true:")},
+		{"s7-old-version-on-top", sim, "TestAnOldPrimaryGetsBackAVersionThatItAloneRemoved", differ,
+			one(versions, "c.remove(plan.Clear, ", "c.remove(nil, ")},
+		{"s7-search-only-the-newest", sim, "TestALongHistoryIsCopiedAndFoundByItsIDs", "the standby lacks",
+			one(ids, "if !allLater(top, rowsBeforeBisecting) {", "if allLater(top, rowsBeforeBisecting); true {")},
+	}
+}

@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/records"
+)
+
+const copiedKey = "a"
+
+// twoSites scripts a pair with no faults and no feed. A third site stands for a source that has lost everything.
+type twoSites struct {
+	*pair
+	t *testing.T
+}
+
+func scriptTwoSites(t *testing.T, versioned bool, script func(twoSites)) {
+	site := profile{servers: 3, zones: 3, controls: 1, syncTime: ms,
+		settings: config.Settings{RenewEvery: time.Hour, Grace: time.Minute, ReplaceAfter: time.Hour},
+		tuning:   records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}}
+	p := newPair(newWorld(t, 1), site, site, site)
+	p.names = []string{copiedKey}
+	if versioned {
+		p.enableVersions()
+	}
+	p.pairUp()
+	p.do("the script", func() { script(twoSites{p, t}) })
+	succeeds(t, p.Err())
+}
+
+func withAndWithoutVersions(t *testing.T, script func(twoSites)) {
+	t.Run("plain", func(t *testing.T) { scriptTwoSites(t, false, script) })
+	t.Run("versioned", func(t *testing.T) { scriptTwoSites(t, true, script) })
+}
+
+func (s twoSites) must(err error) {
+	if err != nil {
+		s.Fail(err)
+	}
+}
+
+func (s twoSites) put() object.Read {
+	version, err := s.save(s.from, copiedKey, 100)
+	s.must(err)
+	return version
+}
+
+func (s twoSites) copyNow() error { return s.copy(copiedKey, func(bool) bool { return false }) }
+
+// pauseAWorker leaves one that has read the source, and has yet to write.
+func (s twoSites) pauseAWorker() {
+	if err := s.copy(copiedKey, func(writes bool) bool { return writes }); !errors.Is(err, errPaused) {
+		s.t.Errorf("the worker has not paused: %v", err)
+	}
+}
+
+func (s twoSites) resync() {
+	due, err := s.differences()
+	if s.must(err); due[copiedKey] {
+		s.must(s.copyNow())
+	}
+}
+
+func (s twoSites) mustAgree() {
+	s.wakePaused()
+	if source, copied := s.view(s.from), s.view(s.to); !slices.Equal(source, copied) {
+		s.to.failf(Standby, "the sites differ:\nsource  %.2000q\nstandby %.2000q", strings.Join(source, ", "), strings.Join(copied, ", "))
+	}
+	if due, err := s.differences(); err != nil || len(due) > 0 {
+		s.to.failf(Standby, "a resync of equal sites would copy %v (error %v)", due, err)
+	}
+}
+
+func (s twoSites) mustKeep() {
+	before := s.view(s.to)
+	err := s.copyNow()
+	after := s.view(s.to)
+	if slices.ContainsFunc(before, func(line string) bool { return !slices.Contains(after, line) }) {
+		s.to.failf(Standby, "the only copy is gone: the standby had %q, and has %q", before, after)
+	}
+	if err == nil || !strings.Contains(err.Error(), "is kept") {
+		s.to.failf(Standby, "a copy that is kept has the outcome %v", err)
+	}
+}
+
+// turnRound promotes the standby as it is, and has the old site follow it.
+func (s twoSites) turnRound() {
+	s.setRole(s.to, nil)
+	s.setRole(s.from, s.to)
+	s.follow(s.to, s.from)
+}
+
+func TestAStandbyServesNoClient(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.put()
+		s.must(s.copyNow())
+		s.turnRound()
+		for range 30 {
+			s.request(s.to)
+		}
+		s.mustAgree()
+	})
+}
+
+func TestAPausedWorkerPutsNoOlderFileOnTop(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.put()
+		s.pauseAWorker()
+		calls := 0
+		_ = s.copy(copiedKey, func(bool) bool { // this one pauses as soon as it has read the source
+			calls++
+			return calls > 2
+		})
+		s.put()
+		s.must(s.copyNow())
+		s.mustAgree()
+	})
+}
+
+// comeAndGo leaves a paused worker with a file that the source no longer has.
+func (s twoSites) comeAndGo() {
+	version := s.put()
+	s.pauseAWorker()
+	if s.versioned {
+		s.must(s.removeVersion(s.from, version))
+	} else {
+		s.must(s.delete(s.from, copiedKey))
+	}
+}
+
+func TestAPausedWorkerBringsNoFileBack(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.comeAndGo()
+		s.must(s.copyNow())
+		s.mustAgree()
+	})
+}
+
+func TestAResyncStopsAPausedWorker(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.comeAndGo()
+		s.resync()
+		s.mustAgree()
+	})
+}
+
+func TestAStandbyKeepsWhatItsSourceHasLost(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.put()
+		s.put()
+		s.must(s.copyNow())
+		s.from = s.sites[2]
+		s.mustKeep()
+	})
+}
+
+func TestAnOldPrimaryKeepsItsLastWritesUntilTheyAreReleased(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.put()
+		s.must(s.copyNow())
+		s.put()
+		s.turnRound()
+		s.mustKeep()
+		s.released = true
+		s.resync()
+		s.mustAgree()
+	})
+}
+
+func TestAWorkerThatPausesBetweenVersionsAddsNoneTwice(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		s.put()
+		s.put()
+		hasWritten := false
+		_ = s.copy(copiedKey, func(writes bool) (pauses bool) { // it pauses
+			pauses, hasWritten = hasWritten, hasWritten || writes
+			return pauses
+		})
+		s.must(s.copyNow())
+		s.mustAgree()
+	})
+}
+
+func TestChangesToOldVersionsReachTheStandby(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		first, second, _, last := s.put(), s.put(), s.put(), s.put()
+		for _, change := range []func() error{
+			func() error { return nil },
+			func() error { return s.retag(s.from, first) },
+			func() error { return s.removeVersion(s.from, second) },
+			func() error { return s.retag(s.from, last) },
+			func() error { return s.removeVersion(s.from, last) },
+			func() error { return errors.Join(setMode(s.from, record.Suspended), s.delete(s.from, copiedKey)) },
+		} {
+			s.must(change())
+			s.resync()
+			s.mustAgree()
+		}
+	})
+}
+
+func TestAnOldPrimaryGetsBackAVersionThatItAloneRemoved(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		first, second, _ := s.put(), s.put(), s.put()
+		s.must(s.copyNow())
+		s.must(s.removeVersion(s.from, second))
+		s.turnRound()
+		s.released = true
+		s.put()
+		s.must(s.retag(s.from, first))
+		s.resync()
+		s.mustAgree()
+	})
+}
+
+// The versions are too many for one page, one removal, or a search without bisecting.
+func TestALongHistoryIsCopiedAndFoundByItsIDs(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		var versions []object.Read
+		for i := range 560 {
+			if versions = append(versions, s.put()); i == 10 || i == 20 {
+				s.resync()
+			}
+		}
+		s.resync()
+		for _, w := range slices.Concat(s.acknowledged[:24], s.acknowledged[44:52], s.acknowledged[555:]) {
+			s.must(s.checkHas(w))
+		}
+		for _, v := range versions[3:] {
+			s.must(s.removeVersion(s.from, v))
+		}
+		s.resync()
+		s.mustAgree()
+	})
+}
