@@ -22,6 +22,8 @@
 //     TestTraceVersions.
 //   - TestFeed: TestSeeds, TestStandIns, TestRedeploys and TestVersions, with a consumer of the change feed.
 //     TestTraceFeed.
+//   - TestStandby: Two clusters, with workers that pause, resyncs, switches and forced promotions. No disk is lost, and no
+//     file has parts. TestTraceStandby.
 //   - TestLivedIn: A fleet that is 75% full and has doubled, with three unequal disks in each server. TestTraceLivedIn.
 //
 // In every suite, half of the seeds have a cache of blobs, and at least 8% code them (profile.varied).
@@ -57,6 +59,8 @@
 //   - uploads, abandoned: An upload has every acknowledged part, and a write whose client has gone undoes nothing.
 //   - versions: Each answer about versions fits the chain of decided heads at some instant of its call.
 //   - feed: What a consumer has of each key was its value at some instant since the key's resolved time.
+//   - standby: A standby serves no client, has each write from before its resolved time, and in the end shows the same
+//     versions as its source.
 //   - identity: A server that is given a wrong name or a stranger's disk refuses before it opens any.
 //   - restart: An intact disk opens with all that it showed, and a lost one fails the disk check.
 //   - drained, stopped: Nothing needs a server that a drain or a redeploy has cleared.

@@ -75,7 +75,7 @@ func hunts() (all []hunt) {
 		all = append(all, hunt{m.name, "check/sim", m.edits, m.catch})
 	}
 	for _, m := range slices.Concat(scriptedMutants(), groupMutants(), mirrorMutants(), bidMutants(),
-		keyMutants(), encryptionMutants(), versionMutants(), feedMutants(), gatewayMutants()) {
+		keyMutants(), encryptionMutants(), versionMutants(), feedMutants(), standbyMutants(), gatewayMutants()) {
 		all = append(all, hunt{m.name, m.dir, m.edits, m.catch})
 	}
 	return all

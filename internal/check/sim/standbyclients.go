@@ -166,10 +166,13 @@ func versionsOf(on *session, key string, limit int) (versions []object.Version, 
 func (p *pair) view(s *sim) (lines []string) {
 	for _, key := range p.names {
 		var versions []object.Version
-		p.insist(func() (err error) {
-			versions, err = at(s, func(n *node) ([]object.Version, error) { return versionsOf(n.coord, key, 3) })
-			return err
-		})
+		for _, limit := range []int{3, api.MostVersionsListed} { // a marker would hide a version that is out of order
+			p.insist(func() (err error) {
+				versions, err = at(s, func(n *node) ([]object.Version, error) { return versionsOf(n.coord, key, limit) })
+				return err
+			})
+			lines = append(lines, fmt.Sprintf("%s has %d versions", key, len(versions)))
+		}
 		for _, v := range versions {
 			p.insist(func() error {
 				line, err := at(s, func(n *node) (string, error) { return p.describeVersion(n.coord, &v) })
