@@ -110,9 +110,9 @@ func (s *site) everyone() []string { return append(s.controls(), s.serversBut().
 
 // standbyWorker is a running baton standby run.
 type standbyWorker struct {
-	t       *testing.T
-	process *os.Process
-	ended   chan error
+	t     *testing.T
+	cmd   *exec.Cmd
+	ended chan struct{}
 }
 
 func (s *site) startWorker(source *site) standbyWorker {
@@ -127,9 +127,9 @@ func (s *site) runWorker(cmd *exec.Cmd) standbyWorker {
 	cmd.Stderr = log
 	must(s.t, cmd.Start())
 	s.logf("started %s at %s", filepath.Base(log.Name()), s.name)
-	w := standbyWorker{s.t, cmd.Process, make(chan error, 1)}
+	w := standbyWorker{s.t, cmd, make(chan struct{})}
 	go func() {
-		w.ended <- cmd.Wait()
+		_ = cmd.Wait() // ProcessState says it all
 		close(w.ended)
 	}()
 	s.t.Cleanup(func() { <-w.ended }) // the test's end kills it
@@ -138,15 +138,17 @@ func (s *site) runWorker(cmd *exec.Cmd) standbyWorker {
 
 func (w standbyWorker) signal(s syscall.Signal) {
 	w.t.Helper()
-	must(w.t, w.process.Signal(s))
+	must(w.t, w.cmd.Process.Signal(s))
 }
 
 // awaitEnd is for a worker whose standby has been promoted.
 func (w standbyWorker) awaitEnd() {
 	w.t.Helper()
 	select {
-	case err := <-w.ended:
-		must(w.t, err)
+	case <-w.ended:
+		if !w.cmd.ProcessState.Success() {
+			w.t.Fatalf("a worker has ended with %v", w.cmd.ProcessState)
+		}
 	case <-time.After(patience):
 		w.t.Fatal("a worker goes on, though its standby has been promoted")
 	}

@@ -93,14 +93,20 @@ func discardAll(sink net.Listener) error {
 type link struct{ relay *exec.Cmd }
 
 func startLink(ctx context.Context, o options) (*link, error) {
-	self, errSelf := os.Executable()
-	east, errEast := openTUN("east")
-	defer east.Close()
-	west, errWest := openTUN("west")
-	defer west.Close()
-	if err := errors.Join(errSelf, errEast, errWest); err != nil {
+	self, err := os.Executable()
+	if err != nil {
 		return nil, err
 	}
+	east, err := openTUN("east")
+	if err != nil {
+		return nil, err
+	}
+	defer east.Close()
+	west, err := openTUN("west")
+	if err != nil {
+		return nil, err
+	}
+	defer west.Close()
 	relay := command(ctx, pinned(o.westCores),
 		"unshare", "--net", self, "standby", "relay", "--delay", (o.roundTrip / 2).String())
 	relay.ExtraFiles, relay.Stderr = []*os.File{east, west}, os.Stderr

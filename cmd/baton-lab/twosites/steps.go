@@ -130,17 +130,21 @@ func waits(w bench.Waits) string {
 	return fmt.Sprintf("calls: median %.1f, p99.9 %.1f ms, %d failed", w.P50, w.P999, w.Failed)
 }
 
+func cost(r *bench.Result) string {
+	return fmt.Sprintf("%s, %.0f us of CPU each", waits(r.Waits), r.ServerCPU)
+}
+
 func (t *trial) timeCalm(ctx context.Context) error {
 	for range t.rounds {
 		t.stopWorkers()
-		t.say("alone: %s", waits(t.load.Run(ctx, t.pace(), t.span).Waits))
+		t.say("alone: %s", cost(t.load.Run(ctx, t.pace(), t.span)))
 		began := time.Now()
 		if err := t.attach(ctx); err != nil {
 			return err
 		}
 		took, lag := time.Since(began), t.watchLag(ctx)
 		result := t.load.Run(ctx, t.pace(), t.span)
-		t.say("attached in %.0f s: %s; %s", took.Seconds(), waits(result.Waits), lag())
+		t.say("attached in %.0f s: %s; %s", took.Seconds(), cost(result), lag())
 	}
 	return nil
 }
