@@ -35,7 +35,8 @@ func validBucketName(name string) bool {
 }
 
 func (q *request) createBucket() error {
-	if !validBucketName(q.bucket) {
+	isWorkers := q.caller.Worker && q.bucket == config.StandbyBucket
+	if !validBucketName(q.bucket) && !isWorkers {
 		return badRequest("InvalidBucketName", "A bucket's name is a host name of 3 to 63 lower-case letters, digits, hyphens and dots, and not an IP address.")
 	}
 	if err := q.refuseHostsName(); err != nil {
@@ -176,11 +177,10 @@ func (q *request) listBuckets() error {
 	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
 	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
 	for b := range q.visibleBuckets(cfg, from) {
-		isTeams := b.Name != config.StandbyBucket // a backup or a mirror of that one could not be put back
-		if !isTeams || !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.takesRegion(region) {
+		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.takesRegion(region) {
 			continue
 		}
-		if b.Name == config.StandbyBucket && cfg.Site.RoleAt != 0 {
+		if b.Name == config.StandbyBucket {
 			continue // a backup or a mirror could not create it elsewhere
 		}
 		if paged && len(list.Buckets.Bucket) == limit {

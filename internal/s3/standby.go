@@ -48,8 +48,6 @@ func (q *request) admitToSite(op *operation) error {
 		return coord.ErrStandby
 	case op.selector == extension.CopyParam, op.selector == extension.CopyVersionsParam:
 		return access.ErrDenied
-	case q.bucket == config.StandbyBucket && q.found == nil && op.name == "CreateBucket":
-		return badRequest("InvalidBucketName", "That name is kept for the workers of a standby site.")
 	}
 	return nil
 }

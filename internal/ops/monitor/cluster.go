@@ -72,12 +72,12 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_floor_age_seconds", "The age of the oldest floor. Nothing newer has been swept there.")(s.FloorAge.Seconds())
 	gauge("baton_cluster_erasing_late", "1 while deleted files may outlast erase-within.")(oneIf(s.Erasing.Late()))
 	gauge("baton_cluster_mass_outage", "1 while so many servers are down that none is replaced.")(oneIf(s.MassOutage))
-	if b := s.Standby; b != nil {
-		lag := *cmp.Or(b.Lag, new(math.Inf(1)))
-		gauge("baton_cluster_standby_lag_seconds", "The standby has every write older than this. +Inf if unknown.")(lag)
-		gauge("baton_cluster_standby_owed_files", "Files that the workers have failed to copy.")(float64(b.OwedFiles))
-		gauge("baton_cluster_standby_alarms", "Breaks and missing secrets.")(float64(len(b.Alarms())))
-	}
+	standby := cmp.Or(s.Standby, &api.Standby{Lag: new(0.0)})
+	lag := *cmp.Or(standby.Lag, new(math.Inf(1)))
+	gauge("baton_cluster_standby", "1 at a standby site.")(oneIf(s.Standby != nil))
+	gauge("baton_cluster_standby_lag_seconds", "A standby has every write older than this. +Inf if unknown.")(lag)
+	gauge("baton_cluster_standby_owed_files", "Files that its workers have failed to copy.")(float64(standby.OwedFiles))
+	gauge("baton_cluster_standby_alarms", "Breaks and missing secrets.")(float64(len(standby.Alarms())))
 	overdue := 0
 	for _, p := range s.Plans {
 		overdue += p.Overdue

@@ -9,7 +9,8 @@ import (
 )
 
 // StandbyBucket holds the checkpoints and leases of a standby's workers. Each site has its own, which is never copied.
-const StandbyBucket = "baton-standby"
+// S3 allows no underscore, so no team's bucket has this name.
+const StandbyBucket = "baton_standby"
 
 // Site is a cluster's place in a pair of a primary and a standby. It is zero until the cluster has format 5.
 type Site struct {
