@@ -30,11 +30,13 @@ Reboots in turn are no break. Two unproven owners of one window are, so a power 
 
 - *A bucket is known by its name.* One that is deleted and made anew would give the new team the old team's files. A copy now records its original's time of creation, which also holds after a switch. Taking that time as the copy's own was dropped, since late requests are judged by it.
 - *A key never changes, so it is only added or revoked.* Its grants name the standby's bucket ids. If the source goes back to before a deletion, the standby makes that bucket anew, and the key needs the new id.
+- *A point shows a rollback for good.* A config keeps 16,384 hashes, so a break that nobody accepted would have healed by itself, and the newer buckets would have been deleted. The standby now records the break.
 - *Settings can travel as JSON.* A policy that is not UTF-8 would arrive altered, differ for ever, and stop the lag for every team.
 - *The workers' bucket can have an ordinary name.* A test found it in the standby's export. Leaving it out by name would have dropped a team's bucket of that name from backups, so its name is one that S3 refuses.
 
 ## Limits
 
+- If no worker runs for 16,384 versions of the source's config, the point may miss a rollback in that time. Only the unproven disks then show it.
 - A revocation is never undone, even if the source has lost it and an operator accepts that.
 - The standby learns only of removals that it has seen. After a promotion, importing an export from before the standby began can bring back a deleted bucket, empty.
 - The controller keeps the workers' report in memory. After an election the lag is unknown until the next report.

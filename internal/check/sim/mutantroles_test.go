@@ -22,6 +22,7 @@ func roleMutants() []scriptedMutant {
 			"Standby: e.Site.Standby", "Standby: false"),
 		of("teams-out-of-order", paused, "on top", orders, "site != order.Base", "false"),
 		of("rollback-unseen", goneBack, "is missed", teams, "!own.Site.Trusts(source)", "false"),
+		of("break-forgotten", goneBack, "is forgotten", site, "!f.SawBreak && ", ""),
 		of("gone-after-a-break", goneBack, "is missed", teams, "n.Gone = nil", ""),
 		of("revocation-undone", goneBack, "is back", teams, " || own.HasRevoked(k.ID)", ""),
 		of("two-doubts-are-no-break", "TestOnlyTwoUnprovenOwnersOfOneWindowAreABreak", "is missed", site,

@@ -96,6 +96,11 @@ func (d *Draft) CarryTeams(order *api.CarriedTeams) (*struct{}, error) {
 	case !d.Timed || d.changesSite():
 		return nil, core.ErrUnmeasured
 	}
+	if order.Broken {
+		site.SawBreak = true
+		d.Delta.Site = &config.SiteChange{Standby: true, Following: site.Following}
+		return &struct{}{}, nil
+	}
 	site.Source, site.SourceLed = order.Source, true
 	d.Delta.Site = &config.SiteChange{Standby: true, Following: site.Following}
 	for _, token := range order.Revoke {

@@ -59,6 +59,9 @@ func (p Pair) carryTeams(ctx context.Context, last *teams) (*teams, error) {
 		t, page := last.next(source, own, p.From.Secret.All()[0].Digest())
 		pointIsDue := own.Site.Source.Version < source.Site.TeamsAt || !own.Site.SourceLed ||
 			own.Site.Source.Version < source.Version && time.Since(t.noted) >= pointEvery
+		if t.Broken && !own.Site.SawBreak {
+			return t, p.To.Admin.CarryTeams(&api.CarriedTeams{Base: own.Site, Source: source.Point(), Broken: true})
+		}
 		if t.Broken || page.bytes == 0 && !pointIsDue || round > teamsRounds {
 			return t, nil
 		}

@@ -183,7 +183,15 @@ func TestASourceThatHasGoneBackChangesNoTeam(t *testing.T) {
 		}
 		before := p.b.config().Site
 		got := p.carry()
-		p.expect(got.Broken && !got.Whole && len(got.Gone) == 0 && p.b.config().Site == before, "the break is missed")
+		after := p.b.config().Site
+		p.expect(got.Broken && !got.Whole && len(got.Gone) == 0 && after.TeamsAt == before.TeamsAt, "the break is missed")
+		later := p.a.config()
+		for range config.KeptHashes {
+			var err error
+			later, _, err = later.Apply(new(config.Delta).Encode())
+			p.a.check(err)
+		}
+		p.expect(!after.Trusts(later), "the break is forgotten with the source's hashes")
 
 		p.b.check(p.b.Admin.AcceptBreak(p.b.config(), p.a.config()))
 		p.expect(len(p.carry().Gone) == 2, "the accepted history is not followed")

@@ -42,6 +42,8 @@ type CarriedTeams struct {
 	// So the source's configs are carried in their order, however long a worker has paused.
 	Base   config.Site  `json:"base"`
 	Source config.Point `json:"source"`
+	// Broken says that Source does not continue the history that Base trusts. Only that is recorded.
+	Broken bool `json:"broken,omitempty"`
 
 	// Revoke has the tokens of keys, which the standby need not have.
 	Revoke  []uint64        `json:"revoke,omitempty"`

@@ -38,11 +38,13 @@ type Following struct {
 	AcceptedAt Version `msg:",omitempty"`
 	// SourceLed is set once the source has been seen as the primary. Until then, the source is the one that is behind.
 	SourceLed bool `msg:",omitempty"`
+	// SawBreak is set from when a worker finds a break until that is accepted. The source's hashes show one only for a while.
+	SawBreak bool `msg:",omitempty"`
 }
 
 // Trusts reports whether the source's history is intact, as far as its config shows (rule S4).
 func (f Following) Trusts(source *Config) bool {
-	return source.Site.BrokenAt <= f.Accepted && source.HasMarksOf(f.Source)
+	return !f.SawBreak && source.Site.BrokenAt <= f.Accepted && source.HasMarksOf(f.Source)
 }
 
 // SiteChange sets a cluster's role, and what it knows of its source.

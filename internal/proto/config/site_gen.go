@@ -10,8 +10,8 @@ import (
 func (z *Following) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Accepted == 0 {
 		zb0001Len--
@@ -24,6 +24,10 @@ func (z *Following) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SourceLed == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.SawBreak == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -51,6 +55,11 @@ func (z *Following) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SourceLed"
 			o = append(o, 0xa9, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x4c, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.SourceLed)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "SawBreak"
+			o = append(o, 0xa8, 0x53, 0x61, 0x77, 0x42, 0x72, 0x65, 0x61, 0x6b)
+			o = msgp.AppendBool(o, z.SawBreak)
 		}
 	}
 	return
@@ -110,6 +119,12 @@ func (z *Following) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SourceLed")
 				return
 			}
+		case "SawBreak":
+			z.SawBreak, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SawBreak")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -124,7 +139,7 @@ func (z *Following) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Following) Msgsize() (s int) {
-	s = 1 + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize
+	s = 1 + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 
@@ -132,8 +147,8 @@ func (z *Following) Msgsize() (s int) {
 func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Standby == false {
 		zb0001Len--
@@ -162,6 +177,10 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SourceLed == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.SawBreak == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -209,6 +228,11 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SourceLed"
 			o = append(o, 0xa9, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x4c, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.SourceLed)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "SawBreak"
+			o = append(o, 0xa8, 0x53, 0x61, 0x77, 0x42, 0x72, 0x65, 0x61, 0x6b)
+			o = msgp.AppendBool(o, z.SawBreak)
 		}
 	}
 	return
@@ -304,6 +328,12 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SourceLed")
 				return
 			}
+		case "SawBreak":
+			z.SawBreak, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SawBreak")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -318,7 +348,7 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Site) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BoolSize + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize
+	s = 1 + 8 + msgp.BoolSize + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 
