@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -78,9 +77,9 @@ func (t *trial) probe(ctx context.Context, s *site) (stop func() map[string]time
 	}
 }
 
-// timeEvents follows every bucket from west, and has the webhook at east. So passes and posts both cross the link.
+// timeEvents follows every bucket of east, for a webhook at west.
 func (t *trial) timeEvents(ctx context.Context) error {
-	listener, err := net.Listen("tcp", eastHost+":0")
+	listener, err := listenBeside(t.link.relay.Process.Pid)
 	if err != nil {
 		return err
 	}

@@ -3,8 +3,11 @@ package twosites
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"runtime"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,4 +26,23 @@ func openTUN(name string) (*os.File, error) {
 		return nil, errors.Join(fmt.Errorf("making the device %s: %w", name, err), unix.Close(fd))
 	}
 	return os.NewFile(uintptr(fd), name), nil
+}
+
+// listenBeside listens on loopback in the network namespace of another process.
+func listenBeside(pid int) (listener net.Listener, _ error) {
+	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/net", pid))
+	if err != nil {
+		return nil, err
+	}
+	defer namespace.Close()
+	var visit errgroup.Group
+	visit.Go(func() (err error) {
+		runtime.LockOSThread() // for good, so the thread ends with this function
+		if err = unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err == nil {
+			listener, err = net.Listen("tcp", "127.0.0.1:0")
+		}
+		return err
+	})
+	err = visit.Wait()
+	return listener, err
 }
