@@ -16,8 +16,10 @@ import (
 
 const (
 	// silence is how long a connection may move no byte.
-	silence  = time.Minute
-	dialWait = 10 * time.Second
+	silence = time.Minute
+	// briefSilence takes its place in an Impatient call, unless that has a long body under way.
+	briefSilence = 4 * time.Second
+	dialWait     = 10 * time.Second
 	// bufferBytes holds the headers and a small file, which then take one system call.
 	bufferBytes = 16 << 10
 	// writeBytes bounds one write, which must end within silence on a slow link too.
@@ -39,6 +41,20 @@ func newTransport(trust *tls.Config) *transport {
 	return &transport{trust: trust, idle: map[string][]*connection{}}
 }
 
+type impatientKey struct{}
+
+// Impatient has a call turn to another server if one has stalled. It is for calls that take a server next to no time.
+func Impatient(ctx context.Context) context.Context {
+	return context.WithValue(ctx, impatientKey{}, true)
+}
+
+func silenceFor(ctx context.Context, bodyBytes int64) time.Duration {
+	if ctx.Value(impatientKey{}) != nil && bodyBytes <= heldBytes {
+		return briefSilence
+	}
+	return silence
+}
+
 // RoundTrip implements http.RoundTripper.
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx := r.Context()
@@ -47,6 +63,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	unwatch := context.AfterFunc(ctx, c.close)
+	c.silence = silenceFor(ctx, r.ContentLength)
 	answer, err := c.exchange(r)
 	if err != nil {
 		unwatch()
@@ -54,6 +71,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		t.dropIdle(r.URL.Host) // the server may have closed them all, and each would cost an attempt
 		return nil, cmp.Or(ctx.Err(), err)
 	}
+	c.silence = silenceFor(ctx, answer.ContentLength)
 	reusable := !answer.Close && !c.broken
 	answer.Body = &answerBody{Reader: answer.Body, ended: answer.Body == http.NoBody, release: func(ended bool) {
 		if unwatch() && ended && reusable {
@@ -72,7 +90,7 @@ func (t *transport) connect(ctx context.Context, to *url.URL) (*connection, erro
 	if c := t.takeIdle(to.Host); c != nil {
 		return c, nil
 	}
-	dialer := &net.Dialer{Timeout: dialWait}
+	dialer := &net.Dialer{Timeout: min(dialWait, silenceFor(ctx, 0))}
 	dial := dialer.DialContext
 	if to.Scheme == "https" {
 		dial = (&tls.Dialer{NetDialer: dialer, Config: t.trust}).DialContext
@@ -139,9 +157,10 @@ func (b *answerBody) Close() error {
 
 // connection fails once it is silent. A timeout of the whole call would cut a long transfer.
 type connection struct {
-	socket net.Conn
-	in     *bufio.Reader
-	out    *bufio.Writer
+	socket  net.Conn
+	in      *bufio.Reader
+	out     *bufio.Writer
+	silence time.Duration
 	// broken is set once a write has failed.
 	broken bool
 }
@@ -169,13 +188,13 @@ func (c *connection) exchange(r *http.Request) (*http.Response, error) {
 func (c *connection) close() { _ = c.socket.Close() }
 
 func (c *connection) Read(p []byte) (int, error) {
-	_ = c.socket.SetDeadline(time.Now().Add(silence)) // if this fails, so does the read
+	_ = c.socket.SetDeadline(time.Now().Add(c.silence)) // if this fails, so does the read
 	return c.socket.Read(p)
 }
 
 func (c *connection) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		_ = c.socket.SetDeadline(time.Now().Add(silence))
+		_ = c.socket.SetDeadline(time.Now().Add(c.silence))
 		var n int
 		n, err = c.socket.Write(p[written:min(written+writeBytes, len(p))])
 		written += n

@@ -60,13 +60,9 @@ func (s overS3) StandbyVersions(below record.Ballot, limit int) (*api.Versions, 
 }
 
 func (s overS3) versionsAt(site *Site, q api.VersionsBelow) (*api.Versions, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, answerWait)
-	defer cancel()
-	return site.Store.VersionsBelow(ctx, s.job.Bucket, s.job.Key, q)
+	return site.Store.VersionsBelow(remote.Impatient(s.ctx), s.job.Bucket, s.job.Key, q)
 }
 
 func (s overS3) Edit(slot *remote.Slot, edit api.VersionEdit) (record.Ballot, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, answerWait)
-	defer cancel()
-	return s.To.Store.EditVersions(ctx, s.job.Bucket, s.job.Key, slot, edit)
+	return s.To.Store.EditVersions(remote.Impatient(s.ctx), s.job.Bucket, s.job.Key, slot, edit)
 }

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
@@ -17,12 +15,8 @@ import (
 
 // This file makes one key of the standby equal to the source's (rules S2 and S4).
 
-const (
-	// copyTries bounds the times that a copy, or one of its parts, starts again.
-	copyTries = 5
-	// answerWait bounds a call that moves no file's bytes, so that a stalled server holds a key up no longer.
-	answerWait = 5 * time.Second
-)
+// copyTries bounds the times that a copy, or one of its parts, starts again.
+const copyTries = 5
 
 var (
 	errKept      = errors.New("the standby's copy is kept, since the source may have lost it")
@@ -94,9 +88,7 @@ func (a Attempt) Copy() error {
 
 // reserve is the first step of every change to the standby's files.
 func (p Pair) reserve(ctx context.Context, j job) (*remote.Slot, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
-	defer cancel()
-	slot, err := p.To.Store.ReserveCopy(ctx, j.Bucket, j.Key)
+	slot, err := p.To.Store.ReserveCopy(remote.Impatient(ctx), j.Bucket, j.Key)
 	switch {
 	case remote.HasCode(err, "NoSuchBucket"):
 		return nil, errNoBucket
@@ -110,29 +102,14 @@ func (p Pair) reserve(ctx context.Context, j job) (*remote.Slot, error) {
 
 // original reads the source. The caller closes it.
 func (p Pair) original(ctx context.Context, of remote.OriginalOf) (*remote.Original, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer time.AfterFunc(answerWait, cancel).Stop()
-	original, err := p.From.Store.Original(ctx, of)
+	original, err := p.From.Store.Original(remote.Impatient(ctx), of)
 	if remote.HasCode(err, "NoSuchKey") || remote.HasCode(err, "NoSuchVersion") { // it went while it was being opened
 		err = remote.ErrChanged
 	}
 	if err != nil {
-		cancel()
 		return nil, fmt.Errorf("%s: %w", p.From.Name, err)
 	}
-	original.ReadCloser = cancelling{original.ReadCloser, cancel}
 	return original, nil
-}
-
-// cancelling frees a download's context when it is closed.
-type cancelling struct {
-	io.ReadCloser
-	cancel func()
-}
-
-func (c cancelling) Close() error {
-	defer c.cancel()
-	return c.ReadCloser.Close()
 }
 
 // needNoBucket returns errNoBucket unless the source has nothing under the key.
@@ -169,7 +146,7 @@ func (p Pair) dropKey(ctx context.Context, j job, from record.BucketID) error {
 func (p Pair) transfer(ctx context.Context, j job, slot *remote.Slot, original *remote.Original) error {
 	file := remote.Write{Bucket: j.Bucket, Key: j.Key}
 	if original.Record.Manifest == nil {
-		return p.To.Store.WriteCopy(ctx, file, slot, &original.Record, original)
+		return p.To.Store.WriteCopy(remote.Impatient(ctx), file, slot, &original.Record, original)
 	}
 	upload, err := p.To.Store.Begin(ctx, file)
 	if err != nil {

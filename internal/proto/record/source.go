@@ -70,6 +70,9 @@ func JudgeCopy(present, source *Record, intact, released bool) CopyVerdict {
 		return CopyIsDue
 	case intact && (absent || released):
 		return CopyIsDue
+	case intact && present.From != nil && source.From == nil && want.Origin.Above(have.Origin):
+		// A write under a later window can have an earlier date, if the clocks have been set back.
+		return CopyIsDue
 	}
 	return CopyIsKept
 }

@@ -3,8 +3,8 @@ package record
 import "testing"
 
 func TestWhenACopyIsReplaced(t *testing.T) {
-	// The source's windows and the standby's own ballots are such that going by either would give a wrong verdict.
-	at := func(date uint64) Ballot { return Ballot{Window: WindowNum(100 - date), Counter: date} }
+	at := func(date uint64) Ballot { return Ballot{Window: 1, Counter: date} }
+	setBack := Record{Live: true, Origin: Ballot{Window: 2, Counter: 1}}
 	file := func(date uint64) Record { return Record{Live: true, Origin: at(date), Meta: Meta{ETag: "same"}} }
 	tombstone := func(date uint64) Record { return Record{Origin: at(date)} }
 	copyOf := func(r Record) Record {
@@ -38,7 +38,8 @@ func TestWhenACopyIsReplaced(t *testing.T) {
 		"an earlier file":               {copyOf(file(2)), file(1), kept, kept, due},
 		"an earlier delete":             {copyOf(file(2)), tombstone(1), kept, kept, due},
 		"earlier tags":                  {copyOf(retagged(file(2), 3)), file(2), kept, kept, due},
-		"a stranded write":              {file(2), copyOf(file(1)), kept, kept, due},
+		"a later window's earlier date": {copyOf(file(2)), setBack, kept, due, due},
+		"a stranded write":              {file(2), setBack, kept, kept, due},
 	} {
 		judge := func(intact, released bool) CopyVerdict { return JudgeCopy(&c.present, &c.source, intact, released) }
 		got := [...]CopyVerdict{judge(false, false), judge(false, true), judge(true, false), judge(true, true)}

@@ -147,6 +147,9 @@ func withSource(forWorker bool, c api.FileChange, r *record.Record) api.FileChan
 	if forWorker {
 		c.Source = r.State().String()
 	}
+	if forWorker && r.Lost {
+		c.Source += " lost" // so that a resync mends it
+	}
 	return c
 }
 

@@ -2,7 +2,6 @@ package object
 
 import (
 	"errors"
-	"fmt"
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -56,10 +55,7 @@ func (s *Service) readIntact(file Read, trust api.Trust, read func() (bool, erro
 	// This config knows of every salvage that the read has met.
 	after := s.Config()
 	intact := after.Site.BrokenAt <= trust.Accepted && after.HasMarksOf(trust.Point)
-	if intact && !foundAll && (isFilling(before, file) || isFilling(after, file)) {
-		return false, fmt.Errorf("%w: the file may yet be restored", coord.ErrUnavailable)
-	}
-	return intact, nil
+	return intact && (foundAll || !isFilling(before, file) && !isFilling(after, file)), nil
 }
 
 // isFilling reports whether a file may be missing only because a restore or a salvage has yet to bring it.

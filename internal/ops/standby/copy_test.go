@@ -1,0 +1,100 @@
+package standby
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
+)
+
+// answering is a site that answers on its caller's goroutine.
+type answering func(http.ResponseWriter, *http.Request)
+
+func (a answering) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	a(w, r)
+	return w.Result(), nil
+}
+
+func (a answering) site(t *testing.T) *Site {
+	store, err := remote.New(&local.Cluster{Servers: []local.Process{{Endpoint: "http://site.invalid"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	store.Transport = a
+	return &Site{Store: store}
+}
+
+func sendFrame(w io.Writer, r record.Record) {
+	frame, _ := api.Frame(r) // a bad one fails its reader
+	_, _ = w.Write(frame)
+}
+
+func TestAFileOfPartsOutlastsABrokenDownloadAndAWindow(t *testing.T) {
+	const partBytes = 2 << 20
+	content := slices.Concat(bytes.Repeat([]byte("a"), partBytes), bytes.Repeat([]byte("b"), partBytes))
+	part := record.Part{Blob: record.Blob{Size: partBytes}}
+	untilRefused := []string{"reserve", "read 0", "begin", "part 1 a", "cut", "read 2", "part 2 b", "refused", "reserve"}
+	for name, c := range map[string]struct {
+		deleted bool
+		then    []string
+	}{
+		"unchanged":         {false, []string{"look", "write"}},
+		"deleted meanwhile": {true, []string{"look", "abort", "reserve", "read 0", "write"}},
+	} {
+		var steps []string
+		file := record.Record{Origin: record.Ballot{Counter: 1}, Live: true, Size: 2 * partBytes}
+		file.Manifest = &record.Manifest{Parts: []record.Part{part, part}}
+		source := answering(func(w http.ResponseWriter, r *http.Request) {
+			sendFrame(w, file)
+			if r.URL.Query().Has(api.NoBodyParam) {
+				steps = append(steps, "look")
+				return
+			}
+			var from int
+			_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &from)
+			steps = append(steps, fmt.Sprint("read ", from>>20))
+			_, _ = w.Write(content[from:min(from+partBytes+1000, len(content))])
+		})
+		standby := answering(func(w http.ResponseWriter, r *http.Request) {
+			step, query := "write", r.URL.Query()
+			switch {
+			case query.Has("uploads"):
+				step = "begin"
+				_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+			case query.Has("partNumber"):
+				body, _ := io.ReadAll(r.Body) // its length tells
+				if step = fmt.Sprintf("part %s %s", query.Get("partNumber"), slices.Compact(body)); len(body) < partBytes {
+					step = "cut"
+					w.WriteHeader(http.StatusInternalServerError)
+				}
+			case r.Method == http.MethodPost:
+				step = "reserve"
+				w.Header().Set(api.SlotHeader, "1 0 0")
+				sendFrame(w, record.Record{})
+			case r.Method == http.MethodDelete:
+				step = "abort"
+			case !slices.Contains(steps, "refused"):
+				step = "refused"
+				w.WriteHeader(extension.StatusExpired)
+				if c.deleted {
+					file = record.Record{}
+				}
+			}
+			steps = append(steps, step)
+		})
+		err := Pair{From: source.site(t), To: standby.site(t)}.copyKey(t.Context(), job{Bucket: "ink", Key: "film"})
+		if want := slices.Concat(untilRefused, c.then); err != nil || !slices.Equal(steps, want) {
+			t.Errorf("%s: ends with %v after\n%q, want\n%q", name, err, steps, want)
+		}
+	}
+}
