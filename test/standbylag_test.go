@@ -101,3 +101,21 @@ func TestTheLagIsTrueThroughFaultsOfTheStandby(t *testing.T) {
 		west.restart(west.everyone()...)
 	})
 }
+
+// The worker lives throughout, so its memory is ahead of the standby's disks. Their history repeats itself.
+func TestTheLagIsTrueAfterTheStandbyGoesBackTwice(t *testing.T) {
+	share(t)
+	east, west := startSites(t, smallSite(), smallSite())
+	l := newScribes(east, west)
+	west.startWorker(east)
+	west.awaitCurrent()
+	goBack := west.snapshot()
+	for range 2 {
+		stop := l.start(east)
+		l.await(50)
+		stop()
+		west.awaitCurrent()
+		goBack()
+		expectEqual(east, west)
+	}
+}
