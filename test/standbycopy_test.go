@@ -143,6 +143,7 @@ func TestACopyLooksLikeItsOriginalAndAStaleOrDamagedOneIsRefused(t *testing.T) {
 	another.Point.Hash[0]++
 	must(t, u.put("ink", "brief", []byte("text")))
 	stale := west.pauseCopy(east, "brief", another)
+	same(t, "the bucket's identity", stale.original.Identity, fmt.Sprint(int64(history.BucketNamed("ink").Created)))
 	damaged := stale
 	damaged.content = []byte("test")
 	if err := damaged.resume(); !remote.HasCode(err, "BadDigest") {

@@ -63,6 +63,7 @@ func (q *request) reserveCopy() error {
 	}
 	fields, _ := binary.Append(nil, binary.BigEndian, slot.Reservation) // it has a fixed size
 	q.set(extension.ReservationHeader, q.seal(forCopy, "", fields))
+	q.set(api.IdentityHeader, strconv.FormatInt(int64(slot.Identity), 10))
 	q.set(api.SlotHeader, fmt.Sprintf(api.SlotLayout, slot.Bucket, slot.Term, slot.Versioning))
 	return q.respondWith(http.StatusOK, "binary/octet-stream", frame)
 }
@@ -120,6 +121,7 @@ func (q *request) readOriginal() error {
 		return err
 	}
 	length += int64(len(answer.frame))
+	q.set(api.IdentityHeader, strconv.FormatInt(int64(original.Identity()), 10))
 	q.set(api.IntactHeader, strconv.FormatBool(original.Intact))
 	q.set("Content-Length", strconv.FormatInt(length, 10))
 	q.set("Content-Type", "binary/octet-stream")

@@ -27,6 +27,8 @@ type Slot struct {
 	Term       config.Version
 	Versioning record.Versioning
 	Present    record.Record
+	// Identity is the same for a bucket and its copy.
+	Identity string
 }
 
 // ReserveCopy must come before the read of the source (rule S2).
@@ -36,6 +38,7 @@ func (s *Store) ReserveCopy(ctx context.Context, bucket, key string) (*Slot, err
 	return slot, s.retry(ctx, call, func(answer *http.Response) (err error) {
 		defer answer.Body.Close()
 		slot.Token = answer.Header.Get(extension.ReservationHeader)
+		slot.Identity = answer.Header.Get(api.IdentityHeader)
 		if slot.Present, err = api.ReadFrame(answer.Body); err != nil {
 			return err
 		}
@@ -60,7 +63,9 @@ type Original struct {
 	Record record.Record
 	// Intact says that the answer has met no break in the history that the worker trusts (rule S4).
 	Intact bool
-	Of     OriginalOf
+	// Identity is as in a Slot.
+	Identity string
+	Of       OriginalOf
 	io.ReadCloser
 }
 
@@ -80,6 +85,7 @@ func (s *Store) Original(ctx context.Context, of OriginalOf) (*Original, error) 
 	o := &Original{Of: of}
 	return o, s.retry(ctx, call, func(answer *http.Response) (err error) {
 		o.ReadCloser, o.Intact = answer.Body, answer.Header.Get(api.IntactHeader) == "true"
+		o.Identity = answer.Header.Get(api.IdentityHeader)
 		if o.Record, err = api.ReadFrame(answer.Body); err != nil {
 			_ = answer.Body.Close()
 		}

@@ -144,6 +144,9 @@ func (p Pair) dropKey(ctx context.Context, j job, from record.BucketID) error {
 
 // transfer writes an original on a slot that was reserved before the original was read.
 func (p Pair) transfer(ctx context.Context, j job, slot *remote.Slot, original *remote.Original) error {
+	if original.Identity != slot.Identity && !original.Record.Origin.IsZero() {
+		return errNoBucket // the name now belongs to another bucket, and perhaps to another team
+	}
 	file := remote.Write{Bucket: j.Bucket, Key: j.Key}
 	if original.Record.Manifest == nil {
 		return p.To.Store.WriteCopy(remote.Impatient(ctx), file, slot, &original.Record, original)

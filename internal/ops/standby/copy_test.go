@@ -2,6 +2,7 @@ package standby
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -95,6 +96,27 @@ func TestAFileOfPartsOutlastsABrokenDownloadAndAWindow(t *testing.T) {
 		err := Pair{From: source.site(t), To: standby.site(t)}.copyKey(t.Context(), job{Bucket: "ink", Key: "film"})
 		if want := slices.Concat(untilRefused, c.then); err != nil || !slices.Equal(steps, want) {
 			t.Errorf("%s: ends with %v after\n%q, want\n%q", name, err, steps, want)
+		}
+	}
+}
+
+func TestNothingIsWrittenInAnotherTermOrIntoAnEarlierBucketOfTheName(t *testing.T) {
+	source := answering(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(api.IdentityHeader, "2")
+		sendFrame(w, record.Record{Origin: record.Ballot{Counter: 1}, Live: true})
+	})
+	for want, has := range map[error]struct{ slot, identity string }{errTerm: {"1 8 0", "2"}, errNoBucket: {"1 7 0", "1"}} {
+		standby := answering(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodPost {
+				t.Errorf("a standby with %+v gets a %s", has, r.Method)
+			}
+			w.Header().Set(api.SlotHeader, has.slot)
+			w.Header().Set(api.IdentityHeader, has.identity)
+			sendFrame(w, record.Record{})
+		})
+		pair := Pair{From: source.site(t), To: standby.site(t)}
+		if err := pair.copyKey(t.Context(), job{Bucket: "ink", Key: "logo", Term: 7}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
 		}
 	}
 }

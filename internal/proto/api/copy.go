@@ -23,13 +23,15 @@ const (
 	NoBodyParam = "x-baton-no-body"
 )
 
-// PresentParam, on the write of a copy, has the ETag of the file that its reservation showed, if any. It saves two round trips.
+// PresentParam gives the write of a copy the ETag that its reservation showed, if any, so that it can begin with a bid.
 const PresentParam = "x-baton-present"
 
 // The headers of the answers.
 const (
 	// IntactHeader comes with an original, and says whether the source's history is intact.
 	IntactHeader = "X-Baton-Intact"
+	// IdentityHeader comes with an original and with a reservation. It has the bucket's Identity, or 0 if there is no bucket.
+	IdentityHeader = "X-Baton-Bucket"
 	// SlotHeader comes with a reservation: the bucket's id, the standby's term and the window's mode, by SlotLayout.
 	SlotHeader = "X-Baton-Slot"
 	SlotLayout = "%d %d %d"

@@ -28,6 +28,7 @@ type Slot struct {
 	// Term is the version of the config that made the site a standby.
 	Term       config.Version
 	Versioning record.Versioning
+	Identity   config.Time // the bucket's
 }
 
 // ReserveCopy is ReserveSwap for a standby's worker, who reads the source only afterwards.
@@ -44,7 +45,8 @@ func (c *Coordinator) ReserveCopy(bucket, key string) (Slot, error) {
 	if !read.window.Standby || read.window.FixedAt < site.RoleAt {
 		return Slot{}, fmt.Errorf("%w: the route has yet to become a standby's", ErrUnavailable)
 	}
-	return Slot{read.swapFor(&present), present, site.RoleAt, read.window.Versioning}, nil
+	identity := read.config.Bucket(read.key.Bucket).Identity()
+	return Slot{read.swapFor(&present), present, site.RoleAt, read.window.Versioning, identity}, nil
 }
 
 // leftItsWindow reports whether a copy would be written under a later window than its reservation's. A resync or a

@@ -20,6 +20,15 @@ type Original struct {
 	*File
 	// Intact says that the read has met no break in the history that the standby trusts (rule S4).
 	Intact bool
+	read   *opener
+}
+
+// Identity returns that of the bucket in which the record was read, or zero if there is none.
+func (o *Original) Identity() config.Time {
+	if b := o.read.records.Config().Bucket(o.read.key.Bucket); b != nil {
+		return b.Identity()
+	}
+	return 0
 }
 
 // ReadOriginal is the second step of a copy, at the source. A bucket or a version that does not exist holds nothing.
@@ -36,7 +45,7 @@ func (s *Service) ReadOriginal(c access.Caller, req Read, trust api.Trust) (*Ori
 	if err != nil {
 		return nil, err
 	}
-	return &Original{r.file, intact}, nil
+	return &Original{r.file, intact, r}, nil
 }
 
 // readIntact runs a read of the source, and reports whether its history is intact (rule S4).
