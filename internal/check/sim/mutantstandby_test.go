@@ -24,6 +24,10 @@ func standbyMutants() []scriptedMutant {
 	return []scriptedMutant{
 		{"s1-serve-clients", sim, "TestAStandbyServesNoClient", "has served a client",
 			one(role, "return o.forClient && o.window.Standby", "return false")},
+		{"s1-send-again", sim, "TestAWriteInDoubtIsNotSentAgainAfterADemotion", "has outlasted a demotion",
+			one(role, "return o.forClient && o.window.Standby", "return o.forClient && o.window.Standby && !o.sent")},
+		{"s2-count-by-own-clock", sim, "TestAWriteAfterAPromotionIsDatedAfterTheCopyThatItReplaces", "is dated before",
+			one("server/coord/write.go", "w.countPastSource()", "")},
 		{"s2-reserve-after-reading", sim, "TestAPausedWorkerPutsNoOlderFileOnTop", differ,
 			one("ops/standby/copy.go", "return a.Transfer(slot, original)",
 				"if slot, err = a.Reserve(); err != nil { return err }\nreturn a.Transfer(slot, original)")},

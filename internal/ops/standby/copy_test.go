@@ -74,7 +74,8 @@ func TestAFileOfPartsOutlastsABrokenDownloadAndAWindow(t *testing.T) {
 				_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
 			case query.Has("partNumber"):
 				body, _ := io.ReadAll(r.Body) // its length tells
-				if step = fmt.Sprintf("part %s %s", query.Get("partNumber"), slices.Compact(body)); len(body) < partBytes {
+				step = fmt.Sprintf("part %s %s", query.Get("partNumber"), slices.Compact(body))
+				if len(body) < partBytes {
 					step = "cut"
 					w.WriteHeader(http.StatusInternalServerError)
 				}
