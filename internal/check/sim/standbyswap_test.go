@@ -52,7 +52,7 @@ func TestAWriteAfterAPromotionIsDatedAfterTheCopyThatItReplaces(t *testing.T) {
 			ahead.Origin.Counter = uint64(slot.At.Std().Add(time.Hour).UnixNano())
 			w := emptyFile()
 			w.Reserved, w.Copy = &slot.Reservation, &ahead
-			return store(n.coord, asWorker(), w, record.Meta{Modified: ahead.Origin.Date()})
+			return store(n.coord, asWorker(), w, record.Meta{})
 		})
 		s.must(err)
 		s.setRole(s.to, nil)

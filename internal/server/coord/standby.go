@@ -57,6 +57,6 @@ func (w *writer) leftItsWindow() bool { return w.Copy && w.window.Num != w.Reser
 func (w *writer) countPastSource() {
 	w.counter = max(w.counter, w.Placing.CopyOf.Counter)
 	if from := w.Value.From; from != nil {
-		w.counter = max(w.counter, from.Counter(), uint64(max(w.Value.Meta.Modified, 0)))
+		w.counter = max(w.counter, from.Counter())
 	}
 }
