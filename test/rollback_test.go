@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,10 +17,10 @@ func (c *cluster) snapshot() (goBack func()) {
 		c.restart(everyone...)
 		c.awaitComplete()
 	}
-	withAllDown(func(dir, snapshot string) {
-		must(c.t, exec.CommandContext(c.t.Context(), "cp", "-a", "--sparse=always", dir, snapshot).Run())
-	})
-	return func() {
-		withAllDown(func(dir, snapshot string) { must(c.t, errors.Join(os.RemoveAll(dir), os.Rename(snapshot, dir))) })
+	copyAll := func(from, to string) {
+		must(c.t, os.RemoveAll(to))
+		must(c.t, exec.CommandContext(c.t.Context(), "cp", "-a", "--sparse=always", from, to).Run())
 	}
+	withAllDown(copyAll)
+	return func() { withAllDown(func(dir, snapshot string) { copyAll(snapshot, dir) }) }
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
@@ -19,14 +20,20 @@ func restlessSite() local.Options {
 }
 
 // underWatch runs faults while west follows east under load, and judges every resolved time that west reports.
+// At first the feed flows while listings, and then copies, are held back.
 func underWatch(t *testing.T, ofEast, ofWest local.Options, faults func(east, west *site, l *scribes, w standbyWorker)) {
 	share(t)
 	east, west := startSites(t, ofEast, ofWest)
 	l := newScribes(east, west)
 	stop := l.start(east)
-	l.await(100) // for the first copy to find
+	l.await(50) // for the first copy to find
 	finish := l.watch(west)
+	east.heldCalls.Store(new(extension.ResyncParam))
 	w := west.startWorker(east)
+	l.await(150)
+	east.heldCalls.Store(new(.OriginalParam))
+	l.await(150)
+	east.heldCalls.Store(nil)
 	west.awaitCurrent()
 	faults(east, west, l, w)
 	l.await(50)
@@ -38,8 +45,10 @@ func underWatch(t *testing.T, ofEast, ofWest local.Options, faults func(east, we
 
 func TestTheLagIsTrueThroughFaultsOfWorkersAndTheLink(t *testing.T) {
 	underWatch(t, smallSite(), smallSite(), func(east, west *site, l *scribes, first standbyWorker) {
-		l.await(50)
+		east.heldCalls.Store(new(.OriginalParam))
+		l.await(150)
 		first.signal(syscall.SIGSTOP)
+		east.heldCalls.Store(nil) // the files now reach its sockets
 		l.await(100)
 		h, err := west.holdings()
 		must(t, err)
@@ -50,16 +59,13 @@ func TestTheLagIsTrueThroughFaultsOfWorkersAndTheLink(t *testing.T) {
 		second := west.startWorker(east)
 		west.awaitCurrent()
 		first.signal(syscall.SIGCONT) // with copies under way of files that have been replaced since
-		l.await(200)
+		l.await(100)
 
 		east.isCut.Store(true)
-		l.await(300)
+		l.await(150)
 		second.signal(syscall.SIGKILL)
 		east.isCut.Store(false)
 		west.awaitCurrent()
-
-		first.signal(syscall.SIGKILL)
-		west.startWorker(east)
 	})
 }
 
@@ -80,7 +86,10 @@ func TestTheLagIsTrueThroughMovesSplitsAndALostDisk(t *testing.T) {
 		east.move(api.Move{Routes: len(scribeBuckets()), In: 2 * time.Second})
 		east.awaitComplete()
 		east.awaitFloorRise("paper")
+		east.heldCalls.Store(new(extension.ResyncParam))
 		east.isCut.Store(false)
+		l.await(150)
+		east.heldCalls.Store(nil)
 		east.kill(east.controller())
 	})
 }

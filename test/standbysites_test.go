@@ -32,6 +32,8 @@ type site struct {
 	afar string
 	// isCut makes the relay hold bytes back.
 	isCut atomic.Bool
+	// heldCalls, if set, is a query parameter. The relay holds back only the calls that have it.
+	heldCalls atomic.Pointer[string]
 }
 
 // startSites keeps the clusters in the folders east and west of one directory.
@@ -95,7 +97,7 @@ func (s *site) carry(from, to net.Conn) {
 	buffer := make([]byte, 32<<10)
 	for {
 		size, err := from.Read(buffer)
-		for s.isCut.Load() {
+		for s.holdsBack(buffer[:size]) {
 			if !bench.Sleep(s.t.Context(), 20*time.Millisecond) {
 				return
 			}
@@ -104,6 +106,11 @@ func (s *site) carry(from, to net.Conn) {
 			return
 		}
 	}
+}
+
+func (s *site) holdsBack(sent []byte) bool {
+	param := s.heldCalls.Load()
+	return s.isCut.Load() || param != nil && bytes.Contains(sent, []byte(*param))
 }
 
 func (s *site) everyone() []string { return append(s.controls(), s.serversBut()...) }
