@@ -31,7 +31,7 @@ func underWatch(t *testing.T, ofEast, ofWest local.Options, faults func(east, we
 	east.heldCalls.Store(new(extension.ResyncParam))
 	w := west.startWorker(east)
 	l.await(150)
-	east.heldCalls.Store(new(.OriginalParam))
+	east.heldCalls.Store(new(extension.CopyParam))
 	l.await(150)
 	east.heldCalls.Store(nil)
 	west.awaitCurrent()
@@ -45,7 +45,7 @@ func underWatch(t *testing.T, ofEast, ofWest local.Options, faults func(east, we
 
 func TestTheLagIsTrueThroughFaultsOfWorkersAndTheLink(t *testing.T) {
 	underWatch(t, smallSite(), smallSite(), func(east, west *site, l *scribes, first standbyWorker) {
-		east.heldCalls.Store(new(.OriginalParam))
+		east.heldCalls.Store(new(extension.CopyParam))
 		l.await(150)
 		first.signal(syscall.SIGSTOP)
 		east.heldCalls.Store(nil) // the files now reach its sockets
