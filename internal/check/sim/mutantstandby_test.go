@@ -34,7 +34,7 @@ func standbyMutants() []scriptedMutant {
 			one(role, "w.Copy && w.window.Num != w.Reserved.Ballot.Window", "false")},
 		{"s3-no-renewal", sim, resync, differ,
 			one("ops/admin/standby.go", "if err := give(c, api.CommandRenewBucket",
-				"if id != 0 { return nil }\nif err := give(c, api.CommandRenewBucket")},
+				"if id != 0 { return func(*config.Config) bool { return true }, nil }\nif err := give(c, api.CommandRenewBucket")},
 		{"s4-any-history-is-intact", sim, lost, gone,
 			one("server/object/standby.go", " && after.HasMarksOf(trust.Point)", "")},
 		{"s4-older-replaces-newer", sim, stranded, gone, one(verdict, "!want.Before(have)", "true")},

@@ -120,7 +120,10 @@ func (f *following) pass() error {
 func (f *following) differences() (map[string]bool, error) {
 	f.to.reachIf(standbyResynced, f.resolved > 0)
 	whole := api.Resync{Range: api.KeyRange{Bucket: 1, To: math.MaxUint64}}
-	if err := f.to.operator().Renew(context.Background(), whole.Range.Bucket); err != nil {
+	operator := f.to.operator()
+	if isFloor, err := operator.Renew(whole.Range.Bucket); err != nil {
+		return nil, err
+	} else if _, err := operator.AwaitConfig(context.Background(), isFloor); err != nil {
 		return nil, err
 	}
 	differs, first := map[string]bool{}, map[string]string{}

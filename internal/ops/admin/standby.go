@@ -60,8 +60,8 @@ func (c *Client) extend(known *config.Config, wanted config.Version) (*config.Co
 	return known, nil
 }
 
-// awaitConfig returns the first config that it sees to be ready. It outlasts a change of controller.
-func (c *Client) awaitConfig(ctx context.Context, ready func(*config.Config) bool) (*config.Config, error) {
+// AwaitConfig returns the first config that it sees to be ready. It outlasts a change of controller.
+func (c *Client) AwaitConfig(ctx context.Context, ready func(*config.Config) bool) (*config.Config, error) {
 	for ; ; env.Sleep(c.rt, waitPoll) {
 		latest, err := c.Config()
 		if err == nil && ready(latest) {
@@ -105,24 +105,24 @@ func (c *Client) AcceptBreak(own, source *config.Config) error {
 
 // AwaitRole returns a config in which the cluster's role has settled.
 func (c *Client) AwaitRole(ctx context.Context) (*config.Config, error) {
-	return c.awaitConfig(ctx, (*config.Config).RoleHasSettled)
+	return c.AwaitConfig(ctx, (*config.Config).RoleHasSettled)
 }
 
-// Renew gives each route of a standby's bucket a new window, and returns once that is its floor (rule S3).
-// Until then a copy from an earlier window could still turn up on a lone owner.
-func (c *Client) Renew(ctx context.Context, id record.BucketID) error {
+// Renew gives each route of a standby's bucket a new window (rule S3). isFloor tells whether a config has those as its
+// floors. Until then a copy from an earlier window could still turn up on a lone owner.
+func (c *Client) Renew(id record.BucketID) (isFloor func(*config.Config) bool, _ error) {
 	before, err := c.Config()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := give(c, api.CommandRenewBucket, api.RenewBucket{Bucket: id, After: before.Version}); err != nil {
-		return err
+		return nil, err
 	}
-	isOld := func(r *config.Route) bool { return r.Windows[0].FixedAt <= before.Version }
-	_, err = c.awaitConfig(ctx, func(latest *config.Config) bool {
+	version := before.Version
+	isOld := func(r *config.Route) bool { return r.Windows[0].FixedAt <= version }
+	return func(latest *config.Config) bool {
 		return !slices.ContainsFunc(latest.RoutesIn(record.Span{Bucket: id, To: 1<<64 - 1}), isOld)
-	})
-	return err
+	}, nil
 }
 
 // CarryTeams has a standby apply a page of differences. Its next config shows what it has applied.

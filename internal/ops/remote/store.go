@@ -50,6 +50,22 @@ type endpoint struct {
 	url *url.URL
 	// waiting counts the calls that the endpoint has not answered yet.
 	waiting atomic.Int64
+	// stalled is when it last left a worker's call unanswered, unless it has answered one since.
+	stalled atomic.Pointer[time.Time]
+}
+
+// A worker has few calls under way, and the slowest sets its lag. So an endpoint that has kept one waiting in vain for
+// stallAfter counts for a while as if it had stallWeight more.
+const (
+	stallAfter, stallCounts = time.Second, 30 * time.Second
+	stallWeight             = 64
+)
+
+func (e *endpoint) load() int64 {
+	if at := e.stalled.Load(); at != nil && time.Since(*at) < stallCounts {
+		return e.waiting.Load() + stallWeight
+	}
+	return e.waiting.Load()
 }
 
 // New returns a client that spreads its calls over the file's endpoints.
@@ -136,7 +152,7 @@ func (s *Store) leastBusy() int {
 	start := int(s.turn.Add(1) % uint64(len(s.endpoints)))
 	best := start
 	for step := 1; step < len(s.endpoints); step++ {
-		if i := (start + step) % len(s.endpoints); s.endpoints[i].waiting.Load() < s.endpoints[best].waiting.Load() {
+		if i := (start + step) % len(s.endpoints); s.endpoints[i].load() < s.endpoints[best].load() {
 			best = i
 		}
 	}
@@ -152,12 +168,17 @@ func (s *Store) attempt(ctx context.Context, to *endpoint, c Call, take func(*ht
 	if err := s.keys.SignIn(s.region, request, time.Now(), signed...); err != nil {
 		return err
 	}
+	sent := time.Now()
 	to.waiting.Add(1)
 	answer, err := s.Transport.RoundTrip(request)
 	to.waiting.Add(-1)
 	if err != nil {
+		if s.Worker && time.Since(sent) >= stallAfter {
+			to.stalled.Store(new(time.Now()))
+		}
 		return fmt.Errorf("%s: %w", to.url.Host, err)
 	}
+	to.stalled.Store(nil)
 	if answer.StatusCode/100 != 2 {
 		defer answer.Body.Close()
 		return refusalIn(answer)

@@ -74,6 +74,9 @@ type owedFile struct {
 type owedListing struct {
 	api.Resync
 	Since time.Time `json:"since"`
+
+	// renewal is nil until this worker has begun the listing.
+	renewal *renewal
 }
 
 // progress is a partition as its worker has it in memory.

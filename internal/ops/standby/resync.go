@@ -2,6 +2,7 @@ package standby
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,21 +18,32 @@ import (
 	"baton.example/baton/internal/sys/abandon"
 )
 
-// list pays a listing by owing each key that differs (rule S3). After a failure it goes on from the same page.
+// floorWait is how long a listing waits for its floor before it lists once without. No floor rises while one of the
+// standby's servers is down, and the files should not wait for that.
+const floorWait = 5 * time.Second
+
+var errNoFloorYet = errors.New("the standby's new window is not its floor yet")
+
+// renewal keeps a paused worker's write from landing behind a listing, with no hint left to mend it (rule S3).
+type renewal struct {
+	bucket      record.BucketID // the standby's
+	began       time.Time
+	isFloor     func(*config.Config) bool
+	listedEarly bool
+}
+
+// list pays a listing by owing each key that differs. After a failure it goes on from the same page.
 func (p *partition) list(ctx context.Context, l *owedListing) {
-	b, err := p.view.Load().copyOf(l.Range.Bucket)
+	v := p.view.Load()
+	b, err := v.copyOf(l.Range.Bucket)
 	if b != nil {
-		// A paused worker's write could land behind the listing, and no hint would be left to mend it.
-		_, err = abandon.OnCancel(ctx, func() (any, error) { return nil, p.To.failure(p.To.Admin.Renew(ctx, b.ID)) })
-		if err == nil {
-			err = p.listPages(ctx, l, b)
-		}
+		err = p.listRenewed(ctx, l, v.Standby, b.ID)
 	}
 	if err != nil {
-		if !errors.Is(err, errNoBucketYet) {
+		if b != nil && !errors.Is(err, errNoFloorYet) {
 			p.warn(ctx, "list a bucket", err, "bucket", b.Name)
 		}
-		time.AfterFunc(time.Second, func() { p.toList.add(l) })
+		time.AfterFunc(teamsEvery, func() { p.toList.add(l) })
 		return
 	}
 	p.mu.Lock()
@@ -41,15 +53,37 @@ func (p *partition) list(ctx context.Context, l *owedListing) {
 	}
 }
 
-// listPages ends early if a later listing of the range has taken this one's place.
-func (p *partition) listPages(ctx context.Context, l *owedListing, b *config.Bucket) error {
+func (p *partition) listRenewed(ctx context.Context, l *owedListing, own *config.Config, id record.BucketID) (err error) {
+	if l.renewal == nil || l.renewal.bucket != id {
+		l.renewal = &renewal{bucket: id, began: time.Now()}
+	}
+	r := l.renewal
+	if r.isFloor == nil {
+		r.isFloor, err = abandon.OnCancel(ctx, func() (func(*config.Config) bool, error) { return p.To.Admin.Renew(id) })
+	}
+	switch {
+	case err == nil && r.isFloor(own):
+		return p.listPages(ctx, l, id, &l.Resync)
+	case time.Since(r.began) < floorWait:
+		return cmp.Or(p.To.failure(err), errNoFloorYet)
+	case !r.listedEarly:
+		if err := p.listPages(ctx, l, id, new(l.Resync)); err != nil {
+			return err
+		}
+		r.listedEarly = true
+	}
+	return p.To.failure(cmp.Or(err, errors.New("its routes are not complete: is a server down?")))
+}
+
+// listPages advances place. It ends early if a later listing of the range has replaced this one.
+func (p *partition) listPages(ctx context.Context, l *owedListing, own record.BucketID, place *api.Resync) error {
 	for p.awaitRoom(ctx, maxOwed/2) {
-		source, err := p.From.Store.Resync(ctx, l.Resync)
+		source, err := p.From.Store.Resync(ctx, *place)
 		if err != nil {
 			return p.From.failure(err)
 		}
-		same := l.Resync
-		same.Range.Bucket = b.ID
+		same := *place
+		same.Range.Bucket = own
 		standby, err := p.To.Store.Resync(ctx, same)
 		if err != nil {
 			return p.To.failure(err)
@@ -62,7 +96,7 @@ func (p *partition) listPages(ctx context.Context, l *owedListing, b *config.Buc
 				p.toCopy.add(f)
 			}
 		}
-		l.From = next
+		place.From = next
 		ended := len(next) == 0 || p.listings[l.Range] != l
 		p.mu.Unlock()
 		if ended {

@@ -42,7 +42,7 @@ func partitionFile(part int) string { return fmt.Sprint("partition-", part) }
 
 // load returns an empty ETag, and leaves into alone, if there is no such file.
 func (s *Site) load(ctx context.Context, name string, into any) (etag string, _ error) {
-	file, err := s.Store.Get(ctx, remote.Read{Bucket: config.StandbyBucket, Key: name})
+	file, err := s.Store.Get(remote.Impatient(ctx), remote.Read{Bucket: config.StandbyBucket, Key: name})
 	if remote.StatusOf(err) == http.StatusNotFound {
 		return "", nil
 	} else if err != nil {
@@ -59,7 +59,7 @@ func (s *Site) load(ctx context.Context, name string, into any) (etag string, _ 
 // store replaces the file that load has found.
 func (s *Site) store(ctx context.Context, name, etag string, header http.Header, text []byte) (string, error) {
 	w := remote.Write{Bucket: config.StandbyBucket, Key: name, Header: header, IfETag: etag, IfAbsent: etag == ""}
-	etag, err := s.Store.Put(ctx, w, bytes.NewReader(text), nil)
+	etag, err := s.Store.Put(remote.Impatient(ctx), w, bytes.NewReader(text), nil)
 	return etag, s.failure(err)
 }
 
@@ -97,7 +97,7 @@ func (s *Site) pair(ctx context.Context, want pairing) error {
 
 // release pairs the site, and lets go of all the files that it has now (rule S4).
 func (s *Site) release(ctx context.Context, own, source *config.Config) error {
-	file, err := s.Store.Head(ctx, config.StandbyBucket, pairingFile)
+	file, err := s.Store.Head(remote.Impatient(ctx), config.StandbyBucket, pairingFile)
 	if err != nil {
 		return s.failure(err)
 	}
@@ -124,7 +124,7 @@ func (s *saved) encode() (http.Header, []byte, error) {
 // summaries has a zero summary for each partition that has not begun in this term.
 func (s *Site) summaries(ctx context.Context, term config.Version) (all [partitions]summary, _ error) {
 	err := eachPartition(ctx, func(ctx context.Context, part int) error {
-		file, err := s.Store.Head(ctx, config.StandbyBucket, partitionFile(part))
+		file, err := s.Store.Head(remote.Impatient(ctx), config.StandbyBucket, partitionFile(part))
 		if file.Exists() {
 			err = json.Unmarshal([]byte(file.Header.Get(summaryHeader)), &all[part])
 		}

@@ -288,10 +288,14 @@ func TestARenewalWaitsForItsFloor(t *testing.T) {
 		p.b.idle.Store(true)
 		ctx, cancel := context.WithTimeout(p.Context(), 5*time.Second)
 		defer cancel()
-		p.expect(p.b.Admin.Renew(ctx, 1) != nil, "a renewal has ended before its window settled")
-		p.b.idle.Store(false)
 		before := p.b.config().Version
-		p.b.check(p.b.Admin.Renew(p.Context(), 1))
+		isFloor, err := p.b.Admin.Renew(1)
+		p.b.check(err)
+		_, err = p.b.Admin.AwaitConfig(ctx, isFloor)
+		p.expect(err != nil, "a renewal has ended before its window settled")
+		p.b.idle.Store(false)
+		_, err = p.b.Admin.AwaitConfig(p.Context(), isFloor)
+		p.b.check(err)
 		p.expect(p.b.config().Route(1).Windows[0].FixedAt > before, "the floor is from before the renewal")
 	})
 }
