@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/abandon"
 )
 
