@@ -201,8 +201,12 @@ If it is interrupted, run it again. Then start baton standby run with the same f
 		if err != nil {
 			return err
 		}
-		return show(s, fmt.Sprintf("%d stranded files are in %s/%s at %s. %s is its standby: start baton standby run.",
-			s.Files, s.Bucket, s.Prefix, p.From.Name, p.To.Name))
+		text := fmt.Sprintf("%d stranded files are in %s/%s at %s. %s is its standby: start baton standby run.",
+			s.Files, s.Bucket, s.Prefix, p.From.Name, p.To.Name)
+		for _, id := range s.Revoked {
+			text += fmt.Sprintf("\nThe key %s was revoked only at %s: revoke it at %s too.", id, p.To.Name, p.From.Name)
+		}
+		return show(s, text)
 	})
 }
 

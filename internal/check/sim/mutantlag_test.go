@@ -24,6 +24,8 @@ func lagMutants() []scriptedMutant {
 		of("s5-an-accept-pays-at-once", kept, lies, "= p.appliedUntil(), 0", "= p.Passed, 0"),
 		of("s5-claims-outlive-a-break", "TestABreakAtTheStandbyWithdrawsTheResolvedTime", lies,
 			"if b.Standby != p.Breaks.Standby {", "if false {"),
+		{"s5-saves-over-a-rollback", "ops/standby", "TestWhatARefusedSaveMeans", lies,
+			one("ops/standby/partition.go", "found.Saves < p.stored:", "false:")},
 		of("s8-an-earlier-pass-drains", drains, "after that pass",
 			"applied.After(p.demotedBy)", "!applied.Before(p.demotedBy)"),
 		of("s8-drained-with-files-owed", drains, "with a file owed", "applied.After(", "p.Passed.After("),

@@ -35,11 +35,13 @@ const (
 )
 
 // Stranded says where the files are that only the former primary had. Each is named Prefix + BUCKET/KEY, with
-// "?versionId=ID" if it was not the current version.
+// "?versionId=ID" if it was not the current version. An empty file that ends in "?deleted" stands for a delete.
 type Stranded struct {
 	Files  int    `json:"stranded"`
 	Bucket string `json:"bucket"`
 	Prefix string `json:"prefix"`
+	// Revoked has the access keys that only the former primary has revoked.
+	Revoked []string `json:"revoked"`
 }
 
 // Rejoin makes To, the former primary, a standby of From, which was promoted without it (rule S9). No worker follows
@@ -65,7 +67,7 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 	if to, err = p.To.demote(ctx, to, from); err != nil {
 		return nil, err
 	}
-	r := &rescue{old: p.To, promoted: p.From, buckets: to, prefix: fmt.Sprint(to.Site.RoleAt, "/")}
+	r := &rescue{old: p.To, promoted: p.From, demoted: to, prefix: fmt.Sprint(to.Site.RoleAt, "/")}
 	if !paired {
 		say("looking for stranded files")
 		var places [partitions]saved // with no checkpoint, everything is compared
@@ -81,13 +83,13 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 			return nil, err
 		}
 	}
-	return r.count(ctx)
+	return r.outcome(ctx, from)
 }
 
 // rescue copies the stranded files of one demotion.
 type rescue struct {
 	old, promoted *Site
-	buckets       *config.Config // the old site's
+	demoted       *config.Config // the old site's
 	prefix        string
 	createBucket  func() error
 }
@@ -102,7 +104,7 @@ func (r *rescue) run(ctx context.Context, places [partitions]saved, promoted *co
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(rescuesAtOnce)
 		err := r.suspects(ctx, part, place, func(id record.BucketID, key string) {
-			if b := r.buckets.Bucket(id); b != nil && b.Name != config.StandbyBucket {
+			if b := r.demoted.Bucket(id); b != nil && b.Name != config.StandbyBucket {
 				group.Go(func() error { return r.rescueKey(ctx, b, key) })
 			}
 		})
@@ -142,7 +144,7 @@ func (r *rescue) suspects(ctx context.Context, part int, place saved, yield func
 		}
 	}
 	for _, l := range listings {
-		for more := r.buckets.Bucket(l.Range.Bucket) != nil; more; more = len(l.From) > 0 {
+		for more := r.demoted.Bucket(l.Range.Bucket) != nil; more; more = len(l.From) > 0 {
 			page, err := r.old.Store.Resync(ctx, l)
 			if err != nil {
 				return r.old.failure(err)
@@ -170,15 +172,20 @@ func (r *rescue) rescueKey(ctx context.Context, b *config.Bucket, key string) er
 
 func (r *rescue) rescueFile(ctx context.Context, bucket, key string) error {
 	old, err := r.old.Store.Head(ctx, bucket, key)
-	if err != nil || !old.Exists() {
+	if err != nil {
 		return r.old.failure(err)
 	}
 	has, err := r.promoted.Store.Head(ctx, bucket, key)
 	sameHeaders := maps.EqualFunc(old.Headers(remote.IsStored), has.Headers(remote.IsStored), slices.Equal)
-	if err != nil || has.HasBytesOf(old.Look) && sameHeaders {
+	switch {
+	case err != nil || has.HasBytesOf(old.Look) && sameHeaders:
 		return r.promoted.failure(err)
+	case old.Exists():
+		return r.save(ctx, remote.Read{Bucket: bucket, Key: key}, "")
+	case has.Exists():
+		return r.noteDelete(ctx, bucket, key)
 	}
-	return r.save(ctx, remote.Read{Bucket: bucket, Key: key}, "")
+	return nil
 }
 
 func (r *rescue) rescueVersions(ctx context.Context, bucket, key string) error {
@@ -191,7 +198,9 @@ func (r *rescue) rescueVersions(ctx context.Context, bucket, key string) error {
 	}
 	return r.old.eachVersion(ctx, bucket, key, func(v remote.Version) error {
 		file := remote.Read{Bucket: bucket, Key: key, Version: v.ID}
-		switch {
+		switch _, known := has[v.ID]; {
+		case !v.IsFile() && v.IsLatest && !known:
+			return r.noteDelete(ctx, bucket, key)
 		case !v.IsFile() || has[v.ID] == v.Look():
 			return nil
 		case v.IsLatest:
@@ -216,8 +225,10 @@ func (s *Site) eachVersion(ctx context.Context, bucket, key string, do func(remo
 	return nil
 }
 
-// strandedName ends with a hash of the whole name, if that is too long for a key.
-func strandedName(name string) string {
+// nameOf doubles a key's own question marks, so that none is taken for a suffix. A name that would be too long for a
+// key ends with its hash.
+func (r *rescue) nameOf(bucket, key, suffix string) string {
+	name := r.prefix + bucket + "/" + strings.ReplaceAll(key, "?", "??") + suffix
 	if len(name) <= longestKey {
 		return name
 	}
@@ -233,15 +244,18 @@ func (r *rescue) save(ctx context.Context, read remote.Read, suffix string) erro
 		return r.old.failure(err)
 	}
 	defer file.Close()
+	return r.write(ctx, r.nameOf(read.Bucket, read.Key, suffix), file.Headers(remote.IsStored), file, file.Size)
+}
+
+func (r *rescue) noteDelete(ctx context.Context, bucket, key string) error {
+	return r.write(ctx, r.nameOf(bucket, key, "?deleted"), nil, http.NoBody, 0)
+}
+
+func (r *rescue) write(ctx context.Context, name string, header http.Header, file io.Reader, left int64) error {
 	if err := r.createBucket(); err != nil {
 		return r.promoted.failure(err)
 	}
-	name := strandedName(r.prefix + read.Bucket + "/" + read.Key + suffix)
-	return r.write(ctx, remote.Write{Bucket: StrandedBucket, Key: name, Header: file.Headers(remote.IsStored)}, file)
-}
-
-func (r *rescue) write(ctx context.Context, w remote.Write, file *remote.Download) error {
-	left := file.Size
+	w := remote.Write{Bucket: StrandedBucket, Key: name, Header: header}
 	buffer := make([]byte, min(left, max(rescuePart, left/mostParts+1)))
 	next := func(send func(context.Context, remote.Payload, http.Header) error) error {
 		part := buffer[:min(left, int64(len(buffer)))]
@@ -275,9 +289,14 @@ func (r *rescue) write(ctx context.Context, w remote.Write, file *remote.Downloa
 	return err
 }
 
-// count goes by a listing, so it includes what an interrupted run has saved.
-func (r *rescue) count(ctx context.Context) (*Stranded, error) {
-	stranded := &Stranded{Bucket: StrandedBucket, Prefix: r.prefix}
+// outcome goes by a listing, so it includes what an interrupted run has saved.
+func (r *rescue) outcome(ctx context.Context, promoted *config.Config) (*Stranded, error) {
+	stranded := &Stranded{Bucket: StrandedBucket, Prefix: r.prefix, Revoked: []string{}}
+	for k := range promoted.KeysFrom(0) {
+		if r.demoted.HasRevoked(k.ID) {
+			stranded.Revoked = append(stranded.Revoked, k.ID.String())
+		}
+	}
 	for page, err := range r.promoted.Store.Pages(ctx, remote.Listing{Bucket: StrandedBucket, Prefix: r.prefix}) {
 		if err != nil && !remote.HasCode(err, "NoSuchBucket") {
 			return nil, r.promoted.failure(err)

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -27,9 +28,12 @@ const (
 type partition struct {
 	*worker
 	part   int
-	etag   string
 	toCopy *queue[*owedFile]
 	toList *queue[*owedListing]
+	// etag and stored are the ETag and the count of the last save that the standby is known to have taken.
+	etag      string
+	stored    uint64
+	rollbacks int // the sight's, when the lease was taken
 
 	mu sync.Mutex
 	*progress
@@ -60,6 +64,7 @@ func (w *worker) follow(ctx context.Context, part int) error {
 
 func (w *worker) takeLease(ctx context.Context, part int) (*partition, error) {
 	var last saved
+	rollbacks := w.view.Load().rollbacks
 	etag, err := w.To.load(ctx, partitionFile(part), &last)
 	switch {
 	case err != nil:
@@ -70,7 +75,7 @@ func (w *worker) takeLease(ctx context.Context, part int) (*partition, error) {
 		last = saved{summary: summary{Term: w.term}}
 	}
 	last.Worker = w.name
-	p := &partition{worker: w, part: part, etag: etag, progress: resume(last)}
+	p := &partition{worker: w, part: part, etag: etag, stored: last.Saves, rollbacks: rollbacks, progress: resume(last)}
 	p.toCopy, p.toList = newQueue[*owedFile](), newQueue[*owedListing]()
 	return p, p.save(ctx, leaseFor)
 }
@@ -81,7 +86,7 @@ func (p *partition) keepSaving(ctx context.Context) error {
 		switch err := p.save(context.WithoutCancel(ctx), saveWait<<min(failures, 2)); {
 		case err == nil:
 			failures = 0
-		case isOvertaken(err):
+		case errors.Is(err, errLeaseLost):
 			return err
 		default:
 			failures++
@@ -103,18 +108,43 @@ func (p *partition) save(ctx context.Context, wait time.Duration) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
+	if seen.rollbacks != p.rollbacks {
+		return p.withdraw(ctx)
+	}
 	etag, err := p.To.store(ctx, partitionFile(p.part), p.etag, header, text)
-	if isOvertaken(err) { // perhaps by a save of its own, whose answer was lost
-		var stored summary
-		var loadErr error
-		if etag, loadErr = p.To.load(ctx, partitionFile(p.part), &stored); loadErr != nil || stored.Worker == p.name {
-			err = loadErr
-		}
-	}
 	if err == nil {
-		p.etag = etag
+		p.etag, p.stored = etag, p.Saves
 	}
-	return err
+	if !isOvertaken(err) {
+		return err
+	}
+	var found summary
+	switch etag, err := p.To.load(ctx, partitionFile(p.part), &found); {
+	case err != nil:
+		return err
+	case found.Term < p.term && p.stored > 0, found.Term == p.term && found.Saves < p.stored:
+		return p.withdraw(ctx)
+	case found.Worker != p.name || found.Saves <= p.stored:
+		return errLeaseLost
+	default: // the answer to a save was lost
+		p.etag, p.stored = etag, found.Saves
+		return nil
+	}
+}
+
+// withdraw gives up the partition and all that it has claimed, since the standby has gone back (rule S5).
+func (p *partition) withdraw(ctx context.Context) error {
+	var found summary
+	etag, err := p.To.load(ctx, partitionFile(p.part), &found)
+	if err != nil || found.Term > p.term {
+		return cmp.Or(err, errLeaseLost)
+	}
+	blank := saved{summary: summary{Term: p.term, Saves: max(p.Saves, found.Saves)}}
+	header, text, err := blank.encode()
+	if err == nil {
+		_, err = p.To.store(ctx, partitionFile(p.part), etag, header, text)
+	}
+	return cmp.Or(err, errLeaseLost)
 }
 
 func (p *partition) runPasses(ctx context.Context) {
@@ -178,12 +208,13 @@ func (p *partition) awaitRoom(ctx context.Context, most int) bool {
 
 func (p *partition) copy(ctx context.Context, f *owedFile) {
 	p.mu.Lock()
-	f.copying = true
+	tried := cmp.Or(f.tried, now())
+	f.copying, f.tried = true, tried
 	p.mu.Unlock()
 
 	var keptIn string
 	v := p.view.Load()
-	b, err := v.copyOf(f.Bucket)
+	b, err := v.copyOf(f.Bucket, tried)
 	if b != nil {
 		err = p.copyKey(ctx, p.jobOf(v, b, f.Key))
 	}

@@ -68,6 +68,8 @@ type owedFile struct {
 	copying, again bool
 	againSince     time.Time
 	failures       int
+	// tried is when the first copy since the last hint began.
+	tried time.Time
 }
 
 // owedListing is a range whose keys are owed from From on.
@@ -75,8 +77,9 @@ type owedListing struct {
 	api.Resync
 	Since time.Time `json:"since"`
 
-	// renewal is nil until this worker has begun the listing.
+	// These are zero until this worker has begun the listing.
 	renewal *renewal
+	tried   time.Time
 }
 
 // progress is a partition as its worker has it in memory.
@@ -143,7 +146,7 @@ func (p *progress) owe(bucket record.BucketID, name string, since time.Time) *ow
 		p.files[key] = &owedFile{Bucket: bucket, Key: name, Since: since}
 		return p.files[key]
 	}
-	f.Since = earlier(f.Since, since)
+	f.Since, f.tried = earlier(f.Since, since), time.Time{}
 	switch {
 	case f.again:
 		f.againSince = earlier(f.againSince, since)
@@ -206,6 +209,8 @@ func (p *progress) appliedUntil() time.Time {
 // sight is what a worker has last learned of the two sites' configs.
 type sight struct {
 	breaks breaks
+	// rollbacks counts the times that the standby's own config has gone back, which its breaks need not show.
+	rollbacks int
 	// teamsUntil is a time as of which the standby has the source's teams, and hasTeams says that it has the latest.
 	teamsUntil time.Time
 	hasTeams   bool

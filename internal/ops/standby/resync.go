@@ -35,8 +35,9 @@ type renewal struct {
 
 // list pays a listing by owing each key that differs. After a failure it goes on from the same page.
 func (p *partition) list(ctx context.Context, l *owedListing) {
+	l.tried = cmp.Or(l.tried, now())
 	v := p.view.Load()
-	b, err := v.copyOf(l.Range.Bucket)
+	b, err := v.copyOf(l.Range.Bucket, l.tried)
 	if b != nil {
 		err = p.listRenewed(ctx, l, v.Standby, b.ID)
 	}

@@ -34,6 +34,7 @@ const (
 
 var (
 	errPromoted    = errors.New("the standby has been promoted")
+	errLeaseLost   = errors.New("the partition is no longer this worker's")
 	errNoBucketYet = errors.New("the standby does not have the bucket yet")
 )
 
@@ -46,7 +47,8 @@ type worker struct {
 	log                  *slog.Logger
 	copySlots, listSlots chan struct{}
 	view                 atomic.Pointer[view]
-	warnings             sync.Map // a *rate.Sometimes for each message
+	ownPoint             config.Point // of the standby, at the last look
+	warnings             sync.Map     // a *rate.Sometimes for each message
 }
 
 // view is the outcome of carrying the teams once.
@@ -63,14 +65,15 @@ func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
 }
 
 // copyOf returns the standby's bucket for one of the source's. It returns nil and no error if none needs its files.
-func (v *view) copyOf(id record.BucketID) (*config.Bucket, error) {
+// The feed had named the id by the given time. A later config lacks it only if it was deleted or rolled back.
+func (v *view) copyOf(id record.BucketID, named time.Time) (*config.Bucket, error) {
 	source := v.Source.Bucket(id)
 	switch {
 	case v.Copies[id] != nil:
 		return v.Copies[id], nil
 	case source != nil && source.Name == config.StandbyBucket:
 		return nil, nil
-	case source == nil && id <= v.Source.LastBucket && v.hasTeams: // it has been deleted at both sites
+	case source == nil && v.hasTeams && v.teamsUntil.After(named): // neither site has it
 		return nil, nil
 	}
 	return nil, errNoBucketYet
@@ -125,6 +128,11 @@ func (w *worker) look(ctx context.Context) error {
 	} else if own.Site.RoleAt != w.term {
 		return errPromoted
 	}
+	if !own.HasMarksOf(w.ownPoint) && next.teams != nil {
+		next.rollbacks++
+		w.view.Store(new(next))
+	}
+	w.ownPoint = own.Point()
 	began := now()
 	last := next.teams
 	next.teams, err = abandon.OnCancel(ctx, func() (*teams, error) { return w.carryTeams(ctx, last) })
@@ -175,7 +183,7 @@ func (w *worker) watchLeases(ctx context.Context, tasks *sync.WaitGroup) {
 		for _, part := range seen.toTake(w.name, running, asked) {
 			running[part] = true
 			tasks.Go(func() {
-				if err := w.follow(ctx, part); err != nil && !isOvertaken(err) {
+				if err := w.follow(ctx, part); err != nil && !errors.Is(err, errLeaseLost) {
 					w.warn(ctx, "take a partition", err)
 				}
 				ended <- part

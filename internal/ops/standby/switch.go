@@ -141,9 +141,9 @@ func (p Pair) finishSwitch(ctx context.Context, say func(string)) error {
 		return p.To.failure(err)
 	}
 	stranded, err := Pair{From: p.To, To: p.From}.Rejoin(ctx, say)
-	if err == nil && stranded.Files > 0 {
-		err = fmt.Errorf("%s had been promoted already, and lacked %d files. They are now in its bucket %s, under %s",
-			p.To.Name, stranded.Files, stranded.Bucket, stranded.Prefix)
+	if err == nil && stranded.Files+len(stranded.Revoked) > 0 {
+		err = fmt.Errorf("%s had been promoted already, without the last writes: see baton standby rejoin --from %[1]s --to %s",
+			p.To.Name, p.From.Name)
 	}
 	return err
 }

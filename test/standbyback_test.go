@@ -1,0 +1,70 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/standby"
+)
+
+func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
+	share(t)
+	east, west := startSites(t, local.Options{Servers: 3}, local.Options{Servers: 3})
+	refused := func(why, command string, from, to *site) {
+		t.Helper()
+		out, err := exec.CommandContext(t.Context(), binary,
+			"standby", command, "--from", from.File, "--to", to.File).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), why) {
+			t.Fatalf("%s from %s to %s: %v: %s, want a refusal with %q", command, from.name, to.name, err, out, why)
+		}
+	}
+	old := east.user("s1")
+	for _, bucket := range []string{"plain", "versioned"} {
+		must(t, old.createBucket(bucket))
+		must(t, old.put(bucket, "gone", []byte("copied")))
+	}
+	must(t, old.enableVersioning("versioned"))
+	leaked := ask[keyPair](east.cluster, "key", "create", "leaked", "--read-all")
+	refused("the same cluster", "run", east, east)
+	refused("of its own", "run", west, east)
+	refused("neither of", "rejoin", west, east)
+	refused("not a standby", "switch", east, west)
+	worker := west.startWorker(east)
+	west.awaitCurrent()
+	worker.signal(syscall.SIGTERM)
+	worker.awaitEnd()
+
+	large := bytes.Repeat([]byte("in two parts "), 700_000)
+	must(t, old.put("plain", "gone?deleted", large))
+	must(t, old.put("plain", strings.Repeat("é", 512), nil))
+	must(t, old.delete("plain", "gone"))
+	must(t, old.delete("versioned", "gone"))
+	first, err := old.putVersion("versioned", "draft", []byte("first"))
+	must(t, err)
+	must(t, old.put("versioned", "draft", []byte("second")))
+	must(t, old.createBucket("late"))
+	must(t, old.put("late", "file", []byte("late")))
+	ask[any](east.cluster, "key", "revoke", leaked.AccessKey)
+
+	_, err = askStandby[any](t.Context(), "promote", "--to", west.File, "--accept-loss")
+	must(t, err)
+	refused("baton standby rejoin", "run", west, east)
+	saved, err := askStandby[standby.Stranded](t.Context(), "rejoin", "--from", west.File, "--to", east.File)
+	must(t, err)
+	same(t, "revoked keys", fmt.Sprint(saved.Revoked), "["+leaked.AccessKey+"]")
+	refused("without the last writes", "switch", east, west)
+	for name, want := range map[string][]byte{
+		"plain/gone??deleted": large, "plain/gone?deleted": nil, "versioned/gone?deleted": nil,
+		"versioned/draft": []byte("second"), "versioned/draft?versionId=" + first: []byte("first"),
+		"late/file": []byte("late"),
+	} {
+		must(t, west.user("s1").expect(saved.Bucket, saved.Prefix+name, want))
+	}
+	east.startWorker(west)
+	expectEqual(west, east)
+}
