@@ -54,6 +54,10 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 	_, err = askStandby[any](t.Context(), "promote", "--to", west.File, "--accept-loss")
 	must(t, err)
 	refused("baton standby rejoin", "run", west, east)
+	must(t, west.user("s1").createBucket(standby.StrandedBucket))
+	team := ask[keyPair](west.cluster, "key", "create", "team", "--write", standby.StrandedBucket)
+	refused("granted to a key", "rejoin", west, east)
+	ask[any](west.cluster, "key", "revoke", team.AccessKey)
 	saved, err := askStandby[standby.Stranded](t.Context(), "rejoin", "--from", west.File, "--to", east.File)
 	must(t, err)
 	same(t, "revoked keys", fmt.Sprint(saved.Revoked), "["+leaked.AccessKey+"]")
@@ -66,5 +70,11 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 		must(t, west.user("s1").expect(saved.Bucket, saved.Prefix+name, want))
 	}
 	east.startWorker(west)
-	expectEqual(west, east)
+	east.awaitCurrent()
+	for file, want := range map[string]bool{"plain/gone": true, "versioned/draft": false, "late/file": false} {
+		bucket, key, _ := strings.Cut(file, "/")
+		found, err := east.inside.Head(t.Context(), bucket, key)
+		must(t, err)
+		same(t, "whether the former primary has "+file, found.Exists(), want)
+	}
 }

@@ -19,6 +19,7 @@ import (
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 // putEveryKind returns the keys of files that are kept in each of the ways that there are.
@@ -111,7 +112,7 @@ func (s *site) copyPartsAcrossAWindow(from *site, key string) {
 		must(t, up.Send(ctx, bytes.NewReader(content[:part.Blob.Size]), nil))
 		rest.Offset += part.Blob.Size
 	}
-	must(t, s.operator.Renew(ctx, first.slot.Bucket))
+	s.renew(first.slot.Bucket)
 	if err := up.CompleteCopy(ctx, first.slot, file); !remote.IsRefusedSwap(err) {
 		t.Errorf("parts that were reserved before a new window end with %v", err)
 	}
@@ -157,7 +158,7 @@ func TestACopyLooksLikeItsOriginalAndAStaleOrDamagedOneIsRefused(t *testing.T) {
 
 	must(t, u.put("ink", "late", []byte("text")))
 	stale = west.pauseCopy(east, "late", trust)
-	must(t, west.operator.Renew(t.Context(), stale.slot.Bucket))
+	west.renew(stale.slot.Bucket)
 	stale.expectRefusal("a new window")
 	west.expectFile("ink", "brief", "")
 	west.expectFile("ink", "late", "")
@@ -177,4 +178,12 @@ func TestACopyLooksLikeItsOriginalAndAStaleOrDamagedOneIsRefused(t *testing.T) {
 	for _, key := range keys {
 		same(t, key, west.appearance("ink", key), want[key])
 	}
+}
+
+// renew returns once a new window is the bucket's floor.
+func (s *site) renew(bucket record.BucketID) {
+	isFloor, err := s.operator.Renew(bucket)
+	must(s.t, err)
+	_, err = s.operator.AwaitConfig(s.t.Context(), isFloor)
+	must(s.t, err)
 }

@@ -124,10 +124,11 @@ func TestTheManualsPromotionAndWayBack(t *testing.T) {
 		must(t, err)
 		kept = append(kept, page...)
 	}
-	if len(kept) != 1 || !strings.HasSuffix(kept[0].Key, "/ink/stranded") {
+	if len(kept) != 2 || !strings.HasSuffix(kept[0].Key, "/ink/first?deleted") ||
+		!strings.HasSuffix(kept[1].Key, "/ink/stranded") {
 		t.Fatalf("the stranded files are %+v", kept)
 	}
-	must(t, d.east.user("s1").expect("baton-stranded", kept[0].Key, []byte("only at east")))
+	must(t, d.east.user("s1").expect("baton-stranded", kept[1].Key, []byte("only at east")))
 }
 
 func TestASourceThatWentBackCostsTheStandbyNothingUntilThatIsAccepted(t *testing.T) {

@@ -69,6 +69,10 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 	}
 	r := &rescue{old: p.To, promoted: p.From, demoted: to, prefix: fmt.Sprint(to.Site.RoleAt, "/")}
 	if !paired {
+		if isShared(from, from.BucketNamed(StrandedBucket)) {
+			return nil, fmt.Errorf("every team's stranded files would go to the bucket %s of %s, "+
+				"which is public or granted to a key: end that first", StrandedBucket, p.From.Name)
+		}
 		say("looking for stranded files")
 		var places [partitions]saved // with no checkpoint, everything is compared
 		if followed.Source == to.Cluster.Random {
@@ -84,6 +88,18 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 		}
 	}
 	return r.outcome(ctx, from)
+}
+
+func isShared(c *config.Config, b *config.Bucket) bool {
+	if b == nil {
+		return false
+	}
+	for k := range c.KeysFrom(0) {
+		if slices.ContainsFunc(k.Grants, func(g config.Grant) bool { return g.Bucket == b.ID }) {
+			return true
+		}
+	}
+	return b.Policy != nil
 }
 
 // rescue copies the stranded files of one demotion.

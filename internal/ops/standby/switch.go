@@ -128,7 +128,8 @@ func (p Pair) Switch(ctx context.Context, say func(string)) error {
 	}
 	say("promoting " + p.To.Name)
 	if err = p.To.promote(ctx, to); err == nil {
-		err = p.From.pair(ctx, pairingOf(from, to))
+		// A write that was in doubt at the demotion may yet show at From, with a later date than To's file.
+		err = p.From.release(ctx, from, to)
 	}
 	if err != nil {
 		return fmt.Errorf("%w. Run this again to finish the switch", err)
