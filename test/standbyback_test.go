@@ -63,7 +63,7 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 	same(t, "revoked keys", fmt.Sprint(saved.Revoked), "["+leaked.AccessKey+"]")
 	refused("without the last writes", "switch", east, west)
 	for name, want := range map[string][]byte{
-		"plain/gone??deleted": large, "plain/gone?deleted": nil, "versioned/gone?deleted": nil,
+		"plain/gone??deleted": large, "plain/gone?deleted": {}, "versioned/gone?deleted": {},
 		"versioned/draft": []byte("second"), "versioned/draft?versionId=" + first: []byte("first"),
 		"late/file": []byte("late"),
 	} {
