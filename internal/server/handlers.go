@@ -56,15 +56,25 @@ func (r *running) register() {
 	m.On(wire.KindLocate, func(req *wire.Request) *wire.Reply { return r.locate(req.Locate) })
 }
 
+// resolve confirms a key's winner. A row of a standby's copy may be named by its source's id.
+func (r *running) resolve(k record.Key) *wire.Reply {
+	winner, err := r.coord.Confirmed(k, locateTimeout)
+	if err == nil && record.IsRow(k.Name) && winner.Ballot.IsZero() {
+		if k, err = r.objects.RowShownAs(k); err == nil {
+			winner, err = r.coord.Confirmed(k, locateTimeout)
+		}
+	}
+	if err != nil {
+		return wire.Fail(err)
+	}
+	return &wire.Reply{Entries: []record.Entry{{Key: k, Record: winner}}}
+}
+
 // locate answers from several parts.
 func (r *running) locate(l *wire.Locate) *wire.Reply {
 	switch {
 	case l.Resolve:
-		winner, err := r.coord.Confirmed(l.Key, locateTimeout)
-		if err != nil {
-			return wire.Fail(err)
-		}
-		return &wire.Reply{Entries: []record.Entry{{Key: l.Key, Record: winner}}}
+		return r.resolve(l.Key)
 	case l.Replaced:
 		return r.audit.Replaced(l.Key)
 	}

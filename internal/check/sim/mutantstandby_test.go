@@ -41,7 +41,7 @@ func standbyMutants() []scriptedMutant {
 		{"s7-remove-without-evidence", sim, lost, gone, one(plan, "return h.Intact && (", "return (")},
 		{"s7-remove-for-an-older-head", sim, stranded, gone, one(plan, "h.State.Origin.Date() >= v.Date()", "true")},
 		{"s7-no-write-if-equal", sim, back, differ,
-			one(versions, "return c.edit(api.VersionEdit{CopyOf: whole})", "return nil")},
+			one(versions, "return c.edit(api.VersionEdit{Placing: record.Placing{CopyOf: whole}})", "return nil")},
 		{"s7-go-on-over-any-head", sim, "TestAWorkerThatPausesBetweenVersionsAddsNoneTwice", differ,
 			one(versions, " || !c.isOurs(&slot.Present)", "")},
 		{"s7-only-new-versions", sim, old, differ, one(versions, " && source.Head().Edited <= copyOf.Date()", "")},
@@ -50,6 +50,8 @@ func standbyMutants() []scriptedMutant {
 		{"s7-null-by-the-window", sim, old, differ, one("server/coord/versions.go", "case !w.Copy:", "case true:")},
 		{"s7-old-version-on-top", sim, "TestAnOldPrimaryGetsBackAVersionThatItAloneRemoved", differ,
 			one(versions, "c.remove(plan.Clear, ", "c.remove(nil, ")},
+		{"s7-trust-a-head-after-a-break", sim, "TestAfterABreakEveryVersionIsComparedAgain", differ,
+			one(versions, " && c.slot.Present.Head().CopiedAfter >= uint64(c.Break)", "")},
 		{"s7-search-only-the-newest", sim, "TestALongHistoryIsCopiedAndFoundByItsIDs", "the standby lacks",
 			one(ids, "if !allLater(top, rowsBeforeBisecting) {", "if allLater(top, rowsBeforeBisecting); true {")},
 	}

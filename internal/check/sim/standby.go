@@ -232,6 +232,7 @@ func (p *pair) acceptBreak() {
 	if source := p.from.config; source.Site.BrokenAt > p.trust.Accepted || slices.Contains(p.from.faults, jumpClock) {
 		p.Logf("the operator accepts the source's history")
 		p.trust, p.released = api.Trust{Point: source.Point(), Accepted: source.Version}, true
+		p.lastBreak = p.to.config.Version
 	}
 }
 

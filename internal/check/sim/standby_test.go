@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
@@ -217,6 +218,43 @@ func TestAnOldPrimaryGetsBackAVersionThatItAloneRemoved(t *testing.T) {
 		s.must(s.retag(s.from, first))
 		s.resync()
 		s.mustAgree()
+	})
+}
+
+func TestAfterABreakEveryVersionIsComparedAgain(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		s.put()
+		s.put()
+		s.must(s.copyNow())
+		s.must(s.loseARow())
+		s.lastBreak = s.to.config.Version
+		s.must(s.copyNow())
+		s.mustAgree()
+	})
+}
+
+// loseARow takes the standby's newest noncurrent version away, under a head that still claims to be a whole copy.
+func (s twoSites) loseARow() error {
+	c := &keyCopy{following: s.following, key: copiedKey, pauses: func(bool) bool { return false }}
+	slot, err := c.Reserve()
+	if err != nil {
+		return err
+	}
+	rows, err := c.StandbyVersions(slot.Present.VersionID(), 1)
+	if err == nil {
+		_, err = c.Edit(slot, api.VersionEdit{Remove: []record.Ballot{rows.Versions[0].ID}, Placing: slot.Present.Placing()})
+	}
+	return err
+}
+
+func TestACopyIsLocatedByItsSourcesID(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		versions := []object.Read{s.put(), s.put()}
+		s.must(s.copyNow())
+		for _, v := range versions {
+			_, err := s.to.operator().LocateVersion(v.Bucket, v.Key, v.Version)
+			s.must(err)
+		}
 	})
 }
 

@@ -27,11 +27,12 @@ func asWorker() access.Caller { return access.Caller{Worker: true, Unmetered: tr
 
 // following is the workers of one term. They copy each key by the product's code. The loop around that is their own.
 type following struct {
-	pair     *pair
-	from, to *sim
-	term     config.Version
-	trust    api.Trust
-	released bool // an operator has let every differing copy go
+	pair      *pair
+	from, to  *sim
+	term      config.Version
+	trust     api.Trust
+	lastBreak config.Version
+	released  bool // an operator has let every differing copy go
 
 	started, stopped bool
 	checkpoint       []byte
@@ -144,7 +145,8 @@ func (f *following) copy(key string, pauses func(writes bool) bool) error {
 	p, outcome := f.pair, errPaused
 	c := &keyCopy{following: f, key: key, pauses: pauses, left: p.outside.NewSignal()}
 	p.outside.Go(func() {
-		outcome = standby.Attempt{Sites: c, Release: func(*record.Record) bool { return f.released }}.Copy()
+		release := func(*record.Record) bool { return f.released }
+		outcome = standby.Attempt{Sites: c, Runtime: p.outside, Release: release, Break: f.lastBreak}.Copy()
 		p.Logf("a copy of %s (paused: %v) ends: %v", key, c.hasPaused, outcome)
 		if c.hasPaused {
 			f.to.reachIf(lateCopyRefused, errors.Is(outcome, coord.ErrReservationExpired))

@@ -178,18 +178,19 @@ func (c *Client) resolve(servers []api.Server, key record.Key) (record.Entry, er
 	case len(reply.Entries) == 0:
 		return record.Entry{Key: key}, nil
 	}
-	return record.Entry{Key: key, Record: reply.Entries[0].Record}, nil
+	return reply.Entries[0], nil
 }
 
 // resolveVersion returns a key's head, or the row that has a version of it.
 func (c *Client) resolveVersion(servers []api.Server, head record.Entry, v record.VersionRef) (record.Entry, error) {
 	history := head.Record.Head()
 	id := history.Resolve(v)
-	if v.IsZero() || id == history.ID && !id.IsZero() {
+	if v.IsZero() || (id == history.ID || id == head.Record.ShownID()) && !id.IsZero() {
 		return head, nil
 	}
-	if !id.IsZero() && head.Record.History != nil && history.Covers(id) {
-		if row, err := c.resolve(servers, head.Key.Row(id)); err != nil || row.Record.HasVersion() {
+	if !id.IsZero() && head.Record.History != nil && (history.Covers(id) || history.HasCopies) {
+		row, err := c.resolve(servers, head.Key.Row(id))
+		if err != nil || row.Record.HasVersion() && history.Covers(row.Record.VersionID()) {
 			return row, err
 		}
 	}

@@ -5,7 +5,9 @@ import (
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
 )
 
 // Sites has the calls that a copy of one key makes to the two clusters. The simulator has its own.
@@ -24,12 +26,14 @@ type Sites interface {
 // Attempt is one try at making a key of the standby equal to the source's.
 type Attempt struct {
 	Sites
-	// Release is as in a job.
+	Runtime env.Runtime
+	// These are as in a job.
 	Release func(present *record.Record) bool
+	Break   config.Version
 }
 
 func (p Pair) attempt(ctx context.Context, j job) Attempt {
-	return Attempt{overS3{p, ctx, j}, j.Release}
+	return Attempt{overS3{p, ctx, j}, env.Real(0), j.Release, j.Break}
 }
 
 // overS3 implements Sites, for one call of copyKey.

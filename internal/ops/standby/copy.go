@@ -33,6 +33,8 @@ type job struct {
 	Trust api.Trust
 	// Release, when set, says whether an older record of the source may replace this one.
 	Release func(present *record.Record) bool
+	// Break is the standby's config version at its last break, or when it last accepted one of the source.
+	Break config.Version
 }
 
 // copyKey returns nil once the standby has what the source had when the call began, or something later.

@@ -59,7 +59,11 @@ type view struct {
 
 func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
 	isReleased := func(present *record.Record) bool { return time.Unix(0, present.Origin.Date()).Before(v.released) }
-	return job{Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: isReleased}
+	return job{Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: isReleased, Break: v.lastBreak()}
+}
+
+func (v *view) lastBreak() config.Version {
+	return max(v.Standby.Site.BrokenAt, v.Standby.Site.AcceptedAt)
 }
 
 // copyOf returns the standby's bucket for one of the source's. It returns nil and no error if none needs its files.

@@ -1,14 +1,17 @@
 package standby
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/env"
 )
 
 // This file makes the versions of one key of the standby equal to the source's (rule S7).
@@ -22,6 +25,8 @@ const (
 	firstPage = 16
 	// mostVersions bounds the memory for comparing one key, at about 1 GB.
 	mostVersions = 1 << 21
+	// Versions are written in turn, but read in batches. Otherwise a link of 80 ms would carry 12 a second of one key.
+	batchVersions, batchBytes = 64, 4 << 20
 )
 
 // versionCopy is one attempt at a key.
@@ -31,18 +36,24 @@ type versionCopy struct {
 	// isOurs is set once the slot is used, and knows the head which that write has made.
 	isOurs func(present *record.Record) bool
 	head   *remote.Original // the source's
+	// unless is the Source for which head came without its bytes.
+	unless record.Source
 	record.Histories
 }
 
 func (a Attempt) copyVersions(slot *remote.Slot) error {
-	head, err := a.Original(record.VersionRef{}, slot.Present.Source())
+	c := versionCopy{Attempt: a, slot: slot}
+	if !slot.Present.Lost {
+		c.unless = slot.Present.Source()
+	}
+	head, err := a.Original(record.VersionRef{}, c.unless)
 	if err != nil {
 		return err
 	}
 	defer head.Close()
-	c := versionCopy{Attempt: a, slot: slot, head: head}
+	c.head = head
 	c.State, c.Intact, c.Released = head.Record.State(), head.Intact, c.isReleased
-	if c.State != (record.Source{}) && c.State == slot.Present.State() {
+	if c.State != (record.Source{}) && c.State == slot.Present.State() && c.isUndamaged() {
 		return nil
 	}
 	if err := c.readHistories(); err != nil {
@@ -55,6 +66,11 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	return errKept
 }
 
+// isUndamaged reports whether the standby's head still speaks for its versions.
+func (c *versionCopy) isUndamaged() bool {
+	return !c.slot.Present.Lost && c.slot.Present.Head().CopiedAfter >= uint64(c.Break)
+}
+
 func (c *versionCopy) isReleased(v record.Listed) bool {
 	version := &record.Record{Origin: v.ID, Live: true, From: &v.Source, History: &record.History{ID: v.ID}}
 	return c.Release != nil && c.Release(version)
@@ -63,7 +79,9 @@ func (c *versionCopy) isReleased(v record.Listed) bool {
 // readHistories reads only the new versions if the source has done nothing but add those.
 func (c *versionCopy) readHistories() (err error) {
 	present, source := &c.slot.Present, &c.head.Record
-	if copyOf := present.Head().CopyOf; present.HasVersion() && !copyOf.IsZero() && source.Head().Edited <= copyOf.Date() {
+	copyOf := present.Head().CopyOf
+	onlyAdded := !copyOf.IsZero() && source.Head().Edited <= copyOf.Date()
+	if onlyAdded && present.HasVersion() && c.isUndamaged() {
 		newest := present.Head().Listed(present)
 		if c.Want, err = c.list(c.sourcePage, source, newest.Date()); err != nil {
 			return err
@@ -127,21 +145,29 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 		whole = c.State.Origin
 	}
 	var lost error
+	var batch []*reading
 	for i, v := range plan.Append {
-		placing := record.Placing{Null: v.Null}
+		if err := c.reserveNext(); err != nil {
+			return err
+		}
+		if len(batch) == 0 {
+			batch = c.readBatch(plan.Append[i:], i == 0)
+		}
+		placing := record.Placing{Null: v.Null, CopiedAfter: uint64(c.Break)}
 		isLast := i == len(plan.Append)-1 && len(plan.Remove) == 0
 		if isLast {
 			placing.CopyOf = whole
 		}
-		switch err := c.add(v, placing); {
+		switch err := c.add(batch[0], placing); {
 		case err != nil && v.Lost && i < len(plan.Append)-1: // it must not hold the newer ones up
 			lost, whole = err, record.Ballot{}
 		case err != nil, isLast:
 			return cmp.Or(err, lost)
 		}
+		batch = batch[1:]
 	}
 	if len(plan.Remove) == 0 {
-		return c.edit(api.VersionEdit{CopyOf: whole})
+		return c.edit(api.VersionEdit{Placing: record.Placing{CopyOf: whole}})
 	}
 	return cmp.Or(c.remove(plan.Remove, whole), lost)
 }
@@ -162,21 +188,47 @@ func (c *versionCopy) reserveNext() error {
 	return nil
 }
 
-// add puts one of the source's versions on top, unless it is a noncurrent one that has been removed since.
-func (c *versionCopy) add(v record.Listed, placing record.Placing) (err error) {
-	original, isCurrent := c.head, v.ID == c.head.Record.VersionID()
-	hasBody := isCurrent && c.isOurs == nil && v.Source != c.slot.Present.Source()
-	if err := c.reserveNext(); err != nil {
-		return err
-	}
-	if !hasBody {
-		if original, err = c.Original(record.VersionRef{ID: v.ID}, record.Source{}); err != nil {
-			return err
+// reading is the outcome of reading one of the source's versions.
+type reading struct {
+	record.Listed
+	original *remote.Original
+	err      error
+}
+
+// readBatch reads the first of some versions, or the first few into memory. It may use the bytes that came with the head.
+func (c *versionCopy) readBatch(versions []record.Listed, headIsFresh bool) (batch []*reading) {
+	var size int64
+	for _, v := range versions[:min(len(versions), batchVersions)] {
+		if size += v.Size; size > batchBytes && len(batch) > 0 {
+			break
 		}
-		defer original.Close()
+		batch = append(batch, &reading{Listed: v})
 	}
+	env.Each(c.Runtime, batch, batchVersions, func(r *reading) {
+		if headIsFresh && r.ID == c.head.Record.VersionID() && r.Source != c.unless {
+			r.original = c.head
+			return
+		}
+		r.original, r.err = c.Original(record.VersionRef{ID: r.ID}, record.Source{})
+		if r.err == nil && len(batch) > 1 {
+			download, body := r.original.ReadCloser, make([]byte, r.original.Record.Size)
+			defer download.Close()
+			_, r.err = io.ReadFull(download, body)
+			r.original.ReadCloser = io.NopCloser(bytes.NewReader(body))
+		}
+	})
+	return batch
+}
+
+// add puts one of the source's versions on top, unless it is a noncurrent one that has been removed since.
+func (c *versionCopy) add(v *reading, placing record.Placing) error {
+	if v.err != nil {
+		return v.err
+	}
+	original := v.original
+	defer original.Close()
 	if !original.Record.HasVersion() {
-		if isCurrent {
+		if v.ID == c.head.Record.VersionID() {
 			return remote.ErrChanged
 		}
 		return nil
@@ -202,7 +254,7 @@ func (c *versionCopy) remove(versions []record.Listed, whole record.Ballot) erro
 			edit.Remove = append(edit.Remove, v.ID)
 		}
 		if left -= len(batch); left == 0 {
-			edit.CopyOf = whole
+			edit.Placing.CopyOf = whole
 		}
 		if err := c.edit(edit); err != nil {
 			return err
@@ -215,6 +267,7 @@ func (c *versionCopy) edit(edit api.VersionEdit) error {
 	if err := c.reserveNext(); err != nil {
 		return err
 	}
+	edit.Placing.CopiedAfter = uint64(c.Break)
 	origin, err := c.Edit(c.slot, edit)
 	c.isOurs = func(present *record.Record) bool { return present.Origin == origin }
 	return err

@@ -25,6 +25,6 @@ type VersionEdit struct {
 	Retag *record.Listed
 	// Remove has at most record.MostGone ids.
 	Remove []record.Ballot
-	// CopyOf is for the History of the last head.
-	CopyOf record.Ballot
+	// Placing is for the last head.
+	Placing record.Placing
 }

@@ -8,19 +8,20 @@ import "slices"
 type Placing struct {
 	// Null stands in for the window's mode, which may have changed since the version was written.
 	Null bool
-	// CopyOf is for the new head's History.
-	CopyOf Ballot
+	// These are for the new head's History.
+	CopyOf      Ballot
+	CopiedAfter uint64
 }
 
 // Placing returns what Place has noted.
 func (r *Record) Placing() Placing {
 	h := r.Head()
-	return Placing{Null: h.ID == h.Null, CopyOf: h.CopyOf}
+	return Placing{Null: h.ID == h.Null, CopyOf: h.CopyOf, CopiedAfter: h.CopiedAfter}
 }
 
 // Place notes a Placing in an original that is on its way to a standby.
 func (r *Record) Place(p Placing) {
-	r.History = &History{ID: r.VersionID(), CopyOf: p.CopyOf}
+	r.History = &History{ID: r.VersionID(), CopyOf: p.CopyOf, CopiedAfter: p.CopiedAfter}
 	if p.Null {
 		r.History.Null = r.History.ID
 	}
@@ -43,13 +44,17 @@ type Listed struct {
 	ID         Ballot
 	Source     Source
 	Tags       Tags
+	Size       int64
 	Null, Lost bool
 }
 
 // Listed describes one of this head's versions.
 func (h History) Listed(version *Record) Listed {
 	id := version.VersionID()
-	return Listed{ID: id, Source: version.Source(), Tags: version.Meta.Tags(), Null: id == h.Null, Lost: version.Lost}
+	return Listed{
+		ID: id, Source: version.Source(), Tags: version.Meta.Tags(), Size: version.Size,
+		Null: id == h.Null, Lost: version.Lost,
+	}
 }
 
 // Date is that of the client's write. It rises with a key's ids at both sites.

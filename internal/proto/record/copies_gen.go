@@ -181,9 +181,9 @@ func (z *Histories) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Listed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -202,6 +202,9 @@ func (z *Listed) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Tags"
 	o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
 	o = msgp.AppendString(o, string(z.Tags))
+	// string "Size"
+	o = append(o, 0xa4, 0x53, 0x69, 0x7a, 0x65)
+	o = msgp.AppendInt64(o, z.Size)
 	// string "Null"
 	o = append(o, 0xa4, 0x4e, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendBool(o, z.Null)
@@ -281,6 +284,12 @@ func (z *Listed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Tags = Tags(zb0003)
 			}
+		case "Size":
+			z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Size")
+				return
+			}
 		case "Null":
 			z.Null, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -307,16 +316,16 @@ func (z *Listed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Listed) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 7 + 1 + z.Source.Origin.Msgsize() + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(string(z.Tags)) + 5 + msgp.BoolSize + 5 + msgp.BoolSize
+	s = 1 + 3 + z.ID.Msgsize() + 7 + 1 + z.Source.Origin.Msgsize() + msgp.Uint64Size + 5 + msgp.StringPrefixSize + len(string(z.Tags)) + 5 + msgp.Int64Size + 5 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Placing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Null"
-	o = append(o, 0x82, 0xa4, 0x4e, 0x75, 0x6c, 0x6c)
+	o = append(o, 0x83, 0xa4, 0x4e, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendBool(o, z.Null)
 	// string "CopyOf"
 	o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x79, 0x4f, 0x66)
@@ -325,6 +334,9 @@ func (z *Placing) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CopyOf")
 		return
 	}
+	// string "CopiedAfter"
+	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.CopiedAfter)
 	return
 }
 
@@ -362,6 +374,12 @@ func (z *Placing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CopyOf")
 				return
 			}
+		case "CopiedAfter":
+			z.CopiedAfter, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopiedAfter")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -376,7 +394,7 @@ func (z *Placing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Placing) Msgsize() (s int) {
-	s = 1 + 5 + msgp.BoolSize + 7 + z.CopyOf.Msgsize()
+	s = 1 + 5 + msgp.BoolSize + 7 + z.CopyOf.Msgsize() + 12 + msgp.Uint64Size
 	return
 }
 

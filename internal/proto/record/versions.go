@@ -68,7 +68,9 @@ type History struct {
 	// not compare the older rows again (rule S7).
 	Edited int64
 	// CopyOf is the origin of the source's head, if a standby's worker has made this one and all its rows equal to that.
-	CopyOf Ballot
+	// CopiedAfter is the last break at either site that the worker knew of. A later one may have changed the rows.
+	CopyOf      Ballot
+	CopiedAfter uint64
 	// HasCopies says that some version may show another id than its own.
 	HasCopies bool
 }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -63,6 +63,7 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CopyOf")
 		return
 	}
+	o = msgp.AppendUint64(o, z.CopiedAfter)
 	o = msgp.AppendBool(o, z.HasCopies)
 	return
 }
@@ -201,6 +202,14 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CopiedAfter, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopiedAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.HasCopies, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HasCopies")
@@ -237,7 +246,7 @@ func (z *History) Msgsize() (s int) {
 	for za0002 := range z.Buried {
 		s += z.Buried[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -122,7 +122,7 @@ func (w *writer) succeed(winner *record.Record) {
 	w.replaced = nil
 	if r := w.Removal; r != nil {
 		w.Value = winner.Removing(r.IDs, r.Heir, origin)
-		w.Value.History.CopyOf = w.Placing.CopyOf
+		w.Value.History.CopyOf, w.Value.History.CopiedAfter = w.Placing.CopyOf, w.Placing.CopiedAfter
 		if r.HasRow {
 			w.Value.History.Restored = winner.CurrentSince()
 		}
@@ -130,7 +130,8 @@ func (w *writer) succeed(winner *record.Record) {
 	}
 	w.Value.History = winner.Adding(origin, w.mode())
 	if w.Copy {
-		w.Value.History.CopyOf, w.Value.History.HasCopies = w.Placing.CopyOf, true
+		h := w.Value.History
+		h.CopyOf, h.CopiedAfter, h.HasCopies = w.Placing.CopyOf, w.Placing.CopiedAfter, true
 	} else {
 		w.Value.Meta.Modified = origin.Date()
 	}

@@ -61,7 +61,7 @@ func (s *Service) EditVersions(
 		}
 		r = &next.Reservation
 	}
-	origin, err = writeHead(p, k, r, new(coord.Removal), edit.CopyOf) // which also finishes a removal
+	origin, err = writeHead(p, k, r, new(coord.Removal), edit.Placing) // which also finishes a removal
 	for _, version := range removed {
 		if m := version.Manifest; m != nil {
 			s.FreeParts(k.Bucket, record.Upload{File: k.Name, ID: m.Upload})
@@ -79,9 +79,9 @@ func asExpired(err error) error {
 }
 
 func writeHead(
-	p *access.Pass, k record.Key, r *coord.Reservation, removal *coord.Removal, copyOf record.Ballot,
+	p *access.Pass, k record.Key, r *coord.Reservation, removal *coord.Removal, placing record.Placing,
 ) (record.Ballot, error) {
-	w := coord.Write{Removal: removal, Reserved: r, If: AnyValue, Copy: true, Placing: record.Placing{CopyOf: copyOf}}
+	w := coord.Write{Removal: removal, Reserved: r, If: AnyValue, Copy: true, Placing: placing}
 	written, err := p.Records.Put(coord.ByID(k), p.Gated(w))
 	return written.Record.Origin, err
 }
@@ -105,7 +105,7 @@ func removeCopies(
 	for _, version := range removed {
 		removal.IDs = append(removal.IDs, version.VersionID())
 	}
-	origin, err = writeHead(p, k, r, removal, record.Ballot{})
+	origin, err = writeHead(p, k, r, removal, record.Placing{})
 	return origin, removed, err
 }
 
@@ -139,6 +139,16 @@ func ownID(records *coord.Coordinator, head *record.Entry, shown record.Ballot) 
 		return shown, err
 	}
 	return found.VersionID(), nil
+}
+
+// RowShownAs returns the key of the row that clients know by the id in another's name. It is that one, but for a copy.
+func (s *Service) RowShownAs(row record.Key) (record.Key, error) {
+	head, err := s.Records.Get(coord.ByID(row.OfBytes()), false)
+	if err != nil || !head.Record.Head().HasCopies {
+		return row, err
+	}
+	id, err := ownID(s.Records, &head, record.ParseName(row.Name).Version().ID)
+	return head.Key.Row(id), err
 }
 
 // ownMarker returns a ballot below which are the ids of the versions that are older than one, which may have gone.
