@@ -206,7 +206,7 @@ func TestPagesAreComparedOnlyAsFarAsBothReach(t *testing.T) {
 		{page("e", "a1", "d1"), page("b"), "[a] b"},
 		{page("", "a1v"), page("", "a1v"), "[a] "},
 	} {
-		keys, next := differing(c.source, c.standby)
+		keys, next := differing(c.source, c.standby, true)
 		if got := fmt.Sprintf("%v %s", keys, next); got != c.want {
 			t.Errorf("%v against %v: got %q, want %q", c.source, c.standby, got, c.want)
 		}

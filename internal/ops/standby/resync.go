@@ -54,7 +54,7 @@ func (p *partition) listPages(ctx context.Context, l *owedListing, b *config.Buc
 		if err != nil {
 			return p.To.failure(err)
 		}
-		keys, next := differing(source, standby)
+		keys, next := differing(source, standby, p.view.Load().lastBreak() != 0)
 
 		p.mu.Lock()
 		for _, key := range keys {
@@ -73,7 +73,7 @@ func (p *partition) listPages(ctx context.Context, l *owedListing, b *config.Buc
 }
 
 // differing compares two pages that begin at one name, as far as both reach. next is empty if that is the end.
-func differing(source, standby *api.Resynced) (keys []string, next []byte) {
+func differing(source, standby *api.Resynced, hadBreak bool) (keys []string, next []byte) {
 	next = source.Next
 	if len(next) == 0 || len(standby.Next) > 0 && bytes.Compare(standby.Next, next) < 0 {
 		next = standby.Next
@@ -84,7 +84,7 @@ func differing(source, standby *api.Resynced) (keys []string, next []byte) {
 		copies[f.Key] = f
 	}
 	for _, f := range source.Files {
-		if isReached(f) && !isCurrent(copies[f.Key], f) {
+		if isReached(f) && !isCurrent(copies[f.Key], f, hadBreak) {
 			keys = append(keys, f.Key)
 		}
 		delete(copies, f.Key)
@@ -97,9 +97,9 @@ func differing(source, standby *api.Resynced) (keys []string, next []byte) {
 	return keys, next
 }
 
-// isCurrent is false for every key with versions, since equal heads say nothing of the older ones.
-func isCurrent(copied, source api.FileChange) bool {
-	return source.VersionID == "" && copied.Source == source.Source
+// isCurrent goes by the heads. They speak for all of a key's versions, unless a break may have taken some.
+func isCurrent(copied, source api.FileChange, hadBreak bool) bool {
+	return (source.VersionID == "" || !hadBreak) && copied.Source == source.Source
 }
 
 // dropBuckets empties and deletes the buckets that the source has deleted.
