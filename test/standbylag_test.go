@@ -20,7 +20,7 @@ func restlessSite() local.Options {
 }
 
 // underWatch runs faults while west follows east under load, and judges every resolved time that west reports.
-// At first the feed flows while listings, and then copies, are held back.
+// At first the feed flows while the copies are held back.
 func underWatch(t *testing.T, ofEast, ofWest local.Options, faults func(east, west *site, l *scribes, w standbyWorker)) {
 	share(t)
 	east, west := startSites(t, ofEast, ofWest)
@@ -28,11 +28,9 @@ func underWatch(t *testing.T, ofEast, ofWest local.Options, faults func(east, we
 	stop := l.start(east)
 	l.await(50) // for the first copy to find
 	finish := l.watch(west)
-	east.heldCalls.Store(new(extension.ResyncParam))
-	w := west.startWorker(east)
-	l.await(150)
 	east.heldCalls.Store(new(extension.CopyParam))
-	l.await(150)
+	w := west.startWorker(east)
+	l.await(200)
 	east.heldCalls.Store(nil)
 	west.awaitCurrent()
 	faults(east, west, l, w)
@@ -69,26 +67,26 @@ func TestTheLagIsTrueThroughFaultsOfWorkersAndTheLink(t *testing.T) {
 	})
 }
 
-func TestTheLagIsTrueThroughMovesSplitsAndALostDisk(t *testing.T) {
+func TestTheLagIsTrueThroughMovesSplitsAndLostDisks(t *testing.T) {
 	underWatch(t, restlessSite(), smallSite(), func(east, west *site, l *scribes, _ standbyWorker) {
 		east.move(api.Move{Routes: len(scribeBuckets()), In: 2 * time.Second})
 		east.prints("split ink --in 2s", "halves 1 route")
 		east.awaitComplete()
 		west.awaitCurrent()
 
-		// The logs that hold these writes are lost or left behind before a worker can read them.
+		// Every log that has these writes is lost before a worker can read it, so only a listing finds them.
 		east.isCut.Store(true)
 		l.await(100)
-		victim := east.owners("paper")[0]
-		east.kill(victim)
-		east.wipe(victim)
-		east.restart(victim)
-		east.move(api.Move{Routes: len(scribeBuckets()), In: 2 * time.Second})
-		east.awaitComplete()
 		east.awaitFloorRise("paper")
+		for _, victim := range east.owners("paper") {
+			east.kill(victim)
+			east.wipe(victim)
+			east.restart(victim)
+			east.awaitComplete()
+		}
 		east.heldCalls.Store(new(extension.ResyncParam))
 		east.isCut.Store(false)
-		l.await(150)
+		l.await(300)
 		east.heldCalls.Store(nil)
 		east.kill(east.controller())
 	})
