@@ -2,11 +2,15 @@ package sim
 
 import (
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
+	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/ops/standby"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -233,9 +237,59 @@ func TestAfterABreakEveryVersionIsComparedAgain(t *testing.T) {
 	})
 }
 
+func TestALostVersionIsCopiedAgain(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		first, _ := s.put(), s.put()
+		s.must(s.copyNow())
+		markLost := func(n *node) (wasLost bool, _ error) {
+			file, err := n.coord.Service.Read(asWorker(), first)
+			if err != nil {
+				return false, err
+			}
+			row := record.Key{Bucket: 1, Name: copiedKey}.Row(file.Origin)
+			return file.Lost, n.coord.Records.MarkLost(row, file.Origin, true, time.Second)
+		}
+		_, err := at(s.to, markLost)
+		s.hasLost = true
+		s.must(errors.Join(err, s.copyNow()))
+		s.mustAgree()
+		if stillLost, err := at(s.to, markLost); stillLost || err != nil {
+			s.to.failf(Standby, "the version is still lost (error %v)", err)
+		}
+	})
+}
+
+// unreadable is a source whose bytes are lost, though no record says so.
+type unreadable struct{ *keyCopy }
+
+func (u unreadable) Original(v record.VersionRef, unless record.Source) (*remote.Original, error) {
+	original, err := u.keyCopy.Original(v, unless)
+	if err == nil {
+		original.ReadCloser = io.NopCloser(iotest.ErrReader(object.ErrLost))
+	}
+	return original, err
+}
+
+func TestNoVersionIsClearedThatCannotBeCopiedAgain(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		s.put()
+		s.put()
+		s.must(errors.Join(s.copyNow(), s.loseARow()))
+		before := s.view(s.to)
+		err := standby.Attempt{Sites: unreadable{s.steadyWorker()}, Runtime: s.outside, HasLost: true}.Copy()
+		if after := s.view(s.to); !errors.Is(err, object.ErrLost) || !slices.Equal(before, after) {
+			s.to.failf(Standby, "the only copy is gone: the standby has %q (error %v)", after, err)
+		}
+	})
+}
+
+func (s twoSites) steadyWorker() *keyCopy {
+	return &keyCopy{following: s.following, key: copiedKey, pauses: func(bool) bool { return false }}
+}
+
 // loseARow takes the standby's newest noncurrent version away, under a head that still claims to be a whole copy.
 func (s twoSites) loseARow() error {
-	c := &keyCopy{following: s.following, key: copiedKey, pauses: func(bool) bool { return false }}
+	c := s.steadyWorker()
 	slot, err := c.Reserve()
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ type following struct {
 	term      config.Version
 	trust     api.Trust
 	lastBreak config.Version
+	hasLost   bool
 	released  bool // an operator has let every differing copy go
 
 	started, stopped bool
@@ -149,7 +150,9 @@ func (f *following) copy(key string, pauses func(writes bool) bool) error {
 	c := &keyCopy{following: f, key: key, pauses: pauses, left: p.outside.NewSignal()}
 	p.outside.Go(func() {
 		release := func(*record.Record) bool { return f.released }
-		outcome = standby.Attempt{Sites: c, Runtime: p.outside, Release: release, Break: f.lastBreak}.Copy()
+		outcome = standby.Attempt{
+			Sites: c, Runtime: p.outside, Release: release, Break: f.lastBreak, HasLost: f.hasLost,
+		}.Copy()
 		p.Logf("a copy of %s (paused: %v) ends: %v", key, c.hasPaused, outcome)
 		if c.hasPaused {
 			f.to.reachIf(lateCopyRefused, errors.Is(outcome, coord.ErrReservationExpired))

@@ -30,10 +30,11 @@ type Attempt struct {
 	// These are as in a job.
 	Release func(present *record.Record) bool
 	Break   config.Version
+	HasLost bool
 }
 
 func (p Pair) attempt(ctx context.Context, j job) Attempt {
-	return Attempt{overS3{p, ctx, j}, env.Real(0), j.Release, j.Break}
+	return Attempt{overS3{p, ctx, j}, env.Real(0), j.Release, j.Break, j.HasLost}
 }
 
 // overS3 implements Sites, for one call of copyKey.

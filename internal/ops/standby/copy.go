@@ -35,6 +35,8 @@ type job struct {
 	Release func(present *record.Record) bool
 	// Break is the standby's config version at its last break, or when it last accepted one of the source.
 	Break config.Version
+	// HasLost is as in an owedFile.
+	HasLost bool
 }
 
 // copyKey returns nil once the standby has what the source had when the call began, or something later.

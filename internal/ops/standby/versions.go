@@ -68,7 +68,7 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 
 // isUndamaged reports whether the standby's head still speaks for its versions.
 func (c *versionCopy) isUndamaged() bool {
-	return !c.slot.Present.Lost && c.slot.Present.Head().CopiedAfter >= uint64(c.Break)
+	return !c.HasLost && !c.slot.Present.Lost && c.slot.Present.Head().CopiedAfter >= uint64(c.Break)
 }
 
 func (c *versionCopy) isReleased(v record.Listed) bool {
@@ -137,6 +137,9 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 			return err
 		}
 	}
+	if err := c.proveReplaceable(plan); err != nil {
+		return err
+	}
 	if err := c.remove(plan.Clear, record.Ballot{}); err != nil {
 		return err
 	}
@@ -170,6 +173,32 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 		return c.edit(api.VersionEdit{Placing: record.Placing{CopyOf: whole}})
 	}
 	return cmp.Or(c.remove(plan.Remove, whole), lost)
+}
+
+// proveReplaceable reads the source's bytes of each version that is about to be cleared and copied again. They may be
+// lost with no mark, and the standby then has the only copy.
+func (c *versionCopy) proveReplaceable(plan record.VersionPlan) error {
+	cleared := make(map[record.Ballot]bool, len(plan.Clear))
+	for _, v := range plan.Clear {
+		cleared[v.Source.Origin] = true
+	}
+	for _, v := range plan.Append {
+		if !cleared[v.Source.Origin] {
+			continue
+		}
+		original, err := c.Original(record.VersionRef{ID: v.ID}, record.Source{})
+		if err != nil {
+			return err
+		}
+		_, err = io.CopyN(io.Discard, original, original.Record.Size)
+		if err := cmp.Or(err, original.Close()); err != nil {
+			return err
+		}
+		if !original.Record.HasVersion() {
+			return remote.ErrChanged
+		}
+	}
+	return nil
 }
 
 // reserveNext gives the next write its slot.

@@ -1,25 +1,23 @@
-package record_test
+package record
 
 import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"baton.example/baton/internal/proto/record"
 )
 
 // listed reads versions such as "1 2t 3L": a date, with t for newer tags, and L for lost bytes.
-func listed(text string) (versions []record.Listed) {
+func listed(text string) (versions []Listed) {
 	for word := range strings.FieldsSeq(text) {
-		source := record.Source{Origin: record.Ballot{Counter: uint64(word[0] - '0')}, Tagged: uint64(strings.Count(word, "t"))}
-		versions = append(versions, record.Listed{Source: source, Lost: strings.Contains(word, "L")})
+		source := Source{Origin: Ballot{Counter: uint64(word[0] - '0')}, Tagged: uint64(strings.Count(word, "t"))}
+		versions = append(versions, Listed{Source: source, Lost: strings.Contains(word, "L")})
 	}
 	return versions
 }
 
-func describePlan(p record.VersionPlan) string {
+func describePlan(p VersionPlan) string {
 	var steps []string
-	for i, versions := range [][]record.Listed{p.Retag, p.Clear, p.Append, p.Remove} {
+	for i, versions := range [][]Listed{p.Retag, p.Clear, p.Append, p.Remove} {
 		for _, v := range versions {
 			steps = append(steps, fmt.Sprint([]string{"tag", "clear", "add", "remove"}[i], v.Date()))
 		}
@@ -45,14 +43,16 @@ func TestThePlanForAStandbysVersions(t *testing.T) {
 		{name: "a hole below the only good copy", standby: "1 3", source: "1 2 3L", want: "kept"},
 		{name: "a hole for lost bytes", standby: "1 3", source: "1 2L 3 4", want: "add4"},
 		{name: "a lost current copy", standby: "1 2L", source: "1 2", want: "clear2 add2"},
+		{name: "a lost older copy", standby: "1 2L 3", source: "1 2 3", want: "clear2 clear3 add2 add3"},
+		{name: "each site has lost one", standby: "1L 2", source: "1 2L", want: "kept"},
 		{name: "lost at both", standby: "1 2L", source: "1 2L"},
 		{name: "new tags", standby: "1 2", source: "1t 2", want: "tag1"},
 		{name: "stranded tags", standby: "1 2t", source: "1 2", want: "kept"},
 		{name: "stranded tags, released", standby: "1 2t", source: "1 2", released: true, want: "clear2 add2"},
 	} {
-		h := record.Histories{
+		h := Histories{
 			Have: listed(c.standby), Want: listed(c.source), State: listed("5")[0].Source, Intact: !c.broken,
-			Released: func(record.Listed) bool { return c.released },
+			Released: func(Listed) bool { return c.released },
 		}
 		if got := describePlan(h.Plan()); got != c.want {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
