@@ -38,7 +38,7 @@ except botocore.exceptions.ClientError as e:
 assert [outcome, *map(str, statuses)] == sys.argv[2:], (outcome, statuses)`
 	aws := []string{"s3api", "copy-object", "--bucket", "films", "--key", "aws", "--copy-source", "films/a b"}
 	c.kill(c.controls()...) // so that s1 has only its own word to go by
-	must(t, errors.Join(c.Pause("s2"), c.Pause("s3")))
+	must(t, c.Pause("s2", "s3"))
 	must(t, w.run("python3", "-c", script, "a b", "ServiceUnavailable", "503"))
 	must(t, w.run("python3", "-c", script, "missing", "ServiceUnavailable", "503"))
 	if err := w.run("aws", aws...); err == nil || !strings.Contains(err.Error(), "ServiceUnavailable") {

@@ -24,12 +24,12 @@ func (c *cluster) closeWithFile(bucket string, body []byte) bool {
 	c.eventually(func() error { return c.user("s1").createBucket(bucket) })
 	owners := c.owners(bucket)
 	u, others := c.user(owners[0]), owners[1:]
-	c.each(c.controls(), c.Pause)
+	must(c.t, c.Pause(c.controls()...))
 	returned := make(chan error, 1)
 	go func() { returned <- u.deleteBucket(bucket) }()
 	time.Sleep(300 * time.Millisecond)
 	must(c.t, u.put(bucket, "saved", body))
-	c.each(others, c.Pause)
+	must(c.t, c.Pause(others...))
 	defer c.each(others, c.Resume)
 	c.each(c.controls(), c.Resume)
 	for len(returned) == 0 {

@@ -175,9 +175,7 @@ func (c *cluster) controls() []string {
 func (c *cluster) kill(names ...string) {
 	c.t.Helper()
 	c.logf("killing %v", names)
-	for _, name := range names { // all stop before any has time to notice
-		must(c.t, c.Pause(name))
-	}
+	must(c.t, c.Pause(names...)) // all stop before any has time to notice
 	for _, name := range names {
 		must(c.t, c.Kill(name))
 	}

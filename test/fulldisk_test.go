@@ -208,10 +208,10 @@ func TestAFullOwnerIsReportedAndServesWhenAnotherCrashes(t *testing.T) {
 	c.prints("status", "disks full: [s1]")
 	c.fails("wait --until complete --timeout 3s", "disks full: [s1]")
 
-	must(t, syscall.Kill(c.PID("s2"), syscall.SIGSTOP))
+	must(t, c.Pause("s2"))
 	c.expectCrumbs("s1")
 	c.expectCrumbs("s3")
-	must(t, syscall.Kill(c.PID("s2"), syscall.SIGCONT))
+	must(t, c.Resume("s2"))
 
 	release()
 	c.prints("wait --until complete", "Every route is complete")

@@ -9,9 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -70,20 +68,6 @@ func TestAGatewaysKeyReadsRoutesAndNothingElse(t *testing.T) {
 	}
 }
 
-// freezeGateway returns once every thread has stopped. Some run on for a moment after the signal is sent.
-func (c *cluster) freezeGateway(name string) {
-	must(c.t, c.Pause(name))
-	c.eventually(func() error {
-		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", c.Process(name).PID))
-		for _, path := range threads {
-			if stat, _ := os.ReadFile(path); !bytes.Contains(stat, []byte(") T ")) {
-				return fmt.Errorf("a thread of %s has not stopped: %s", name, stat)
-			}
-		}
-		return err
-	})
-}
-
 // Requests wait in the sockets of a paused gateway, which sees no close. Each that a save has followed must undo
 // nothing, and each of the others must succeed.
 func TestAPausedGatewayUndoesNoLaterWriteAndStoresTheRest(t *testing.T) {
@@ -106,7 +90,7 @@ func TestAPausedGatewayUndoesNoLaterWriteAndStoresTheRest(t *testing.T) {
 		calls[key] = held{c.dialTLS(request.Host), request, body, i < 2}
 	}
 
-	c.freezeGateway(gateway)
+	must(t, c.Pause(gateway))
 	for _, call := range calls {
 		must(t, call.request.Write(call.conn))
 	}
@@ -177,7 +161,7 @@ func TestAGatewayThatPausesInMidBodyUndoesNoConditionalWrite(t *testing.T) {
 	endFollowed, followed := begin("followed")
 	endAlone, alone := begin("alone")
 
-	c.freezeGateway(gateway)
+	must(t, c.Pause(gateway))
 	endFollowed()
 	endAlone()
 	time.Sleep(coord.Prompt + 100*time.Millisecond) // the promise's bound

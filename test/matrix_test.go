@@ -199,7 +199,6 @@ func opening(plan *api.Moved) time.Time { return plan.Start.Add(-storm.Skew / 2)
 func (c *cluster) copyDisk(name string) string {
 	backup := c.t.TempDir()
 	must(c.t, c.Pause(name))
-	time.Sleep(100 * time.Millisecond) // for system calls that are under way
 	must(c.t, errors.Join(os.CopyFS(backup, os.DirFS(c.Process(name).Dir)), c.Resume(name)))
 	return backup
 }

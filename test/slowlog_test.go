@@ -6,9 +6,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
-	"syscall"
 	"testing"
-	"time"
 
 	"baton.example/baton/internal/ops/local"
 )
@@ -18,14 +16,10 @@ func TestTheLogNamesTheServersThatHeldARequestUp(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 3})
 	must(t, c.user("s1").createBucket("bucket"))
 	must(t, c.user("s1").put("bucket", "file", content(1, 10)))
-	signal := func(s syscall.Signal) error {
-		return errors.Join(syscall.Kill(c.PID("s2"), s), syscall.Kill(c.PID("s3"), s))
-	}
 	c.kill(c.controls()...) // with a controller, the two might be known to be down, and the call would not wait
-	must(t, signal(syscall.SIGSTOP))
-	time.Sleep(200 * time.Millisecond) // for every thread to stop
+	must(t, c.Pause("s2", "s3"))
 	response, err := http.DefaultClient.Do(c.signed("s1", http.MethodGet, "bucket/file", nil))
-	must(t, errors.Join(err, signal(syscall.SIGCONT)))
+	must(t, errors.Join(err, c.Resume("s2"), c.Resume("s3")))
 	must(t, response.Body.Close())
 	want := regexp.MustCompile(`request failed" request_id=` + response.Header.Get("X-Amz-Request-Id") +
 		` operation=get bucket=bucket status=503 .*steps="[^"]*record \d.*waited_for="[^"]*s[23] \S+ reading records`)

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // child is one run of a Process's command.
@@ -56,6 +58,11 @@ func (c *child) end(with syscall.Signal) {
 	// The only failure is that it has already ended.
 	_ = c.cmd.Process.Signal(with)
 	_ = c.cmd.Process.Signal(syscall.SIGCONT)
+}
+
+// awaitStop waits until a child has stopped or ended. Its threads run on for a while after SIGSTOP is sent.
+func awaitStop(pid int) error {
+	return unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 }
 
 // lastLogLine returns the last line of the process's log, for an error message.

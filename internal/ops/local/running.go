@@ -240,8 +240,20 @@ func (r *Running) end(name string, with syscall.Signal) error {
 	return err
 }
 
-// Pause freezes a process until Resume.
-func (r *Running) Pause(name string) error { return r.Signal(name, syscall.SIGSTOP) }
+// Pause freezes processes, all at once, until Resume. It returns once none of their threads runs.
+func (r *Running) Pause(names ...string) error {
+	for _, name := range names {
+		if err := r.Signal(name, syscall.SIGSTOP); err != nil {
+			return err
+		}
+	}
+	for _, name := range names {
+		if err := awaitStop(r.PID(name)); err != nil {
+			return fmt.Errorf("pausing %s: %w", name, err)
+		}
+	}
+	return nil
+}
 
 // Resume wakes a paused process.
 func (r *Running) Resume(name string) error { return r.Signal(name, syscall.SIGCONT) }
