@@ -28,6 +28,7 @@ type ClusterClock struct {
 	mu         sync.Mutex // also orders the writes of origin
 	generation uint64
 	heard      time.Duration // when the last answer came
+	set        bool          // an answer has replaced the wall clock's time
 }
 
 // NewClusterClock returns a clock that shows the wall clock's time until it first hears another.
@@ -66,14 +67,14 @@ func (c *ClusterClock) Hear(answer *wire.ClusterTime, asked time.Duration) {
 		return
 	}
 	switch origin := c.origin.Load(); {
-	case origin < earliest, c.generation == 0:
+	case origin < earliest, !c.set:
 		c.origin.Store(earliest)
-	case origin > latest && answer.Generation > c.generation:
+	case origin > latest && (answer.Generation > c.generation || c.generation == 0):
 		c.origin.Store(earliest)
 	case origin > latest:
 		c.origin.Store(max(latest, origin-int64(maxSetback+(now-c.heard)/driftShare)))
 	}
-	c.generation, c.heard = answer.Generation, now
+	c.generation, c.heard, c.set = answer.Generation, now, true
 }
 
 // ClusterTime is the time for dates and ages. Servers agree on it to within a round trip, whatever their wall clocks

@@ -38,6 +38,22 @@ func TestWhatAnAnswerDoesToTheClusterClock(t *testing.T) {
 	}
 }
 
+func TestAPauseDuringAnAnswerDoesNotPutAGuessBack(t *testing.T) {
+	for _, generation := range []uint64{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			rt := env.Real(192 * time.Hour)
+			c := NewClusterClock(rt)
+			c.Hear(&wire.ClusterTime{Now: config.TimeOf(time.Now())}, rt.Elapsed())
+			asked, answer := rt.Elapsed(), wire.ClusterTime{Now: config.TimeOf(time.Now()), Generation: generation}
+			time.Sleep(time.Minute)
+			c.Hear(&answer, asked)
+			if behind := time.Since(c.Now().Std()); behind != 0 {
+				t.Errorf("an answer of generation %d has put the clock back by %v", generation, behind)
+			}
+		})
+	}
+}
+
 func BenchmarkClusterTime(b *testing.B) {
 	p := New(Options{Clock: NewClusterClock(env.Real(0))})
 	b.ReportAllocs()
