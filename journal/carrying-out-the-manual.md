@@ -32,3 +32,10 @@ A model that had not read the code followed the pages, with the program of `8296
 - **Cut the old releases from the changelog, or move them.** Their data still opens, so their steps still hold, and went to a page of their own. Their lists of fixes stay in git.
 - **Troubleshooting by symptom or by status.** It had 25 rows of equal weight. It now begins with the five outputs of `baton status` that decide which procedure to follow.
 - **The journal's bugs** were one list, in no order after the numbered ones. They are now sorted into topics by the words of their titles, so a few could stand under another topic as well.
+
+## Encryption and events
+
+A model that had written neither feature carried out both pages, on loopback.
+
+- Four servers and three control members went from 0.4.0 to encrypted as the page says, and no directory then showed a bucket's or a file's name. Directories were removed in place of wiping devices, and `cat` stood in for `systemd-creds`. The page named no port for `/-/ready`, did not say what a folder is, and left out that a server exits if its only disk loses its key.
+- The first command for events failed, since the page never made the bucket `thumbnails`. Its "copy of `cluster.json`" would have given the app the console's password. `--existing` did nothing with a state that had been used, and the page did not say so.

@@ -24,3 +24,9 @@ A reviewer (a model) who had not made them read the changes to existing tests si
 | `TestCodingKeepsUpWhileEverySyncIsSlow` allows 4 s and 16 syncs, not 2 s and 10, and has lighter writes beside it | It was new, and failed on 16 of 24 other seeds | [Undone](a-member-that-is-of-little-use.md), after two fixes |
 | `TestTheMachinesTroublesAreNeverDamage` spares the sync of a manifest's name | Pebble panics if any step of a new manifest fails | It fails every call that it failed before. |
 | The mutants `destroy-early`, `coding-finish-before-rebuilding` and `only-the-coder-drops` break more than they did | A second guard hid the first, and the holder was rewritten | They are easier to catch. |
+| The bounds of `TestTheAllocationsOfEachCall` for 4 KiB rose by 19 to 27% in bytes, and a PUT's by 11% in objects | [Encryption](encryption-at-rest.md) copies each body | Looser, and needed: a PUT took 76 and 77 KB in two runs, against the old bound of 75. |
+| `TestDirectoriesOutliveTheSecretAndTheControlMembers` starts plain | An encrypted directory must not outlive its secret | As strict. `test/wrongsecret_test.go` has the encrypted side. |
+| The mutant `split-forgets-the-fence` names a test of the owner, not the seeds | One seed in 15,000 caught it | The rule is held more surely. Nothing shows any longer that the seeds can reach it. |
+| `Pause` waits until the process has stopped, and two tests have lost their sleeps | [A pause that had not begun](failures-by-chance.md#a-pause-that-had-not-begun) | As strict |
+
+The same reading found no bug in the null version's mark, `cmd/baton/unjoined.go`, `inheritProof`, `lockIf` and `sys/blocking`. No test has a store with entries and no value for `holdsNothing`, or a panic under `lockIf`.
