@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/check/known"
 )
@@ -22,6 +23,57 @@ func TestAFloodHarmsNoOtherBucketInItsFirstSecond(t *testing.T) {
 	var broken error
 	if rise := p98() / alone; rise > harm {
 		broken = fmt.Errorf("the others' p98 has risen %.1f times", rise)
+	}
+	known.Bug(t, broken)
+}
+
+// 70% of a cluster's capacity takes over 90% of its cores. The backlog of a boundary then drains, but so slowly that it
+// passes for a standing queue.
+func TestABacklogThatDrainsSlowlyIsWaitedOut(t *testing.T) {
+	load := everyone(0.93 * 0.1)
+	m := newModel(load)
+	m.speed = 0.1
+	m.run(10 * second)
+	if load.refused > 0 || m.longestQueue > 0 {
+		t.Fatalf("before the stall, %d were refused and up to %d waited", load.refused, m.longestQueue)
+	}
+	m.speed = 0
+	m.run(2 * second)
+	refused := load.refused
+	m.speed = 0.1
+	m.run(40 * second)
+	if m.waiting() > 0 {
+		t.Fatalf("%d still wait", m.waiting())
+	}
+	var broken error
+	if refused += load.refused; refused > 0 {
+		broken = fmt.Errorf("%d requests were refused, of a load that fits", refused)
+	}
+	known.Bug(t, broken)
+}
+
+// A request keeps its turn while it waits for a starved peer, unless it is far slower than the mean. So such requests fill
+// the lane of a server with idle cores. The weight and the usual wait are those of one server of sixty at the target.
+func TestRequestsThatWaitForAStarvedPeerDoNotShutOutTheRest(t *testing.T) {
+	const usual, starved = 35 * time.Millisecond, 500 * time.Millisecond
+	load, starvedShare := everyone(0.3), 0.0
+	m := newModel(load)
+	load.peers = func() time.Duration {
+		mean := usual
+		if m.rng.Float64() < starvedShare {
+			mean = starved
+		}
+		return mean/2 + time.Duration(m.rng.Int64N(int64(mean)))
+	}
+	m.run(3 * second)
+	if m.longestQueue > 0 {
+		t.Fatalf("with no starved peer, up to %d waited", m.longestQueue)
+	}
+	starvedShare = 1.0 / 3
+	m.run(30 * second)
+	var broken error
+	if load.refused > 0 {
+		broken = fmt.Errorf("at 30%% of its capacity, the server refused %d requests and served %d", load.refused, len(load.waits))
 	}
 	known.Bug(t, broken)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"flag"
 	"math/rand/v2"
 	"slices"
@@ -30,6 +31,7 @@ type model struct {
 	outside []*job        // those that have
 	working []*job
 	delayed []*job // refusals
+	away    []*job // those that wait for other servers, and use no core meanwhile
 	jobs    map[*Seat]*job
 	teams   []*team
 
@@ -45,6 +47,7 @@ type team struct {
 	hangs          float64 // the share of its requests that never end
 	writes         int64   // if not 0, its requests are writes of so many bytes
 	rerouted       bool
+	peers          func() time.Duration // if set, how long a request first waits for other servers
 	due            time.Duration
 
 	refused, delayed int
@@ -55,6 +58,7 @@ type job struct {
 	Seat
 	team *team
 	due  time.Duration
+	back time.Duration // when its peers have answered
 }
 
 func arrivals(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 2)) }
@@ -78,6 +82,10 @@ func (m *model) decide(j *job) {
 		} else {
 			j.team.busy--
 		}
+	case j.team.peers != nil:
+		j.back = m.clock + j.team.peers()
+		at, _ := slices.BinarySearchFunc(m.away, j, func(a, b *job) int { return cmp.Compare(a.back, b.back) })
+		m.away = slices.Insert(m.away, at, j)
 	case m.rng.Float64() >= j.team.hangs:
 		m.working = append(m.working, j)
 	}
@@ -126,6 +134,9 @@ func (m *model) serve() {
 	}
 	for ; len(m.delayed) > 0 && m.clock-m.delayed[0].arrived >= m.delayed[0].delay; m.delayed = m.delayed[1:] {
 		m.delayed[0].team.busy--
+	}
+	for ; len(m.away) > 0 && m.away[0].back <= m.clock; m.away = m.away[1:] {
+		m.working = append(m.working, m.away[0])
 	}
 	m.credit = min(m.credit, 1) + m.speed*capacity*step.Seconds()
 	for ; m.credit >= 1 && len(m.working) > 0 && m.clock-m.working[0].started >= transit+m.drag*time.Duration(len(m.working)-1); m.credit-- {
