@@ -205,6 +205,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 - [Testing on a fleet that has been lived in](a-lived-in-fleet.md)
 - [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)
+- [A pause that had not begun, and a clock that it put back](a-pause-that-had-not-begun.md)
 - [The last check of format 5](the-last-check-of-format-5.md)
 - [Protocol code blocks, on a runtime that it is given](blocking-code-on-a-simulated-runtime.md)
 - [Steering the simulation](steering-the-simulation.md)

@@ -82,7 +82,7 @@ type follower struct {
 // postEvents returns once the command follows the changes.
 func (c *cluster) postEvents(h *webhook, flags ...string) follower {
 	c.t.Helper()
-	described, err := json.Marshal(c.Cluster)
+	described, err := json.Marshal(local.Cluster{AccessKey: c.AccessKey, SecretKey: c.SecretKey, Servers: c.Servers}) // all that an app has
 	must(c.t, err)
 	args := []string{"events", "--cluster", tempFile(c.t, described), "--webhook", h.URL, "--state", h.state}
 	f := follower{exec.CommandContext(c.t.Context(), binary, append(args, flags...)...), make(chan string, 1)}

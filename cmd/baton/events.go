@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/events"
+	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/remote"
 )
 
@@ -40,7 +41,7 @@ If BATON_WEBHOOK_TOKEN is set, each post has it as a bearer token.`,
 		if o.Webhook, err = events.NewWebhook(*webhook, os.Getenv("BATON_WEBHOOK_TOKEN")); err != nil {
 			return err
 		}
-		cluster, err := loadCluster(cmd)
+		cluster, err := local.LoadStore(clusterFile(cmd))
 		if err != nil {
 			return err
 		}

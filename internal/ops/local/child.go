@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -62,7 +63,11 @@ func (c *child) end(with syscall.Signal) {
 
 // awaitStop waits until a child has stopped or ended. Its threads run on for a while after SIGSTOP is sent.
 func awaitStop(pid int) error {
-	return unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	err := unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	if errors.Is(err, unix.ECHILD) {
+		return nil // it has ended, and been reaped
+	}
+	return err
 }
 
 // lastLogLine returns the last line of the process's log, for an error message.
