@@ -41,6 +41,9 @@ If BATON_WEBHOOK_TOKEN is set, each post has it as a bearer token.`,
 		if o.Webhook, err = events.NewWebhook(*webhook, os.Getenv("BATON_WEBHOOK_TOKEN")); err != nil {
 			return err
 		}
+		if clusterFile(cmd) == "" {
+			return errNoCluster
+		}
 		cluster, err := local.LoadStore(clusterFile(cmd))
 		if err != nil {
 			return err
