@@ -35,7 +35,8 @@ func validBucketName(name string) bool {
 }
 
 func (q *request) createBucket() error {
-	if !validBucketName(q.bucket) {
+	isWorkers := q.caller.Worker && q.bucket == config.StandbyBucket
+	if !validBucketName(q.bucket) && !isWorkers {
 		return badRequest("InvalidBucketName", "A bucket's name is a host name of 3 to 63 lower-case letters, digits, hyphens and dots, and not an IP address.")
 	}
 	if err := q.refuseHostsName(); err != nil {
@@ -178,6 +179,9 @@ func (q *request) listBuckets() error {
 	for b := range q.visibleBuckets(cfg, from) {
 		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.takesRegion(region) {
 			continue
+		}
+		if b.Name == config.StandbyBucket {
+			continue // a backup or a mirror could not create it elsewhere
 		}
 		if paged && len(list.Buckets.Bucket) == limit {
 			list.ContinuationToken = pageToken(b.Name)
