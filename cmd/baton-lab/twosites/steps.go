@@ -230,6 +230,10 @@ func (t *trial) finish(ctx context.Context) error {
 	if err := t.timeSwitch(ctx); err != nil {
 		return fmt.Errorf("switch: %w", err)
 	}
+	return errors.Join(t.compare(ctx), t.timePuts(ctx))
+}
+
+func (t *trial) timePuts(ctx context.Context) error {
 	w := t.storm.Workload
 	flags := fmt.Sprintf("--buckets %d --keys 1 --size %d --tail %v --workers %d --duration %v "+
 		"--puts 1 --new-keys 1 --deletes 0 --heads 0 --lists 0 --keep --json", w.Buckets, w.Size, w.Tail, capacityClients, warmUp)
@@ -271,5 +275,5 @@ func (t *trial) timeSwitch(ctx context.Context) error {
 		return errors.Join(err, fmt.Errorf("east's last write was at %v, and west's first at %v", last, first))
 	}
 	t.say("switched in %.1f s, with %.1f s from east's last write to west's first", took.Seconds(), first.Sub(last).Seconds())
-	return t.compare(ctx)
+	return nil
 }
