@@ -109,17 +109,16 @@ func resume(s saved) *progress {
 	return p
 }
 
-// noteBreaks reports whether the feed must begin again, which lists everything. That finds the unnamed files too.
-func (p *progress) noteBreaks(b breaks) bool {
+// noteBreaks begins the feed again after a break, which lists everything. That finds the unnamed files too.
+func (p *progress) noteBreaks(b breaks) {
 	if b == p.Breaks {
-		return false
+		return
 	}
 	p.Passed, p.Unnamed = p.appliedUntil(), 0
 	if b.Standby != p.Breaks.Standby {
 		p.Passed, p.Resolved = time.Time{}, time.Time{}
 	}
 	p.Breaks, p.Checkpoint, p.Drained = b, nil, 0
-	return true
 }
 
 // take moves to a pass's checkpoint, and returns the debts that are new.
