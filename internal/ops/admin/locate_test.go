@@ -49,9 +49,9 @@ func (h holdings) Send(_ string, req *wire.Request, _ time.Duration, done func(*
 		}
 		done(reply, nil)
 	case req.Locate.Resolve && req.Locate.Key.Name == "k":
-		done(&wire.Reply{Entries: []record.Entry{{Record: h.winner}}}, nil)
+		done(&wire.Reply{Entries: []record.Entry{{Key: req.Locate.Key, Record: h.winner}}}, nil)
 	case req.Locate.Resolve:
-		done(&wire.Reply{Entries: []record.Entry{{Record: h.parts[req.Locate.Key.Name]}}}, nil)
+		done(&wire.Reply{Entries: []record.Entry{{Key: req.Locate.Key, Record: h.parts[req.Locate.Key.Name]}}}, nil)
 	default:
 		d := h.held[req.To-1]
 		done(&wire.Reply{Locate: &wire.LocateReply{Ballot: d.ballot, HasBlobs: d.oldBlobs}}, nil)
