@@ -33,6 +33,8 @@ Reboots in turn are no break. Two unproven owners of one window are, so a power 
 - *A point shows a rollback for good.* A config keeps 16,384 hashes, so a break that nobody accepted would have healed by itself, and the newer buckets would have been deleted. The standby now records the break.
 - *Settings can travel as JSON.* A policy that is not UTF-8 would arrive altered, differ for ever, and stop the lag for every team.
 - *The workers' bucket can have an ordinary name.* A test found it in the standby's export. Leaving it out by name would have dropped a team's bucket of that name from backups, so its name is one that S3 refuses.
+- *The root's signature and a header make a worker.* A presigned link has that signature, and its holder can add the header. Such a link read from a standby, and put 200 KB into a quota of 100 KB at the primary. The header now counts only if it is signed.
+- *A bucket that no key can be granted is hidden.* Keys with `--admin` or `--read-all` need no grant, and read it at a promoted site. Rights and the feed now leave it out.
 
 ## Limits
 

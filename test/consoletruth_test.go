@@ -88,6 +88,19 @@ func TestTheConsolesVerdict(t *testing.T) {
 		enter(state)
 		b.see("#verdict", verdict)
 	}
+	for verdict, standby := range map[string]api.Standby{
+		"Standby: no worker has reported":   {},
+		"the first full copy has not ended": {Reported: true},
+		"may have lost writes":              {Reported: true, Lag: new(1.0), StandbyReport: api.StandbyReport{Kept: 1}},
+		"lacks the secret":                  {Reported: true, StandbyReport: api.StandbyReport{MissingSecrets: []string{"east"}}},
+	} {
+		enter(func(o *api.Overview) { o.Standby = &standby })
+		b.see("#verdict", verdict)
+	}
+	enter(func(o *api.Overview) {
+		o.Servers[0].Health, o.Standby = api.Down, &api.Standby{Reported: true, Lag: new(90.0)}
+	})
+	b.see("#verdict.bad", "1 server down, every route serving. Standby, 90 s behind")
 
 	// The console watches with no page open, and shows a new one what it has missed.
 	b.do(chromedp.Navigate("about:blank"))

@@ -33,7 +33,12 @@ type Copies interface {
 	EditVersions(c access.Caller, bucket, key string, r *coord.Reservation, e api.VersionEdit) (record.Ballot, error)
 }
 
-// admitToSite keeps clients from a standby and from its workers' calls and bucket.
+// signsAsWorker ignores an unsigned header, which the holder of a link or a form of the root's could have added.
+func (q *request) signsAsWorker() bool {
+	return q.r.Header[extension.WorkerHeader] != nil && q.payload.Signs(strings.ToLower(extension.WorkerHeader))
+}
+
+// admitToSite keeps clients from a standby, and from the workers' calls at either site.
 func (q *request) admitToSite(op *operation) error {
 	switch {
 	case q.caller.Worker && op.name == "DeleteBucket":

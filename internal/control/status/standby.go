@@ -7,15 +7,15 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-// heardStandby is a worker's report, and the RoleAt under which it came.
+// heardStandby is a worker's report, and the RoleAt and BrokenAt under which it came. A change of either voids it.
 type heardStandby struct {
 	api.StandbyReport
-	roleAt config.Version
+	roleAt, brokenAt config.Version
 }
 
 // HearStandby keeps a worker's report for this term.
 func (v *View) HearStandby(c *config.Config, report api.StandbyReport) (*struct{}, error) {
-	v.standby.Store(&heardStandby{report, c.Site.RoleAt})
+	v.standby.Store(&heardStandby{report, c.Site.RoleAt, c.Site.BrokenAt})
 	return &struct{}{}, nil
 }
 
@@ -25,7 +25,7 @@ func (v *View) describeStandby(c *config.Config, now time.Time) *api.Standby {
 		return nil
 	}
 	s := &api.Standby{Source: c.Site.Source.Cluster}
-	if heard := v.standby.Load(); heard != nil && heard.roleAt == c.Site.RoleAt {
+	if heard := v.standby.Load(); heard != nil && heard.roleAt == c.Site.RoleAt && heard.brokenAt == c.Site.BrokenAt {
 		s.Reported, s.StandbyReport = true, heard.StandbyReport
 	}
 	if !s.Resolved.IsZero() {

@@ -83,6 +83,9 @@ func (c *Client) Demote(own, source *config.Config) error {
 	if source.Format < format.Five {
 		return errors.New("a standby's source needs format 5: finish its upgrade first")
 	}
+	if own.Format < format.Five { // its controller may not know the order
+		return errors.New("a standby needs format 5: finish the upgrade first")
+	}
 	following := config.Following{Source: source.Point(), Accepted: source.Version, SourceLed: !source.Site.Standby}
 	// A former primary may have the only good copy of what the source has lost since it took over.
 	if own.HasTeamBuckets() && following.SourceLed {

@@ -118,6 +118,8 @@ type Grant struct {
 // RightOn takes nil for a bucket that does not exist.
 func (k *Key) RightOn(b *Bucket) Right {
 	switch {
+	case b.IsForWorkers():
+		return NoRight
 	case k.Admin:
 		return Admin
 	case b == nil && k.ReadsAll:

@@ -69,6 +69,9 @@ func (c *Config) HasTeamBuckets() bool {
 	return c.names.Len() > 1 || c.names.Len() == 1 && c.BucketNamed(StandbyBucket) == nil
 }
 
+// IsForWorkers reports whether a bucket, which may be nil, is the StandbyBucket.
+func (b *Bucket) IsForWorkers() bool { return b != nil && b.Name == StandbyBucket }
+
 // Identity is equal for a bucket and its copy at another site, and differs for a later bucket of the same name.
 func (b *Bucket) Identity() Time { return cmp.Or(b.CopyOf, b.Created) }
 

@@ -135,9 +135,12 @@ func (s *Service) latestConfig() (_ *config.Config, isLatest bool) {
 	return s.records.Config(), false
 }
 
+// hides keeps the checkpoints of a former standby out of its clients' events.
+func (p *pass) hides(b *config.Bucket) bool { return b.IsForWorkers() && !p.forWorker }
+
 // buckets yields those of the scope, in order of id.
 func (p *pass) buckets(yield func(*config.Bucket) bool) {
-	visit := func(b *config.Bucket) bool { return b == nil || !p.scope.HasBucket(b.ID) || yield(b) }
+	visit := func(b *config.Bucket) bool { return b == nil || p.hides(b) || !p.scope.HasBucket(b.ID) || yield(b) }
 	if !p.scope.Only {
 		p.config.BucketsByID()(visit)
 	}

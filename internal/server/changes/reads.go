@@ -43,6 +43,7 @@ func (p *pass) readKeys() (unread map[config.RouteID]bool) {
 			unread[r.route.ID] = true
 		}
 		switch {
+		case p.hides(p.config.Bucket(r.hints[0].Key.Bucket)):
 		case r.done:
 			p.answer.Changes = append(p.answer.Changes, withSource(p.forWorker, r.change(), &r.found))
 			p.Open = append(p.Open, r.stillOpen()...)

@@ -31,7 +31,9 @@ func (s *Service) Resync(c access.Caller, req api.Resync) (*api.Resynced, error)
 	}
 	// A standby is listed by its source's ranges, which may begin inside one of its own routes.
 	routes := span
-	if b := s.records.Config().Bucket(span.Bucket); b != nil {
+	if b := s.records.Config().Bucket(span.Bucket); b.IsForWorkers() && !c.Worker {
+		return nil, access.ErrDenied
+	} else if b != nil {
 		later := sort.Search(len(b.Routes), func(i int) bool { return b.Routes[i].From > span.From })
 		routes.From = b.Routes[later-1].From
 	}

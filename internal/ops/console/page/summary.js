@@ -11,7 +11,7 @@ const slowWait = 1e9;
 const manyFailures = 0.01;
 
 // verdict names the worst thing that is known. The recent samples say what clients get, whatever the cause.
-function verdict({servers, routes, stopped, groups, storage, members, gateways = [], frozen, standby, mass_outage: massOutage, lost_files: lost}, recent) {
+function verdict({servers, routes, stopped, groups, storage, members, gateways = [], frozen, mass_outage: massOutage, lost_files: lost}, recent) {
   const counted = has => servers.filter(has).length, sum = key => recent.reduce((total, s) => total + s[key], 0);
   const down = counted(s => s.health === 'down'), unknown = counted(s => s.health === 'unknown');
   const failing = sum('failed_rate') / sum('rate'), wait = Math.max(0, ...recent.map(s => s.p99_ns));
@@ -48,7 +48,15 @@ function verdict({servers, routes, stopped, groups, storage, members, gateways =
   if (full) return ['warn', `${plural(full, 'disk')} full`];
   const unready = gateways.filter(g => g.state !== 'ready').length;
   if (unready) return ['warn', `${plural(unready, 'gateway')} not ready`];
-  return standby ? standbyVerdict(standby) : ['good', 'Healthy'];
+  return ['good', 'Healthy'];
+}
+
+// withStandby lets no other trouble hide a standby's lag.
+function withStandby([tone, words], standby) {
+  if (!standby) return [tone, words];
+  const [lagTone, lagWords] = standbyVerdict(standby);
+  if (tone === 'good') return [lagTone, lagWords];
+  return [lagTone === 'bad' ? lagTone : tone, `${words}. ${lagWords}`];
 }
 
 // longLag is the seconds from which a standby is behind, as in the alert.
@@ -106,7 +114,7 @@ export function showSummary(overview, recent) {
   const offsets = up.map(s => s.clock_offset_ns / 1e6), skew = up.length ? Math.max(...offsets) - Math.min(...offsets) : 0;
   const fullest = Math.max(0, ...up.map(diskShare));
   const figure = (name, value, note, tone = '') => el('div', '', el('dt', '', name), el('dd', tone, value, el('small', '', note)));
-  showVerdict(...verdict(overview, recent));
+  showVerdict(...withStandby(verdict(overview, recent), overview.standby));
   showMembers(overview.members ?? []);
   fill($('#version'), `Config version ${count(overview.version)}`);
   fill($('#figures'),
