@@ -33,6 +33,8 @@ var errAuditAbandoned = errors.New("the audit was broken off")
 type Audit struct {
 	Bucket string // or empty for all
 	Read   bool   // verify the bytes too
+	// Hashes, if set, limits it to the routes that have some of these.
+	Hashes *record.Span
 	// Progress, if set, sees the counts after each page, and is told what the audit waits for, if anything. It must not block.
 	Progress func(sofar *api.Audited, waiting string)
 	// Abandoned, if set, reports whether to stop.
@@ -66,6 +68,9 @@ func (c *Client) Audit(order Audit) (*api.Audited, error) {
 	routes, err := c.Routes(order.Bucket)
 	if err != nil {
 		return nil, err
+	}
+	if h := order.Hashes; h != nil {
+		routes = slices.DeleteFunc(routes, func(r api.Route) bool { return r.To < h.From || r.From > h.To })
 	}
 	status, err := c.Status()
 	if err != nil {

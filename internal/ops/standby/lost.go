@@ -1,0 +1,45 @@
+package standby
+
+import (
+	"context"
+	"fmt"
+
+	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/abandon"
+)
+
+// mayHaveLostBytes reports whether a standby has had a break of its own, or an operator has had it compare everything.
+func mayHaveLostBytes(own *config.Config) bool { return own.Site.BrokenAt != 0 || own.Site.AcceptedAt != 0 }
+
+// oweLost audits a listing's range at the standby, and owes each key of which that has lost some bytes (rule S5).
+// The listing itself would find their records equal to the source's.
+func (p *partition) oweLost(ctx context.Context, l *owedListing, own *config.Config, id record.BucketID) error {
+	if !mayHaveLostBytes(own) {
+		return nil
+	}
+	audit := admin.Audit{
+		Bucket: own.Bucket(id).Name, Hashes: new(record.Span(l.Range)), Abandoned: func() bool { return ctx.Err() != nil },
+	}
+	found, err := abandon.OnCancel(ctx, func() (*api.Audited, error) { return p.To.Admin.Audit(audit) })
+	if err != nil {
+		return p.To.failure(err)
+	}
+	for _, lost := range found.Lost {
+		if !p.awaitRoom(ctx, maxOwed/2) {
+			return ctx.Err()
+		}
+		p.mu.Lock()
+		if f := p.owe(l.Range.Bucket, lost.Key, l.Since); f != nil {
+			p.toCopy.add(f)
+		}
+		p.files[record.Key{Bucket: l.Range.Bucket, Name: lost.Key}].LostAt = own.Version
+		p.mu.Unlock()
+	}
+	if found.Unreachable > 0 {
+		return p.To.failure(fmt.Errorf("%d files cannot be had from the servers that answer", found.Unreachable))
+	}
+	return nil
+}
