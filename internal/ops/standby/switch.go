@@ -128,7 +128,8 @@ func (p Pair) Switch(ctx context.Context, say func(string)) error {
 	}
 	say("promoting " + p.To.Name)
 	if err = p.To.promote(ctx, to); err == nil {
-		err = p.From.pair(ctx, pairingOf(from, to))
+		// A write that was in doubt at the demotion may yet show at From, with a later date than To's file.
+		err = p.From.release(ctx, from, to)
 	}
 	if err != nil {
 		return fmt.Errorf("%w. Run this again to finish the switch", err)
@@ -141,9 +142,9 @@ func (p Pair) finishSwitch(ctx context.Context, say func(string)) error {
 		return p.To.failure(err)
 	}
 	stranded, err := Pair{From: p.To, To: p.From}.Rejoin(ctx, say)
-	if err == nil && stranded.Files > 0 {
-		err = fmt.Errorf("%s had been promoted already, and lacked %d files. They are now in its bucket %s, under %s",
-			p.To.Name, stranded.Files, stranded.Bucket, stranded.Prefix)
+	if err == nil && stranded.Files+len(stranded.Revoked) > 0 {
+		err = fmt.Errorf("%s had been promoted already, without the last writes: see baton standby rejoin --from %[1]s --to %s",
+			p.To.Name, p.From.Name)
 	}
 	return err
 }
