@@ -187,3 +187,53 @@ func (s *site) renew(bucket record.BucketID) {
 	_, err = s.operator.AwaitConfig(s.t.Context(), isFloor)
 	must(s.t, err)
 }
+
+func (s *site) readInside(file remote.Read) ([]byte, error) {
+	download, err := s.inside.Get(s.t.Context(), file)
+	if err != nil {
+		return nil, err
+	}
+	defer download.Close()
+	return io.ReadAll(download)
+}
+
+func TestAStandbyCopiesAgainTheBytesThatItHasLost(t *testing.T) {
+	share(t)
+	east, west := startSites(t, local.Options{Servers: 3}, local.Options{Servers: 3})
+	u := east.user("s1")
+	must(t, errors.Join(u.createBucket("ink"), u.createBucket("drafts"), u.enableVersioning("drafts")))
+	bodies := map[remote.Read][]byte{}
+	for i, file := range []remote.Read{{Bucket: "ink", Key: "plain"}, {Bucket: "drafts", Key: "current"}, {Bucket: "drafts", Key: "older"}} {
+		body := content(i+1, 30_000)
+		out, err := u.sdk.PutObject(u.ctx, &s3.PutObjectInput{Bucket: &file.Bucket, Key: &file.Key, Body: bytes.NewReader(body)})
+		must(t, err)
+		file.Version = aws.ToString(out.VersionId)
+		bodies[file] = body
+	}
+	west.startWorker(east)
+	west.awaitCurrent()
+	for file, body := range bodies {
+		west.rot(file.Bucket, file.Key, body, 1000, 3)
+	}
+	must(t, u.put("drafts", "older", []byte("newer")))
+	west.awaitCurrent()
+	west.eventually(func() error {
+		if lost := west.audit("--read").Lost; len(lost) != len(bodies) {
+			return fmt.Errorf("the audit finds %v lost", lost)
+		}
+		return nil
+	})
+
+	_, err := askStandby[any](t.Context(), "accept", "--from", east.File, "--to", west.File)
+	must(t, err)
+	for file, body := range bodies {
+		west.eventually(func() error {
+			if got, err := west.readInside(file); !bytes.Equal(got, body) {
+				return errors.Join(err, fmt.Errorf("%+v has %d bytes", file, len(got)))
+			}
+			return nil
+		})
+	}
+	west.awaitCurrent()
+	west.expectFile("drafts", "older", "newer")
+}

@@ -65,7 +65,10 @@ func (p *partition) listRenewed(ctx context.Context, l *owedListing, own *config
 	}
 	switch {
 	case err == nil && r.isFloor(own):
-		return p.listPages(ctx, l, id, &l.Resync)
+		if err := p.listPages(ctx, l, id, &l.Resync); err != nil {
+			return err
+		}
+		return p.oweLost(ctx, l, own, id)
 	case time.Since(r.began) < floorWait:
 		return cmp.Or(p.To.failure(err), errNoFloorYet)
 	case !r.listedEarly:
