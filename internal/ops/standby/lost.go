@@ -35,7 +35,7 @@ func (p *partition) oweLost(ctx context.Context, l *owedListing, own *config.Con
 		if f := p.owe(l.Range.Bucket, lost.Key, l.Since); f != nil {
 			p.toCopy.add(f)
 		}
-		p.files[record.Key{Bucket: l.Range.Bucket, Name: lost.Key}].LostAt = own.Version
+		p.files[record.Key{Bucket: l.Range.Bucket, Name: lost.Key}].HasLost = true
 		p.mu.Unlock()
 	}
 	if found.Unreachable > 0 {

@@ -210,16 +210,13 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 	p.mu.Lock()
 	tried := cmp.Or(f.tried, now())
 	f.copying, f.tried = true, tried
-	lostAt := f.LostAt
 	p.mu.Unlock()
 
 	var keptIn string
 	v := p.view.Load()
 	b, err := v.copyOf(f.Bucket, tried)
 	if b != nil {
-		j := p.jobOf(v, b, f.Key)
-		j.Break = max(j.Break, lostAt)
-		err = p.copyKey(ctx, j)
+		err = p.copyKey(ctx, p.jobOf(v, b, f.Key))
 	}
 	switch {
 	case err == nil, errors.Is(err, errNoBucketYet):

@@ -63,8 +63,6 @@ type owedFile struct {
 	Since  time.Time       `json:"since"`
 	// KeptIn is the bucket's name, if the standby keeps its copy by rule S4 or because the source has lost the bytes.
 	KeptIn string `json:"kept_in,omitempty"`
-	// LostAt is the standby's config version, if an audit has found some of the key's bytes lost there.
-	LostAt config.Version `json:"lost_at,omitempty"`
 
 	// A copy that is under way may have read the source before a later hint's write. The key is then owed again.
 	copying, again bool

@@ -75,7 +75,7 @@ type Histories struct {
 type VersionPlan struct {
 	// Retag has the source's versions under the standby's ids.
 	Retag []Listed
-	// Clear makes way for an older version, since a key takes new ones only on top. Only a loss or a fail-back needs that.
+	// Clear makes way for an older version, since a key takes new ones only on top. Only a break or a fail-back needs that.
 	Clear  []Listed
 	Append []Listed
 	Remove []Listed
@@ -90,7 +90,7 @@ func (h *Histories) Plan() (p VersionPlan) {
 		wanted[v.Source.Origin] = v
 	}
 	var newest, pinned int64 // the dates of the standby's newest version, and of the newest that must stay where it is
-	for _, v := range h.Have {
+	for i, v := range h.Have {
 		original, isWanted := wanted[v.Source.Origin]
 		mayGo := h.Intact && !original.Lost
 		switch {
@@ -103,8 +103,8 @@ func (h *Histories) Plan() (p VersionPlan) {
 		case original.Source.Before(v.Source): // tags never go back, so the version must be copied again
 			mayGo = mayGo && h.Released(v)
 			p.Kept, isWanted = p.Kept || !mayGo, !mayGo
-		case v.Lost && !original.Lost:
-			p.Kept, isWanted = p.Kept || !mayGo, !mayGo
+		case v.Lost && mayGo && i == len(h.Have)-1:
+			isWanted = false
 		case original.Source != v.Source:
 			original.ID = v.ID
 			p.Retag = append(p.Retag, original)
