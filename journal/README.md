@@ -51,6 +51,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
 - [A change feed from the logs that exist (the standby is open)](a-change-feed.md)
 - [A site's role, and how its teams are copied](roles-and-teams-of-a-standby.md)
+- [Copying one key to a standby](copying-one-key-to-a-standby.md)
 - [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
 
 ## Bytes and groups
