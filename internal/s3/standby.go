@@ -185,7 +185,8 @@ func (q *request) writeCopy() error {
 func errDamagedCopy() error { return badRequest("BadDigest", "The copy does not match its original.") }
 
 func (q *request) storeOriginal(original *record.Record, meta record.Meta, b *body, write object.Write) error {
-	if b.size = b.left; b.size != original.Size {
+	b.size = b.left
+	if b.size != original.Size {
 		return errDamagedCopy()
 	}
 	present := q.query.Get(api.PresentParam)
