@@ -212,19 +212,26 @@ func TestAStandbyCopiesAgainTheBytesThatItHasLost(t *testing.T) {
 	}
 	west.startWorker(east)
 	west.awaitCurrent()
-	for file, body := range bodies {
-		west.rot(file.Bucket, file.Key, body, 1000, 3)
-	}
 	must(t, u.put("drafts", "older", []byte("newer")))
 	west.awaitCurrent()
 	west.eventually(func() error {
+		for _, body := range bodies {
+			for _, server := range west.serversBut() {
+				west.flipBit(server, body[1000:1032]) // each time, since a refused attempt may have left the same bytes
+			}
+		}
 		if lost := west.audit("--read").Lost; len(lost) != len(bodies) {
 			return fmt.Errorf("the audit finds %v lost", lost)
 		}
 		return nil
 	})
+	west.awaitLost(int64(len(bodies)))
+	_, err := askStandby[any](t.Context(), "switch", "--from", east.File, "--to", west.File)
+	if err == nil {
+		t.Fatal("a standby that has lost files is switched to")
+	}
 
-	_, err := askStandby[any](t.Context(), "accept", "--from", east.File, "--to", west.File)
+	_, err = askStandby[any](t.Context(), "accept", "--from", east.File, "--to", west.File)
 	must(t, err)
 	for file, body := range bodies {
 		west.eventually(func() error {

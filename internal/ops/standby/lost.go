@@ -43,3 +43,12 @@ func (p *partition) oweLost(ctx context.Context, l *owedListing, own *config.Con
 	}
 	return nil
 }
+
+// checkNoneLost is for bytes that have been lost with no break, which the lag does not show.
+func (s *Site) checkNoneLost() error {
+	status, err := s.Admin.Status()
+	if err == nil && status.Lost > 0 {
+		err = fmt.Errorf("the bytes of %d files are lost: baton standby accept has them copied again", status.Lost)
+	}
+	return s.failure(err)
+}

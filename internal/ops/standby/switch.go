@@ -177,7 +177,7 @@ func (p Pair) maySwitch(ctx context.Context, from, to *config.Config) error {
 		return fmt.Errorf("%s is %v behind: wait until that is under %v",
 			p.To.Name, time.Since(sum.Resolved).Round(time.Second), switchLag)
 	}
-	return nil
+	return p.To.checkNoneLost()
 }
 
 // awaitWorkers returns once it has seen a worker save each partition.
