@@ -30,6 +30,7 @@ A worker is the root with a signed header. A key of its own would have to be car
 - A limit of 5 s on each call failed the key, and left the write with a minute. A call now turns to another server after 4 s of silence.
 - The source was read by its bucket's name alone. After a bucket had been deleted and made again, the new team's file could land in the old team's bucket at the standby. Both answers now carry the bucket's identity.
 - Equal origins were taken for equal files. After a salvage at the standby the lag was 1 s, while 10 of 107 keys answered `DataLost`. A listing after a break now ends with an audit of its range.
+- The test of lost bytes hung once in six runs. It had spoilt a blob that no record named, probably a refused attempt's. It now spoils every copy of those bytes.
 - The first mutant of the counting rule survived: writes count past a file's date already. Only tombstones and tags need the rule.
 
 ## What was measured

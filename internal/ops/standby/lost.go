@@ -12,7 +12,9 @@ import (
 )
 
 // mayHaveLostBytes reports whether a standby has had a break of its own, or an operator has had it compare everything.
-func mayHaveLostBytes(own *config.Config) bool { return own.Site.BrokenAt != 0 || own.Site.AcceptedAt != 0 }
+func mayHaveLostBytes(own *config.Config) bool {
+	return own.Site.BrokenAt != 0 || own.Site.AcceptedAt != 0
+}
 
 // oweLost audits a listing's range at the standby, and owes each key of which that has lost some bytes (rule S5).
 // The listing itself would find their records equal to the source's.
