@@ -145,7 +145,10 @@ func (s *site) runWorker(cmd *exec.Cmd) standbyWorker {
 
 func (w standbyWorker) signal(s syscall.Signal) {
 	w.t.Helper()
-	must(w.t, w.cmd.Process.Signal(s))
+	if err := w.cmd.Process.Signal(s); err != nil {
+		<-w.ended
+		w.t.Fatalf("a worker has ended with %v: %v", w.cmd.ProcessState, err)
+	}
 }
 
 // awaitEnd is for a worker whose standby has been promoted.
