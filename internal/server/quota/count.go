@@ -144,12 +144,17 @@ func (r *route) bound() {
 	}
 }
 
-// quickestQuorum returns the first answers that cover the route. In a loan it returns all, since a quorum with a
-// stand-in in it costs far more to compare.
+// quickestQuorum returns the first answers that cover the route, or else all. In a loan it leaves out the stand-ins.
+// Nothing brings a stand-in's records into line while the other owners agree, not even a read. So a count that
+// compared them would cost far more, and would stay inexact until the loan ended.
 func (r *route) quickestQuorum() []*answer {
-	for n := range r.first {
-		if r.covered(r.first[:n]) && !r.Window(r.under.Window).Loan {
-			return r.first[:n]
+	var quorum []*answer
+	for _, a := range r.first {
+		if r.Window(r.under.Window).Loan && r.Borrows(a.from.Server) {
+			continue
+		}
+		if quorum = append(quorum, a); r.covered(quorum) {
+			return quorum
 		}
 	}
 	return r.first
