@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -25,7 +26,8 @@ import (
 //   - a record names its blob, and those holders have taken the piece from here.
 
 const (
-	// A group that keeps some such pieces is looked at again after shedAgainAfter, or after shedShare times as long as that took.
+	// A group that keeps some such pieces is looked at again after one to two shedAgainAfter, or after shedShare
+	// times as long as that took.
 	shedAgainAfter = time.Second
 	shedShare      = 4
 )
@@ -126,7 +128,8 @@ func (h *Holder) shedGroup(id record.GroupID) {
 	now := h.Runtime.Elapsed()
 	if s.why != nil {
 		h.Log.Debug("surplus pieces stay for now", "group", id, "error", s.why)
-		s.until = now + max(shedAgainAfter, shedShare*(now-began))
+		// Floors rise at a steady rate. With a steady wait, every pass could meet a floor that is too young.
+		s.until = now + max(env.Jitter(h.Runtime, 2*shedAgainAfter), shedShare*(now-began))
 	}
 	h.locked(func() { h.shedder.kept[id] = s.keptGroup })
 }
