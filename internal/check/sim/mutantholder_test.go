@@ -60,6 +60,8 @@ func holderMutants() []scriptedMutant {
 		{"answer-before-the-loss-is-known", dir, "TestAMemberAnswersNothingUntilTheConfigShowsItsLoss", "silence: ",
 			in("loss.go", " || !slices.Contains(c.Wiped, h.Peers.Self))", ")")},
 		{"drop-a-salvaged-group", dir, salvaged, "copies: ", in("group.go", "err != nil || info.Pieces > 0", "err != nil || info.Pieces < 0")},
+		{"shed-in-step-with-floors", dir, "TestADeadSurplusPieceGoesThoughItsProofComesOnlyNowAndThen", "tidy: ",
+			in("surplus.go", "wait = env.Jitter(", "_ = env.Jitter(")},
 		{"offer-to-one-holder", dir, salvaged, "copies: ", in("surplus.go", "range holdersOf(c, id.Kind()) {", "range holdersOf(c, id.Kind())[:1] {")},
 		{"drop-what-one-holder-shows", dir, salvaged, "copies: ",
 			in("plan.go", "s.atAll(holdersOf(s.group, kind), kind)", "s.all().Has(kind)")},

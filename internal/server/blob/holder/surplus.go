@@ -26,8 +26,7 @@ import (
 //   - a record names its blob, and those holders have taken the piece from here.
 
 const (
-	// A group that keeps some such pieces is looked at again after one to two shedAgainAfter, or after shedShare
-	// times as long as that took.
+	// A group that keeps some such pieces is looked at again after shedAgainAfter, or after shedShare times as long as that took.
 	shedAgainAfter = time.Second
 	shedShare      = 4
 )
@@ -128,8 +127,12 @@ func (h *Holder) shedGroup(id record.GroupID) {
 	now := h.Runtime.Elapsed()
 	if s.why != nil {
 		h.Log.Debug("surplus pieces stay for now", "group", id, "error", s.why)
-		// Floors rise at a steady rate. With a steady wait, every pass could meet a floor that is too young.
-		s.until = now + max(env.Jitter(h.Runtime, 2*shedAgainAfter), shedShare*(now-began))
+		wait := shedAgainAfter
+		if s.unnamed > 0 {
+			// Floors rise at a steady rate. After a steady wait, every pass could miss the time in which the proof can be had.
+			wait = env.Jitter(h.Runtime, 2*wait)
+		}
+		s.until = now + max(wait, shedShare*(now-began))
 	}
 	h.locked(func() { h.shedder.kept[id] = s.keptGroup })
 }

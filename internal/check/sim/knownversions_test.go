@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"testing"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/env"
+)
+
+func (s *sim) syncEverywhereIn(d time.Duration) {
+	for _, n := range s.nodes {
+		n.disk.SetSyncTime(d)
+	}
+}
+
+// A versioned save takes two syncs, and those of one key take them in turn. Each that is late takes them to be refused.
+func TestAVersionedKeyKeepsUpOnSlowDisks(t *testing.T) {
+	fiveASecond := func(s *versionScene) (refusal error) {
+		const saves = 40
+		s.save("first")
+		s.syncEverywhereIn(250 * ms)
+		ended := 0
+		for i := range saves {
+			n := s.nodes[i%len(s.nodes)]
+			caller := s.arrive(n, nil)
+			s.on(n, func(c *session) {
+				err := writeK(object.Write{})(c.For(caller))
+				refusal, ended = cmp.Or(refusal, err), ended+1
+			})
+			s.Run(200 * ms)
+		}
+		s.syncEverywhereIn(ms)
+		s.awaitOrFail(t, "the last save", func() bool { return ended == saves })
+		return refusal
+	}
+	succeeds(t, fiveASecond(newUnversionedScene(t)))
+	known.Bug(t, only(t, coord.ErrLate, fiveASecond(newVersionScene(t))))
+}
+
+// failsOverAfter is well within the second in which a gateway can start a write again.
+const failsOverAfter = 400 * ms
+
+// modelGateway sends each request to one server, and again to the next once it has failed over.
+type modelGateway struct {
+	*versionScene
+	server *node
+}
+
+func (g *modelGateway) send(request func(*session) error) error {
+	answers := env.NewMailbox[error](g.outside)
+	for asked := (*node)(nil); ; {
+		if asked != g.server {
+			asked = g.server
+			g.on(asked, func(c *session) { answers.Put(request(c)) })
+		}
+		if answer, ok := answers.Take(50 * ms); ok {
+			return answer
+		}
+	}
+}
+
+// write follows rule L7. After two reservations have expired, or one has come late, the write goes with its date.
+func (g *modelGateway) write(call func(*coord.Reservation) func(*session) error) error {
+	caller := g.arrive(g.other, nil)
+	for range 2 {
+		var r coord.Reservation
+		if err := g.send(func(c *session) (err error) { r, err = c.Reserve("b", "k"); return err }); err != nil {
+			return err
+		}
+		if !extension.InTime(caller.Waited()) {
+			break
+		}
+		if err := g.send(call(&r)); !errors.Is(err, coord.ErrReservationExpired) {
+			return err
+		}
+	}
+	return g.send(func(c *session) error { return call(nil)(c.For(caller)) })
+}
+
+func reservedSave(r *coord.Reservation) func(*session) error {
+	return writeK(object.Write{Reserved: r})
+}
+
+// pauseUnderTwelveClients pauses the owner that has all their calls, after a time. It returns the calls' errors.
+func pauseUnderTwelveClients(t *testing.T, after time.Duration, call func(*modelGateway) error) (failures []error) {
+	s := newVersionScene(t)
+	s.save("first")
+	s.syncEverywhereIn(5 * ms)
+	g, busy, clients := &modelGateway{s, s.a}, true, 12
+	for range clients {
+		s.outside.Go(func() {
+			for ; busy; env.Sleep(s.outside, 10*ms) {
+				if err := call(g); err != nil {
+					failures = append(failures, err)
+				}
+			}
+			clients--
+		})
+	}
+	s.Run(after)
+	succeeds(t, errors.Join(failures...))
+	s.a.process.Pause()
+	s.Run(failsOverAfter)
+	g.server = s.b
+	s.Run(2 * time.Second)
+	busy = false
+	s.awaitOrFail(t, "the last calls", func() bool { return clients == 0 })
+	return failures
+}
+
+// The two owners that are left end the stalled turns at different instants, and then promise different bids. Nearly
+// any instant of the pause shows that, and the test tries ten.
+func TestABusyVersionedKeyRefusesNoSaveWhenAnOwnerPauses(t *testing.T) {
+	var refusal error
+	for after := 300 * ms; after < 370*ms && refusal == nil; after += 7 * ms {
+		for _, err := range pauseUnderTwelveClients(t, after, func(g *modelGateway) error { return g.write(reservedSave) }) {
+			refusal = only(t, coord.ErrLate, err)
+		}
+	}
+	known.Bug(t, refusal)
+}
