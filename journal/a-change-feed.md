@@ -102,7 +102,7 @@ Merging encryption shifted the schedule again, and seed 57 of `TestVersions` fai
 [Rule V13](../docs/internals/versions.md) takes a later head's lineage for proof. But a lineage names origins, so it proves the value and not the round. The client got the right file and version. A round that changes tags keeps the origin too, so such a read might show tags that then lose. That was not tried.
 The read now remembers only heads whose ballot is their origin. With that, `TestVersions` and `TestFeed` pass with `-all`, and so do 35 scripts. The mutant `v13-return-a-rewrite` keeps the rule.
 
-A longer run, at 1cd4db92, found no wrong answer in 2,328 seeds. It stopped at seed 2255, as `untidy`: a server kept a blob that no record names. That costs only space, and has not been traced.
+A longer run, at 1cd4db92, found no wrong answer in 2,328 seeds. It stopped at seed 2255, as `untidy`: a server kept a blob that no record names. That costs only space, and was [mended later](four-bugs-that-had-no-test.md#a-dead-blob-that-stayed).
 
 ## What is left
 

@@ -46,6 +46,6 @@ To make searches common, `TestVersions` also ran with a lineage of one. Its firs
 
 ## Not solved
 
-The 14 calls were under way when a server paused, and were refused as late after 1.7 to 2.5 s. A gateway can start a write again only within 1 s (rule L7). We did not trace why these took longer to learn their outcome.
+The 14 calls were under way when a server paused, and were refused as late after 1.7 to 2.5 s. A gateway can start a write again only within 1 s (rule L7). [The likely cause](four-bugs-that-had-no-test.md#a-busy-versioned-key-jams-when-an-owner-pauses) was found later.
 
 After two of its reservations have expired, a gateway sends a write to one server, so that it cannot starve. If that server fails just then, the write waits or gets 500. In one run above, 79 writes lost one reservation, and two lost a second.

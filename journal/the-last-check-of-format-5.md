@@ -3,7 +3,7 @@
 **Problem.** The tests of this release were written together with its code, and share its blind spots. This check is model-written, by a reader who wrote none of the product.
 It compares the promises with those of `0db1ea2`, checks recorded calls against them, and runs the scripts of the known bugs. Everything ran on one VM of 32 vCPUs.
 
-**Result.** No record has a lost write or a wrong answer. The check found two bugs: [a full bucket can wait for a dead server](#a-full-bucket-waited-for-a-dead-server), and encryption has [brought back the bug of `restore/07`](#the-scripts-on-the-final-product). The first is open, and has no test. The second was [mended afterwards](#after-the-last-fix).
+**Result.** No record has a lost write or a wrong answer. The check found two bugs: [a full bucket can wait for a dead server](#a-full-bucket-waited-for-a-dead-server), and encryption has [brought back the bug of `restore/07`](#the-scripts-on-the-final-product). [A cause of the first](four-bugs-that-had-no-test.md#a-full-bucket-waited-for-a-dead-server) has been mended. The second was [mended afterwards](#after-the-last-fix).
 
 ## The method
 
@@ -103,7 +103,7 @@ From 11 s later until that server returned, which was 63 s, 19 of the 23 PUTs th
 Listings and deletes worked, and the quota held. The manual's list of such waits has no case that lasts so long with one fault. The checker saw no breach of the 60 s, since some calls succeeded in between. A longer outage was not tried.
 
 It came again, for 21 s, in one of 72 pairs of a bucket and an outage. Three runs on loopback, with twelve full buckets and a killed server, did not show it in 7,245 PUTs.
-**The cause is unknown.** The first guess was that abandoned writes keep each other's holds alive, but the loopback run with a timeout of 3 s showed no first wait to begin that. It is a known issue, with no test.
+The first guess was that abandoned writes keep each other's holds alive, but the loopback run with a timeout of 3 s showed no first wait to begin that. The simulator [found a cause later](four-bugs-that-had-no-test.md#a-full-bucket-waited-for-a-dead-server).
 
 ## The scripts of the known bugs
 

@@ -22,7 +22,7 @@ func quotaMutants() []scriptedMutant {
 	const passed, refused = "a quota of ", "is at its quota"
 	return []scriptedMutant{
 		{"quota-compares-a-stand-in", "check/sim", "TestAFullBucketIsCountedThoughItsStandInHasOldRecords", "yet to be counted",
-			one(quotaCount, "r.Borrows(a.from.Server) {\n\t\t\tcontinue", "r.Borrows(a.from.Server) {\n\t\t\treturn r.first")},
+			one(quotaCount, "var quorum []*answer", "if r.Window(r.under.Window).Loan {\nreturn r.first\n}\nvar quorum []*answer")},
 		{"quota-ceiling-never-raised", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it",
 			one(quotaMeter, "e.Ceiling.Counter = m.counterIn(headroom)", "")},
 		{"quota-hold-ends-by-the-clock", "check/sim", "TestAWriteThatStallsKeepsToTheQuota", passed,

@@ -1,0 +1,45 @@
+package routing
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/gateway"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
+)
+
+// A write whose reservation comes late goes to one server only (rule L7). A removal by id could go to any number.
+func TestARemovalWithALateReservationOutlastsItsServer(t *testing.T) {
+	c := startWithoutHedges(t)
+	_, url := c.stock(gateway.MaxKept)
+	url += "/" + bucket
+	const enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+	c.answers(c.signed(http.MethodPut, url+"?versioning", strings.NewReader(enabled)), http.StatusOK)
+	version := record.VersionRef{ID: record.Ballot{Window: 1, Counter: 1}}
+	var lost atomic.Bool
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if r.URL.Query().Has(extension.ReserveParam) {
+			time.Sleep(coord.Prompt)
+		}
+		if isWrite(r) && lost.CompareAndSwap(false, true) {
+			loseTheAnswer(id, w, r, front)
+		} else {
+			front.ServeHTTP(w, r)
+		}
+	})
+	switch status, body := send(c.signed(http.MethodDelete, url+"/k?versionId="+version.String(), nil)); status {
+	case http.StatusNoContent:
+		known.Bug(t, nil)
+	case http.StatusInternalServerError:
+		known.Bug(t, errors.New(body))
+	default:
+		t.Fatalf("got %d %s", status, body)
+	}
+}
