@@ -3,7 +3,6 @@ package routing
 import (
 	"errors"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,13 +19,11 @@ func TestARemovalWithALateReservationOutlastsItsServer(t *testing.T) {
 	c := startWithoutHedges(t)
 	_, url := c.stock(gateway.MaxKept)
 	url += "/" + bucket
-	const enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
-	c.answers(c.signed(http.MethodPut, url+"?versioning", strings.NewReader(enabled)), http.StatusOK)
 	version := record.VersionRef{ID: record.Ballot{Window: 1, Counter: 1}}
 	var lost atomic.Bool
 	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 		if r.URL.Query().Has(extension.ReserveParam) {
-			time.Sleep(coord.Prompt)
+			time.Sleep(coord.Prompt + 100*time.Millisecond) // the promise's bound
 		}
 		if isWrite(r) && lost.CompareAndSwap(false, true) {
 			loseTheAnswer(id, w, r, front)
