@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -126,7 +127,12 @@ func (h *Holder) shedGroup(id record.GroupID) {
 	now := h.Runtime.Elapsed()
 	if s.why != nil {
 		h.Log.Debug("surplus pieces stay for now", "group", id, "error", s.why)
-		s.until = now + max(shedAgainAfter, shedShare*(now-began))
+		wait := shedAgainAfter
+		if s.unnamed > 0 {
+			// Floors rise at a steady rate. After a steady wait, every pass could miss the time in which the proof can be had.
+			wait = env.Jitter(h.Runtime, 2*wait)
+		}
+		s.until = now + max(wait, shedShare*(now-began))
 	}
 	h.locked(func() { h.shedder.kept[id] = s.keptGroup })
 }
