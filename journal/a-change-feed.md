@@ -113,4 +113,4 @@ A longer run, at 1cd4db92, found no wrong answer in 2,328 seeds. It stopped at s
 - A pass for one bucket asks every server. With hundreds of servers and many teams, those that own nothing of the scope should be asked only now and then. Admission counts all passes as one bucket's.
 - Judging follows the number of routes, and not the changes.
 - A route that gaps hold up stays behind for as long as it is on loan, since a loan has no new floor.
-- Only table tests cover a salvaged route. Nothing tests the lines of format 4, partitions, a checkpoint that is full of hints, or one from a config that has gone back.
+- Only table tests cover a salvaged route. Nothing tests the lines of format 4.

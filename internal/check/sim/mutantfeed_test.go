@@ -11,6 +11,7 @@ func feedMutants() []scriptedMutant {
 		merge    = "server/owner/merge.go"
 		hints    = "server/owner/hints.go"
 		pass     = "server/changes/pass.go"
+		logs     = "server/changes/logs.go"
 		reads    = "server/changes/reads.go"
 		verdict  = "server/changes/verdict.go"
 		scope    = "server/changes/scope.go"
@@ -23,6 +24,7 @@ func feedMutants() []scriptedMutant {
 		early     = "TestARouteThatGapsHoldUpIsRenewedEarlyAndResynced"
 		verdicts  = "TestTheVerdictOnARoute"
 		held      = "TestSinceWhenAFloorsOwnersHaveEveryHint"
+		full      = "TestACheckpointThatIsFullOfHintsStopsGrowingAndLosesNone"
 		scopes    = "TestAKeyFollowsOnlyItsOwnFiles"
 
 		missed = "feed: "
@@ -46,6 +48,14 @@ func feedMutants() []scriptedMutant {
 			one(pass, "return s.records.Config(), false", "return s.records.Config(), true")},
 		{"f2-config-after-the-logs", sim, "TestAPassJudgesByTheConfigFromBeforeItReadTheLogs", missed,
 			one(pass, "\tunread := p.readKeys()\n", "unread := p.readKeys()\np.config, _ = s.records.Latest()\n")},
+
+		{"feed-of-another-history", sim, "TestACheckpointFromAnotherHistoryIsRefused", "a pass ends with",
+			one(pass, "case p.isLatest && p.isOutside(p.config):", "case false:")},
+		{"feed-partitions-overlap", sim, "TestEachBucketsChangesAreInOnePartition", "came so often",
+			one(scope, "Parts: f.Parts, ", "")},
+		{"feed-hints-unbounded", sim, full, "the checkpoint has", one(logs, "&& room <= 0", "&& room <= -1<<30")},
+		{"feed-skips-hints-when-full", sim, full, "have had no change",
+			one(logs, "p.answer.More = true", "p.answer.More, log.Cursor = true, page.Cursor")},
 
 		{"f3-one-read", sim, staysOpen, missed, one(reads, closes, "true")},
 		{"f3-closed-once-settled", sim, staysOpen, missed,
