@@ -193,6 +193,8 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The tail of a calm cluster](a-calm-tail.md)
 - [Shedding load when a refusal is not cheap](shedding-load.md)
 - [One control of load, which sees the disks](one-control-of-load.md)
+- [Refusals for the longest queue](refusals-for-the-longest-queue.md)
+- [Five failures of load and scale, in small](five-failures-in-small.md)
 - [A busy bucket that moved was taken for a flood](a-busy-bucket-that-moved.md)
 - [Nine faults at 70% of capacity](nine-faults-at-seventy-percent.md)
 - [An overload that fed itself](resending-to-a-full-disk.md)

@@ -9,6 +9,8 @@ const (
 	refusalDelay    = 2 * time.Second
 	// A lane whose queue would take urgentWait may refuse urgency times as many. Or the slowest server would gather every connection.
 	urgentWait, urgency = 500 * time.Millisecond, 4
+	// Other lanes leave this much of the budget to an urgent one. Requests come in bursts, whose many reads would take it all.
+	urgentReserve = tick / 2
 	// On a server so slow that the least queue takes slowWait, up to mostHeld requests wait instead, until it is urgent.
 	slowWait, mostHeld = 100 * time.Millisecond, maxWaiting / 2
 )
@@ -26,7 +28,11 @@ func (b *budget) cost(l *lane) time.Duration {
 // holdsBack reports whether a request should wait because the budget is spent. Once it is overdrawn, the queue is kept short
 // until the clients relent.
 func (b *budget) holdsBack(l *lane, now time.Duration) bool {
-	spent, overdrawn := b.until+b.cost(l) > now, b.until > now
+	needed := b.cost(l)
+	if l.id != floods && !l.takes(urgentWait) {
+		needed = urgentReserve
+	}
+	spent, overdrawn := b.until+needed > now, b.until > now
 	return spent && !overdrawn && l.served*slowWait.Seconds() < crowded && len(l.waiting) < mostHeld
 }
 

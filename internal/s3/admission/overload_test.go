@@ -1,6 +1,9 @@
 package admission
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // The server has twice its load once the routes have come, and the handover slows it for half a second.
 func TestALoadThatComesWithItsRoutesIsShedOnlyIfItDoesNotFit(t *testing.T) {
@@ -42,5 +45,23 @@ func TestAReservationPassesABacklogOfWritesAndIsShedWithThem(t *testing.T) {
 	m.run(second)
 	if load.refused == 0 || reserve() != outside {
 		t.Fatalf("a reservation was let in, while %d writes were refused", load.refused)
+	}
+}
+
+// A busy server reads its requests in bursts, most of which are reads.
+func TestABurstOfReadsLeavesRefusalsForALongQueueOfWrites(t *testing.T) {
+	b := budget{gap: time.Millisecond}
+	refuseBurst := func(l *lane) (refused int) {
+		for ; !b.holdsBack(l, second); refused++ {
+			if b.spend(l, second) > 0 {
+				t.Fatal("a refusal came late")
+			}
+		}
+		return refused
+	}
+	short := &lane{id: reads, waitingWeight: 600, overload: overload{served: 2000}}
+	long := &lane{id: writes, waitingWeight: 600, overload: overload{served: 300}}
+	if ofReads, ofWrites := refuseBurst(short), refuseBurst(long); ofReads == 0 || ofWrites < 100 {
+		t.Fatalf("%d reads could be refused, and then %d writes", ofReads, ofWrites)
 	}
 }
