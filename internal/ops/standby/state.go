@@ -80,7 +80,7 @@ func (s *Site) pair(ctx context.Context, want pairing) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Store.CreateBucket(ctx, config.StandbyBucket); err != nil {
+	if err := s.Store.CreateBucket(remote.Impatient(ctx), config.StandbyBucket); err != nil {
 		return s.failure(err)
 	}
 	for {
