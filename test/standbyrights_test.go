@@ -54,6 +54,9 @@ func TestOnlyTheRootActsAsAWorkerAndOnlyAWorkerSeesItsBucket(t *testing.T) {
 	if _, answer := send(download); !strings.Contains(answer, extension.StandbyCode) {
 		t.Errorf("the standby answers the root's link, with the workers' header added, by %q", answer)
 	}
+	routed, _ := west.routedUser()
+	wantCode(t, "the Go client's read", extension.StandbyCode, routed.expect("ink", "file", []byte("text")))
+	wantCode(t, "the Go client's write", extension.StandbyCode, routed.put("ink", "file", nil))
 
 	east.handOverTo(west, worker)
 	west.handOverTo(east, east.startWorker(west))
