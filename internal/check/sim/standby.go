@@ -196,7 +196,8 @@ func (p *pair) storm() {
 	p.start()
 	p.storming, p.pPause, p.pForget = true, world.Pick(p.World, 0.05, 0.3), world.Pick(p.World, 0, 0, 0.1)
 	for _, s := range p.sites {
-		if s.storming, s.straggler = p.Chance(0.5), s.victim(); s.storming {
+		s.storming, s.straggler = p.Chance(0.5), s.victim()
+		if s.storming {
 			s.repeat(s.churn, s.operate)
 		}
 		if s.storming && len(s.faults) > 0 {

@@ -68,7 +68,8 @@ func (s twoSites) pauseAWorker() {
 
 func (s twoSites) resync() {
 	due, err := s.differences()
-	if s.must(err); due[copiedKey] {
+	s.must(err)
+	if due[copiedKey] {
 		s.must(s.copyNow())
 	}
 }
@@ -317,7 +318,8 @@ func TestALongHistoryIsCopiedAndFoundByItsIDs(t *testing.T) {
 	scriptTwoSites(t, true, func(s twoSites) {
 		var versions []object.Read
 		for i := range 560 {
-			if versions = append(versions, s.put()); i == 10 || i == 20 {
+			versions = append(versions, s.put())
+			if i == 10 || i == 20 {
 				s.resync()
 			}
 		}

@@ -48,7 +48,8 @@ func (p *pair) request(s *sim) {
 	case kind < 5, kind < 8 && !p.versioned:
 		err = p.delete(s, target.Key)
 	case kind < 8:
-		if target.Version = p.someVersion(s, target.Key); target.Version.IsZero() {
+		target.Version = p.someVersion(s, target.Key)
+		if target.Version.IsZero() {
 			return
 		}
 		err = p.removeVersion(s, target)
@@ -87,7 +88,8 @@ func (p *pair) save(s *sim, key string, size int) (object.Read, error) {
 		return f, err
 	})
 	p.Logf("site %d: put %s %s as %v: %v", slices.Index(p.sites, s), key, etag(value), saved.Version, err)
-	if saved.ended = s.clock(); err == nil {
+	saved.ended = s.clock()
+	if err == nil {
 		p.acknowledged = append(p.acknowledged, saved)
 	}
 	return saved.Read, err
@@ -155,7 +157,8 @@ func versionsOf(on *session, key string, limit int) (versions []object.Version, 
 	q := object.VersionSelection{Selection: coord.Selection{Prefix: key, From: key, Limit: limit}}
 	for {
 		page, err := on.ListVersions(asWorker(), filesBucket, q)
-		if versions = append(versions, page.Versions...); err != nil || !page.More {
+		versions = append(versions, page.Versions...)
+		if err != nil || !page.More {
 			return versions, err
 		}
 		q.Below = versions[len(versions)-1].Ref

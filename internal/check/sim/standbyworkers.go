@@ -107,7 +107,8 @@ func (f *following) pass() error {
 	if err != nil {
 		return err
 	}
-	if f.checkpoint = passed.Checkpoint; !passed.Resolved.IsZero() {
+	f.checkpoint = passed.Checkpoint
+	if !passed.Resolved.IsZero() {
 		f.resolved = time.Duration(passed.Resolved.UnixNano())
 	}
 	for _, w := range slices.Backward(f.pair.acknowledged) {

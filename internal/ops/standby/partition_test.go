@@ -31,7 +31,8 @@ func (f *oneFile) RoundTrip(r *http.Request) (_ *http.Response, err error) {
 	case f.text != nil && r.Header.Get("If-Match") != f.etag():
 		status = http.StatusPreconditionFailed
 	default:
-		if f.text, err = io.ReadAll(r.Body); f.loseAnswer {
+		f.text, err = io.ReadAll(r.Body)
+		if f.loseAnswer {
 			f.loseAnswer, err = false, io.ErrUnexpectedEOF
 		}
 	}

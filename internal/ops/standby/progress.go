@@ -187,7 +187,8 @@ func (p *progress) setKept(f *owedFile, keptIn string) {
 	if f.KeptIn != "" {
 		p.named--
 	}
-	if f.KeptIn = keptIn; keptIn != "" {
+	f.KeptIn = keptIn
+	if keptIn != "" {
 		p.named++
 	}
 }

@@ -25,7 +25,8 @@ func allTeams() sight { return sight{teamsUntil: second(1e6), hasTeams: true} }
 
 func wantResolved(t *testing.T, p *progress, want time.Time) {
 	t.Helper()
-	if p.sum(allTeams()); !p.Resolved.Equal(want) {
+	p.sum(allTeams())
+	if !p.Resolved.Equal(want) {
 		t.Fatalf("resolved at %v, want %v", p.Resolved, want)
 	}
 }
@@ -72,7 +73,8 @@ func TestTheResolvedTimeNeverPassesAMissingWrite(t *testing.T) {
 			case step < 11:
 				p.failed(f, "")
 			default:
-				if standby[key] = read[key]; !p.copied(f) {
+				standby[key] = read[key]
+				if !p.copied(f) {
 					delete(owed, key)
 				}
 			}
@@ -92,7 +94,8 @@ func TestTheResolvedTimeNeverPassesAMissingWrite(t *testing.T) {
 func TestListingsAndTeamsHoldTheResolvedTime(t *testing.T) {
 	p, keys := resume(saved{}), api.KeyRange{Bucket: 1}
 	p.take(passOf(5))
-	if p.sum(sight{teamsUntil: second(3)}); !p.Resolved.Equal(second(3)) {
+	p.sum(sight{teamsUntil: second(3)})
+	if !p.Resolved.Equal(second(3)) {
 		t.Fatalf("resolved at %v, past the teams", p.Resolved)
 	}
 	for _, at := range []int{6, 7} {
@@ -120,11 +123,13 @@ func TestKeptFilesPastTheBoundStayOwedUntilEverythingIsListed(t *testing.T) {
 		p.copied(f)
 	}
 	p = takenOver(t, p)
-	if wantResolved(t, p, second(5)); p.Kept != 2 || len(named) != maxKept {
+	wantResolved(t, p, second(5))
+	if p.Kept != 2 || len(named) != maxKept {
 		t.Fatalf("%d were named, and %d are left", len(named), p.Kept)
 	}
 	p.noteBreaks(breaks{Accepted: 1})
-	if wantResolved(t, p, second(5)); p.Kept != 0 || p.Checkpoint != nil {
+	wantResolved(t, p, second(5))
+	if p.Kept != 0 || p.Checkpoint != nil {
 		t.Fatalf("%d are kept, and the checkpoint is %v", p.Kept, p.Checkpoint)
 	}
 }
@@ -141,7 +146,8 @@ func TestOnlyAPassSentAfterTheDemotionDrains(t *testing.T) {
 	p, demoted := resume(saved{Sent: second(5)}), sight{hasTeams: true, demoted: 40}
 	want := func(s sight, drained bool, when string) {
 		t.Helper()
-		if p.sum(s); (p.Drained == 40) != drained {
+		p.sum(s)
+		if (p.Drained == 40) != drained {
 			t.Fatalf("%s: drained in term %d", when, p.Drained)
 		}
 	}
@@ -167,7 +173,8 @@ func TestWorkersShareThePartitionsAndTakeOverFromASilentOne(t *testing.T) {
 				var running [partitions]bool
 				held := 0
 				for part := range stored {
-					if running[part] = stored[part].Worker == name; running[part] {
+					running[part] = stored[part].Worker == name
+					if running[part] {
 						stored[part].Saves++
 						held++
 					}

@@ -177,7 +177,8 @@ func (w *worker) dropBucket(ctx context.Context, b *config.Bucket) error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		if rest.From = page.Next; len(rest.From) == 0 {
+		rest.From = page.Next
+		if len(rest.From) == 0 {
 			_, err := w.To.Store.Ask(ctx, remote.Call{Method: http.MethodDelete, Bucket: b.Name})
 			return err
 		}

@@ -97,7 +97,8 @@ func (s *Site) statusUnder(ctx context.Context, own *config.Config) (*Status, er
 		}
 	}
 	slices.Sort(status.Kept)
-	if status.Reach = total(summaries, own).reach(); status.Resolved != nil {
+	status.Reach = total(summaries, own).reach()
+	if status.Resolved != nil {
 		status.LagSeconds = new(time.Since(*status.Resolved).Seconds())
 	}
 	return status, nil

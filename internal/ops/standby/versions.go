@@ -228,7 +228,8 @@ type reading struct {
 func (c *versionCopy) readBatch(versions []record.Listed, headIsFresh bool) (batch []*reading) {
 	var size int64
 	for _, v := range versions[:min(len(versions), batchVersions)] {
-		if size += v.Size; size > batchBytes && len(batch) > 0 {
+		size += v.Size
+		if size > batchBytes && len(batch) > 0 {
 			break
 		}
 		batch = append(batch, &reading{Listed: v})
@@ -282,7 +283,8 @@ func (c *versionCopy) remove(versions []record.Listed, whole record.Ballot) erro
 		for _, v := range batch {
 			edit.Remove = append(edit.Remove, v.ID)
 		}
-		if left -= len(batch); left == 0 {
+		left -= len(batch)
+		if left == 0 {
 			edit.Placing.CopyOf = whole
 		}
 		if err := c.edit(edit); err != nil {

@@ -31,7 +31,8 @@ func (r *Record) Place(p Placing) {
 func (r *Record) State() Source {
 	s := r.Source()
 	if h := r.History; h != nil {
-		if s.Origin = h.CopyOf; s.Origin.IsZero() {
+		s.Origin = h.CopyOf
+		if s.Origin.IsZero() {
 			s.Origin = r.Origin
 		}
 	}

@@ -46,7 +46,8 @@ func TestABacklogThatDrainsSlowlyIsWaitedOut(t *testing.T) {
 		t.Fatalf("%d still wait", m.waiting())
 	}
 	var broken error
-	if refused += load.refused; refused > 0 {
+	refused += load.refused
+	if refused > 0 {
 		broken = fmt.Errorf("%d requests were refused, of a load that fits", refused)
 	}
 	known.Bug(t, broken)
