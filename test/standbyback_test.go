@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -77,4 +78,25 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 		must(t, err)
 		same(t, "whether the former primary has "+file, found.Exists(), want)
 	}
+}
+
+func TestTheWayBackTakesNoLostFileForADelete(t *testing.T) {
+	d := followTheSetUp(t)
+	east, west := d.east, d.west
+	goBack := east.snapshot()
+	must(t, east.user("s1").put("ink", "added", []byte("new")))
+	west.awaitCurrent()
+	goBack()
+	west.eventually(func() error {
+		state, err := west.state()
+		if err == nil && !slices.Contains(state.Kept, "ink/added") {
+			return fmt.Errorf("the standby keeps %v", state.Kept)
+		}
+		return err
+	})
+	_, err := askStandby[any](t.Context(), "promote", "--to", west.File, "--accept-loss")
+	must(t, err)
+	saved, err := askStandby[standby.Stranded](t.Context(), "rejoin", "--from", west.File, "--to", east.File)
+	must(t, err)
+	same(t, "stranded files", saved.Files, 0)
 }

@@ -106,11 +106,13 @@ func isShared(c *config.Config, b *config.Bucket) bool {
 type rescue struct {
 	old, promoted *Site
 	demoted       *config.Config // the old site's
+	intact        bool           // the old site's history has no break
 	prefix        string
 	createBucket  func() error
 }
 
 func (r *rescue) run(ctx context.Context, places [partitions]saved, promoted *config.Config) error {
+	r.intact = promoted.Site.Trusts(r.demoted)
 	r.createBucket = sync.OnceValue(func() error { return r.promoted.Store.CreateBucket(ctx, StrandedBucket) })
 	return eachPartition(ctx, func(ctx context.Context, part int) error {
 		place := places[part]
@@ -263,7 +265,11 @@ func (r *rescue) save(ctx context.Context, read remote.Read, suffix string) erro
 	return r.write(ctx, r.nameOf(read.Bucket, read.Key, suffix), file.Headers(remote.IsStored), file, file.Size)
 }
 
+// noteDelete keeps to rule S4: a site whose history has a break may have lost the file that it lacks.
 func (r *rescue) noteDelete(ctx context.Context, bucket, key string) error {
+	if !r.intact {
+		return nil
+	}
 	return r.write(ctx, r.nameOf(bucket, key, "?deleted"), nil, http.NoBody, 0)
 }
 
