@@ -242,21 +242,23 @@ func TestALostVersionIsCopiedAgain(t *testing.T) {
 	scriptTwoSites(t, true, func(s twoSites) {
 		first, _ := s.put(), s.put()
 		s.must(s.copyNow())
+		mark := true
 		markLost := func(n *node) (wasLost bool, _ error) {
 			file, err := n.coord.Service.Read(asWorker(), first)
 			if err != nil {
 				return false, err
 			}
 			row := record.Key{Bucket: 1, Name: copiedKey}.Row(file.Origin)
-			return file.Lost, n.coord.Records.MarkLost(row, file.Origin, true, time.Second)
+			return file.Lost, n.coord.Records.MarkLost(row, file.Origin, mark, time.Second)
 		}
 		_, err := at(s.to, markLost)
 		s.hasLost = true
 		s.must(errors.Join(err, s.copyNow()))
-		s.mustAgree()
+		mark = false
 		if stillLost, err := at(s.to, markLost); stillLost || err != nil {
 			s.to.failf(Standby, "the version is still lost (error %v)", err)
 		}
+		s.mustAgree()
 	})
 }
 
