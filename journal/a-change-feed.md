@@ -107,8 +107,8 @@ A longer run, at 1cd4db92, found no wrong answer in 2,328 seeds. It stopped at s
 ## What is left
 
 - Mend `leftover`, as above.
-- **The standby is not begun**: the role, swaps, origins, the lag, teams, the switch and the way back, with their mutants. The feed already gives it partitions, resolved times, deleted buckets and listings with sequencers.
-- Its cost is not measured at capacity, in a storm, or with thousands of routes.
+- [The standby](the-workers-of-a-standby.md) was built on it later.
+- The feed's own cost is not measured at capacity, in a storm, or with thousands of routes.
 - The review's runs on processes ordered no split, and had no resync.
 - A pass for one bucket asks every server. With hundreds of servers and many teams, those that own nothing of the scope should be asked only now and then. Admission counts all passes as one bucket's.
 - Judging follows the number of routes, and not the changes.

@@ -52,4 +52,4 @@ Such a key takes one save at a time, in two round trips, so slow trips let its q
 **Wrong guess:** the body's end was stuck in the client's socket. Its queue was empty in all twelve failures that were probed.
 
 `Pause` only sends the signal, so a gateway could pass the end on before it stopped, and the PUT rightly succeeded. Both tests of a paused gateway now wait until each of its threads has stopped, and assert what they did before. None of 360 runs then failed.
-Other tests that act at once after `Pause` may have the same race. The wait belongs in `Pause` itself, which has not been tried.
+Another test then failed CI by the same race, so [the wait is now in `Pause` itself](a-pause-that-had-not-begun.md).

@@ -31,6 +31,7 @@ The first four rows are from processes: three servers a site, on four cores of a
 | The standby goes back to one snapshot twice | **The lag lied:** 0.7 s, with 87 of 149 keys wrong. The break had the same version as before, and the worker took its own name in the old file for a lost answer | A count of saves or a config that has gone back withdraws every claim |
 | The source goes back to before a bucket that is owed (by reading) | The debt waited for that id for ever | It ends with the first later config that lacks the id |
 | Only deletes or revocations were stranded (by reading) | `rejoin` found nothing, and `switch` said that no write was lost | Both are named |
+| The old primary has been rolled back or salvaged, and rejoins | **A wrong answer:** `rejoin` named each file that it had lost as a stranded delete, 11 of 11 in one run. Their owners would then have deleted the only copy. The row above had inferred a delete from an absence | No delete is named unless the old site's history is intact, as S4 demands. So none is after a power cut of that whole site |
 
 A killed worker cost a lag of 4.9 s in the same runs.
 
