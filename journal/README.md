@@ -214,6 +214,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)
 - [A pause that had not begun, and a clock that it put back](a-pause-that-had-not-begun.md)
 - [The last check of format 5](the-last-check-of-format-5.md)
+- [Two promises, on their own terms](two-promises-on-their-own-terms.md)
 - [Protocol code blocks, on a runtime that it is given](blocking-code-on-a-simulated-runtime.md)
 - [Steering the simulation](steering-the-simulation.md)
 - [Mutants that seeds do not catch](scripts-for-rare-states.md)
