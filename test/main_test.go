@@ -9,6 +9,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"baton.example/baton/internal/store/disk"
 )
 
 // binary is the program under test. TestMain builds it.
@@ -39,8 +43,21 @@ func buildAndRun(m *testing.M) error {
 	if err := flag.Set("test.parallel", "10000"); err != nil {
 		return err
 	}
+	if err := growDescriptorTable(); err != nil {
+		return err
+	}
 	m.Run()
 	return nil
+}
+
+// growDescriptorTable does at once what the kernel would do in the middle of the tests. Each time that it doubles the
+// table, every new connection waits for an RCU grace period, which can take seconds on a crowded machine.
+func growDescriptorTable() error {
+	last, err := unix.FcntlInt(os.Stderr.Fd(), unix.F_DUPFD_CLOEXEC, min(disk.Descriptors(), 1<<16)-1)
+	if err != nil {
+		return err
+	}
+	return unix.Close(last)
 }
 
 // variants has, for each list of flags, a function that builds the program once and returns its path.
