@@ -49,11 +49,12 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [A lone damaged write stopped its route](a-lone-damaged-write.md)
 - [Stand-ins: serving through a second fault](stand-ins.md)
 - [Resuming after a power cut that one server does not survive](resuming-after-a-power-cut.md)
-- [A change feed from the logs that exist (the standby is open)](a-change-feed.md)
+- [A change feed from the logs that exist](a-change-feed.md)
 - [A site's role, and how its teams are copied](roles-and-teams-of-a-standby.md)
 - [Copying one key to a standby](copying-one-key-to-a-standby.md)
 - [The workers of a standby](the-workers-of-a-standby.md)
 - [Versions at a standby, and two sites in the simulator](versions-at-a-standby.md)
+- [Proving a standby: a judge of its lag, and its goals over an 80 ms link](proving-a-standby.md)
 - [Kinds of message, one meaning for a word, and generated code that merges](kinds-names-and-generated-code.md)
 
 ## Bytes and groups
