@@ -56,3 +56,18 @@ No call failed before a switch, and every run's history held. The sites' listing
 - **The p99.9.** Alone, the primary already used 8 to 10.5 of its 12 cores, and each write now costs it a read as well. The sites also share one machine's memory and kernel. These runs do not tell the two causes apart.
 - **The storm.** With small files the primary itself made calls wait for seconds. The same storm was not run without a standby, so how much of that the standby causes is not known.
 - **A webhook across the link** was the first layout, on seven busy cores. At 900 changes a second its median was 4.9 s. Posts have 100 events and go one at a time, so 80 ms allow at most 1,250 a second. The webhook now stands beside the command.
+
+## Two trials after the misses
+
+Both had files of 12 KB, at `bc857757`. A limit on its time cut the first run's last step short.
+
+| With `--share 0.5`: calls a second | p99.9 alone, ms | With the standby | As a multiple | p99.9 in the storm, ms | Longest lag in the storm, s |
+|---|---|---|---|---|---|
+| 10,303 | 15.0 | 15.7 | 1.05 | 119 | 14.5 |
+| 12,944 | 18.8 | 20.3 | 1.08 | 5,600 | 21.8 |
+| 12,558 | 13.8 | 20.5 | 1.49 | 145 | 22.8 |
+
+So with cores to spare, a standby costs the primary's tail little. **That the storm's lag came only from an overloaded primary was a wrong guess:** in the third run clients hardly waited, and the lag still reached 23 s. Its cause has not been found.
+
+Two workers have 512 copies under way, so 4,200 files a second are 120 ms for each. With `--steps cut --cut 30s --new-keys 1 --worker-flag=--copies=1024`, about 112,000 files came at 6,151, 7,073 and 6,223 a second. That is 56, 56 and 54% of what the cluster took from clients in the same runs.
+The default was not run on that backlog, so this only suggests that it is too low for small files on a long link. It was left at 256.
