@@ -22,7 +22,7 @@ import (
 
 const (
 	// DefaultCopies fills 2 Gbit/s with files of 100 KB, if each copy takes 100 ms.
-	DefaultCopies = 256
+	DefaultCopies = 1024
 	// listingsAtOnce is high because a listing first waits for a new window, and most buckets are small.
 	listingsAtOnce = 64
 
