@@ -44,8 +44,8 @@ Each test that the guarantees and the known issues name exists.
 | A release rolls out from 0.2.0 on. | Only from the release before it | On purpose |
 | A server that a revocation cannot reach refuses the key within 2 s. | Within 20 s, and never if most servers are cut off together. The command names them. | The 20 s date from 0.4.0. [No store could keep the rest](a-revoked-key-in-a-partition.md). |
 | Orders need only the control plane. | They need half of the servers too. | [On purpose](the-config-rests-on-most-servers.md) |
-| At 70% of capacity, a move beside a paused server fails no call, and its p99.9 is under 200 ms. | The README reports a run with failed calls, on other hardware. | **Not on purpose:** a known issue |
-| A flood keeps other buckets' p98 within 1.5 times. | It is still promised, and a known issue says that it is not kept. | **Not on purpose** |
+| At 70% of capacity, a move beside a hung, paused or dead server fails no call, and its p99.9 is under 200 ms. | [Measured later on twelve machines](two-promises-on-their-own-terms.md#twelve-machines): kept through gateways. With no gateway, a hung disk fails no call, but the p99.9 passed 200 ms in seven faults of nine, against none of three at `0db1ea2`. | **Probably weaker with no gateway, and not on purpose.** The steal was high and uneven. |
+| A flood keeps other buckets' p98 within 1.5 times. | It is still promised, and a known issue says that it is not kept. | **Not kept then either,** and [not measurably weaker](two-promises-on-their-own-terms.md#a-flood): 4.0 times then and 4.4 now, or 7.3 and 4.5 at 4 KiB. |
 | HAProxy leaves a frozen server within a second. | A read does. A write waits about 4 s, and a transfer up to 56 s. | [The quick check cut healthy transfers](haproxy-cut-healthy-transfers.md). The gateway replaces it. |
 
 0.4.0's promise on held-up writes had no bound, and now has one of 1.1 s, [on purpose](late-writes-without-dates.md).
