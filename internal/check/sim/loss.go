@@ -241,5 +241,6 @@ func (s *sim) registered(b config.Boot) {
 		if b.Intact && l.behind(n.sent) {
 			n.forgotAt = n.lostAt
 		}
+		n.sent = b.Log // what it sent before is part of this loss, and not of the next
 	}
 }
