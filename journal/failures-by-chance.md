@@ -53,3 +53,18 @@ Such a key takes one save at a time, in two round trips, so slow trips let its q
 
 `Pause` only sends the signal, so a gateway could pass the end on before it stopped, and the PUT rightly succeeded. Both tests of a paused gateway now wait until each of its threads has stopped, and assert what they did before. None of 360 runs then failed.
 Another test then failed CI by the same race, so [the wait is now in `Pause` itself](a-pause-that-had-not-begun.md).
+
+## A load that could not open a connection
+
+`TestOneDiskIsFilledFromOutside` once found a key with no answer for 6.1 s, after the disk had room again. No server had logged a slow request, and no timer had stalled.
+The calls had outlasted their own deadline of 2 s, and all went on at one instant. So did eight writers of another test, on another cluster. The tests' own process had been held in a system call.
+
+**The likely cause** is the growth of its table of descriptors: at each doubling, every new connection waits for an RCU grace period. A probe beside CI measured 33 ms for that, and 50 at worst, so the 6 s were not reproduced.
+The tests now grow the table before they begin. No limit has changed. Servers have the same wait at each doubling of their connections, and that has not been measured or changed.
+
+## A whole disk that was blamed for an earlier loss
+
+Seed 3388 of `TestSeeds` said that the controller had vouched for a disk that had gone back, at e1ff9f8b. The server had got an empty disk, booted as lost, and was killed before it sent any request. It then got a backup of the new disk, which had all that it had shown.
+The simulator compared that backup with the last position that the server had sent, which was from its first disk. It now starts from the boot's position once a loss is registered.
+
+**Wrong guess:** the position was one that an interim owner had sent after the restore.

@@ -70,4 +70,18 @@ Both had files of 12 KB, at `bc857757`. A limit on its time cut the first run's 
 So with cores to spare, a standby costs the primary's tail little. **That the storm's lag came only from an overloaded primary was a wrong guess:** in the third run clients hardly waited, and the lag still reached 23 s. Its cause has not been found.
 
 Two workers have 512 copies under way, so 4,200 files a second are 120 ms for each. With `--steps cut --cut 30s --new-keys 1 --worker-flag=--copies=1024`, about 112,000 files came at 6,151, 7,073 and 6,223 a second. That is 56, 56 and 54% of what the cluster took from clients in the same runs.
-The default was not run on that backlog, so this only suggests that it is too low for small files on a long link. It was left at 256.
+The default was not run on that backlog, so this only suggests that it is too low for small files on a long link.
+
+## More copies at once
+
+A killed worker leaves 256 copies of 120 ms each, which is 2,100 files a second. The load of small files writes more than that, and a move repeats recent hints besides. So the storm was run with `--steps storm --span 10s` and fixed rates, with both defaults in turn (`1db86aee`, `69086e67`).
+
+| | `--copies` | Longest lag, s | The primary's p99.9, ms |
+|---|---|---|---|
+| 12,000 calls a second of 12 KB | 256 | did not end; 7.6; 13.2 | did not end; 63; 242 |
+| | 1,024 | 5.5; 5.7; 5.4 | 84; 146; 149 |
+| 5,000 of 300 KB | 256 | 34.5; 5.8; 5.7 | 16,155; 78; 60 |
+| | 1,024 | 6.5; 6.5; 6.9 | 152; 77; 104 |
+
+The host held the vCPUs back by 2,152 s in the first run with 256, where 23,605 calls failed, so that run says nothing of the default. It took 132 s in the third, and under 9 s in the other four.
+The default is now 1,024: with small files the lag is little more than a takeover's 5 s. It costs large files about 0.8 s of lag, and perhaps some of the primary's tail. The miss itself did not recur with 256 at this rate, so it is not shown to be mended at 15,000.

@@ -46,7 +46,7 @@ Both sites, two workers, the link and the load shared those four cores. Each row
 | 256 | 1.1 s | 1.4 s | 7.4 s |
 | 1,024 | 1.1 s | 1.3 s | 8.8 s |
 
-More gained nothing here, so the default is 256. The times include the wait for connections to recover.
+More gained nothing here, so the default was 256 until [a faster load](proving-a-standby.md#more-copies-at-once) was tried. The times include the wait for connections to recover.
 
 ## What is left
 
