@@ -144,3 +144,18 @@ The fields that encryption and the feed added later were not counted.
 The same author repeated three of the recorder's runs, unchanged and on a quiet machine: any fault, one server's, and those of disks. They had 452,160 calls and 50 faults, and no wrong answer.
 
 Under one server's faults the healthy gateway failed 5 of 35,938 calls: two overlapping Completes and a removal of a version with 500, and two saves of versioned keys with 503. In two of the runs such a 503 also came with no fault.
+
+## With the standby
+
+The checker's whole script ran once on `69086e67`, the last change to the product. Its parts shared the machine.
+
+| Part | Result |
+|---|---|
+| Nine runs of the recorder, of which two had a standby and one upgraded from `f375ef6` | 489,699 calls and 221 faults, with no lost write, wrong answer or false lag |
+| Calls through the gateway, in the six runs of one site | 47 of 97,045 failed, and 9 of 22,033 under one server's faults. Most were saves of busy versioned keys, with 503 |
+| Nine scenes with rolled-back or salvaged sites and paused workers | No copy was lost, and the lag did not lie. In one, only the servers' disks went back: the lag was still growing at its end, after 66 s, which was not traced |
+| The scripts of the known bugs | 105 of 106 pass unchanged. `outside/09` again passes only with `baton backup`. The 14 adapted copies and the 7 with `--plain` pass |
+| Formats 1 to 4, and `baton demo` from a fresh clone | They open, and it keeps every promise in 363,613 operations |
+
+A control member ended when its disk was filled. By a reading of the standby's first whole version, no field of encryption, the feed or the standby is unused.
+Before this, the checker had found three wrong answers of the standby, which are mended: two false lags, and [lost files that were named as deletes](the-workers-of-a-standby.md#what-was-wrong).
