@@ -65,6 +65,6 @@ The tests now grow the table before they begin. No limit has changed. Servers ha
 ## A whole disk that was blamed for an earlier loss
 
 Seed 3388 of `TestSeeds` said that the controller had vouched for a disk that had gone back, at e1ff9f8b. The server had got an empty disk, booted as lost, and was killed before it sent any request. It then got a backup of the new disk, which had all that it had shown.
-The simulator compared that backup with the last position that the server had sent, which was from its first disk. It now starts from the boot's position once a loss is registered.
+The simulator compared that backup with the last position that the server had sent, which was from its first disk. It now starts from the boot's position once a loss that took that position is registered. The first version did so after every restore, and a second reader showed that it could hide a later rollback.
 
 **Wrong guess:** the position was one that an interim owner had sent after the restore.

@@ -241,6 +241,8 @@ func (s *sim) registered(b config.Boot) {
 		if b.Intact && l.behind(n.sent) {
 			n.forgotAt = n.lostAt
 		}
-		n.sent = b.Log // what it sent before is part of this loss, and not of the next
+		if l.behind(n.sent) {
+			n.sent = b.Log // what it sent before is part of this loss, and not of the next
+		}
 	}
 }
