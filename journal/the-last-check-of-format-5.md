@@ -157,5 +157,6 @@ The checker's whole script ran once on `69086e67`, the last change to the produc
 | The scripts of the known bugs | 105 of 106 pass unchanged. `outside/09` again passes only with `baton backup`. The 14 adapted copies and the 7 with `--plain` pass |
 | Formats 1 to 4, and `baton demo` from a fresh clone | They open, and it keeps every promise in 363,613 operations |
 
-A control member ended when its disk was filled. By a reading of the standby's first whole version, no field of encryption, the feed or the standby is unused.
+Two control members ended in etcd's commit, one of them as its disk was filled. In the standby's first whole version, no field of encryption, the feed or the standby was unused. Fields added later were not counted.
+Of six earlier runs with two sites, four raised alarms that the checker traced to its own kit. It then stopped counting a standby's refusals against the 60 s, and stopped reading expiring keys after a promotion.
 Before this, the checker had found three wrong answers of the standby, which are mended: two false lags, and [lost files that were named as deletes](the-workers-of-a-standby.md#what-was-wrong).
