@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -31,10 +32,13 @@ func scriptedWith(t *testing.T, servers int, settings config.Settings, buckets .
 	return scriptedAt(t, format.Newest, servers, settings, buckets...)
 }
 
+// A change to the product reshuffles every script as another seed would, so a script must pass at any shift.
+var shift = flag.Uint64("shift", 0, "add this to the seed of every scripted test")
+
 // newWorld returns a world that is closed with the test. Worlds share nothing, so the test runs beside others.
 func newWorld(t *testing.T, seed uint64) *world.World {
 	harness.Parallel(t)
-	w := world.New(seed)
+	w := world.New(seed + *shift)
 	t.Cleanup(w.Close)
 	return w
 }
