@@ -207,7 +207,7 @@ func TestAnExportHasVersioningAndLifecycleRules(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 3})
 	must(t, c.user("s1").createBucket("ink"))
 	must(t, c.user("s1").enableVersioning("ink"))
-	rules := "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Days>9</Days></Expiration></Rule>" +
+	rules := "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status><Expiration><Days>9</Days></Expiration></Rule>" +
 		"</LifecycleConfiguration>"
 	if status, answer := send(c.signed("s1", http.MethodPut, "ink?lifecycle",
 		strings.NewReader(rules))); status != http.StatusOK {

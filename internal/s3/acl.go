@@ -3,7 +3,6 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
-	"slices"
 )
 
 // Every bucket is like one of S3's with ACLs turned off: its owner has full control, and access keys decide the rest.
@@ -25,6 +24,25 @@ func (q *request) getACL() error {
 		"<Permission>"+fullControl+"</Permission></Grant></AccessControlList>")(q)
 }
 
+type aclDocument struct {
+	XMLName           xml.Name `xml:"AccessControlPolicy"`
+	Owner             *xml.Name
+	AccessControlList struct{ Grant []aclGrant }
+}
+
+type aclGrant struct {
+	Grantee struct {
+		ID      string
+		Ignored *xml.Name `xml:",any"`
+	}
+	Permission string
+}
+
+func (d *aclDocument) grantsOnlyTheOwner() bool {
+	grants := d.AccessControlList.Grant
+	return len(grants) == 1 && grants[0].Grantee.ID == soleOwner().ID && grants[0].Permission == fullControl
+}
+
 // putACL accepts only the ACL that everything has, which clients write back after a copy. screenHeaders has judged a canned one.
 func (q *request) putACL() error {
 	b, err := q.openBody(maxXMLBytes)
@@ -32,18 +50,11 @@ func (q *request) putACL() error {
 		return err
 	}
 	defer b.close()
-	type grant struct {
-		ID         string `xml:"Grantee>ID"`
-		Permission string
-	}
-	var acl struct {
-		XMLName xml.Name `xml:"AccessControlPolicy"`
-		Grants  []grant  `xml:"AccessControlList>Grant"`
-	}
+	var acl aclDocument
 	if err := decodeXML(b, maxXMLTags, &acl); err != nil {
 		return err
 	}
-	if canned := b.size == 0 && q.header(aclHeader) != ""; !canned && !slices.Equal(acl.Grants, []grant{{soleOwner().ID, fullControl}}) {
+	if canned := b.size == 0 && q.header(aclHeader) != ""; !canned && !acl.grantsOnlyTheOwner() {
 		return errACLsOff()
 	}
 	if err := q.requireTarget(); err != nil {

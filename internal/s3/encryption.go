@@ -60,16 +60,20 @@ func (q *request) getBucketEncryption() error {
 
 func (q *request) putBucketEncryption() error {
 	var document struct {
-		XMLName  xml.Name                                        `xml:"ServerSideEncryptionConfiguration"`
-		Defaults []struct{ SSEAlgorithm, KMSMasterKeyID string } `xml:"Rule>ApplyServerSideEncryptionByDefault"`
+		XMLName xml.Name `xml:"ServerSideEncryptionConfiguration"`
+		Rule    struct {
+			ApplyServerSideEncryptionByDefault struct{ SSEAlgorithm, KMSMasterKeyID string }
+			// The other settings are about SSE-KMS and SSE-C, which are refused.
+			Ignored *xml.Name `xml:",any"`
+		}
 	}
 	if err := q.readDocument(maxCORSBytes, &document); err != nil {
 		return err
 	}
-	if len(document.Defaults) != 1 || document.Defaults[0].SSEAlgorithm == "" {
+	asked := document.Rule.ApplyServerSideEncryptionByDefault
+	if asked.SSEAlgorithm == "" {
 		return badRequest("MalformedXML", "ServerSideEncryptionConfiguration must hold one Rule, with an SSEAlgorithm.")
 	}
-	asked := document.Defaults[0]
 	if err := q.requireEncryption(asked.SSEAlgorithm); err != nil {
 		return err
 	}

@@ -36,11 +36,10 @@ type lifecycleRule struct {
 	NoncurrentVersionExpiration    *noncurrentExpiration
 	AbortIncompleteMultipartUpload *uploadExpiration
 	Unknown                        *xml.Name `xml:",any"`
-	Raw                            string    `xml:",innerxml"`
 }
 
 type lifecycleFilter struct {
-	Prefix  string
+	Prefix  *string
 	And     *lifecycleFilter
 	Unknown *xml.Name `xml:",any"`
 }
@@ -73,34 +72,6 @@ func orNil[T comparable](v T) *T {
 	return &v
 }
 
-// checkShape reads an element's content, and refuses what encoding/xml would drop in silence: a repeated element, text
-// where elements belong, or the reverse. A prefix that was dropped would expire the whole bucket.
-func checkShape(d *xml.Decoder, element string) error {
-	holdsElements := strings.HasSuffix(element, "Expiration") ||
-		slices.Contains([]string{"Rule", "Filter", "And", "AbortIncompleteMultipartUpload"}, element)
-	seen := map[string]bool{}
-	for {
-		token, _ := d.Token() // it has been decoded once, so only its end is an error
-		switch t := token.(type) {
-		case nil, xml.EndElement:
-			return nil
-		case xml.CharData:
-			if holdsElements && strings.TrimSpace(string(t)) != "" {
-				return badRequest("MalformedXML", "The element "+element+" of a lifecycle rule may hold no text.")
-			}
-		case xml.StartElement:
-			if !holdsElements || seen[t.Name.Local] {
-				return badRequest("MalformedXML",
-					"The element "+t.Name.Local+" is repeated or out of place in "+element+".")
-			}
-			seen[t.Name.Local] = true
-			if err := checkShape(d, t.Name.Local); err != nil {
-				return err
-			}
-		}
-	}
-}
-
 // parse refuses by name whatever Baton would not carry out.
 func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	filter, current := orZero(r.Filter), orZero(r.Expiration)
@@ -109,9 +80,6 @@ func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	unknown := cmp.Or(r.Unknown, filter.Unknown, all.Unknown, current.Unknown, noncurrent.Unknown, uploads.Unknown)
 	if unknown != nil {
 		return rule, notImplemented("the element " + unknown.Local + " in a lifecycle rule")
-	}
-	if err := checkShape(xml.NewDecoder(strings.NewReader(r.Raw)), "Rule"); err != nil {
-		return rule, err
 	}
 	rule = config.LifecycleRule{
 		Days: orZero(current.Days), LoneMarkers: current.ExpiredObjectDeleteMarker,
@@ -129,21 +97,24 @@ func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	switch {
 	case r.Status != "Enabled" && r.Status != "Disabled":
 		return rule, badRequest("MalformedXML", "A lifecycle rule's Status must be Enabled or Disabled.")
-	case r.Prefix != nil && r.Filter != nil, filter.And != nil && filter.Prefix != "", all.And != nil:
+	case r.Prefix != nil && r.Filter != nil, filter.And != nil && orZero(filter.Prefix) != "", all.And != nil:
 		return rule, badRequest("MalformedXML", "A lifecycle rule may have only one Prefix.")
+	case r.Prefix == nil && r.Filter == nil, filter.And != nil && all.Prefix == nil:
+		return rule, badRequest("MalformedXML",
+			"A lifecycle rule must say which files it is for: with a Prefix, or with an empty Filter for all.")
 	case rule.Date != 0 && current.Days != nil, rule.LoneMarkers && (rule.Date != 0 || current.Days != nil):
 		return rule, badRequest("MalformedXML",
 			"Expiration may have only one of Days, Date and ExpiredObjectDeleteMarker.")
 	case slices.ContainsFunc([]*int32{current.Days, noncurrent.NoncurrentDays, uploads.DaysAfterInitiation}, badDays):
 		return rule, invalidArgument(fmt.Sprintf("A lifecycle rule's days must be from 1 to %d.",
 			config.MaxLifecycleDays))
-	case rule.KeepNewer < 0 || rule.KeepNewer > maxKeptVersions:
+	case noncurrent.NewerNoncurrentVersions != nil && rule.KeepNewer < 1, rule.KeepNewer > maxKeptVersions:
 		return rule, invalidArgument(fmt.Sprintf("NewerNoncurrentVersions must be from 1 to %d.", maxKeptVersions))
 	case rule == config.LifecycleRule{} && r.Expiration == nil:
 		return rule, badRequest("InvalidRequest", "A lifecycle rule needs at least one action.")
 	}
 	rule.ID, rule.Disabled, rule.BarePrefix = r.ID, r.Status == "Disabled", r.Prefix != nil
-	rule.Prefix = cmp.Or(orZero(r.Prefix), filter.Prefix, all.Prefix)
+	rule.Prefix = cmp.Or(orZero(r.Prefix), orZero(filter.Prefix), orZero(all.Prefix))
 	if len(rule.ID) > maxRuleID || len(rule.Prefix) > maxKeyBytes {
 		return rule, invalidArgument("A lifecycle rule's ID is at most 255 bytes, and its Prefix at most 1,024.")
 	}
@@ -158,7 +129,7 @@ func showRule(r *config.LifecycleRule) lifecycleRule {
 	noncurrent := noncurrentExpiration{NoncurrentDays: orNil(r.NoncurrentDays),
 		NewerNoncurrentVersions: orNil(r.KeepNewer)}
 	shown := lifecycleRule{
-		ID: r.ID, Status: "Enabled", Filter: &lifecycleFilter{Prefix: r.Prefix},
+		ID: r.ID, Status: "Enabled", Filter: &lifecycleFilter{Prefix: &r.Prefix},
 		Expiration: orNil(current), NoncurrentVersionExpiration: orNil(noncurrent),
 		AbortIncompleteMultipartUpload: orNil(uploadExpiration{DaysAfterInitiation: orNil(r.AbortDays)}),
 	}

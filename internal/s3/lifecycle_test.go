@@ -1,14 +1,20 @@
 package s3
 
 import (
-	"encoding/xml"
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
+
+	"baton.example/baton/internal/proto/config"
 )
 
 func TestALifecycleRuleIsTakenWholeOrRefused(t *testing.T) {
 	const oneDay = "<Expiration><Days>1</Days></Expiration>"
+	keeping := func(versions string) string {
+		return "<Filter/><NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays><NewerNoncurrentVersions>" +
+			versions + "</NewerNoncurrentVersions></NoncurrentVersionExpiration>"
+	}
 	for content, want := range map[string]string{
 		oneDay + "<Filter>\r\n <Prefix>tmp/</Prefix> </Filter>":            "prefix tmp/",
 		oneDay + "<Filter><And><Prefix>tmp/</Prefix></And></Filter>":       "prefix tmp/",
@@ -20,18 +26,27 @@ func TestALifecycleRuleIsTakenWholeOrRefused(t *testing.T) {
 		oneDay + "<Filter><And><Tag></Tag><Tag></Tag></And></Filter>":      "the element Tag",
 		oneDay + "<Transition></Transition>":                               "the element Transition",
 		"<Expiration><Days>30</Days><Days>1</Days></Expiration>":           "MalformedXML",
-		"<Expiration><Days></Days></Expiration>":                           "InvalidArgument",
+		"<Expiration><Days></Days></Expiration>":                           "Days is empty",
+		oneDay:                                                             "which files it is for",
+		oneDay + "<Filter><And/></Filter>":                                 "which files it is for",
+		oneDay + `<Filter Prefix="tmp/"/>`:                                 "no attribute Prefix",
+		oneDay + "<Filter/>":                                               "every file",
+		oneDay + "<Prefix/>":                                               "every file",
+		keeping(""):                                                        "NewerNoncurrentVersions is empty",
+		keeping("0"):                                                       "InvalidArgument",
+		keeping("3"):                                                       "every file",
 		"<Expiration><Date>2030-01-01T12:00:00Z</Date></Expiration>":       "InvalidArgument",
-		"<NoncurrentVersionExpiration></NoncurrentVersionExpiration>":      "at least one action",
+		"<Filter/><NoncurrentVersionExpiration/>":                          "at least one action",
 	} {
 		var given lifecycleRule
-		if err := xml.Unmarshal([]byte("<Rule><Status>Enabled</Status>"+content+"</Rule>"), &given); err != nil {
-			t.Fatal(err)
+		var rule config.LifecycleRule
+		err := unmarshalStrictly([]byte("<Rule><Status>Enabled</Status>"+content+"</Rule>"), &given)
+		if err == nil {
+			rule, err = given.parse()
 		}
-		rule, err := given.parse()
 		got := fmt.Sprint(err)
 		if err == nil {
-			got = "prefix " + rule.Prefix
+			got = "prefix " + cmp.Or(rule.Prefix, "of every file")
 		}
 		if !strings.Contains(got, want) {
 			t.Errorf("%s: got %s, want %s", content, got, want)

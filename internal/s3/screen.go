@@ -28,7 +28,7 @@ func (q *request) screenParams(op *operation) error {
 				q.r.Header.Add(p.Name, p.Value)
 			}
 		case strings.HasPrefix(lower, "x-"): // S3 leaves these to clients, and SDKs send x-id
-		case isSubresource(p.Name), op.writes() && (p.Value == "" || strings.HasPrefix(lower, "if-")):
+		case op.mayNotIgnore(p.Name), op.writes() && (p.Value == "" || strings.HasPrefix(lower, "if-")):
 			// A bare name on a write may be a subresource that S3 has gained since. Ignoring it would store that call's XML
 			// as the file, or delete the bucket in place of one of its settings.
 			return notImplemented("the parameter " + p.Name + " on this request")
@@ -37,18 +37,25 @@ func (q *request) screenParams(op *operation) error {
 	return nil
 }
 
-// isSubresource reports whether a parameter makes a request be about something other than the bucket or file in its path.
-func isSubresource(name string) bool {
-	switch name {
-	case "abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption", "events",
+// mayNotIgnore reports whether a parameter that the operation does not take was meant to change its result. A slip of
+// letter case counts: were UploadId ignored, a call that was to abort an upload would delete the file.
+// A read keeps such names as Policy, which CDNs add to links.
+func (op *operation) mayNotIgnore(name string) bool {
+	resembles := func(known string) bool { return strings.EqualFold(known, name) }
+	return strings.HasPrefix(name, "baton-") || slices.Contains(subresources(), name) ||
+		slices.ContainsFunc(op.params, resembles) || op.writes() && slices.ContainsFunc(subresources(), resembles)
+}
+
+// subresources returns the parameters that make a request be about something other than the bucket or file in its path.
+func subresources() []string {
+	return []string{
+		"abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption", "events",
 		"intelligent-tiering", "inventory", "legal-hold", "lifecycle", "location", "logging", "metadataAnnotationTable",
 		"metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics", "notification",
 		"object-lock", "ownershipControls", partNumberParam, "policy", "policyStatus", "publicAccessBlock", "renameObject",
 		"replication", "requestPayment", "restore", "retention", "select", "session", "tagging", "torrent", uploadIDParam,
-		uploadsParam, "versionId", "versioning", "versions", "website":
-		return true
+		uploadsParam, "versionId", "versioning", "versions", "website",
 	}
-	return strings.HasPrefix(name, "baton-")
 }
 
 func (q *request) screenHeaders(op *operation) error {

@@ -67,8 +67,8 @@ func (q *request) tagsOfNewFile() (record.Tags, error) {
 		return q.taken(record.ParseTags(text, record.MaxFileTags))
 	}
 	var document tagging
-	if err := xml.Unmarshal([]byte(text), &document); err != nil {
-		return "", badRequest("MalformedXML", "The field tagging cannot be read: "+err.Error()+".")
+	if err := unmarshalStrictly([]byte(text), &document); err != nil {
+		return "", err
 	}
 	return q.tagsIn(document, record.MaxFileTags)
 }

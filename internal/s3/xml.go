@@ -12,7 +12,7 @@ import (
 const (
 	xmlTimeFormat = "2006-01-02T15:04:05.000Z"
 	// maxXMLTags is enough for every document but a list of parts.
-	maxXMLTags = 16 * maxPageKeys
+	maxXMLTags = 32 * maxLifecycleRules
 )
 
 // decodeXML verifies a whole body and then decodes it into a struct. An empty body leaves the struct as it is.
@@ -25,10 +25,7 @@ func decodeXML(b *body, maxTags int, into any) error {
 	if bytes.Count(text, []byte("<")) > maxTags || bytes.Count(text, []byte("xmlns")) > maxTags || hasCrowdedTag(text) {
 		return badRequest("MalformedXML", "The XML has too many elements or attributes.")
 	}
-	if err := xml.Unmarshal(text, into); err != nil {
-		return badRequest("MalformedXML", "The XML cannot be read: "+err.Error()+".")
-	}
-	return nil
+	return unmarshalStrictly(text, into)
 }
 
 // readVerified returns a whole body, once it has passed its digests.

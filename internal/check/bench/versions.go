@@ -44,7 +44,7 @@ func (c *caller) enableVersioning(bucket string) error {
 	if err != nil || c.workload.KeepVersions == 0 {
 		return err
 	}
-	return c.configure(bucket, "lifecycle", fmt.Sprintf("<LifecycleConfiguration><Rule><Status>Enabled</Status>"+
+	return c.configure(bucket, "lifecycle", fmt.Sprintf("<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"+
 		"<NoncurrentVersionExpiration><NewerNoncurrentVersions>%d</NewerNoncurrentVersions></NoncurrentVersionExpiration>"+
 		"</Rule></LifecycleConfiguration>", c.workload.KeepVersions))
 }
