@@ -156,10 +156,7 @@ func TestOnlyAServerThatIsWorseOffThanItsPeersStepsAside(t *testing.T) {
 			calm := func(int) {}
 			expect("", "before the fault", time.Second, calm)
 			fault := func(tick int) { test.fault(s, tick) }
-			// Of servers that are equally badly off, one may find that out before the others.
-			if got := s.whoStepsAside(test.within, buckets, fault); len(got) > len("s1") && got != test.aside {
-				t.Fatalf("stuck: as the fault begins, %s step aside", got)
-			}
+			expect(test.aside, "as the fault begins", test.within, fault)
 			expect(test.aside, "soon after the fault", 60*ms, fault)
 			expect(test.aside, "in the fault", 4*time.Second, fault)
 			s.net.Meddle = nil

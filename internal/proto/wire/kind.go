@@ -28,6 +28,7 @@ const (
 	KindOldHold
 	KindCover
 	KindAskTime
+	KindPingFor
 	KindAudit
 	KindHints
 	KindInspect
@@ -101,6 +102,7 @@ var kinds = [kindCount]traits{
 	KindOldHold:    {name: "OldHold"},
 	KindCover:      {name: "Cover", bulk: true},
 	KindAskTime:    {name: "AskTime", prompt: true},
+	KindPingFor:    {name: "PingFor"},
 	KindAudit:      {name: "Audit", bulk: true},
 	KindHints:      {name: "Hints", bulk: true},
 	KindInspect:    {name: "Inspect", bulk: true, errand: Reclaiming},
@@ -197,6 +199,8 @@ func (r *Request) Kind() Kind {
 		return KindCover
 	case r.AskTime != nil:
 		return KindAskTime
+	case r.PingFor != nil:
+		return KindPingFor
 	case r.Audit != nil:
 		return KindAudit
 	case r.Hints != nil:

@@ -98,6 +98,7 @@ type Request struct {
 	OldHold  *OldHold  `msg:"Claim,omitempty"`
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
+	PingFor  *PingFor  `msg:",omitempty"`
 	Audit    *Audit    `msg:",omitempty"`
 	Hints    *Hints    `msg:",omitempty"`
 

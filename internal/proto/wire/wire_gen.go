@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/pace"
 	"github.com/tinylib/msgp/msgp"
@@ -1722,8 +1723,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(50)
-	var zb0001Mask uint64 /* 50 bits */
+	zb0001Len := uint32(51)
+	var zb0001Mask uint64 /* 51 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -1797,125 +1798,129 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Audit == nil {
+	if z.PingFor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Hints == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Inspect == nil {
+	if z.Hints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Downloads == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Notes == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Compare == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.FetchPiece == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Arrived == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.HasPieces == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.CatchUp == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Census == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Mend == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Retire == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Show == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.PutShard == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Coded == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.ShardRoom == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.PutShards == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.FetchPieces == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.MakeShards == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.FetchOld == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.DropOld == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Watch == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Witness == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Register == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Report == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Bucket == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Latest == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Admin == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.PassOnFor == 0 {
+	if z.Admin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2243,6 +2248,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "PingFor"
+			o = append(o, 0xa7, 0x50, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
+			if z.PingFor == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 1
+				// string "Servers"
+				o = append(o, 0x81, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.PingFor.Servers)))
+				for za0005 := range z.PingFor.Servers {
+					o, err = z.PingFor.Servers[za0005].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "PingFor", "Servers", za0005)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -2255,7 +2279,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Hints"
 			o = append(o, 0xa5, 0x48, 0x69, 0x6e, 0x74, 0x73)
 			if z.Hints == nil {
@@ -2268,7 +2292,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -2281,7 +2305,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -2294,7 +2318,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -2304,16 +2328,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Adopt"
 				o = append(o, 0x81, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Notes.Adopt)))
-				for za0005 := range z.Notes.Adopt {
-					o, err = z.Notes.Adopt[za0005].MarshalMsg(o)
+				for za0006 := range z.Notes.Adopt {
+					o, err = z.Notes.Adopt[za0006].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Notes", "Adopt", za0005)
+						err = msgp.WrapError(err, "Notes", "Adopt", za0006)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -2343,7 +2367,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -2366,7 +2390,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -2376,16 +2400,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Groups"
 				o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Arrived.Groups)))
-				for za0006 := range z.Arrived.Groups {
-					o, err = z.Arrived.Groups[za0006].MarshalMsg(o)
+				for za0007 := range z.Arrived.Groups {
+					o, err = z.Arrived.Groups[za0007].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Arrived", "Groups", za0006)
+						err = msgp.WrapError(err, "Arrived", "Groups", za0007)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -2395,16 +2419,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.HasPieces.Blobs)))
-				for za0007 := range z.HasPieces.Blobs {
-					o, err = z.HasPieces.Blobs[za0007].MarshalMsg(o)
+				for za0008 := range z.HasPieces.Blobs {
+					o, err = z.HasPieces.Blobs[za0008].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "HasPieces", "Blobs", za0007)
+						err = msgp.WrapError(err, "HasPieces", "Blobs", za0008)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2417,7 +2441,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2430,7 +2454,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2440,16 +2464,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Mend.Blobs)))
-				for za0008 := range z.Mend.Blobs {
-					o, err = z.Mend.Blobs[za0008].MarshalMsg(o)
+				for za0009 := range z.Mend.Blobs {
+					o, err = z.Mend.Blobs[za0009].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Mend", "Blobs", za0008)
+						err = msgp.WrapError(err, "Mend", "Blobs", za0009)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2467,7 +2491,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2480,7 +2504,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2493,7 +2517,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2506,7 +2530,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2525,7 +2549,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "PutShards"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.PutShards == nil {
@@ -2538,7 +2562,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "FetchPieces"
 			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.FetchPieces == nil {
@@ -2551,7 +2575,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "MakeShards"
 			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.MakeShards == nil {
@@ -2564,7 +2588,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2577,7 +2601,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2593,7 +2617,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2606,7 +2630,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2622,7 +2646,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2645,7 +2669,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2658,7 +2682,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2671,7 +2695,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2682,7 +2706,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2697,7 +2721,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -3393,6 +3417,67 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "PingFor":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PingFor = nil
+			} else {
+				if z.PingFor == nil {
+					z.PingFor = new(PingFor)
+				}
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PingFor")
+					return
+				}
+				if zb0015 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0015 > 0 {
+					zb0015--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "PingFor")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Servers":
+						var zb0016 uint32
+						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "PingFor", "Servers")
+							return
+						}
+						if zb0016 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.PingFor.Servers) >= int(zb0016) {
+							z.PingFor.Servers = (z.PingFor.Servers)[:zb0016]
+						} else {
+							z.PingFor.Servers = make([]config.ServerID, zb0016)
+						}
+						for za0005 := range z.PingFor.Servers {
+							bts, err = z.PingFor.Servers[za0005].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "PingFor", "Servers", za0005)
+								return
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "PingFor")
+							return
+						}
+					}
+				}
+			}
 		case "Audit":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3472,18 +3557,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Notes == nil {
 					z.Notes = new(Notes)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Notes")
 					return
 				}
-				if zb0015 > zf88ce922limitMaps {
+				if zb0017 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Notes")
@@ -3491,25 +3576,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Adopt":
-						var zb0016 uint32
-						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0018 uint32
+						zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Notes", "Adopt")
 							return
 						}
-						if zb0016 > zf88ce922limitArrays {
+						if zb0018 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Notes.Adopt) >= int(zb0016) {
-							z.Notes.Adopt = (z.Notes.Adopt)[:zb0016]
+						if cap(z.Notes.Adopt) >= int(zb0018) {
+							z.Notes.Adopt = (z.Notes.Adopt)[:zb0018]
 						} else {
-							z.Notes.Adopt = make([]record.Note, zb0016)
+							z.Notes.Adopt = make([]record.Note, zb0018)
 						}
-						for za0005 := range z.Notes.Adopt {
-							bts, err = z.Notes.Adopt[za0005].UnmarshalMsg(bts)
+						for za0006 := range z.Notes.Adopt {
+							bts, err = z.Notes.Adopt[za0006].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Notes", "Adopt", za0005)
+								err = msgp.WrapError(err, "Notes", "Adopt", za0006)
 								return
 							}
 						}
@@ -3533,18 +3618,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Compare == nil {
 					z.Compare = new(Compare)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Compare")
 					return
 				}
-				if zb0017 > zf88ce922limitMaps {
+				if zb0019 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Compare")
@@ -3589,18 +3674,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FetchPiece == nil {
 					z.FetchPiece = new(FetchPiece)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FetchPiece")
 					return
 				}
-				if zb0018 > zf88ce922limitMaps {
+				if zb0020 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FetchPiece")
@@ -3639,18 +3724,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Arrived == nil {
 					z.Arrived = new(Arrived)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Arrived")
 					return
 				}
-				if zb0019 > zf88ce922limitMaps {
+				if zb0021 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Arrived")
@@ -3658,25 +3743,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Groups":
-						var zb0020 uint32
-						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0022 uint32
+						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Arrived", "Groups")
 							return
 						}
-						if zb0020 > zf88ce922limitArrays {
+						if zb0022 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Arrived.Groups) >= int(zb0020) {
-							z.Arrived.Groups = (z.Arrived.Groups)[:zb0020]
+						if cap(z.Arrived.Groups) >= int(zb0022) {
+							z.Arrived.Groups = (z.Arrived.Groups)[:zb0022]
 						} else {
-							z.Arrived.Groups = make([]record.GroupID, zb0020)
+							z.Arrived.Groups = make([]record.GroupID, zb0022)
 						}
-						for za0006 := range z.Arrived.Groups {
-							bts, err = z.Arrived.Groups[za0006].UnmarshalMsg(bts)
+						for za0007 := range z.Arrived.Groups {
+							bts, err = z.Arrived.Groups[za0007].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Arrived", "Groups", za0006)
+								err = msgp.WrapError(err, "Arrived", "Groups", za0007)
 								return
 							}
 						}
@@ -3700,18 +3785,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.HasPieces == nil {
 					z.HasPieces = new(HasPieces)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HasPieces")
 					return
 				}
-				if zb0021 > zf88ce922limitMaps {
+				if zb0023 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HasPieces")
@@ -3719,25 +3804,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0022 uint32
-						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0024 uint32
+						zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "HasPieces", "Blobs")
 							return
 						}
-						if zb0022 > zf88ce922limitArrays {
+						if zb0024 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.HasPieces.Blobs) >= int(zb0022) {
-							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0022]
+						if cap(z.HasPieces.Blobs) >= int(zb0024) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0024]
 						} else {
-							z.HasPieces.Blobs = make([]record.BlobID, zb0022)
+							z.HasPieces.Blobs = make([]record.BlobID, zb0024)
 						}
-						for za0007 := range z.HasPieces.Blobs {
-							bts, err = z.HasPieces.Blobs[za0007].UnmarshalMsg(bts)
+						for za0008 := range z.HasPieces.Blobs {
+							bts, err = z.HasPieces.Blobs[za0008].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HasPieces", "Blobs", za0007)
+								err = msgp.WrapError(err, "HasPieces", "Blobs", za0008)
 								return
 							}
 						}
@@ -3795,18 +3880,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Mend == nil {
 					z.Mend = new(Mend)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Mend")
 					return
 				}
-				if zb0023 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Mend")
@@ -3814,25 +3899,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0024 uint32
-						zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0026 uint32
+						zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Mend", "Blobs")
 							return
 						}
-						if zb0024 > zf88ce922limitArrays {
+						if zb0026 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Mend.Blobs) >= int(zb0024) {
-							z.Mend.Blobs = (z.Mend.Blobs)[:zb0024]
+						if cap(z.Mend.Blobs) >= int(zb0026) {
+							z.Mend.Blobs = (z.Mend.Blobs)[:zb0026]
 						} else {
-							z.Mend.Blobs = make([]record.BlobID, zb0024)
+							z.Mend.Blobs = make([]record.BlobID, zb0026)
 						}
-						for za0008 := range z.Mend.Blobs {
-							bts, err = z.Mend.Blobs[za0008].UnmarshalMsg(bts)
+						for za0009 := range z.Mend.Blobs {
+							bts, err = z.Mend.Blobs[za0009].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Mend", "Blobs", za0008)
+								err = msgp.WrapError(err, "Mend", "Blobs", za0009)
 								return
 							}
 						}
@@ -3856,18 +3941,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retire == nil {
 					z.Retire = new(Retire)
 				}
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retire")
 					return
 				}
-				if zb0025 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Retire")
@@ -3963,18 +4048,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ShardRoom == nil {
 					z.ShardRoom = new(ShardRoom)
 				}
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ShardRoom")
 					return
 				}
-				if zb0026 > zf88ce922limitMaps {
+				if zb0028 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0028 > 0 {
+					zb0028--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ShardRoom")
@@ -4081,18 +4166,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DropOld == nil {
 					z.DropOld = new(DropOld)
 				}
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropOld")
 					return
 				}
-				if zb0027 > zf88ce922limitMaps {
+				if zb0029 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0027 > 0 {
-					zb0027--
+				for zb0029 > 0 {
+					zb0029--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropOld")
@@ -4142,18 +4227,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0028 > zf88ce922limitMaps {
+				if zb0030 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0028 > 0 {
-					zb0028--
+				for zb0030 > 0 {
+					zb0030--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -4186,18 +4271,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0031 uint32
+				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0029 > zf88ce922limitMaps {
+				if zb0031 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0029 > 0 {
-					zb0029--
+				for zb0031 > 0 {
+					zb0031--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -4270,18 +4355,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0032 uint32
+				zb0032, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0030 > zf88ce922limitMaps {
+				if zb0032 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0030 > 0 {
-					zb0030--
+				for zb0032 > 0 {
+					zb0032--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -4308,18 +4393,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0031 uint32
-				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0033 uint32
+				zb0033, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0031 > zf88ce922limitMaps {
+				if zb0033 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0031 > 0 {
-					zb0031--
+				for zb0033 > 0 {
+					zb0033--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -4492,6 +4577,15 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1
 	}
+	s += 8
+	if z.PingFor == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.ArrayHeaderSize
+		for za0005 := range z.PingFor.Servers {
+			s += z.PingFor.Servers[za0005].Msgsize()
+		}
+	}
 	s += 6
 	if z.Audit == nil {
 		s += msgp.NilSize
@@ -4521,8 +4615,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0005 := range z.Notes.Adopt {
-			s += z.Notes.Adopt[za0005].Msgsize()
+		for za0006 := range z.Notes.Adopt {
+			s += z.Notes.Adopt[za0006].Msgsize()
 		}
 	}
 	s += 8
@@ -4542,8 +4636,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0006 := range z.Arrived.Groups {
-			s += z.Arrived.Groups[za0006].Msgsize()
+		for za0007 := range z.Arrived.Groups {
+			s += z.Arrived.Groups[za0007].Msgsize()
 		}
 	}
 	s += 10
@@ -4551,8 +4645,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0007 := range z.HasPieces.Blobs {
-			s += z.HasPieces.Blobs[za0007].Msgsize()
+		for za0008 := range z.HasPieces.Blobs {
+			s += z.HasPieces.Blobs[za0008].Msgsize()
 		}
 	}
 	s += 8
@@ -4572,8 +4666,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0008 := range z.Mend.Blobs {
-			s += z.Mend.Blobs[za0008].Msgsize()
+		for za0009 := range z.Mend.Blobs {
+			s += z.Mend.Blobs[za0009].Msgsize()
 		}
 	}
 	s += 7

@@ -61,15 +61,32 @@ type sighting struct {
 	*config.Server
 	silence time.Duration
 	lag     time.Duration // as last told, or zero
+	// answersOthers says that the server has answered a neighbour since it fell silent here.
+	answersOthers bool
+}
+
+// isHeardByController reports whether the controller has had the time to find a silent server dead, and has not.
+func (s sighting) isHeardByController(hearsController bool) bool {
+	return s.silence >= unreachedAfter && hearsController
+}
+
+// mayBeDead returns the silent servers that nobody is known to hear. Their routes add nothing to this server's lag:
+// the peers, who may not have called them yet, would serve those routes no better.
+func mayBeDead(others []sighting, hearsController bool) (ids []config.ServerID) {
+	for _, s := range others {
+		if s.silence >= silentAfter && !s.answersOthers && !s.isHeardByController(hearsController) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
 }
 
 // lagsOf returns the lags that a server compares its own with. A peer that tells none may be as slow as this server.
-// A silent peer may be dead. But once the controller has had the time to find that out, and still hears the peer,
-// the fault is probably here.
+// A silent peer may be dead. But if the controller still hears it, the fault is probably here.
 func lagsOf(others []sighting, own time.Duration, hearsController bool) (told []time.Duration) {
 	for _, s := range others {
 		switch {
-		case s.silence >= unreachedAfter && hearsController:
+		case s.isHeardByController(hearsController):
 			told = append(told, 0)
 		case s.silence >= silentAfter:
 		case s.lag == 0:

@@ -80,7 +80,10 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 // try pings the neighbours, and waits a little for the first answer. A later one still counts.
 func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerID, allSlow bool) *trial {
 	others := p.sightings(cfg, down)
-	t := &trial{due: due, least: routeLag(cfg, down, others)}
+	t := &trial{due: due, least: routeLag(cfg, slices.Concat(down, mayBeDead(others, p.HearsController())), others)}
+	if routeLag(cfg, down, others) > 0 {
+		p.askAboutSilent(cfg, others)
+	}
 	if len(others) == 0 {
 		t.answered.Store(int64(due)) // there is nobody to make way for
 	}
@@ -124,7 +127,7 @@ func (p *Peers) sightings(cfg *config.Config, down []config.ServerID) (others []
 			continue
 		}
 		if k := p.known[s.ID]; k != nil {
-			others = append(others, sighting{s, k.silence, k.lag.Duration()})
+			others = append(others, sighting{s, k.silence, k.lag.Duration(), k.answersOthers})
 		} else if len(others) < neighbours { // a new server may have called nobody yet
 			others = append(others, sighting{Server: s})
 		}

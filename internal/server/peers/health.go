@@ -134,6 +134,7 @@ func (p *Peers) answered(id config.ServerID, kind wire.Kind, e wire.Errand, bega
 	if reply != nil && id != p.Self {
 		p.hearsay.note(reply.From)
 		p.lastAnswer, k.unansweredSince, k.silence, k.pinged = now, 0, 0, 0
+		k.answersOthers, k.queried = false, 0
 		if e == wire.ReadingRecords && result == useful {
 			p.queries.observe(now - began)
 		}

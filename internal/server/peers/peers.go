@@ -71,6 +71,9 @@ type peer struct {
 	unansweredSince time.Duration
 	// silence is how much of the time since then this server has run. pinged is when watch last called it.
 	silence, pinged time.Duration
+	// answersOthers says that it has answered a neighbour during this silence. queried is when one was last asked to try.
+	answersOthers bool
+	queried       time.Duration
 	// downSince is since when the controller has said that it is down, or zero.
 	downSince time.Duration
 	// room and full are what it last said to a copy.
