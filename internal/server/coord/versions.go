@@ -56,6 +56,8 @@ func (w *writer) markedAttempt() uint32 {
 // mode is the window's (rule V1), but for a copy, which is null if its source is (rule S7).
 func (w *writer) mode() record.Versioning {
 	switch {
+	case w.KeepsNull:
+		return record.Enabled
 	case !w.Copy:
 		return w.window.Versioning
 	case w.Placing.Null:

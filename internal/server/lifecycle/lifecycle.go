@@ -55,7 +55,7 @@ type Totals struct{ Files, Versions, VersionBytes, Uploads atomic.Int64 }
 // Start begins the work in the background.
 func Start(o Options) {
 	e := &expirer{Options: o}
-	for _, pass := range []func() error{(&finisher{Options: o}).pass, e.pass} {
+	for _, pass := range []func() error{(&finisher{Options: o}).pass, (&uncoverer{Options: o}).pass, e.pass} {
 		o.Tasks.Go(func() {
 			for o.Tasks.Tick(tick) {
 				if err := pass(); err != nil && !o.Tasks.Stopped() {

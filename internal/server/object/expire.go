@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
@@ -26,6 +27,11 @@ func (s *Service) ReadHistory(k record.Key, gap record.Gap, yield func(*record.R
 // marker. It fails if the choice may no longer hold (rule V12).
 func (s *Service) RemoveExpired(k record.Key, head *record.Record, versions []*record.Record) error {
 	lone := slices.Contains(versions, head)
+	if lone { // the read may have left rows out
+		if heir, err := heirOf(s.Records, &record.Entry{Key: k, Record: *head}); err != nil || heir != nil {
+			return cmp.Or(err, errHistoryChanged)
+		}
+	}
 	unchanged := func(present *record.Record) error {
 		if present.Head().Cut != head.Head().Cut || lone && present.Origin != head.Origin {
 			return errHistoryChanged
@@ -47,4 +53,26 @@ func (s *Service) DeleteExpired(k record.Key, head *record.Record) error {
 		},
 	})
 	return err
+}
+
+// Uncover puts a delete marker on a key that has rows and no current version (rule V16). It reports whether it has.
+func (s *Service) Uncover(k record.Key) (marked bool, _ error) {
+	head, err := s.Records.Glance(k, coord.Patience)
+	if err != nil || head.HasVersion() {
+		return false, err
+	}
+	if r := s.Config().RouteOf(k); r == nil || r.IsRestoring() || head.IsUnfinished() {
+		return false, errHistoryChanged // its head may be missing, or its rows about to go
+	}
+	rows, err := s.Records.ListByID(k.Bucket, coord.Selection{Prefix: record.RowsOf(k.Name), Limit: 1})
+	if err != nil || len(rows.Files) == 0 {
+		return false, err
+	}
+	_, err = s.Records.Put(coord.ByID(k), coord.Write{KeepsNull: true, If: func(present *record.Record) error {
+		if present.Origin != head.Origin {
+			return errHistoryChanged
+		}
+		return nil
+	}})
+	return err == nil, err
 }

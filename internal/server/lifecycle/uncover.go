@@ -1,0 +1,89 @@
+package lifecycle
+
+import (
+	"cmp"
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/pace"
+)
+
+// rowsPerStep is how many rows the uncoverer reads before it looks at their heads.
+const rowsPerStep = 512
+
+// uncoverer finds the versions that lie under no head, and gives them a delete marker again (rule V16).
+// A program of format 5 could take their marker for a lone one.
+type uncoverer struct {
+	Options
+	// searched has this server's places among each bucket's owners, as of its last whole search under the format.
+	searched map[record.BucketID][]int
+	format   format.Level
+}
+
+func (u *uncoverer) pass() (err error) {
+	cfg, searched := u.Feed.Current(), map[record.BucketID][]int{}
+	for _, id := range u.Owner.Held() {
+		r := cfg.Route(id)
+		if r == nil || r.VersionedFrom == 0 || cfg.Site.Standby {
+			continue
+		}
+		b := cfg.Bucket(r.Span.Bucket)
+		if _, met := searched[b.ID]; met || b.Restoring {
+			continue
+		}
+		places := basisOf(cfg, b, u.Owner.Self).places
+		if cfg.Format != u.format || !slices.Equal(places, u.searched[b.ID]) {
+			if failure := u.search(cfg, b.ID); failure != nil {
+				err, places = failure, nil
+			}
+		}
+		searched[b.ID] = places
+	}
+	u.searched, u.format = searched, cfg.Format
+	return err
+}
+
+func (u *uncoverer) search(cfg *config.Config, bucket record.BucketID) (failure error) {
+	for from := record.RowsPrefix(""); from != "" && !u.Tasks.Stopped(); {
+		keys, next, err := u.keysWithRows(record.Key{Bucket: bucket, Name: from})
+		for _, k := range pace.Paced(u.Owner.Store.Pacer, pace.Chore, keys) {
+			if cfg.InCharge(k) == u.Owner.Self {
+				failure = cmp.Or(u.check(k), failure)
+			}
+		}
+		from, failure = next, cmp.Or(err, failure)
+	}
+	return failure
+}
+
+// keysWithRows returns the files that some rows here hold versions of, and the name of the next row, or "".
+func (u *uncoverer) keysWithRows(from record.Key) (keys []record.Key, next string, _ error) {
+	left := rowsPerStep
+	err := u.Owner.LocalEntries(from, func(row *record.Entry) bool {
+		switch {
+		case !record.IsRow(row.Key.Name):
+			return false
+		case left == 0:
+			next = row.Key.Name
+			return false
+		case row.Record.HasVersion():
+			keys = append(keys, row.Key.OfBytes())
+		}
+		left--
+		return true
+	})
+	return slices.Compact(keys), next, err
+}
+
+func (u *uncoverer) check(k record.Key) error {
+	if head, err := u.Owner.LocalEntry(k, false); err != nil || head.Record.HasVersion() {
+		return err
+	}
+	marked, err := u.Files.Uncover(k)
+	if marked {
+		u.Log.Warn("hidden versions of a key are back, under a new delete marker", "bucket", k.Bucket)
+	}
+	return err
+}
