@@ -11,7 +11,13 @@ import (
 )
 
 // Another client's write is acknowledged after the copy has read the file, and before it commits.
-func TestACopyOntoItselfUndoesNoWrite(t *testing.T) {
+func TestACopyOntoItselfUndoesNoWrite(t *testing.T) { raceACopyOntoItself(t, "files/k") }
+
+func TestACopyOfNullOntoItselfUndoesNoWrite(t *testing.T) {
+	raceACopyOntoItself(t, "files/k?versionId=null")
+}
+
+func raceACopyOntoItself(t *testing.T, source string) {
 	for name, test := range map[string]struct {
 		method, body string
 		rivals       int
@@ -37,7 +43,7 @@ func TestACopyOntoItselfUndoesNoWrite(t *testing.T) {
 				}
 			})
 			f.put("k", "old")
-			got := f.do(http.MethodPut, "/files/k", "", "X-Amz-Copy-Source: files/k", directiveHeader+": REPLACE", "X-Amz-Meta-Stamped: yes")
+			got := f.do(http.MethodPut, "/files/k", "", "X-Amz-Copy-Source: "+source, directiveHeader+": REPLACE", "X-Amz-Meta-Stamped: yes")
 			if got.status != test.status || test.status == http.StatusOK && copies != 2 {
 				t.Errorf("after %d copies: %d %s", copies, got.status, got.body)
 			}

@@ -24,7 +24,7 @@ import (
 // A change to the fields needs a new format.
 type token struct {
 	coord.Reservation
-	// Source is the origin of the file that a copy reads, so that all its attempts write the same.
+	// Source pins the file that a copy reads, so that all its attempts write the same.
 	Source record.Ballot
 }
 
@@ -94,7 +94,7 @@ func (q *request) reserve() error {
 		if err != nil {
 			return err
 		}
-		t.Source, size = file.Origin, file.Size
+		t.Source, size = q.pinOf(&file.Record), file.Size
 		q.set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
 	}
 	if !t.Swap && q.wouldStarve(size) {

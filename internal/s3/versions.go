@@ -181,7 +181,8 @@ func (q *request) listVersions() error {
 			l.Files = q.versionForm(v).appendFile(l.Files, l.encode(v.Name), &v.Record)
 		}
 		if page.More {
-			result.NextKeyMarker, result.NextVersionIDMarker = l.encode(cmp.Or(folder, v.Name)), v.Ref.String()
+			place := record.VersionRef{ID: v.Record.ShownID()} // null may name another version by the next page, or none
+			result.NextKeyMarker, result.NextVersionIDMarker = l.encode(cmp.Or(folder, v.Name)), place.String()
 		}
 	}
 	return q.respondXML(http.StatusOK, result)

@@ -23,7 +23,7 @@ func (*Backend) RemoveNoncurrent(access.Caller, object.Removals) (object.Removed
 
 // ListVersions shows each file as its null version.
 func (b *Backend) ListVersions(c access.Caller, bucket string, s object.VersionSelection) (object.VersionPage, error) {
-	if s.Below.Null {
+	if !s.Below.IsZero() {
 		s.From += "\x00"
 	}
 	limit := s.Limit

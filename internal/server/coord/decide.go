@@ -286,6 +286,9 @@ func (s *situation) isOurs(b record.Ballot) bool { return s.chose(b) || b.Write 
 
 // judge decides as if the winner were the key's value.
 func (s *situation) judge() decision {
+	if id := s.winner.VersionID(); !s.removal && !id.IsZero() && s.isOurs(id) && !s.straddles(id) {
+		return decision{origin: id} // heads that keep the version may have pushed it out of the lineage
+	}
 	succession := successionOf(s.winner)
 	ours := slices.IndexFunc(succession, s.isOurs)
 	switch {

@@ -159,6 +159,7 @@ func (w *writer) situation(winner *record.Record, waited time.Duration) situatio
 func (w *writer) check(d decision, winner *record.Record) error {
 	if d.askCondition {
 		if err := w.If(winner); err != nil {
+			w.refusedBy = winner
 			return err
 		}
 	}

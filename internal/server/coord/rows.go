@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"cmp"
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
@@ -11,7 +12,7 @@ import (
 func (w *writer) searchRows(s *situation) error {
 	o := w.newOp(ByID(w.key))
 	o.pinned, o.ownWindow, o.sent = true, w.ownWindow, w.sent
-	ids, err := o.versionsSince(s.first)
+	ids, err := o.versionsSince(s.first, o.key.Row(s.first).Name)
 	if err != nil {
 		return err
 	}
@@ -24,9 +25,26 @@ func (w *writer) searchRows(s *situation) error {
 	return errAgain
 }
 
+// findEarlierAttempt is rule V15 for an SDK's retry that its condition has refused. It has no ballot to search from,
+// so it looks for its call among the newest rows.
+func (w *writer) findEarlierAttempt(refusal error) error {
+	head, mayBeRetry := w.refusedBy, w.Call.Name != "" && !w.Call.First
+	if refusal == nil || !mayBeRetry || w.chain == nil || head == nil || head.History == nil || len(head.Lineage) < keptLineage {
+		return refusal
+	}
+	ids, err := w.newOp(ByID(w.key)).versionsSince(record.Ballot{Window: w.versionedFrom()}, record.RowsOf(w.key.Name))
+	ours := slices.IndexFunc(ids, func(id record.Ballot) bool { return id.Write == w.id })
+	if ours < 0 {
+		return cmp.Or(err, refusal)
+	}
+	w.adoptOrigin(ids[ours], head, w.versionedFrom())
+	return nil
+}
+
 // versionsSince returns the ids, from a ballot on, of all versions that decided heads have made, removed or not.
-// The op is pinned, so an owner refuses if it may have forgotten a removed one (rule 7).
-func (o *op) versionsSince(least record.Ballot) (ids []record.Ballot, _ error) {
+// It reads pages until it has passed the name end. If the op is pinned, an owner refuses if it may have forgotten a
+// removed one (rule 7).
+func (o *op) versionsSince(least record.Ballot, end string) (ids []record.Ballot, _ error) {
 	// A version passes from the head to a row, so the head is read first. It may yet lose, and its carry may be on no
 	// other owner. But all that it names, except a version of its own, is from decided heads (rule V4).
 	err := o.run(func() error {
@@ -39,7 +57,7 @@ func (o *op) versionsSince(least record.Ballot) (ids []record.Ballot, _ error) {
 	}
 	rows := Selection{Prefix: record.RowsOf(o.key.Name), Limit: rowsPerSearch}
 	l := lister{op: o, Selection: rows, routes: map[config.RouteID]*op{}, plainLeft: 1}
-	entries, err := l.entriesUpTo(o.key.Row(least).Name)
+	entries, err := l.entriesUpTo(end)
 	for _, e := range entries {
 		ids = append(ids, record.ParseName(e.Key.Name).Version().ID)
 	}

@@ -102,11 +102,13 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 	if !p.MayDestroy() {
 		return false, access.ErrNoDestroy
 	}
-	waited := p.Waited()
+	waited, nullInDoubt := p.Waited(), false
 	err := untilRemoved(p.Records, func() error {
 		v, err := findVersion(p.Records, coord.Named(req.Bucket, req.Key), req.Version, false)
 		id := v.Record.VersionID()
 		switch {
+		case errors.Is(err, ErrNoSuchVersion) && nullInDoubt:
+			return err // a save may have replaced it first
 		case errors.Is(err, ErrNoSuchVersion), err == nil && req.Reserved != nil && id.Above(req.Reserved.Ballot):
 			return nil
 		case err != nil:
@@ -118,9 +120,13 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 				return err
 			}
 		}
-		// From here on it is about one id, so that it can be repeated.
-		req.Version, marker = record.VersionRef{ID: id}, v.Record.IsMarker()
-		return s.remove(p.Records, &v, removalBy(p, req.Reserved))
+		marker = v.Record.IsMarker()
+		if err = s.remove(p.Records, &v, removalBy(p, req.Reserved)); errors.Is(err, coord.ErrIndeterminate) {
+			// From here on it is about one id, so that it can be repeated.
+			nullInDoubt = nullInDoubt || req.Version.Null && req.If != nil
+			req.Version = record.VersionRef{ID: id}
+		}
+		return err
 	})
 	return marker, err
 }
@@ -160,8 +166,11 @@ func (s *Service) remove(records *coord.Coordinator, v *version, w coord.Write) 
 	}
 	w.If = func(present *record.Record) error {
 		if present.Origin != head.Origin && !present.Head().Covers(id) || present.History == nil &&
-			present.Origin != id {
+			present.VersionID() != id {
 			return errHistoryChanged
+		}
+		if head.Head().Null == id && present.Head().Null != id {
+			return errHistoryChanged // a save has replaced it
 		}
 		return nil
 	}

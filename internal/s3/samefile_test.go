@@ -1,0 +1,48 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+)
+
+func ballotAt(second int64) record.Ballot {
+	return record.Ballot{Window: 1, Counter: uint64(second * int64(time.Second))}
+}
+
+// savedAt returns the head that a save makes of another.
+func savedAt(second int64, before *record.Record) *record.Record {
+	id := ballotAt(second)
+	meta := record.Meta{Modified: id.Date()}
+	return &record.Record{Ballot: id, Origin: id, Live: true, Meta: meta, History: before.Adding(id, record.Enabled)}
+}
+
+func TestPruningLeavesACopysSourceTheSameAndTagsDoNot(t *testing.T) {
+	read := savedAt(20, savedAt(10, new(record.Record)))
+	pruned, tagged := read.Removing([]record.Ballot{ballotAt(10)}, nil, ballotAt(30)), *read
+	tagged.Meta.Retag("a=b", ballotAt(30))
+	q := &request{source: new(source), config: new(config.Config)}
+	q.config.Format = format.Six
+	for present, same := range map[*record.Record]bool{&pruned: true, &tagged: false} {
+		err := q.source.ifStill(read, errSourceChanged, nil)(present)
+		if pinned := q.pinOf(read) == q.pinOf(present); (err == nil) != same || pinned != same {
+			t.Errorf("the same file: %t. The condition says %v, and the pin %t", same, err, pinned)
+		}
+	}
+}
+
+func TestAPageOfVersionsEndsAtAPlaceThatCannotMove(t *testing.T) {
+	f := start(t)
+	f.put("a", "1")
+	f.put("b", "2")
+	_, rest, _ := strings.Cut(f.do(http.MethodGet, "/files?versions&max-keys=1", "").body, "<NextVersionIdMarker>")
+	marker, _, _ := strings.Cut(rest, "<")
+	if place, _ := record.ParseVersionRef(marker); place.ID.IsZero() {
+		t.Errorf("the next page starts after %q", marker)
+	}
+}
