@@ -57,7 +57,9 @@ func Corkable(l net.Listener) net.Listener { return arrival.Listener(l) }
 func (q *request) socket() net.Conn { return arrival.Socket(q.conn) }
 
 // abandoned reports whether the client has closed the connection.
-func (q *request) abandoned() bool { return arrival.HungUp(q.conn) }
+func (q *request) abandoned() bool {
+	return arrival.HungUp(q.conn) || arrival.SaidGoodbye(q.r.Context(), q.conn)
+}
 
 // polls reports whether the request's socket has an event, or is broken.
 func (q *request) polls(event int16) bool { return arrival.Polls(q.conn, event) }

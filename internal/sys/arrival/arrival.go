@@ -5,9 +5,11 @@
 package arrival
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,7 +24,7 @@ const corkBytes = 66 << 10
 
 // Listener wraps a TCP listener, under any TLS. Its connections date their requests, and each is a *cork.Conn.
 func Listener(l net.Listener) net.Listener {
-	return cork.NewBuffers(corkBytes).Listener(datingListener{nonblock.Listener(l)})
+	return cork.NewBuffers(corkBytes).Listener(datingListener{nonblock.Listener(l), watchStalls()})
 }
 
 // Request follows the arrival of one request. A nil Request only reads and stops.
@@ -31,12 +33,14 @@ type Request struct {
 	Began  time.Time
 	conn   net.Conn
 	holdup *holdup
+	// lasted is how long after Began the last of its bytes came that have been read.
+	lasted atomic.Int64
 }
 
 // Watch follows a request that this process first saw at some time. length is that of its body, or -1.
 // The caller must call Stop.
 func Watch(conn net.Conn, seen time.Time, length int64) *Request {
-	r := &Request{conn: conn, Began: time.Now().Add(-max(silence(conn), layUnread(conn), time.Since(seen)))}
+	r := &Request{conn: conn, Began: time.Now().Add(-max(layUnread(conn), time.Since(seen)))}
 	if length < 0 || length > smallBody {
 		r.holdup = newHoldup(r.Began)
 	}
@@ -48,11 +52,21 @@ func (r *Request) ReadBody(body io.Reader, p []byte) (int, error) {
 	if r == nil {
 		return body.Read(p)
 	}
-	return r.holdup.readFrom(body, p)
+	n, err := r.holdup.readFrom(body, p)
+	switch {
+	case n == 0:
+	case r.holdup == nil:
+		r.lasted.Store(int64(max(time.Since(r.Began)-layUnread(r.conn), 0)))
+	default:
+		r.lasted.Store(int64(r.holdup.lastRead().Sub(r.Began)))
+	}
+	return n, err
 }
 
-// Waited returns how long ago the client may have sent its last byte.
-func (r *Request) Waited() time.Duration { return max(silence(r.conn), r.holdup.waited()) }
+// Waited returns how long ago the client may have sent the request's last byte. No later byte counts.
+func (r *Request) Waited() time.Duration {
+	return max(time.Since(r.Began)-time.Duration(r.lasted.Load()), r.holdup.waited())
+}
 
 // Stop ends the watch.
 func (r *Request) Stop() {
@@ -73,17 +87,18 @@ func Socket(conn net.Conn) net.Conn {
 // the goroutine that would cancel the request's context may not have run yet.
 func HungUp(conn net.Conn) bool { return Polls(conn, unix.POLLRDHUP) }
 
+// SaidGoodbye reports whether the client of the request with a context has ended its stream. TLS can do that and leave
+// the socket open. net/http also cancels the context if a read times out, which says nothing.
+func SaidGoodbye(ctx context.Context, conn net.Conn) bool {
+	c := dated(conn)
+	return ctx.Err() != nil && c != nil && !c.timedOut.Load()
+}
+
 // Polls reports whether a connection has an event, or is broken.
 func Polls(conn net.Conn, event int16) bool {
 	ready := false
 	err := control(conn, func(fd uintptr) { ready = isReady(fd, event) })
 	return err != nil || ready
-}
-
-// silence returns how long ago the last byte came. It returns 0 for a closed connection, which counts as hung up.
-func silence(conn net.Conn) (silence time.Duration) {
-	_ = control(conn, func(fd uintptr) { silence = silenceOf(fd) })
-	return silence
 }
 
 // control calls f with the connection's descriptor, unless the connection is closed.
@@ -95,12 +110,21 @@ func control(conn net.Conn, f func(fd uintptr)) error {
 	return raw.Control(f)
 }
 
-// layUnread returns how long ago the request's first bytes came, if they had to wait for this process.
+// layUnread returns how long ago the bytes that were last read may have come.
 func layUnread(conn net.Conn) time.Duration {
-	if corked, ok := Socket(conn).(*cork.Conn); ok {
-		if came := corked.Conn.(*datedConn).came.Load(); came != nil {
-			return time.Since(*came)
-		}
+	c := dated(conn)
+	if c == nil {
+		return 0
 	}
-	return 0
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.came)
+}
+
+// dated returns nil unless the connection is from a Listener.
+func dated(conn net.Conn) *datedConn {
+	if corked, ok := Socket(conn).(*cork.Conn); ok {
+		return corked.Conn.(*datedConn)
+	}
+	return nil
 }

@@ -106,6 +106,12 @@ func (h *holdup) readFrom(body io.Reader, p []byte) (int, error) {
 	return n, err
 }
 
+func (h *holdup) lastRead() time.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.read
+}
+
 // count moves since up to when the client must still have been sending.
 func (h *holdup) count(n int) {
 	for range (h.got+int64(n))>>20 - h.got>>20 {

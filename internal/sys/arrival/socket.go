@@ -1,7 +1,10 @@
 package arrival
 
 import (
+	"errors"
 	"net"
+	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,16 +20,17 @@ const kernelTick = 10 * time.Millisecond
 
 // These system calls never block, so they are made without telling Go's scheduler, as in package nonblock.
 
-// silenceOf returns how long ago the last byte came to a socket.
-func silenceOf(fd uintptr) time.Duration {
-	var info unix.TCPInfo
+// infoOf returns what the kernel knows of a socket, or nothing.
+func infoOf(fd uintptr) (info unix.TCPInfo) {
 	size := uint32(unix.SizeofTCPInfo)
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	if errno != 0 {
-		return 0
-	}
-	return max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
+	return info
+}
+
+// ago turns one of the kernel's ages into a time.
+func ago(milliseconds uint32) time.Time {
+	return time.Now().Add(-max(time.Duration(milliseconds)*time.Millisecond-kernelTick, 0))
 }
 
 // isReady reports whether a socket has an event, or is broken: POLLHUP and POLLERR are always reported.
@@ -50,45 +54,96 @@ type tcpConn interface {
 
 // datedConn asks the kernel when bytes came before it reads them. Afterwards is too late: a read makes room in a socket that
 // has filled while this process was paused, and what then flows in ends the silence.
+//
+// The kernel dates only a socket's last byte, which may be no part of the request: a TLS goodbye, or the next request.
+// So if several segments have come while nobody was reading, they all date from the start of that span.
 type datedConn struct {
 	tcpConn
-	raw syscall.RawConn
-	// read is when the last read ended. Only one runs at a time.
-	read time.Time
-	// came is when the bytes came that ended the last lull. It is nil if they did not wait, or have been answered.
-	came atomic.Pointer[time.Time]
+	raw    syscall.RawConn
+	stalls *stalls
+
+	// Only one read runs at a time. read is when the last one ended, and segments how many had come when it last asked.
+	read     time.Time
+	segments uint32
+	// backlog is set while the bytes that are read may be part of what had to wait.
+	backlog bool
+
+	answered, timedOut atomic.Bool
+	mu                 sync.Mutex
+	came               time.Time // no later than the bytes that were last read did
 }
 
 func (c *datedConn) Read(p []byte) (int, error) {
+	var empty time.Time
 	// If the wait fails, so does the read.
 	_ = c.raw.Read(func(fd uintptr) bool {
-		if !isReady(fd, unix.POLLIN) {
+		if now := time.Now(); !isReady(fd, unix.POLLIN) {
+			empty = now
 			return false
 		}
-		if time.Since(c.read) > lull {
-			c.came.Store(nil)
-			if silence := silenceOf(fd); silence > 0 {
-				c.came.Store(new(time.Now().Add(-silence)))
-			}
-		}
+		c.date(fd, empty)
 		return true
 	})
-	defer func() { c.read = time.Now() }()
-	return c.tcpConn.Read(p)
+	n, err := c.tcpConn.Read(p)
+	c.read = time.Now()
+	c.timedOut.Store(errors.Is(err, os.ErrDeadlineExceeded))
+	return n, err
+}
+
+// date comes before bytes are read. empty is when the read found none, or zero if it has not had to wait.
+func (c *datedConn) date(fd uintptr, empty time.Time) {
+	now, waited := time.Now(), !empty.IsZero()
+	came, afterLull := now, now.Sub(c.read) > lull
+	if c.backlog && !afterLull && (!waited || !c.answered.Load()) {
+		return
+	}
+	if waited || afterLull {
+		info := infoOf(fd)
+		came = ago(info.Last_data_recv)
+		switch from, until := c.stalls.last(); {
+		case !waited:
+			came = earlier(came, later(c.read, ago(info.Last_data_sent)))
+		case info.Data_segs_in-c.segments != 1 && !came.After(until.Add(kernelTick)):
+			came = earlier(came, later(empty, from))
+		}
+		c.segments = info.Data_segs_in
+	}
+	c.backlog = now.Sub(came) > lull
+	c.answered.Store(false)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.came = came
+}
+
+func earlier(a, b time.Time) time.Time { return a.Add(min(b.Sub(a), 0)) }
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 func (c *datedConn) Write(p []byte) (int, error) {
-	c.came.Store(nil)
+	c.answered.Store(true)
 	return c.tcpConn.Write(p)
 }
 
 // TryWriteParts implements cork.PartsWriter.
 func (c *datedConn) TryWriteParts(parts [][]byte) int {
-	c.came.Store(nil)
+	c.answered.Store(true)
 	return nonblock.TryWriteParts(c.raw, parts)
 }
 
-type datingListener struct{ net.Listener }
+type datingListener struct {
+	net.Listener
+	stalls *stalls
+}
+
+func (l datingListener) Close() error {
+	l.stalls.stop()
+	return l.Listener.Close()
+}
 
 func (l datingListener) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
@@ -97,5 +152,5 @@ func (l datingListener) Accept() (net.Conn, error) {
 	}
 	socket := c.(tcpConn)
 	raw, _ := socket.SyscallConn() // it fails only for a nil connection
-	return &datedConn{tcpConn: socket, raw: raw}, nil
+	return &datedConn{tcpConn: socket, raw: raw, stalls: l.stalls}, nil
 }

@@ -42,7 +42,10 @@ func TestARequestThatLayInItsSocketDatesFromThenThoughMoreHasCome(t *testing.T) 
 		t.Errorf("it counts as %v old, and so replaces what was saved in the pause", got)
 	}
 	pass(conn, client, 0)
-	if got := layUnread(conn); got != 0 {
+	answered := time.Now()
+	conn.(*cork.Conn).Conn.(*datedConn).read = answered
+	pass(client, conn, 2*lull)
+	if got := layUnread(conn); got > time.Since(answered)+kernelTick {
 		t.Errorf("the connection's next request counts as %v old", got)
 	}
 }
