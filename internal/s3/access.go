@@ -70,7 +70,10 @@ func (q *request) may(action access.Action, b *config.Bucket, name string) error
 	if q.access == q.root.access && b.IsForWorkers() {
 		return nil
 	}
-	return access.Decide(q.access, q.admitted, access.Ask{Action: action, Bucket: b, Name: name})
+	if err := access.Decide(q.access, q.admitted, access.Ask{Action: action, Bucket: b, Name: name}); err != nil {
+		return err
+	}
+	return q.refuseTeamDuringRestore(action, b)
 }
 
 // bucketIn finds the request's bucket in a later config. There the name may belong to another team's new bucket.

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 )
@@ -110,6 +111,10 @@ func (q *request) headBucket() error {
 			return err
 		}
 		q.set(extension.RestoringHeader, strconv.FormatBool(restoring))
+		if q.Backend.Config().Format >= format.Six {
+			q.set(extension.GuardsHeader, "true")
+			q.tellTime()
+		}
 		if b := q.Backend.Config().BucketNamed(q.bucket); b != nil && b.Snapshot != "" {
 			q.set(extension.SnapshotHeader, b.Snapshot)
 		}

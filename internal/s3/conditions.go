@@ -134,7 +134,7 @@ func (q *request) writeCondition() (func(*record.Record) error, error) {
 	case noneMatch && match:
 		return nil, notImplemented("If-None-Match together with If-Match on a write")
 	case noneMatch:
-		return ifNoneMatch(q.header("If-None-Match")), nil
+		return ifVersion(q.header(extension.IfVersionHeader), ifNoneMatch(q.header("If-None-Match"))), nil
 	case match:
 		return ifVersion(q.header(extension.IfVersionHeader), ifMatch(q.header("If-Match"))), nil
 	}
@@ -150,13 +150,14 @@ func (q *request) expectation() coord.Expectation {
 	return coord.Expectation{Absent: q.header("If-None-Match") == "*", ETag: etag}
 }
 
-// ifVersion narrows a condition to the file that one write has made, unless version is empty.
+// ifVersion narrows a condition to one version of the key, unless version is empty.
 func ifVersion(version string, condition func(*record.Record) error) func(*record.Record) error {
 	return func(present *record.Record) error {
-		if version != "" && present.Live && present.CurrentSince().String() != version {
+		err := condition(present)
+		if err == nil && version != "" && !isVersion(present, version) {
 			return object.ErrPrecondition
 		}
-		return condition(present)
+		return err
 	}
 }
 

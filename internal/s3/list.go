@@ -71,6 +71,9 @@ func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
 	if f.tags && r.Meta.Tags() != "" {
 		b = append(exactText(r.Meta.Tags()).appendTo(append(b, "<BatonTags>"...)), "</BatonTags>"...)
 	}
+	if f.tags {
+		b = appendSource(b, r)
+	}
 	if f.owner != nil {
 		b = concat.Append(b, "<Owner><ID>", f.owner.ID, "</ID><DisplayName>", f.owner.DisplayName, "</DisplayName></Owner>")
 	}

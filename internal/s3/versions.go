@@ -124,6 +124,11 @@ func (q *request) putBucketVersioning() error {
 		return badRequest("MalformedXML",
 			"VersioningConfiguration must hold only a Status, which is Enabled or Suspended.")
 	}
+	if mode == record.Suspended {
+		if restoring, err := q.Backend.Restoring(q.caller, q.bucket); restoring || err != nil {
+			return cmp.Or(err, access.ErrBeingRestored)
+		}
+	}
 	if err := q.Backend.SetVersioning(q.caller, q.bucket, mode); err != nil {
 		return err
 	}

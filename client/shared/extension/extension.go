@@ -13,6 +13,7 @@ const (
 	// VersionHeader carries a file's version in responses.
 	VersionHeader = "X-Baton-Version"
 	// IfVersionHeader narrows a write's If-Match to the file with this VersionHeader, since two saves can share an ETag.
+	// Beside If-Match or If-None-Match, it may also be the BatonSource of the key's current version in a listing, or NoVersion.
 	// Its name is not of the others' family, so that older servers go by the ETag alone.
 	IfVersionHeader = "Baton-If-Version"
 	// StampHeader carries, in responses, the config version that last gave the key's route a window.

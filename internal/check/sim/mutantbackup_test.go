@@ -15,7 +15,7 @@ func backupMutants() []scriptedMutant {
 	)
 	return []scriptedMutant{
 		of("restores-over-another-snapshot", "TestARestoreTakesNoFileOfAnotherSnapshotForAUsers", "the files of the snapshot ruined",
-			"fill.go", "(state.Restoring || f.foreign)", "state.Restoring"),
+			"fill.go", "ofThisBucket := !f.foreign &&", "ofThisBucket :="),
 		of("base-unchecked", besidePrune, "lost: ", "plan.go", "err != nil || !baseClosed {", "baseClosed || true {"),
 		of("runs-surveyed-before-closing", "TestARunThatBeginsInsideAPruneAndOutlastsIt", "lost: ",
 			"prune.go", "return s.pins(h.Name)", "return mark == closedFolder && s.pins(h.Name)"),
@@ -39,10 +39,10 @@ func backupMutants() []scriptedMutant {
 			"return w.keepRest(ctx, last)", "return nil"),
 		of("large-file-unchecked", unreadable, "the failures: ", "copy.go", "tagger.ETag() != e.ETag", "false"),
 		of("first-shard-ends-the-restore", "TestShardsShareUnequalBucketsEvenlyInAnyOrder", "refuses deletes",
-			"fill.go", "if !alone {", "if !alone && false {"),
+			"fill.go", "if !f.lacking.Load() {", "if alone && !f.lacking.Load() {"),
 		of("streamed-chunk-unchecked", "TestABucketRefusesDeletesWhileADamagedFileIsOut", "got the error", "stored.go",
 			"!= o.SHA256 {", `== "" {`),
 		of("audit-revives", "TestARestoreByAnAuditWritesOnlyWhatIsStillLost", "the files: ", "only.go",
-			"case r.Only.Audited && !lost.Exists():", "case false:"),
+			"case f.Only.Audited && !lost.Exists():", "case false:"),
 	}
 }

@@ -134,6 +134,9 @@ func (d *Draft) importTagsAndAccess(
 }
 
 func (d *Draft) importVersioning(b *config.Bucket, mode record.Versioning) error {
+	if b.Restoring { // each version that the restore writes would destroy the one before
+		mode = record.Enabled
+	}
 	change := &wire.BucketChange{Action: wire.SetVersioning, ID: b.ID, Versioning: mode}
 	switch reply := d.Routes.ChangeBucket(change); {
 	case reply == nil:

@@ -217,6 +217,8 @@ func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Re
 		return &wire.Reply{Status: wire.Conflict}
 	case req.Versioning == b.Versioning:
 		return &wire.Reply{}
+	case req.Versioning == record.Suspended && b.Restoring:
+		return core.NotReady("the bucket's versioning cannot be suspended until its restore has ended")
 	case !d.Timed:
 		return nil
 	case slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }):

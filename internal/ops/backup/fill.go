@@ -2,10 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -21,11 +23,13 @@ var errInUse = errors.New("the bucket is in use, so the file may have been delet
 // to come, so the cluster's listing is all the state that resuming needs. Any other bucket is only compared.
 type filling struct {
 	*restoration
-	bucket    remote.Bucket
-	restoring bool
-	pending   sync.WaitGroup
-	lacking   atomic.Bool
-	// enableVersioning comes before the first key with several versions.
+	bucket  remote.Bucket
+	state   remote.RestoreState
+	pending sync.WaitGroup
+	lacking atomic.Bool
+	// unfinished is set if some key may be left with an old version as its current one. No restore ends so.
+	unfinished atomic.Bool
+	// enableVersioning comes before the first key with a history. From then on the bucket takes no write but a restore's.
 	enableVersioning func() error
 }
 
@@ -37,31 +41,65 @@ func (f *filling) run(ctx context.Context, portions []portion) {
 	}
 }
 
-func (f *filling) fillAndEnd(ctx context.Context, portions []portion) error {
-	state, err := f.Cluster.RestoreState(ctx, f.bucket.Name)
-	switch {
+// begin learns the bucket's state.
+func (f *filling) begin(ctx context.Context) (err error) {
+	f.enableVersioning = sync.OnceValue(func() error {
+		if !f.state.Guards {
+			return remote.ErrNoGuards
+		}
+		return f.Cluster.EnableVersioning(ctx, f.bucket.Name)
+	})
+	switch f.state, err = f.Cluster.RestoreState(ctx, f.bucket.Name); {
 	case err != nil:
 		return fmt.Errorf("asking the cluster about the bucket: %w", err)
-	case !state.Known:
+	case !f.state.Known:
 		return errors.New("--cluster names a store that is not Baton, or whose servers must be upgraded first")
-	// The other snapshot's files would pass for users' saves. A snapshot of this very cluster has come after them.
-	case state.Snapshot != "" && state.Snapshot != f.Snapshot && (state.Restoring || f.foreign):
-		return fmt.Errorf("the bucket has the files of the snapshot %s, and a restore replaces none: "+
-			"go on with that snapshot, or begin again with an empty cluster", state.Snapshot)
 	}
-	f.restoring = state.Restoring
-	f.enableVersioning = sync.OnceValue(func() error { return f.Cluster.EnableVersioning(ctx, f.bucket.Name) })
+	return nil
+}
+
+// isOwn reports whether this snapshot's restore has created the bucket. The mark of 0.5.0 has only the snapshot's name.
+func (f *filling) isOwn() bool { return f.state.Snapshot == f.mark() || f.state.Snapshot == f.Snapshot }
+
+// refuseOtherSnapshot keeps another snapshot's files from passing for users' saves.
+// Only a snapshot of this very bucket has come after them.
+func (f *filling) refuseOtherSnapshot() error {
+	ofThisBucket := !f.foreign && f.snapshot.Time.UnixMilli() > f.bucket.Born
+	if f.state.Snapshot == "" || f.isOwn() || ofThisBucket && !f.state.Restoring {
+		return nil
+	}
+	other, _, _ := strings.Cut(f.state.Snapshot, markSeparator)
+	if other == f.Snapshot {
+		other += " of another vault"
+	}
+	return fmt.Errorf("the bucket has the files of the snapshot %s, and a restore replaces none: "+
+		"go on with that snapshot, or begin again with an empty cluster", other)
+}
+
+func (f *filling) fillAndEnd(ctx context.Context, portions []portion) error {
+	err := f.begin(ctx)
+	if err != nil {
+		return err
+	}
+	if err := f.refuseOtherSnapshot(); err != nil && (f.foreign || f.state.Restoring) {
+		return err
+	} else if err != nil { // the cluster's other buckets can still be compared
+		f.fail(ctx, f.bucket.Name, "", err)
+		return nil
+	}
 	alone := len(portions) == len(f.snapshot.buckets[f.bucket.Name])
 	for _, p := range portions {
 		alone = alone && p.share == wholeSpan()
 		err = errors.Join(err, f.fill(ctx, p))
 	}
 	f.pending.Wait()
-	if err != nil || ctx.Err() != nil || !f.restoring || f.lacking.Load() && !f.AcceptLoss {
+	if err != nil || ctx.Err() != nil || !f.state.Restoring || f.unfinished.Load() || f.lacking.Load() && !f.AcceptLoss {
 		return err
 	}
-	if !alone {
-		if whole, err := f.isWhole(ctx); !whole {
+	if !f.lacking.Load() {
+		if whole, err := f.isWhole(ctx); !whole && alone {
+			return cmp.Or(err, errors.New("the cluster does not list all that was restored: run this again"))
+		} else if !whole {
 			return err
 		}
 	}
@@ -91,19 +129,14 @@ func (f *filling) fill(ctx context.Context, p portion) error {
 
 func (f *filling) visit(ctx context.Context, e *entry, present listed) {
 	switch {
-	case f.restoring && present.lacksSomeOf(e):
-		f.transfer(&f.pending, func(buffer *bytes.Buffer) {
-			if !f.writeHistory(ctx, e, present, buffer) {
-				f.lacking.Store(true)
-			}
-		})
-	case e.Marker:
-		f.countKept(e.Older...)
+	case !f.state.Restoring:
+		f.compare(ctx, e, present)
+	case present.lacksSomeOf(e):
+		f.transfer(&f.pending, func(buffer *bytes.Buffer) { f.writeHistory(ctx, e, present, buffer) })
+	case e.hasHistory():
+		f.countKept(e.versions()...)
 	case present.Exists():
-		f.countKept(e.Older...)
 		f.leave(ctx, f.bucket.Name, e, present.Look)
-	case !f.restoring:
-		f.fail(ctx, f.bucket.Name, e.Key, errInUse)
 	default:
 		f.transfer(&f.pending, func(buffer *bytes.Buffer) {
 			w := remote.Write{Bucket: f.bucket.Name, Key: e.Key, IfAbsent: true, Query: f.bucket.Filling()}
@@ -114,7 +147,27 @@ func (f *filling) visit(ctx context.Context, e *entry, present listed) {
 	}
 }
 
-// isWhole reports whether the cluster lists every key of a bucket that shards share. The last to end finds so.
+// compare accounts for a key of a bucket that is in use.
+func (f *filling) compare(ctx context.Context, e *entry, present listed) {
+	switch {
+	case f.isOwn() && present.stopsShortOf(e), present.servesOneOf(e.Older):
+		f.fail(ctx, f.bucket.Name, e.Key, errOlderIsCurrent)
+		return
+	case !e.Marker && !present.Exists():
+		f.fail(ctx, f.bucket.Name, e.Key, errInUse)
+		return
+	case f.isOwn():
+		f.countOrName(ctx, present, e.Older)
+	default: // old versions expire
+		had, _ := present.split(e.Older)
+		f.countKept(had...)
+	}
+	if !e.Marker {
+		f.leave(ctx, f.bucket.Name, e, present.Look)
+	}
+}
+
+// isWhole reports whether the cluster lists every version of the bucket. Of shards that share it, the last finds so.
 func (f *filling) isWhole(ctx context.Context) (bool, error) {
 	stripes := f.snapshot.buckets[f.bucket.Name]
 	cursors, err := f.vault.cursorsOn(ctx, stripes)
@@ -131,7 +184,7 @@ func (f *filling) isWhole(ctx context.Context) (bool, error) {
 			if err != nil || cursors[i].passed {
 				return false, err
 			}
-			if e != nil && len(e.Older) > 0 && file.versions == nil { // another shard may have just enabled versioning
+			if e != nil && e.hasHistory() && file.versions == nil { // another shard may have just enabled versioning
 				if err := f.enableVersioning(); err != nil {
 					return false, err
 				}

@@ -5,104 +5,236 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
 )
 
-var errOtherHistory = errors.New("it was saved while its versions were being restored: that save stays, " +
-	"and the snapshot's newer versions are left out")
+var (
+	errOtherHistory = errors.New("it has a save that is not the snapshot's, beneath which no version can be put: " +
+		"to keep that save and do without the snapshot's versions, use --bucket and --accept-loss")
+	errOlderIsCurrent = errors.New("its current version is one that the snapshot has as replaced or deleted: " +
+		"delete the file, and unless it is to stay deleted list its key in --only")
+)
 
-// restoredOf returns how many of some versions, oldest first, a restore has written. It reports false if the key has
-// others.
-func (l *listed) restoredOf(versions []entry) (n int, ok bool) {
-	n = len(l.versions)
-	if n > len(versions) || n == 0 && l.Exists() {
-		return 0, false
-	}
-	for i := range n {
-		has, want := l.versions[n-1-i].Look(), &versions[i]
-		if has.Exists() == want.Marker || has.Size != want.Size || want.keepsETag() && has.ETag != want.ETag {
-			return 0, false
-		}
-	}
-	return n, true
-}
+// hasHistory reports whether an entry needs a bucket with versioning. Without that it would become the null version.
+func (e *entry) hasHistory() bool { return len(e.Older) > 0 || e.Version != "" }
 
 // keepsETag reports whether a restore gives a file the same one.
 func (e *entry) keepsETag() bool { return md5In(e.ETag) != nil || e.Parts != nil }
 
-// lacksSomeOf reports whether a restore has yet to write some of the versions of an entry that has several.
+func (e *entry) isRestoredAs(has remote.Look) bool {
+	return has.Exists() != e.Marker && has.Size == e.Size && (!e.keepsETag() || has.ETag == e.ETag)
+}
+
+// restoredOf returns how many of some versions, oldest first, a restore has dealt with. It may have passed over
+// damaged ones, and put a delete marker in place of the last. ok is false if the key has any other version.
+func (l *listed) restoredOf(versions []entry) (n int, ok bool) {
+	if len(l.versions) == 0 && l.Exists() {
+		return 0, false
+	}
+	possible := append(slices.Clip(versions), entry{Marker: true})
+	for _, v := range slices.Backward(l.versions) {
+		i := slices.IndexFunc(possible[n:], func(want entry) bool { return want.isRestoredAs(v.Look()) })
+		// A null version is from before versioning shut the teams out.
+		if i < 0 || v.ID == remote.NullVersion && len(versions) > 1 {
+			return 0, false
+		}
+		n += i + 1
+	}
+	return min(n, len(versions)), true
+}
+
+// split parts the files among some versions into those that the key has, in that order, and the rest.
+func (l *listed) split(versions []entry) (had, lacked []entry) {
+	looks := []remote.Look{l.Look}
+	for i := 1; i < len(l.versions); i++ {
+		looks = append(looks, l.versions[i].Look())
+	}
+	slices.Reverse(looks)
+	for _, want := range versions {
+		switch i := slices.IndexFunc(looks, want.isRestoredAs); {
+		case want.Marker:
+		case i < 0:
+			lacked = append(lacked, want)
+		default:
+			had, looks = append(had, want), looks[i+1:]
+		}
+	}
+	return had, lacked
+}
+
+// lacksSomeOf reports whether a key has anything but exactly the versions of an entry with a history.
 func (l *listed) lacksSomeOf(e *entry) bool {
-	n, ok := l.restoredOf(e.versions())
-	return len(e.Older) > 0 && ok && n <= len(e.Older)
-}
-
-// writeHistory writes an entry's versions in their order, each on condition that the one before it is current.
-// It reports whether nothing is left to do.
-func (f *filling) writeHistory(ctx context.Context, e *entry, present listed, buffer *bytes.Buffer) bool {
+	if !e.hasHistory() {
+		return false
+	}
 	versions := e.versions()
-	done, _ := present.restoredOf(versions)
-	f.countKept(versions[:done]...)
-	err := f.enableVersioning()
-	for ; done < len(versions) && err == nil; done++ {
-		if err = f.writeVersion(ctx, versions, done, buffer); remote.StatusOf(err) != 0 {
-			err = f.judgeRefusal(ctx, versions, done, err)
-		}
-		if err == nil && !versions[done].Marker {
-			f.count(versions[done].Size, true)
-		}
-	}
-	if ofVault, ok := errors.AsType[vaultError](err); ok {
-		return f.checkRead(ctx, f.bucket.Name, e.Key, ofVault.cause)
-	}
-	if errors.Is(err, errOtherHistory) {
-		f.fail(ctx, f.bucket.Name, e.Key, err)
-		return true
-	} else if err != nil {
-		f.fail(ctx, f.bucket.Name, e.Key, f.clusterFault(err))
-	}
-	return err == nil
+	n, ok := l.restoredOf(versions)
+	_, lacked := l.split(versions)
+	return !ok || n < len(versions) || len(lacked) > 0
 }
 
-func (f *filling) writeVersion(ctx context.Context, versions []entry, n int, buffer *bytes.Buffer) (err error) {
-	v := &versions[n]
-	w := remote.Write{Bucket: f.bucket.Name, Key: v.Key, Query: f.bucket.Filling()}
-	w.IfAbsent = n == 0 || versions[n-1].Marker
-	if !w.IfAbsent {
-		current, err := f.Cluster.Head(ctx, w.Bucket, w.Key)
-		if err != nil {
-			return fmt.Errorf("reading from the cluster: %w", err)
-		}
-		if before := &versions[n-1]; !current.Exists() || before.keepsETag() && current.ETag != before.ETag {
-			return errOtherHistory
-		}
-		w.IfETag, w.IfVersion = current.ETag, current.Header.Get(extension.VersionHeader)
-	}
-	if v.Marker {
-		return f.Cluster.DeleteIf(ctx, w)
-	}
-	if w.Header, err = v.header(); err != nil {
-		return err
-	}
-	return f.vault.putBack(ctx, f.Cluster, w, v, buffer)
+// stopsShortOf reports whether a key has an entry's oldest versions and no more, and so serves an outdated file.
+func (l *listed) stopsShortOf(e *entry) bool {
+	n, ok := l.restoredOf(e.versions())
+	return ok && l.Exists() && n == len(l.versions) && n <= len(e.Older) && !e.isRestoredAs(l.Look)
 }
 
-// judgeRefusal returns nil if the cluster has a version all the same, from an attempt whose answer was lost.
-func (f *filling) judgeRefusal(ctx context.Context, versions []entry, n int, refusal error) error {
-	var present listed
-	key := versions[n].Key
-	err := listVersions(ctx, f.Cluster, remote.Listing{Bucket: f.bucket.Name, Prefix: key}, func(first listed) bool {
+// servesOneOf reports whether the key's current file has the id of one of some versions.
+func (l *listed) servesOneOf(versions []entry) bool {
+	return l.Exists() && l.versions != nil &&
+		slices.ContainsFunc(versions, func(v entry) bool { return v.Version == l.versions[0].ID })
+}
+
+// tip is a key's current version, as the condition of the next write names it.
+type tip struct {
+	source string
+	isFile bool
+}
+
+func (l *listed) tip() tip {
+	if len(l.versions) == 0 {
+		return tip{source: extension.NoVersion}
+	}
+	return tip{l.versions[0].BatonSource, l.Exists()}
+}
+
+// listKey returns the zero listed for a key that has no version.
+func listKey(ctx context.Context, cluster *remote.Store, bucket, key string) (present listed, _ error) {
+	err := listVersions(ctx, cluster, remote.Listing{Bucket: bucket, Prefix: key}, func(first listed) bool {
 		if first.Key == key {
 			present = first
 		}
 		return false
 	})
-	switch done, ok := present.restoredOf(versions); {
-	case err == nil && !ok:
-		return errOtherHistory
-	case err == nil && done == n+1:
+	if err != nil {
+		return present, fmt.Errorf("listing its versions: %w", err)
+	}
+	return present, nil
+}
+
+// replay writes one key's versions in their order, each on exactly the one before it. So of any number of processes,
+// and of any number of attempts, only one adds each version.
+type replay struct {
+	*filling
+	key      string
+	versions []entry
+	buffer   *bytes.Buffer
+	done     int
+	on       tip
+}
+
+func (f *filling) writeHistory(ctx context.Context, e *entry, present listed, buffer *bytes.Buffer) {
+	r := &replay{filling: f, key: e.Key, versions: e.versions(), buffer: buffer, on: present.tip()}
+	err := f.enableVersioning()
+	if err == nil && present.Key != "" { // it may have been listed before the bucket had versioning
+		err = r.catchUp(ctx)
+	}
+	for err == nil && r.done < len(r.versions) {
+		if err = r.step(ctx); f.AcceptLoss && isTheVersionsFault(err) {
+			f.failWrite(ctx, f.bucket.Name, e.Key, err)
+			f.lacking.Store(true)
+			r.passOver()
+			err = context.Cause(ctx)
+		}
+	}
+	switch {
+	case err == nil:
+		return
+	case errors.Is(err, errOtherHistory):
+		f.fail(ctx, f.bucket.Name, e.Key, err)
+	default:
+		f.failWrite(ctx, f.bucket.Name, e.Key, err)
+		f.unfinished.Store(true)
+	}
+	f.lacking.Store(true)
+}
+
+// isTheVersionsFault reports whether the vault does not give a version, or the cluster will never take it.
+func isTheVersionsFault(err error) bool {
+	_, ofVault := errors.AsType[vaultError](err)
+	return ofVault || remote.StatusOf(err) == http.StatusBadRequest
+}
+
+// passOver does without the next version. A delete marker takes the current one's place, or an older one would.
+func (r *replay) passOver() {
+	if v := &r.versions[r.done]; r.done == len(r.versions)-1 && !v.Marker {
+		*v = entry{Marker: true}
+	} else {
+		r.done++
+	}
+}
+
+// step writes the next version, or learns that another process or an attempt whose answer was lost has done so.
+func (r *replay) step(ctx context.Context) error {
+	v, before := &r.versions[r.done], r.on
+	if v.Marker && !r.on.isFile {
+		r.done++
 		return nil
 	}
-	return refusal
+	made, err := r.writeVersion(ctx, v)
+	if err != nil && remote.StatusOf(err) == 0 {
+		return err
+	}
+	if err == nil && made != "" {
+		if !v.Marker {
+			r.count(v.Size, true)
+		}
+		r.done, r.on = r.done+1, tip{made, !v.Marker}
+		return nil
+	}
+	if err := r.catchUp(ctx); err != nil || r.on != before {
+		return err
+	}
+	if err == nil {
+		return errors.New("the cluster does not list the version that it has just stored")
+	}
+	return err
+}
+
+// writeVersion returns the id of the new version, if the answer has it.
+func (r *replay) writeVersion(ctx context.Context, v *entry) (made string, err error) {
+	w := remote.Write{Bucket: r.bucket.Name, Key: r.key, Query: r.bucket.Filling(), Made: &made}
+	w.Query.Set(extension.KeepParam, extension.KeepAll)
+	w.IfVersion, w.IfAbsent = r.on.source, !r.on.isFile
+	if r.on.isFile {
+		w.IfETag = remote.AnyETag
+	}
+	if v.Marker {
+		err = r.Cluster.DeleteIf(ctx, w)
+	} else if w.Header, err = v.header(); err == nil {
+		err = r.vault.putBack(ctx, r.Cluster, w, v, r.buffer)
+	}
+	return made, err
+}
+
+// catchUp goes on from the versions that the cluster lists.
+func (r *replay) catchUp(ctx context.Context) error {
+	present, err := listKey(ctx, r.Cluster, r.bucket.Name, r.key)
+	if err != nil {
+		return err
+	}
+	n, ok := present.restoredOf(r.versions)
+	if !ok {
+		return errOtherHistory
+	}
+	if n > r.done && !r.countOrName(ctx, present, r.versions[r.done:n]) {
+		r.lacking.Store(true)
+	}
+	r.done, r.on = max(r.done, n), present.tip()
+	return nil
+}
+
+// countOrName accounts for versions that a restore has dealt with, and reports whether the key has them all.
+func (f *filling) countOrName(ctx context.Context, present listed, versions []entry) bool {
+	had, lacked := present.split(versions)
+	f.countKept(had...)
+	if len(lacked) > 0 {
+		f.fail(ctx, f.bucket.Name, lacked[0].Key, fmt.Errorf("it lacks %d of the snapshot's versions, which cannot "+
+			"be put beneath newer ones: restore the bucket into another cluster to get them", len(lacked)))
+	}
+	return len(lacked) == 0
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
@@ -22,7 +21,8 @@ func stripeWith(stripes []stripe, key string) int {
 // restoreSelected writes those of the listed files that are absent, or whose bytes the cluster has lost.
 func (r *restoration) restoreSelected(ctx context.Context) error {
 	// If the endpoints are of lost servers, one call says so, and not each file after all its attempts.
-	if _, err := r.existingBuckets(ctx); err != nil {
+	existing, err := r.existingBuckets(ctx)
+	if err != nil {
 		return err
 	}
 	keys := map[string][]string{}
@@ -39,44 +39,64 @@ func (r *restoration) restoreSelected(ctx context.Context) error {
 	}
 	buckets := slices.Sorted(maps.Keys(keys))
 	return r.sideBySide(ctx, len(buckets), func(i int) error {
-		r.restoreKeys(ctx, buckets[i], slices.Sorted(slices.Values(keys[buckets[i]])))
+		f := &filling{restoration: r, bucket: remote.Bucket{Name: buckets[i], Born: existing[buckets[i]].Born}}
+		f.restoreKeys(ctx, slices.Sorted(slices.Values(keys[buckets[i]])))
 		return nil
 	})
 }
 
-func (r *restoration) restoreKeys(ctx context.Context, bucket string, keys []string) {
-	stripes := r.snapshot.buckets[bucket]
-	cursors, err := r.vault.cursorsOn(ctx, stripes)
-	if !r.checkRead(ctx, bucket, "", err) {
+// beginSelected refuses a bucket in which the listed files could do harm.
+func (f *filling) beginSelected(ctx context.Context) error {
+	if err := f.begin(ctx); err != nil {
+		return err
+	}
+	if f.state.Restoring {
+		return f.refuseOtherSnapshot()
+	}
+	return f.Cluster.CheckKeepsOlder(ctx, f.bucket.Name)
+}
+
+func (f *filling) restoreKeys(ctx context.Context, keys []string) {
+	bucket := f.bucket.Name
+	if err := f.beginSelected(ctx); err != nil {
+		for _, key := range keys {
+			f.fail(ctx, bucket, key, err)
+		}
 		return
 	}
-	var pending sync.WaitGroup
-	defer pending.Wait()
+	stripes := f.snapshot.buckets[bucket]
+	cursors, err := f.vault.cursorsOn(ctx, stripes)
+	if !f.checkRead(ctx, bucket, "", err) {
+		return
+	}
+	defer f.pending.Wait()
 	for _, key := range keys {
 		var e *entry
 		if i := stripeWith(stripes, key); i >= 0 {
-			if e, err = cursors[i].take(ctx, key); !r.checkRead(ctx, bucket, key, err) {
+			if e, err = cursors[i].take(ctx, key); !f.checkRead(ctx, bucket, key, err) {
 				continue
 			}
 		}
-		r.transfer(&pending, func(buffer *bytes.Buffer) {
-			if err := r.restoreKey(ctx, remote.Write{Bucket: bucket, Key: key}, e, buffer); err != nil {
-				r.fail(ctx, bucket, key, err)
+		f.transfer(&f.pending, func(buffer *bytes.Buffer) {
+			if e != nil && e.hasHistory() && f.state.Restoring && !f.Only.Audited {
+				f.writeHistory(ctx, e, listed{}, buffer) // later, nothing could be put beneath its current version
+			} else if err := f.restoreKey(ctx, remote.Write{Bucket: bucket, Key: key}, e, buffer); err != nil {
+				f.fail(ctx, bucket, key, err)
 			}
 		})
 	}
 }
 
 // restoreKey takes no entry for a file that the snapshot lacks.
-func (r *restoration) restoreKey(ctx context.Context, w remote.Write, e *entry, buffer *bytes.Buffer) error {
-	lost, lostErr := r.Cluster.LostFile(ctx, w.Bucket, w.Key)
-	present, headErr := r.Cluster.Head(ctx, w.Bucket, w.Key)
+func (f *filling) restoreKey(ctx context.Context, w remote.Write, e *entry, buffer *bytes.Buffer) error {
+	lost, lostErr := f.Cluster.LostFile(ctx, w.Bucket, w.Key)
+	present, headErr := f.Cluster.Head(ctx, w.Bucket, w.Key)
 	if err := errors.Join(lostErr, headErr); err != nil {
 		return fmt.Errorf("reading from the cluster: %w", err)
 	}
 	switch {
-	case r.Only.Audited && !lost.Exists(): // a user has saved or deleted it since the audit
-		r.count(present.Size, false)
+	case f.Only.Audited && !lost.Exists(): // a user has saved or deleted it since the audit
+		f.count(present.Size, false)
 		return nil
 	case e == nil, e.Marker:
 		return errors.New("the snapshot lacks this file")
@@ -88,12 +108,15 @@ func (r *restoration) restoreKey(ctx context.Context, w remote.Write, e *entry, 
 		w.Header = lost.Headers(remote.IsStored)
 		w.IfETag, w.IfVersion = lost.ETag, lost.Header.Get(extension.VersionHeader)
 	case present.Exists():
-		r.leave(ctx, w.Bucket, e, present.Look)
+		f.leave(ctx, w.Bucket, e, present.Look)
 		return nil
 	default:
 		w.IfAbsent = true
 	}
 	w.Query = remote.ReplacingLost()
-	r.write(ctx, w, e, buffer)
+	if f.state.Restoring && w.IfAbsent {
+		w.Query = f.bucket.Filling()
+	}
+	f.write(ctx, w, e, buffer)
 	return nil
 }

@@ -48,6 +48,7 @@ type restoration struct {
 	Restore
 	*job
 	snapshot  *contents
+	planID    string
 	differing atomic.Int64
 	// foreign says that the snapshot is of another cluster.
 	foreign bool
@@ -62,6 +63,11 @@ func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Resto
 	if r.snapshot, err = v.open(ctx, order.Snapshot); err != nil {
 		return nil, err
 	}
+	first, err := load[receipt](ctx, v, object{Name: r.snapshot.Receipts[0]})
+	if err != nil {
+		return nil, err
+	}
+	r.planID = first.Plan
 	if order.Bucket != "" {
 		if r.snapshot.buckets[order.Bucket] == nil {
 			return nil, fmt.Errorf("the snapshot %s has no bucket %s", order.Snapshot, order.Bucket)
@@ -142,8 +148,14 @@ func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (m
 	return r.createBuckets(ctx, batches[1:]...)
 }
 
+// markSeparator is in no snapshot's name.
+const markSeparator = "@"
+
+// mark is what a bucket keeps of the snapshot that fills it. Two vaults may have snapshots of one name.
+func (r *restoration) mark() string { return r.Snapshot + markSeparator + r.planID }
+
 func (r *restoration) createBucket(ctx context.Context, name string) {
-	switch err := r.Cluster.BeginRestore(ctx, name, r.Snapshot, r.Revive || r.Bucket != ""); {
+	switch err := r.Cluster.BeginRestore(ctx, name, r.mark(), r.Revive || r.Bucket != ""); {
 	case remote.HasCode(err, extension.BucketWasDeletedCode) && r.NoFiles: // the import says that it stays deleted
 	case remote.HasCode(err, extension.BucketWasDeletedCode):
 		r.fail(ctx, name, "", errors.New("this cluster may have deleted the bucket: "+
@@ -180,16 +192,22 @@ func (r *restoration) write(ctx context.Context, w remote.Write, e *entry, buffe
 	if err == nil {
 		err = r.vault.putBack(ctx, r.Cluster, w, e, buffer)
 	}
-	if ofVault, ok := errors.AsType[vaultError](err); ok {
-		return r.checkRead(ctx, w.Bucket, e.Key, ofVault.cause)
-	}
 	// A user may have saved the file meanwhile, or an attempt whose answer was lost may have.
 	if err == nil || remote.StatusOf(err) != 0 && r.isSettled(ctx, w) {
 		r.count(e.Size, err == nil)
 		return true
 	}
-	r.fail(ctx, w.Bucket, e.Key, r.clusterFault(err))
+	r.failWrite(ctx, w.Bucket, e.Key, err)
 	return false
+}
+
+// failWrite names a file that could not be put back, or ends the command if a whole store is at fault.
+func (r *restoration) failWrite(ctx context.Context, bucket, key string, err error) {
+	if ofVault, ok := errors.AsType[vaultError](err); ok {
+		r.checkRead(ctx, bucket, key, ofVault.cause)
+	} else {
+		r.fail(ctx, bucket, key, r.clusterFault(err))
+	}
 }
 
 // isSettled reports whether a write that was refused has ceased to be needed.

@@ -34,6 +34,9 @@ func (m *Mirror) restoreLost(ctx context.Context, file api.File) (outcome, error
 	if !lost.Exists() {
 		return unchanged, nil
 	}
+	if err := m.To.CheckKeepsOlder(ctx, file.Bucket); err != nil {
+		return uncounted, err
+	}
 	// The bytes come from the vault. The headers were not lost, and may be newer.
 	w := rights{}.confine(writeOf(file), lost)
 	w.Header, w.Query = storedHeaders(lost), remote.ReplacingLost()

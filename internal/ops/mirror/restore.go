@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
@@ -65,7 +66,7 @@ func (j *job) restore(ctx context.Context, file api.File, p pair) (outcome, erro
 // fill has the destination check that a guarded bucket still refuses deletes, since another run may have ended that.
 func (j *job) fill(ctx context.Context, file api.File, listed remote.Look, guarded bool) (outcome, error) {
 	t := transfer{Mirror: j.Mirror, write: writeOf(file), expected: listed}
-	t.write.IfAbsent = true
+	t.write.IfAbsent, t.write.Query = true, url.Values{extension.KeepParam: {extension.KeepOlder}}
 	if guarded {
 		t.write.Query = j.target().Filling()
 	}

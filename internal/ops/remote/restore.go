@@ -37,13 +37,25 @@ type RestoreState struct {
 	Restoring bool
 	// Snapshot is the one that BeginRestore was given.
 	Snapshot string
+	// Guards says that every server heeds extension.KeepParam, and a Version's BatonSource as Write.IfVersion.
+	Guards bool
+	// Now is the cluster's time in Unix nanoseconds, if it has Guards.
+	Now int64
 }
+
+// ErrNoGuards refuses work that is safe only with RestoreState.Guards.
+var ErrNoGuards = errors.New("older servers cannot guard the bucket's versions: " +
+	"finish the upgrade, until baton status shows format 6")
 
 // RestoreState asks about a bucket.
 func (s *Store) RestoreState(ctx context.Context, bucket string) (RestoreState, error) {
 	header, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Query: restoreStep(extension.RestoreAsk)})
 	mark := header.Get(extension.RestoringHeader)
-	return RestoreState{Known: mark != "", Restoring: mark == "true", Snapshot: header.Get(extension.SnapshotHeader)}, err
+	state := RestoreState{Known: mark != "", Restoring: mark == "true", Snapshot: header.Get(extension.SnapshotHeader)}
+	if state.Guards = header.Get(extension.GuardsHeader) != ""; state.Guards {
+		state.Now, err = strconv.ParseInt(header.Get(extension.TimeHeader), 10, 64)
+	}
+	return state, err
 }
 
 // Filling is the Write.Query of a restored file. Baton refuses the write with extension.RestoreEndedCode
@@ -55,7 +67,8 @@ func (s *Store) EndRestore(ctx context.Context, b Bucket) error {
 	return s.createBucket(ctx, b.Name, b.step(extension.RestoreEnd))
 }
 
-// ReplacingLost is the Write.Query of a file that the cluster has lost. It exempts the root's write from the quota.
+// ReplacingLost is the Write.Query of a file that the cluster has lost. It exempts the root's write from the quota,
+// and lets it destroy no older version.
 func ReplacingLost() url.Values { return restoreStep(extension.RestoreLost) }
 
 // LostFile returns a file if Baton says that its bytes are lost, and else the zero File.

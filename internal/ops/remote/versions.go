@@ -26,10 +26,20 @@ type Version struct {
 	ETag         string // without quotes
 	Size         int64
 	IsLatest     bool
-	BatonTags    string
+
+	ChecksumAlgorithm, ChecksumType string
+
+	BatonTags string
+	// BatonSource names the version and its tags for Write.IfVersion, also if its ID is null.
+	BatonSource string
+	// BatonWritten is its date in Unix nanoseconds. BatonChanged is later if it has been retagged, or made current again.
+	BatonWritten, BatonChanged int64
 }
 
-const versionParam = "versionId"
+const (
+	versionParam  = "versionId"
+	versionHeader = "X-Amz-Version-Id"
+)
 
 // NullVersion is the id of a file that was saved while versioning was not enabled. The next such save replaces it.
 const NullVersion = "null"
@@ -102,6 +112,19 @@ func (s *Store) Versions(ctx context.Context, l Listing) iter.Seq2[Version, erro
 	}
 }
 
+// Current returns a key's current version, or the zero Version.
+func (s *Store) Current(ctx context.Context, bucket, key string) (none Version, _ error) {
+	for v, err := range s.Versions(ctx, Listing{Bucket: bucket, Prefix: key}) {
+		if err != nil || v.Key != key {
+			return none, err
+		}
+		if v.IsLatest {
+			return v, nil
+		}
+	}
+	return none, nil
+}
+
 type versioning struct {
 	XMLName xml.Name `xml:"VersioningConfiguration"`
 	Status  record.Versioning
@@ -117,6 +140,17 @@ func (s *Store) Versioning(ctx context.Context, bucket string) (record.Versionin
 		return record.Unversioned, err
 	}
 	return answer.Status, nil
+}
+
+// CheckKeepsOlder fails if a write with extension.KeepOlder could destroy an older version all the same.
+func (s *Store) CheckKeepsOlder(ctx context.Context, bucket string) error {
+	if mode, err := s.Versioning(ctx, bucket); err != nil || mode != record.Suspended {
+		return err
+	}
+	if state, err := s.RestoreState(ctx, bucket); err != nil || state.Guards {
+		return err
+	}
+	return ErrNoGuards
 }
 
 // EnableVersioning does nothing to a bucket that has it.
@@ -151,8 +185,8 @@ const partCopiers = 4
 func (s *Store) CopyVersion(ctx context.Context, w Write, v *Version) error {
 	source := sigv4.EscapePath(w.Bucket+"/"+v.Key) + "?" + ofVersion(v.ID).Encode()
 	if !strings.Contains(v.ETag, "-") {
-		header := w.committing(http.Header{"X-Amz-Copy-Source": {source}})
-		_, _, err := fetch[copied](ctx, s, Call{Method: http.MethodPut, Bucket: w.Bucket, Key: w.Key, Header: header})
+		header := w.committing(http.Header{"X-Amz-Copy-Source": {source}, "X-Amz-Copy-Source-If-Match": {v.ETag}})
+		_, _, err := fetch[copied](ctx, s, Call{http.MethodPut, w.Bucket, w.Key, w.Query, header, nil})
 		return err
 	}
 	sizes, err := s.PartSizes(ctx, Read{Bucket: w.Bucket, Key: v.Key, Version: v.ID}, v.ETag)
@@ -161,6 +195,10 @@ func (s *Store) CopyVersion(ctx context.Context, w Write, v *Version) error {
 	}
 	if w.Header, err = s.StoredWith(ctx, w.Bucket, v); err != nil {
 		return err
+	}
+	if v.ChecksumAlgorithm != "" {
+		w.Header.Set("X-Amz-Checksum-Algorithm", v.ChecksumAlgorithm)
+		w.Header.Set("X-Amz-Checksum-Type", v.ChecksumType)
 	}
 	u, err := s.Begin(ctx, w)
 	if err != nil {

@@ -26,10 +26,21 @@ type Write struct {
 	// IfAbsent, and IfETag without quotes, are conditions on the file that the write would replace.
 	IfAbsent bool
 	IfETag   string
-	// IfVersion narrows IfETag to one write of those bytes. Only Baton heeds it.
+	// IfVersion narrows either of them to one version of the key. Only Baton heeds it.
 	IfVersion string
 	// Query goes with each of the write's calls.
 	Query url.Values
+	// Made, when set, is given the id of the version that a Put, a Complete or a delete has made, if the answer has it.
+	Made *string
+}
+
+// AnyETag is the IfETag of a write that replaces any file.
+const AnyETag = "*"
+
+func (w Write) noteAnswer(header http.Header) {
+	if w.Made != nil {
+		*w.Made = header.Get(versionHeader)
+	}
 }
 
 // committing returns the headers of the call that makes the file appear.
@@ -41,7 +52,9 @@ func (w Write) committing(others ...http.Header) http.Header {
 	if w.IfAbsent {
 		header.Set("If-None-Match", "*")
 	}
-	if w.IfETag != "" {
+	if w.IfETag == AnyETag {
+		header.Set("If-Match", AnyETag)
+	} else if w.IfETag != "" {
 		header.Set("If-Match", `"`+w.IfETag+`"`)
 	}
 	if w.IfVersion != "" {
@@ -53,6 +66,7 @@ func (w Write) committing(others ...http.Header) http.Header {
 // Put writes a file in one call, and returns its ETag. The store checks the body against digests, such as Content-Md5.
 func (s *Store) Put(ctx context.Context, w Write, body Payload, digests http.Header) (etag string, _ error) {
 	header, err := s.Ask(ctx, Call{http.MethodPut, w.Bucket, w.Key, w.Query, w.committing(w.Header, digests), body})
+	w.noteAnswer(header)
 	return strings.Trim(header.Get("Etag"), `"`), err
 }
 
@@ -64,7 +78,8 @@ func (s *Store) Delete(ctx context.Context, bucket, key string) error {
 // DeleteIf is Delete under the conditions of a write.
 func (s *Store) DeleteIf(ctx context.Context, w Write) error {
 	c := Call{Method: http.MethodDelete, Bucket: w.Bucket, Key: w.Key, Query: w.Query, Header: w.committing()}
-	if _, err := s.Ask(ctx, c); !HasCode(err, "NoSuchKey") {
+	if header, err := s.Ask(ctx, c); !HasCode(err, "NoSuchKey") {
+		w.noteAnswer(header)
 		return err
 	}
 	return nil
@@ -139,10 +154,11 @@ func (u *Upload) Complete(ctx context.Context) (etag string, _ error) {
 		return "", err
 	}
 	c := u.call(http.MethodPost, url.Values{"uploadId": {u.id}}, u.write.committing(), bytes.NewReader(parts))
-	answer, _, err := fetch[completed](ctx, u.store, c)
+	answer, header, err := fetch[completed](ctx, u.store, c)
 	if err != nil {
 		return "", err
 	}
+	u.write.noteAnswer(header)
 	return strings.Trim(answer.ETag, `"`), nil
 }
 

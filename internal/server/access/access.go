@@ -24,8 +24,6 @@ var (
 	ErrOutsidePrefix = fmt.Errorf("%w: it reaches only the files under its prefix", ErrDenied)
 	// ErrNoDestroy is the ErrDenied of a key that may only add versions.
 	ErrNoDestroy = fmt.Errorf("%w: it may write only where versioning is enabled, and may remove no version", ErrDenied)
-	// ErrRestoreEnded refuses a restore's write to a bucket that takes deletes, one of which it could undo.
-	ErrRestoreEnded = errors.New("the bucket is not being restored")
 )
 
 // Caller is what a front end knows of one request. The zero Caller is the root, who has just called and is waiting.
@@ -44,6 +42,8 @@ type Caller struct {
 	Worker bool
 	// Fills is set for a restore's write, which only a bucket that is being restored takes.
 	Fills bool
+	// Keeps is what the caller's write must not destroy.
+	Keeps Keeping
 	// Born, when set, is when the bucket that a restore means was created, in milliseconds since 1970.
 	Born int64
 	// Snapshot is the one for whose restore the caller creates a bucket.
@@ -155,6 +155,7 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 		}
 		return p.Allows(bucket, Write)
 	}
+	p.Caller.Keeps.guard(&w)
 	if !p.MayDestroy() {
 		w.Under = requireVersions
 	}
@@ -181,21 +182,4 @@ func (p *Pass) Waited() func() time.Duration {
 	}
 	arrived := p.gate.rt.Elapsed()
 	return func() time.Duration { return p.gate.rt.Elapsed() - arrived }
-}
-
-// Fills reports whether b is being restored, and is the bucket that the caller means.
-func (p *Pass) Fills(b *config.Bucket) bool {
-	return b != nil && b.Restoring && (p.Caller.Born == 0 || p.Caller.Born == b.Created.Std().UnixMilli())
-}
-
-// checkFill goes by the latest config, since other servers may already take deletes.
-func (p *Pass) checkFill(bucket record.BucketID) error {
-	if !p.Caller.Fills {
-		return nil
-	}
-	cfg, err := p.Records.Latest()
-	if err == nil && !p.Fills(cfg.Bucket(bucket)) {
-		return ErrRestoreEnded
-	}
-	return err
 }

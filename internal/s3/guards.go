@@ -1,0 +1,61 @@
+package s3
+
+import (
+	"fmt"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+)
+
+// This file has what lets a restore or a rewind write on exactly the version that it has listed, and destroy none.
+
+// sourceOf names a record's version together with its tags. That is its id, never null, until its tags are changed.
+func sourceOf(r *record.Record) string {
+	if !r.HasVersion() {
+		return extension.NoVersion
+	}
+	source := r.Source()
+	id := record.VersionRef{ID: source.Origin}.String()
+	if source.Tagged == 0 {
+		return id
+	}
+	return fmt.Sprintf("%s.%x", id, source.Tagged)
+}
+
+// isVersion reports whether a key's head is the one that IfVersionHeader names.
+func isVersion(head *record.Record, version string) bool {
+	return version == sourceOf(head) || head.Live && version == head.CurrentSince().String()
+}
+
+// appendSource lists a version's exact name and date, and when it was last retagged or made current.
+func appendSource(b []byte, r *record.Record) []byte {
+	source := r.Source()
+	changed := max(int64(source.Counter()), r.Head().Restored.Date())
+	return fmt.Appendf(b, "<BatonSource>%s</BatonSource><BatonWritten>%d</BatonWritten><BatonChanged>%d</BatonChanged>",
+		sourceOf(r), source.Origin.Date(), changed)
+}
+
+// keeping takes a value that it does not know for the strictest.
+func (q *request) keeping() (none access.Keeping) {
+	switch keep := q.query.Get(extension.KeepParam); {
+	case keep == extension.KeepOlder, keep == "" && q.query.Get(extension.RestoreParam) == extension.RestoreLost:
+		return access.KeepsOlder
+	case keep != "":
+		return access.KeepsAll
+	}
+	return none
+}
+
+// refuseTeamDuringRestore keeps teams and strangers from the files of a bucket whose versions are being restored.
+// An admin may look, as the restore itself does. Its other writes are refused as they commit.
+func (q *request) refuseTeamDuringRestore(action access.Action, b *config.Bucket) error {
+	switch {
+	case !access.RestoresVersions(b), q.access.Admin, action == access.Route, action == access.Find:
+		return nil
+	case q.access.ID == config.KeyID{}: // a stranger causes no message to the control plane
+		return access.ErrBeingRestored
+	}
+	return access.CheckOpen(b, q.Backend.Latest)
+}
