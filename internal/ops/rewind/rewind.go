@@ -1,17 +1,21 @@
-// Package rewind puts a versioned bucket back as it was, as any S3 client could. It only adds versions, so it can be
-// repeated, and undone by another rewind. It is not atomic.
+// Package rewind puts a versioned bucket back as it was. It only adds versions, so it can be repeated,
+// and undone by another rewind. It is not atomic.
 package rewind
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"reflect"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
@@ -23,6 +27,8 @@ const (
 	// mostFailures ends a rewind that is getting nowhere.
 	mostFailures = 1000
 )
+
+var errWritten = errors.New("it was written during the rewind")
 
 // Order says what to put back.
 type Order struct {
@@ -47,6 +53,7 @@ type history struct{ now, then remote.Version }
 type run struct {
 	Order
 	store *remote.Store
+	began int64 // by the cluster's clock, in Unix nanoseconds
 
 	mu     sync.Mutex
 	result Result
@@ -60,13 +67,17 @@ func Run(ctx context.Context, store *remote.Store, order Order) (*Result, error)
 		return nil, fmt.Errorf("versioning is not enabled in %s, so a rewind would destroy what it replaces",
 			order.Bucket)
 	}
-	r := &run{Order: order, store: store}
+	state, err := store.RestoreState(ctx, order.Bucket)
+	if err != nil || !state.Guards {
+		return nil, cmp.Or(err, remote.ErrNoGuards)
+	}
+	r := &run{Order: order, store: store, began: state.Now}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers + 1)
 	group.Go(func() error {
 		return r.eachKey(ctx, func(h history) { group.Go(func() error { return r.putBack(ctx, &h) }) })
 	})
-	err := group.Wait()
+	err = group.Wait()
 	r.result.Failed.Sort()
 	return &r.result, err
 }
@@ -77,13 +88,13 @@ func (r *run) eachKey(ctx context.Context, visit func(history)) error {
 		if err != nil {
 			return err
 		}
-		if v.Key != h.now.Key {
-			if h.now.ID != "" {
-				visit(h)
-			}
+		if v.Key != h.now.Key && h.now.ID != "" {
+			visit(h)
+		}
+		if v.Key != h.now.Key || v.IsLatest { // a key starts again if a page has ended with a version that is gone
 			h = history{now: v}
 		}
-		if h.then.ID == "" && !dateOf(&v).After(r.To) {
+		if h.then.ID == "" && !time.Unix(0, v.BatonWritten).After(r.To) {
 			h.then = v
 		}
 	}
@@ -93,35 +104,54 @@ func (r *run) eachKey(ctx context.Context, visit func(history)) error {
 	return nil
 }
 
-// dateOf is exact for a version that has an id. A listing gives only whole seconds.
-func dateOf(v *remote.Version) time.Time {
-	if ref, ok := record.ParseVersionRef(v.ID); ok && !ref.Null {
-		return time.Unix(0, ref.ID.Date())
-	}
-	return v.LastModified
-}
-
 func (r *run) putBack(ctx context.Context, h *history) error {
-	w := remote.Write{Bucket: r.Bucket, Key: h.now.Key, IfAbsent: !h.now.IsFile(), IfETag: h.now.ETag}
-	count, change := &r.result.Restored, func() error { return r.store.CopyVersion(ctx, w, &h.then) }
+	count := &r.result.Restored
 	if !h.then.IsFile() {
-		count, change = &r.result.Deleted, func() error { return r.store.DeleteIf(ctx, w) }
+		count = &r.result.Deleted
 	}
 	same, err := r.isAsItWas(ctx, h)
-	if same {
+	switch {
+	case same:
 		count = &r.result.Unchanged
-	} else if err == nil && !r.DryRun {
-		err = change()
+	case err != nil:
+	case h.now.BatonChanged > r.began:
+		err = errWritten
+	case !r.DryRun:
+		err = r.change(ctx, h)
 	}
-	return r.note(w.Key, count, err)
+	return r.note(h.now.Key, count, err)
+}
+
+// change adds a version on exactly the one that was listed, unless that could destroy any.
+func (r *run) change(ctx context.Context, h *history) (err error) {
+	w := remote.Write{Bucket: r.Bucket, Key: h.now.Key, Query: url.Values{extension.KeepParam: {extension.KeepAll}}}
+	w.IfAbsent, w.IfETag, w.IfVersion = !h.now.IsFile(), h.now.ETag, h.now.BatonSource
+	if h.then.IsFile() {
+		err = r.store.CopyVersion(ctx, w, &h.then)
+	} else {
+		err = r.store.DeleteIf(ctx, w)
+	}
+	if remote.StatusOf(err) != http.StatusPreconditionFailed {
+		return err
+	}
+	// The other write may be an attempt whose answer was lost.
+	now, err := r.store.Current(ctx, r.Bucket, w.Key)
+	if err != nil {
+		return err
+	}
+	if same, err := r.isAsItWas(ctx, &history{now, h.then}); same || err != nil {
+		return err
+	}
+	return errWritten
 }
 
 // isAsItWas also knows a file that an earlier rewind has put back.
 func (r *run) isAsItWas(ctx context.Context, h *history) (bool, error) {
 	switch {
-	case h.now.ID == h.then.ID, !h.now.IsFile() && !h.then.IsFile():
+	case h.now.BatonSource == h.then.BatonSource, !h.now.IsFile() && !h.then.IsFile():
 		return true, nil
-	case h.now.ETag != h.then.ETag, h.now.Size != h.then.Size:
+	case h.now.ETag != h.then.ETag, h.now.Size != h.then.Size,
+		h.now.ChecksumAlgorithm != h.then.ChecksumAlgorithm, h.now.ChecksumType != h.then.ChecksumType:
 		return false, nil
 	}
 	now, err := r.store.StoredWith(ctx, r.Bucket, &h.now)
@@ -141,9 +171,6 @@ func (r *run) note(key string, count *int, outcome error) error {
 		return nil
 	}
 	why := outcome.Error()
-	if remote.StatusOf(outcome) == http.StatusPreconditionFailed {
-		why = "it was written during the rewind"
-	}
 	r.result.Failed = append(r.result.Failed, remote.Failure{File: api.File{Bucket: r.Bucket, Key: key}, Why: why})
 	if len(r.result.Failed) < mostFailures {
 		return nil
