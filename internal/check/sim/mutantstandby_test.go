@@ -11,12 +11,14 @@ func standbyMutants() []scriptedMutant {
 		verdict  = "proto/record/source.go"
 		plan     = "proto/record/copies.go"
 		versions = "ops/standby/versions.go"
+		gate     = "ops/standby/gate.go"
 		ids      = "server/object/copyversions.go"
 
 		back     = "TestAPausedWorkerBringsNoFileBack"
 		resync   = "TestAResyncStopsAPausedWorker"
 		lost     = "TestAStandbyKeepsWhatItsSourceHasLost"
 		stranded = "TestAnOldPrimaryKeepsItsLastWritesUntilTheyAreReleased"
+		revival  = "TestASourceThatWentBackRevivesNothing"
 		old      = "TestChangesToOldVersionsReachTheStandby"
 
 		differ, gone = "standby: .*the sites differ", "standby: .*the only copy is gone"
@@ -40,9 +42,14 @@ func standbyMutants() []scriptedMutant {
 			one("ops/admin/standby.go", "if err := give(c, api.CommandRenewBucket",
 				"if id != 0 { return func(*config.Config) bool { return true }, nil }\nif err := give(c, api.CommandRenewBucket")},
 		{"s4-any-history-is-intact", sim, lost, gone,
-			one("server/object/standby.go", " && after.HasMarksOf(trust.Point)", "")},
+			one("server/object/standby.go", " && after.Continues(trust.Point)", "")},
 		{"s4-older-replaces-newer", sim, stranded, gone, one(verdict, "!want.Before(have)", "true")},
-		{"s7-remove-without-evidence", sim, lost, gone, one(plan, "return h.Intact && (", "return (")},
+		{"s4-replace-during-a-break", sim, "TestABreakLetsNoNewerWriteTakeACopy", gone,
+			one(gate, "level == config.Broken && !onlyAdds(slot, &original.Record)", "false")},
+		{"s4-revive-over-a-tombstone", sim, revival, "a deleted file is back", one(gate, "date < last.Date()", "last.Date() < 0")},
+		{"s4-revive-behind-resolved", sim, "TestABreakAddsNothingFromBeforeTheResolvedTime", "a deleted file is back",
+			one(gate, " || time.Unix(0, date).Before(resolved)", "")},
+		{"s7-remove-without-evidence", sim, "TestADoubtLetsWritesThroughAndKeepsRemovedVersions", gone, one(plan, "return h.Intact && (", "return (")},
 		{"s7-remove-for-an-older-head", sim, stranded, gone, one(plan, "h.State.Origin.Date() >= v.Date()", "true")},
 		{"s7-no-write-if-equal", sim, back, differ,
 			one(versions, "return c.edit(api.VersionEdit{Placing: record.Placing{CopyOf: whole}})", "return nil")},

@@ -33,7 +33,8 @@ type following struct {
 	trust     api.Trust
 	lastBreak config.Version
 	hasLost   bool
-	released  bool // an operator has let every differing copy go
+	ofSource  config.Break // as far as the workers know
+	released  bool         // an operator has let every differing copy go
 
 	started, stopped bool
 	checkpoint       []byte
@@ -153,6 +154,7 @@ func (f *following) copy(key string, pauses func(writes bool) bool) error {
 		release := func(*record.Record) bool { return f.released }
 		outcome = standby.Attempt{
 			Sites: c, Runtime: p.outside, Release: release, Break: f.lastBreak, HasLost: f.hasLost,
+			OfSource: f.ofSource, Resolved: p.outside.Now().Add(f.resolved - f.to.clock()),
 		}.Copy()
 		p.Logf("a copy of %s (paused: %v) ends: %v", key, c.hasPaused, outcome)
 		if c.hasPaused {

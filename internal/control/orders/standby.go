@@ -98,11 +98,15 @@ func (d *Draft) CarryTeams(order *api.CarriedTeams) (*struct{}, error) {
 	}
 	if order.Broken {
 		site.SawBreak = true
-		d.Delta.Site = &config.SiteChange{Standby: true, Following: site.Following}
-		return &struct{}{}, nil
+	} else {
+		site.Source, site.SourceLed, site.Accepted = order.Source, true, max(site.Accepted, order.Cleared)
 	}
-	site.Source, site.SourceLed = order.Source, true
 	d.Delta.Site = &config.SiteChange{Standby: true, Following: site.Following}
+	for _, id := range order.Drop {
+		if k := d.Config.Key(id); k != nil && k.Role == config.NoRole && d.Config.Format >= format.Six {
+			d.Delta.DropKeys = append(d.Delta.DropKeys, id)
+		}
+	}
 	for _, token := range order.Revoke {
 		if k := d.Config.KeyWithToken(token); k != nil && k.Role == config.NoRole {
 			d.removeKey(k.ID)

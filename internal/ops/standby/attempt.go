@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"time"
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
@@ -28,13 +29,15 @@ type Attempt struct {
 	Sites
 	Runtime env.Runtime
 	// These are as in a job.
-	Release func(present *record.Record) bool
-	Break   config.Version
-	HasLost bool
+	Release  func(present *record.Record) bool
+	Break    config.Version
+	HasLost  bool
+	OfSource config.Break
+	Resolved time.Time
 }
 
 func (p Pair) attempt(ctx context.Context, j job) Attempt {
-	return Attempt{overS3{p, ctx, j}, env.Real(0), j.Release, j.Break, j.HasLost}
+	return Attempt{overS3{p, ctx, j}, env.Real(0), j.Release, j.Break, j.HasLost, j.OfSource, j.Resolved}
 }
 
 // overS3 implements Sites, for one call of copyKey.

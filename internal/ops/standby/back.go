@@ -116,7 +116,7 @@ func (r *rescue) run(ctx context.Context, places [partitions]saved, promoted *co
 	r.createBucket = sync.OnceValue(func() error { return r.promoted.Store.CreateBucket(ctx, StrandedBucket) })
 	return eachPartition(ctx, func(ctx context.Context, part int) error {
 		place := places[part]
-		if place.Unnamed > 0 || place.Breaks.Standby != promoted.Site.BrokenAt {
+		if place.Unnamed > 0 || place.Breaks.Open || place.Breaks.Standby != promoted.Site.BrokenAt {
 			place.Checkpoint = nil
 		}
 		group, ctx := errgroup.WithContext(ctx)
@@ -313,12 +313,7 @@ func (r *rescue) write(ctx context.Context, name string, header http.Header, fil
 
 // outcome goes by a listing, so it includes what an interrupted run has saved.
 func (r *rescue) outcome(ctx context.Context, promoted *config.Config) (*Stranded, error) {
-	stranded := &Stranded{Bucket: StrandedBucket, Prefix: r.prefix, Revoked: []string{}}
-	for k := range promoted.KeysFrom(0) {
-		if r.demoted.HasRevoked(k.ID) {
-			stranded.Revoked = append(stranded.Revoked, k.ID.String())
-		}
-	}
+	stranded := &Stranded{Bucket: StrandedBucket, Prefix: r.prefix, Revoked: revokedOnlyAt(r.demoted, promoted)}
 	for page, err := range r.promoted.Store.Pages(ctx, remote.Listing{Bucket: StrandedBucket, Prefix: r.prefix}) {
 		if err != nil && !remote.HasCode(err, "NoSuchBucket") {
 			return nil, r.promoted.failure(err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
@@ -20,6 +21,8 @@ const copyTries = 5
 
 var (
 	errKept      = errors.New("the standby's copy is kept, since the source may have lost it")
+	errHeld      = errors.New("the standby's copy is kept, since the source has changed it after a break")
+	errRemoved   = errors.New("a version that the source has removed is kept, until the doubt about its disks has ended")
 	errTerm      = errors.New("the standby's role has changed")
 	errNoBucket  = errors.New("the standby does not have the bucket")
 	errVersioned = errors.New("the standby's bucket does not keep versions yet")
@@ -37,6 +40,9 @@ type job struct {
 	Break config.Version
 	// HasLost is as in an owedFile.
 	HasLost bool
+	// OfSource is the source's break, as far as the worker knows, and Resolved is the partition's resolved time.
+	OfSource config.Break
+	Resolved time.Time
 }
 
 // copyKey returns nil once the standby has what the source had when the call began, or something later.
@@ -60,6 +66,7 @@ func untilSwapped(attempt func() error) (err error) {
 
 // Copy is rule S2.
 func (a Attempt) Copy() error {
+	a.Sites = &gate{Sites: a.Sites, known: a.OfSource, resolved: a.Resolved}
 	slot, err := a.Reserve()
 	if err != nil {
 		return err

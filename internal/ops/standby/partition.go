@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 )
 
 const (
@@ -100,6 +101,7 @@ func (p *partition) save(ctx context.Context, wait time.Duration) error {
 	p.mu.Lock()
 	seen := p.view.Load().sight
 	p.noteBreaks(seen.breaks)
+	p.keepBuckets(seen.keptBuckets, p.part)
 	p.sum(seen)
 	header, text, err := p.encode()
 	p.mu.Unlock()
@@ -210,7 +212,7 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 	p.mu.Lock()
 	tried := cmp.Or(f.tried, now())
 	f.copying, f.tried = true, tried
-	hasLost := f.HasLost
+	hasLost, resolved := f.HasLost, p.Resolved
 	p.mu.Unlock()
 
 	var keptIn string
@@ -218,12 +220,12 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 	b, err := v.copyOf(f.Bucket, tried)
 	if b != nil {
 		j := p.jobOf(v, b, f.Key)
-		j.HasLost = hasLost
+		j.HasLost, j.Resolved = hasLost, resolved
 		err = p.copyKey(ctx, j)
 	}
 	switch {
-	case err == nil, errors.Is(err, errNoBucketYet):
-	case errors.Is(err, errKept), remote.IsLost(err):
+	case err == nil, errors.Is(err, errNoBucketYet), errors.Is(err, errBucketWaits):
+	case errors.Is(err, errKept), errors.Is(err, errHeld), errors.Is(err, errRemoved), remote.IsLost(err):
 		keptIn = b.Name
 		p.warn(ctx, "replace a file", err, "bucket", b.Name, "key", f.Key)
 	default:
@@ -232,10 +234,22 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.FoundLoss = p.FoundLoss || errors.Is(err, errKept) && v.Break == config.Doubted && v.breaks.Accepted >= p.Breaks.Accepted
+	f.waits = errors.Is(err, errRemoved) && v.breaks == p.Breaks
+	if p.drops(err) {
+		err = nil
+	}
 	switch {
 	case err == nil && p.copied(f):
 		p.toCopy.add(f)
 	case err != nil && ctx.Err() == nil && p.failed(f, keptIn):
 		time.AfterFunc(retryAfter(f.failures), func() { p.toCopy.add(f) })
 	}
+}
+
+// drops reports whether to give up a debt that cannot be paid during a break. It would take the room of those that can,
+// and everything is listed when the break ends. The caller holds the lock.
+func (p *partition) drops(err error) bool {
+	v := p.view.Load()
+	return errors.Is(err, errBucketWaits) && p.Breaks.Open && v.breaks == p.Breaks
 }

@@ -27,6 +27,10 @@ type saved struct {
 	// Unnamed counts the kept files past maxKept. They are owed since UnnamedSince, until everything is listed again.
 	Unnamed      int       `json:"unnamed"`
 	UnnamedSince time.Time `json:"unnamed_since"`
+	// KeptBuckets are this partition's share of those that the source lacks during a break.
+	KeptBuckets []string `json:"kept_buckets,omitempty"`
+	// Restarted is what Sent was when Breaks last changed.
+	Restarted time.Time `json:"restarted,omitzero"`
 }
 
 // summary is the part of a partition that other workers and the commands watch.
@@ -43,6 +47,10 @@ type summary struct {
 	Kept         int       `json:"kept"`
 	// Drained is a term in which the source was demoted, and the standby had all of its writes (rule S8).
 	Drained config.Version `json:"drained"`
+	// Compared says that every key has been compared since Breaks changed.
+	Compared bool `json:"compared,omitempty"`
+	// FoundLoss says that a key has shown a doubt to be a loss. Only an operator's accept ends it.
+	FoundLoss bool `json:"found_loss,omitempty"`
 }
 
 // breaks names the latest of the events after which everything must be listed again.
@@ -50,10 +58,12 @@ type breaks struct {
 	Source   config.Version `json:"source"`
 	Standby  config.Version `json:"standby"`
 	Accepted config.Version `json:"accepted"`
+	// Open says that a break of the source waits for an operator. Debts may then be dropped, so nothing is resolved.
+	Open bool `json:"open,omitempty"`
 }
 
-func breaksOf(source, standby *config.Config) breaks {
-	return breaks{source.Site.BrokenAt, standby.Site.BrokenAt, standby.Site.AcceptedAt}
+func breaksOf(t *teams) breaks {
+	return breaks{t.Source.Site.BrokenAt, t.Standby.Site.BrokenAt, t.Standby.Site.AcceptedAt, t.Break == config.Broken}
 }
 
 // owedFile is a key of which the standby may lack a write, though none that was acknowledged before Since.
@@ -72,6 +82,8 @@ type owedFile struct {
 	failures       int
 	// tried is when the first copy since the last hint began.
 	tried time.Time
+	// waits says that the key has been compared, and that only a doubt holds up its copy.
+	waits bool
 }
 
 // owedListing is a range whose keys are owed from From on.
@@ -115,10 +127,17 @@ func (p *progress) noteBreaks(b breaks) {
 		return
 	}
 	p.Passed, p.Unnamed = p.appliedUntil(), 0
+	if b.Accepted > p.Breaks.Accepted {
+		p.FoundLoss = false
+	}
+	for _, f := range p.files {
+		f.waits = false
+	}
 	if b.Standby != p.Breaks.Standby {
 		p.Passed, p.Resolved = time.Time{}, time.Time{}
 	}
 	p.Breaks, p.Checkpoint, p.Drained = b, nil, 0
+	p.Restarted = p.Sent
 }
 
 // take moves to a pass's checkpoint, and returns the debts that are new.
@@ -195,9 +214,20 @@ func (p *progress) setKept(f *owedFile, keptIn string) {
 
 // appliedUntil is the latest resolved time with nothing owed.
 func (p *progress) appliedUntil() time.Time {
+	until := p.paidUntil(func(*owedFile) bool { return true })
+	if p.Breaks.Open {
+		return earlier(until, p.Resolved)
+	}
+	return until
+}
+
+// paidUntil is the latest resolved time with no listing owed, nor any file that counts.
+func (p *progress) paidUntil(counts func(*owedFile) bool) time.Time {
 	until := p.Passed
 	for _, f := range p.files {
-		until = earlier(until, f.Since)
+		if counts(f) {
+			until = earlier(until, f.Since)
+		}
 	}
 	for _, l := range p.listings {
 		until = earlier(until, l.Since)
@@ -218,6 +248,18 @@ type sight struct {
 	hasTeams   bool
 	// demoted is the source's term, if that is a standby's and has settled.
 	demoted config.Version
+	// keptBuckets are those of teams.Kept.
+	keptBuckets []*config.Bucket
+}
+
+// keepBuckets names one partition's share of the buckets that an accept would delete.
+func (p *progress) keepBuckets(all []*config.Bucket, part int) {
+	p.KeptBuckets = nil
+	for _, b := range all {
+		if int(b.ID%partitions) == part {
+			p.KeptBuckets = append(p.KeptBuckets, b.Name)
+		}
+	}
 }
 
 // sum brings the saved part up to date.
@@ -231,7 +273,8 @@ func (p *progress) sum(s sight) {
 		p.Drained = s.demoted
 	}
 	p.Files, p.Listings = slices.Collect(maps.Values(p.files)), slices.Collect(maps.Values(p.listings))
-	p.OwedFiles, p.OwedListings, p.Kept = len(p.Files)+p.Unnamed, len(p.Listings), p.named+p.Unnamed
+	p.OwedFiles, p.OwedListings, p.Kept = len(p.Files)+p.Unnamed, len(p.Listings), p.named+p.Unnamed+len(p.KeptBuckets)
+	p.Compared = p.paidUntil(func(f *owedFile) bool { return !f.waits }).After(p.Restarted)
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -41,15 +41,15 @@ func (p *partition) list(ctx context.Context, l *owedListing) {
 	if b != nil {
 		err = p.listRenewed(ctx, l, v.Standby, b.ID)
 	}
-	if err != nil {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil && !p.drops(err) {
 		if b != nil && !errors.Is(err, errNoFloorYet) {
 			p.warn(ctx, "list a bucket", err, "bucket", b.Name)
 		}
 		time.AfterFunc(teamsEvery, func() { p.toList.add(l) })
 		return
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if p.listings[l.Range] == l {
 		delete(p.listings, l.Range)
 	}
@@ -93,7 +93,8 @@ func (p *partition) listPages(ctx context.Context, l *owedListing, own record.Bu
 		if err != nil {
 			return p.To.failure(err)
 		}
-		keys, next := differing(source, standby, p.view.Load().lastBreak() != 0)
+		v := p.view.Load()
+		keys, next := differing(source, standby, v.lastBreak() != 0 || v.Break == config.Broken)
 
 		p.mu.Lock()
 		for _, key := range keys {

@@ -36,6 +36,7 @@ var (
 	errPromoted    = errors.New("the standby has been promoted")
 	errLeaseLost   = errors.New("the partition is no longer this worker's")
 	errNoBucketYet = errors.New("the standby does not have the bucket yet")
+	errBucketWaits = errors.New("the standby will not get the bucket during the break")
 )
 
 // worker is one `baton standby run`. It has no state but in the standby.
@@ -61,7 +62,9 @@ type view struct {
 
 func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
 	isReleased := func(present *record.Record) bool { return time.Unix(0, present.Origin.Date()).Before(v.released) }
-	return job{Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: isReleased, Break: v.lastBreak()}
+	return job{
+		Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: isReleased, Break: v.lastBreak(), OfSource: v.Break,
+	}
 }
 
 func (v *view) lastBreak() config.Version {
@@ -79,6 +82,8 @@ func (v *view) copyOf(id record.BucketID, named time.Time) (*config.Bucket, erro
 		return nil, nil
 	case source == nil && v.hasTeams && v.teamsUntil.After(named): // neither site has it
 		return nil, nil
+	case v.Break == config.Broken && !v.mayCarry(id):
+		return nil, errBucketWaits
 	}
 	return nil, errNoBucketYet
 }
@@ -143,17 +148,17 @@ func (w *worker) look(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if site := next.Standby.Site; last == nil || site.AcceptedAt != next.breaks.Accepted {
+	if last == nil || next.Standby.Site.AcceptedAt != next.breaks.Accepted {
 		var paired pairing
 		if _, err := w.To.load(ctx, pairingFile, &paired); err != nil {
 			return err
 		}
-		next.trust, next.released = api.Trust{Point: site.Source, Accepted: site.Accepted}, paired.Released
+		next.released = paired.Released
 	}
-	if !next.Broken && next.Source.HasMarksOf(next.trust.Point) {
-		next.trust.Point = next.Source.Point()
-	}
-	next.breaks, next.hasTeams, next.demoted = breaksOf(next.Source, next.Standby), next.Whole && len(next.Gone) == 0, 0
+	// Break covers the history up to this config, so the source's answers need tell only of what comes after it.
+	next.trust = api.Trust{Point: next.Source.Point(), Accepted: next.Source.Version}
+	next.keptBuckets = next.Kept
+	next.breaks, next.hasTeams, next.demoted = breaksOf(next.teams), next.Whole && len(next.Gone) == 0, 0
 	if next.hasTeams {
 		next.teamsUntil = began
 	}
@@ -161,8 +166,8 @@ func (w *worker) look(ctx context.Context) error {
 		next.demoted = next.Source.Site.RoleAt
 	}
 	w.view.Store(&next)
-	if next.Broken {
-		w.warn(ctx, "carry the buckets and keys", errors.New("the source's history has a break: see baton standby accept"))
+	if next.Break == config.Broken {
+		w.warn(ctx, "follow every change", errors.New("the source's history has a break: see baton standby accept"))
 	}
 	return nil
 }
@@ -204,10 +209,13 @@ func (w *worker) watchLeases(ctx context.Context, tasks *sync.WaitGroup) {
 
 func (w *worker) report(ctx context.Context, all [partitions]summary) {
 	v := w.view.Load()
+	if err := w.To.settleDoubt(v, all); err != nil {
+		w.warn(ctx, "end the doubt about the source's disks", err)
+	}
 	sum := total(all, v.Standby)
 	if err := w.To.Admin.ReportStandby(api.StandbyReport{
 		Resolved: sum.Resolved, OwedFiles: sum.OwedFiles, OwedListings: sum.OwedListings, Kept: sum.Kept,
-		Broken: v.Broken, MissingSecrets: w.missingSecrets(v.teams),
+		Broken: v.Break == config.Broken, MissingSecrets: w.missingSecrets(v.teams),
 	}); err != nil {
 		w.warn(ctx, "report the lag", err)
 	}

@@ -14,7 +14,7 @@ type Status struct {
 	Reach
 	// LagSeconds is the age of Resolved.
 	LagSeconds *float64 `json:"lag_seconds"`
-	// Kept names, as BUCKET/KEY, up to maxKept of each partition's KeptFiles.
+	// Kept names, as BUCKET/KEY, up to maxKept of each partition's KeptFiles. BUCKET/ is a whole bucket, which counts as one.
 	Kept       []string          `json:"kept"`
 	Partitions []PartitionStatus `json:"partitions"`
 }
@@ -90,6 +90,9 @@ func (s *Site) statusUnder(ctx context.Context, own *config.Config) (*Status, er
 	for part, p := range all {
 		summaries[part] = p.summary
 		status.Partitions = append(status.Partitions, PartitionStatus{part, p.under(own).reach(), p.Worker})
+		for _, name := range p.KeptBuckets {
+			status.Kept = append(status.Kept, name+"/")
+		}
 		for _, f := range p.Files {
 			if f.KeptIn != "" {
 				status.Kept = append(status.Kept, f.KeptIn+"/"+f.Key)

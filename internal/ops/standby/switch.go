@@ -163,10 +163,16 @@ func (p Pair) maySwitch(ctx context.Context, from, to *config.Config) error {
 		return fmt.Errorf("%d access keys would not work at %s: %s",
 			p.strandedKeys(t), p.To.Name, strings.Join(p.missingSecrets(t), " "))
 	}
+	if keys := revokedOnlyAt(to, from); len(keys) > 0 {
+		return fmt.Errorf("%s has revoked access keys that work at %s: replace them, and revoke them there too: %s",
+			p.To.Name, p.From.Name, strings.Join(keys, " "))
+	}
 	all, err := p.To.awaitWorkers(ctx, to.Site.RoleAt)
 	switch sum := total(all, to); {
 	case err != nil:
 		return err
+	case to.Site.BreakOf(from) == config.Doubted:
+		return fmt.Errorf("the workers are still checking that %s has lost nothing: wait until its lag is a few seconds", p.From.Name)
 	case !to.Site.Trusts(from):
 		return fmt.Errorf("the history of %s has a break: see baton standby accept --help", p.From.Name)
 	case sum.Kept > 0:

@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -31,8 +32,9 @@ type teams struct {
 	Gone []*config.Bucket
 	// Whole says that the standby has the teams of Source, and no others.
 	Whole bool
-	// Broken says that nothing is carried, since the source's history is in doubt (rule S4).
-	Broken bool
+	// Break is that of the source's history (rule S4). While it is Broken, Kept has the buckets that would be Gone.
+	Break config.Break
+	Kept  []*config.Bucket
 
 	noted time.Time // when this worker last had the source's point noted
 }
@@ -59,10 +61,10 @@ func (p Pair) carryTeams(ctx context.Context, last *teams) (*teams, error) {
 		t, page := last.next(source, own, p.From.Secret.All()[0].Digest())
 		pointIsDue := own.Site.Source.Version < source.Site.TeamsAt || !own.Site.SourceLed ||
 			own.Site.Source.Version < source.Version && time.Since(t.noted) >= pointEvery
-		if t.Broken && !own.Site.SawBreak {
-			return t, p.To.Admin.CarryTeams(&api.CarriedTeams{Base: own.Site, Source: source.Point(), Broken: true})
+		if wentBack := !source.Continues(own.Site.Source); wentBack || t.Break == config.Broken && !own.Site.SawBreak {
+			return t, p.To.carryBreak(source, own)
 		}
-		if t.Broken || page.bytes == 0 && !pointIsDue || round > teamsRounds {
+		if page.bytes == 0 && !pointIsDue || round > teamsRounds {
 			return t, nil
 		}
 		if err := cmp.Or(p.To.Admin.CarryTeams(&page.CarriedTeams), ctx.Err()); err != nil {
@@ -78,6 +80,19 @@ func (p Pair) carryTeams(ctx context.Context, last *teams) (*teams, error) {
 			return last, nil
 		}
 	}
+}
+
+// carryBreak records a break. Of a config that may have gone back, it carries only what has taken rights away.
+func (s *Site) carryBreak(source, own *config.Config) error {
+	d := &differences{CarriedTeams: api.CarriedTeams{Base: own.Site, Source: source.Point(), Broken: true}}
+	if own.Format >= format.Six { // an older controller would pass over them
+		d.findRevocations(source, own)
+		d.findEndedPolicies(source, own)
+	}
+	if own.Site.SawBreak && d.bytes == 0 {
+		return nil
+	}
+	return s.failure(s.Admin.CarryTeams(&d.CarriedTeams))
 }
 
 // differences is the first page of what a standby lacks.
@@ -100,21 +115,47 @@ func (d *differences) fits(bytes int) bool {
 // next compares two configs, unless t has found the same teams to be equal.
 func (t *teams) next(source, own *config.Config, oldestSecret uint64) (*teams, *differences) {
 	d := &differences{CarriedTeams: api.CarriedTeams{Base: own.Site, Source: source.Point()}, oldestSecret: oldestSecret}
-	n := &teams{Source: source, Standby: own, Copies: t.Copies, Broken: !own.Site.Trusts(source), noted: t.noted}
+	n := &teams{Source: source, Standby: own, Copies: t.Copies, Break: t.nextBreak(source, own), noted: t.noted}
+	isBroken := n.Break == config.Broken
 	// Until the standby has noted a point after the source's last change, a paused worker could still undo that.
 	isFenced := own.Site.Source.Version >= source.Site.TeamsAt
-	if t.Whole && !n.Broken && t.Source.Site.TeamsAt == source.Site.TeamsAt && sameTeams(t.Standby, own) {
+	if t.Whole && !isBroken && t.Source.Site.TeamsAt == source.Site.TeamsAt && sameTeams(t.Standby, own) {
 		n.Whole = isFenced
 		return n, d
 	}
 	d.findRevocations(source, own)
+	d.findLostKeys(source, own)
 	settled := n.matchBuckets(d)
 	d.findKeys(source, own)
-	if n.Broken {
-		n.Gone = nil
+	if isBroken {
+		n.Kept, n.Gone = n.Gone, nil
 	}
-	n.Whole = !n.Broken && isFenced && settled && d.bytes+len(n.Gone) == 0
+	n.Whole = !isBroken && isFenced && settled && d.bytes+len(n.Gone) == 0
 	return n, d
+}
+
+// nextBreak also goes by the source's last config, which may be seconds later than the point that the standby has noted.
+func (t *teams) nextBreak(source, own *config.Config) config.Break {
+	found := own.Site.BreakOf(source)
+	wentBack := t.Source != nil && t.Standby.Site.AcceptedAt == own.Site.AcceptedAt &&
+		t.Source.Version > own.Site.Source.Version && !source.Continues(t.Source.Point())
+	if wentBack || found == config.Doubted && own.Format < format.Six { // an older controller cannot end a doubt
+		return config.Broken
+	}
+	return found
+}
+
+// mayCarry reports whether one of the source's buckets can still reach the standby during a break.
+func (t *teams) mayCarry(id record.BucketID) bool {
+	if !t.Source.Continues(t.Standby.Site.Source) {
+		return false
+	}
+	b := t.Source.Bucket(id)
+	if b == nil {
+		return id > t.Source.LastBucket
+	}
+	own := t.Standby.BucketNamed(b.Name)
+	return own == nil || isCopy(own, b)
 }
 
 // sameTeams reports whether a later config of a standby has the teams of an earlier one, from the same history.
@@ -171,7 +212,7 @@ func (t *teams) matchBuckets(d *differences) bool {
 // findRevocations comes first, so that nothing holds up a revocation.
 func (d *differences) findRevocations(source, own *config.Config) {
 	for k := range own.KeysFrom(0) {
-		if k.Role == config.NoRole && source.Key(k.ID) == nil && d.fits(0) {
+		if k.Role == config.NoRole && source.HasRevoked(k.ID) && source.Key(k.ID) == nil && d.fits(0) {
 			d.Revoke = append(d.Revoke, k.ID.Token)
 		}
 	}
@@ -181,6 +222,34 @@ func (d *differences) findRevocations(source, own *config.Config) {
 	for _, token := range source.Revoked() {
 		if !own.HasRevoked(config.KeyID{Token: token}) && own.KeyWithToken(token) == nil && d.fits(0) {
 			d.Revoke = append(d.Revoke, token)
+		}
+	}
+}
+
+// findLostKeys drops the keys that the source lacks with no revocation. An import may yet bring them back there.
+func (d *differences) findLostKeys(source, own *config.Config) {
+	for k := range own.KeysFrom(0) {
+		switch {
+		case k.Role != config.NoRole || source.Key(k.ID) != nil || source.HasRevoked(k.ID) || !d.fits(0):
+		case own.Format >= format.Six:
+			d.Drop = append(d.Drop, k.ID)
+		default:
+			d.Revoke = append(d.Revoke, k.ID.Token)
+		}
+	}
+}
+
+// findEndedPolicies changes nothing of a bucket but a policy that the source has removed.
+func (d *differences) findEndedPolicies(source, own *config.Config) {
+	for b := range own.Buckets() {
+		if b.Policy == nil || !source.HasRemoved(config.ItsPolicy, b.Name) {
+			continue
+		}
+		private := *b
+		private.Policy = nil
+		theirs, options := source.BucketNamed(b.Name), carriedOptions(&private)
+		if isCopy(b, theirs) && theirs.Policy == nil && d.fits(len(options)) {
+			d.Buckets = append(d.Buckets, api.CarriedBucket{Name: b.Name, Identity: b.Identity(), Options: options})
 		}
 	}
 }

@@ -184,7 +184,7 @@ func TestASourceThatHasGoneBackChangesNoTeam(t *testing.T) {
 		before := p.b.config().Site
 		got := p.carry()
 		after := p.b.config().Site
-		p.expect(got.Broken && !got.Whole && len(got.Gone) == 0 && after.TeamsAt == before.TeamsAt, "the break is missed")
+		p.expect(got.Break == config.Broken && len(got.Kept) == 2 && !got.Whole && len(got.Gone) == 0 && after.TeamsAt == before.TeamsAt, "the break is missed")
 		later := p.a.config()
 		for range config.KeptHashes {
 			var err error
@@ -211,14 +211,14 @@ func TestOnlyTwoUnprovenOwnersOfOneWindowAreABreak(t *testing.T) {
 			p.a.boot(id+1, true)
 			time.Sleep(5 * time.Second)
 		}
-		p.expect(!p.carry().Broken, "reboots in turn are taken for a break")
+		p.expect(p.carry().Break == config.Unbroken, "reboots in turn are taken for a break")
 		p.a.idle.Store(true)
 		p.a.boot(1, true)
 		p.a.boot(2, true)
-		p.expect(p.carry().Broken, "the break is missed")
+		p.expect(p.carry().Break == config.Doubted, "the break is missed")
 		p.b.check(p.b.Admin.AcceptBreak(p.b.config(), p.a.config()))
 		p.a.boot(4, true)
-		p.expect(!p.carry().Broken, "one break counts twice")
+		p.expect(p.carry().Break == config.Unbroken, "one break counts twice")
 	})
 }
 
@@ -265,7 +265,7 @@ func TestAFormerPrimaryKnowsOfABreakSinceThePromotion(t *testing.T) {
 		p.a.boot(1, true)
 		p.a.boot(2, true)
 		p.b.check(p.b.Admin.Demote(p.b.config(), p.a.config()))
-		p.expect(p.carry().Broken, "the break is missed")
+		p.expect(p.carry().Break == config.Doubted, "the break is missed")
 	})
 }
 

@@ -43,3 +43,14 @@ func (s *Site) hasSecretOf(other *Site) bool {
 	_, has := s.Secret.ByDigest()[other.Secret.Digest()]
 	return has
 }
+
+// revokedOnlyAt returns the access keys that one site has revoked, and that work at the other.
+func revokedOnlyAt(site, other *config.Config) []string {
+	keys := []string{}
+	for k := range other.KeysFrom(0) {
+		if site.HasRevoked(k.ID) && site.Key(k.ID) == nil {
+			keys = append(keys, k.ID.String())
+		}
+	}
+	return keys
+}

@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/env"
 )
@@ -60,14 +61,26 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 		return err
 	}
 	plan := c.Plan()
-	if err := c.carryOut(plan); err != nil || !plan.Kept {
+	if plan.Kept && c.OfSource == config.Doubted && c.sourceHasRemoved() {
+		return errRemoved
+	}
+	if err := c.carryOut(plan); !plan.Kept || err != nil && !errors.Is(err, errHeld) {
 		return err
 	}
 	return errKept
 }
 
-// isUndamaged reports whether the standby's head still speaks for its versions.
+// sourceHasRemoved reports whether the source has removed or replaced a version since the state that the standby has.
+func (c *versionCopy) sourceHasRemoved() bool {
+	source := c.head.Record.Head()
+	return max(source.Edited, source.Null.Date()) > c.slot.Present.State().Origin.Date()
+}
+
+// isUndamaged reports whether the two heads still speak for their versions.
 func (c *versionCopy) isUndamaged() bool {
+	if c.OfSource == config.Broken || c.head.Record.Lost {
+		return false
+	}
 	return !c.HasLost && !c.slot.Present.Lost && c.slot.Present.Head().CopiedAfter >= uint64(c.Break)
 }
 

@@ -42,14 +42,18 @@ type CarriedTeams struct {
 	// So the source's configs are carried in their order, however long a worker has paused.
 	Base   config.Site  `json:"base"`
 	Source config.Point `json:"source"`
-	// Broken says that Source does not continue the history that Base trusts. Only that is recorded.
+	// Broken says that the source's history has a break. That is recorded, and Source is not.
 	Broken bool `json:"broken,omitempty"`
+	// Cleared is a version of the source's config up to which its doubts have turned out to be no loss.
+	Cleared config.Version `json:"cleared,omitempty"`
 
 	// Revoke has the tokens of keys, which the standby need not have.
 	Revoke  []uint64        `json:"revoke,omitempty"`
 	Buckets []CarriedBucket `json:"buckets,omitempty"`
 	// Keys name the standby's buckets in their grants.
 	Keys []config.Key `json:"keys,omitempty"`
+	// Drop has the keys that the source lacks, and has not revoked.
+	Drop []config.KeyID `json:"drop,omitempty"`
 }
 
 // Arguments implements Logged. The source's record of changes says who gave the orders.

@@ -28,7 +28,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 		each(d.GiveUpMembers, e.giveUpMember), each(d.LostDisks, e.loseDisk), each(d.HealMembers, e.healMember),
 		each(d.RecallMembers, e.recallMember), each(d.SalvageGroups, e.salvageGroup), each(d.CloseGroups, e.closeGroup), e.closeEras(d.OpenEra),
 		each(d.WriteOff, e.writeOff), each(d.Split, e.split), each(d.CreateBuckets, e.createBucket),
-		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.Regrant, e.regrant),
+		each(d.CreateKeys, e.createKey), each(d.RevokeKeys, e.revokeKey), each(d.DropKeys, e.dropKey), each(d.Regrant, e.regrant),
 		each(d.Quotas, e.setQuota), each(d.CORS, e.setCORS), each(d.EndRestores, e.endRestore),
 		each(d.Options, e.setOptions), each(d.Spend, e.spend), e.noteCalls(d.Calls), e.stepCalendar(d.Calendar),
 		each(d.Settle, func(p Progress) error { return e.settle(p, d.SettledAt) }), each(d.AllPulled, e.allPulled), each(d.Complete, e.complete),
@@ -40,7 +40,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("config change %d: %w", e.Version, err)
 	}
-	e.noteForStandby(&d)
+	e.noteForStandby(&d, c.Format)
 	if !slices.Equal(e.servers, c.servers) {
 		e.indexDomains()
 	}

@@ -64,6 +64,9 @@ type Delta struct {
 	Quotas      []QuotaChange     `msg:",omitempty"`
 	CORS        []CORSChange      `msg:",omitempty"`
 	EndRestores []record.BucketID `msg:",omitempty"`
+
+	// DropKeys are those of a standby that its source lacks, and has not revoked. They need format 6.
+	DropKeys []KeyID `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

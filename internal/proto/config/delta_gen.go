@@ -229,8 +229,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(53)
-	var zb0001Mask uint64 /* 53 bits */
+	zb0001Len := uint32(54)
+	var zb0001Mask uint64 /* 54 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -435,6 +435,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.EndRestores == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000000
+	}
+	if z.DropKeys == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1095,6 +1099,17 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "EndRestores", za0045)
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+			// string "DropKeys"
+			o = append(o, 0xa8, 0x44, 0x72, 0x6f, 0x70, 0x4b, 0x65, 0x79, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.DropKeys)))
+			for za0046 := range z.DropKeys {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, uint64(z.DropKeys[za0046].Born))
+				o = msgp.AppendUint64(o, z.DropKeys[za0046].Token)
 			}
 		}
 	}
@@ -2914,6 +2929,59 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "DropKeys":
+			var zb0089 uint32
+			zb0089, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DropKeys")
+				return
+			}
+			if zb0089 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.DropKeys) >= int(zb0089) {
+				z.DropKeys = (z.DropKeys)[:zb0089]
+			} else {
+				z.DropKeys = make([]KeyID, zb0089)
+			}
+			for za0046 := range z.DropKeys {
+				var zb0090 uint32
+				zb0090, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DropKeys", za0046)
+					return
+				}
+				for zb0090 > 0 {
+					{
+						var zb0091 uint64
+						zb0091, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "DropKeys", za0046, "Born")
+							return
+						}
+						z.DropKeys[za0046].Born = Version(zb0091)
+					}
+					if zb0090--; zb0090 == 0 {
+						break
+					}
+					z.DropKeys[za0046].Token, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "DropKeys", za0046, "Token")
+						return
+					}
+					if zb0090--; zb0090 == 0 {
+						break
+					}
+					for ; zb0090 > 0; zb0090-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3095,6 +3163,7 @@ func (z *Delta) Msgsize() (s int) {
 	for za0045 := range z.EndRestores {
 		s += z.EndRestores[za0045].Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize + (len(z.DropKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

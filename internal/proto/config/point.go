@@ -43,3 +43,9 @@ func (c *Config) HasMarksOf(p Point) bool {
 	_, recalls := c.recall(p.Version)
 	return recalls || p.Version == c.Version || p.Token == 0 || c.Spent(p.Token)
 }
+
+// Continues reports whether c is sure to follow from the point itself. It cannot be once it has forgotten that hash.
+func (c *Config) Continues(p Point) bool {
+	_, recalls := c.recall(p.Version)
+	return (recalls || p.Version == c.Version) && c.HasMarksOf(p)
+}

@@ -23,7 +23,17 @@ func (e *editor) revokeToken(token uint64) error {
 	return require(e.Site.Standby, "only a standby revokes a key that it does not have")
 }
 
-// rememberRevoked must be called for each access key that is removed.
+// dropKey removes a key that may come back.
+func (e *editor) dropKey(id KeyID) error {
+	k := e.Key(id)
+	if k != nil {
+		e.keys.edit(e.Config).Delete(id.Token)
+		e.bulk -= k.Bulk()
+	}
+	return require(k != nil, "no such key")
+}
+
+// rememberRevoked must be called for each access key that is revoked.
 func (e *editor) rememberRevoked(id KeyID) {
 	switch {
 	case e.Format < RevokedFormat: // an older process would drop it from its snapshots

@@ -23,6 +23,9 @@ type Site struct {
 	BrokenAt Version `msg:",omitempty"`
 
 	Following `msg:",flatten"`
+
+	// LostAt is the last BrokenAt that was more than a doubt. It is zero before format 6.
+	LostAt Version `msg:",omitempty"`
 }
 
 // IsZero keeps the site out of a snapshot before format 5.
@@ -42,10 +45,16 @@ type Following struct {
 	SawBreak bool `msg:",omitempty"`
 }
 
-// Trusts reports whether the source's history is intact, as far as its config shows (rule S4).
-func (f Following) Trusts(source *Config) bool {
-	return !f.SawBreak && source.Site.BrokenAt <= f.Accepted && source.HasMarksOf(f.Source)
+// BreakOf returns the worst in the source's history that has been neither accepted nor cleared (rule S4).
+func (f Following) BreakOf(source *Config) Break {
+	if f.SawBreak || !source.Continues(f.Source) {
+		return Broken
+	}
+	return source.BreakAfter(f.Accepted)
 }
+
+// Trusts reports whether the source's history is intact, as far as its config shows.
+func (f Following) Trusts(source *Config) bool { return f.BreakOf(source) == Unbroken }
 
 // SiteChange sets a cluster's role, and what it knows of its source.
 type SiteChange struct {
@@ -92,38 +101,16 @@ func (e *editor) setSite(change *SiteChange) error {
 // ChangesTeams reports whether the delta changes a bucket's settings, the set of buckets, or a key.
 func (d *Delta) ChangesTeams() bool {
 	ofBuckets := len(d.CreateBuckets) + len(d.DeleteBuckets) + len(d.Options) + len(d.Quotas) + len(d.CORS)
-	return ofBuckets+len(d.CreateKeys)+len(d.RevokeKeys)+len(d.RevokeTokens)+len(d.Regrant) > 0
+	return ofBuckets+len(d.CreateKeys)+len(d.RevokeKeys)+len(d.RevokeTokens)+len(d.DropKeys)+len(d.Regrant) > 0
 }
 
 // noteForStandby records what a delta, which has been applied, means to a standby of this cluster.
-func (e *editor) noteForStandby(d *Delta) {
+func (e *editor) noteForStandby(d *Delta, before format.Level) {
 	if e.Format < format.Five {
 		return
 	}
 	if d.ChangesTeams() {
 		e.Site.TeamsAt = e.Version
 	}
-	mayDoubt := len(d.GiveUp) > 0 || slices.ContainsFunc(d.Boots, func(b Boot) bool { return b.InDoubt || !b.Intact })
-	if len(d.WriteOff) > 0 || mayDoubt && e.doubtsAQuorum() {
-		e.Site.BrokenAt = e.Version
-	}
-}
-
-// doubtsAQuorum reports whether this version leaves two owners of a window with disks that may have gone back.
-// A write that only those two had acknowledged would be gone.
-func (c *Config) doubtsAQuorum() bool {
-	for r := range c.Routes() {
-		for _, w := range r.Consulted(r.Last().Num) {
-			unproven, latest := 0, Version(0)
-			for _, id := range w.Owners {
-				if since := c.Server(id).Proven(); !w.Counts(id, since) {
-					unproven, latest = unproven+1, max(latest, since)
-				}
-			}
-			if unproven >= Quorum && latest == c.Version {
-				return true
-			}
-		}
-	}
-	return false
+	e.noteBreaks(d, before)
 }

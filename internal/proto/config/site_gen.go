@@ -147,8 +147,8 @@ func (z *Following) Msgsize() (s int) {
 func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Standby == false {
 		zb0001Len--
@@ -181,6 +181,10 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SawBreak == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.LostAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -233,6 +237,11 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SawBreak"
 			o = append(o, 0xa8, 0x53, 0x61, 0x77, 0x42, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendBool(o, z.SawBreak)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "LostAt"
+			o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x74, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.LostAt))
 		}
 	}
 	return
@@ -334,6 +343,16 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SawBreak")
 				return
 			}
+		case "LostAt":
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostAt")
+					return
+				}
+				z.LostAt = Version(zb0007)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -348,7 +367,7 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Site) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BoolSize + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize
+	s = 1 + 8 + msgp.BoolSize + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.Uint64Size
 	return
 }
 

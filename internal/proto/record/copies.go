@@ -110,6 +110,9 @@ func (h *Histories) Plan() (p VersionPlan) {
 			original.ID = v.ID
 			p.Retag = append(p.Retag, original)
 		}
+		if original.Lost && !v.Lost && (!h.Intact || !h.Released(v)) {
+			p.Kept = true
+		}
 		held[v.Source.Origin], newest = isWanted, v.Date()
 		if !mayGo {
 			pinned = v.Date()

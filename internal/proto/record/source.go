@@ -64,6 +64,8 @@ func JudgeCopy(present, source *Record, intact, released bool) CopyVerdict {
 	have, want := present.Source(), source.Source()
 	absent := want == Source{}
 	switch {
+	case source.Lost && present.Live && !present.Lost && (!intact || !released):
+		return CopyIsKept
 	case !absent && have == want && present.Live == source.Live && !present.Lost:
 		return CopyIsCurrent
 	case !present.HasVersion(), !absent && !want.Before(have):

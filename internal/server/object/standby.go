@@ -63,7 +63,7 @@ func (s *Service) readIntact(file Read, trust api.Trust, read func() (bool, erro
 	}
 	// This config knows of every salvage that the read has met.
 	after := s.Config()
-	intact := after.Site.BrokenAt <= trust.Accepted && after.HasMarksOf(trust.Point)
+	intact := after.BreakAfter(trust.Accepted) == config.Unbroken && after.Continues(trust.Point)
 	return intact && (foundAll || !isFilling(before, file) && !isFilling(after, file)), nil
 }
 

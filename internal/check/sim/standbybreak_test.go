@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/env"
+)
+
+func (s twoSites) mustAddNothing() {
+	before := s.view(s.to)
+	err := s.copyNow()
+	if after := s.view(s.to); err == nil || !slices.Equal(before, after) {
+		s.to.failf(Standby, "a deleted file is back: the standby had %q, and has %q (error %v)", before, after, err)
+	}
+}
+
+func TestABreakLetsNoNewerWriteTakeACopy(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.ofSource = config.Broken
+		s.put()
+		s.must(s.copyNow())
+		s.put()
+		if s.versioned {
+			s.must(s.copyNow())
+		} else {
+			s.mustKeep()
+		}
+		s.must(s.delete(s.from, copiedKey))
+		s.mustKeep()
+		s.ofSource = config.Unbroken
+		s.must(s.copyNow())
+		s.mustAgree()
+	})
+}
+
+func TestASourceThatWentBackRevivesNothing(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.put()
+		last := s.put()
+		s.must(s.copyNow())
+		source := s.from
+		if s.versioned {
+			s.must(s.removeVersion(source, last))
+			env.Sleep(s.outside, 2*time.Minute)
+		} else {
+			s.must(s.delete(source, copiedKey))
+		}
+		s.turnRound() // so the source is as it was before the delete
+		if s.versioned {
+			s.resolved = source.clock()
+		}
+		for _, s.ofSource = range []config.Break{config.Doubted, config.Broken} {
+			s.mustAddNothing()
+		}
+	})
+}
+
+func TestABreakAddsNothingFromBeforeTheResolvedTime(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.put()
+		env.Sleep(s.outside, 5*time.Second)
+		s.ofSource, s.resolved = config.Broken, s.to.clock()
+		s.mustAddNothing()
+	})
+}
+
+func TestADoubtLetsWritesThroughAndKeepsRemovedVersions(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		s.ofSource = config.Doubted
+		first := s.put()
+		s.must(s.copyNow())
+		s.put()
+		s.must(errors.Join(s.copyNow(), s.delete(s.from, copiedKey), s.copyNow()))
+		s.mustAgree()
+		if s.versioned {
+			s.must(s.removeVersion(s.from, first))
+			s.mustKeep()
+		}
+	})
+}

@@ -1,0 +1,21 @@
+# A standby after a break
+
+**Found by** testers, which are models, on real processes.
+
+| How it showed | Cause |
+|---|---|
+| Kept files were deleted after 16,384 changes of the config, with no `accept`. A rollback while no worker ran was followed. | A point that the source could no longer check counted as intact, and copies ignored the break that the standby had recorded |
+| Deleted files and versions came back | A key with no version took any record |
+| A lifecycle rule expired stale files at the primary, and the standby deleted the fresh ones | Newer records flowed during a break |
+| One new bucket stopped an eighth of all copying | Debts that could not be paid filled the partition |
+| `kept` named neither lost bytes nor lost buckets, which `accept` then destroyed | `JudgeCopy` ignored `source.Lost`, and `Gone` was only emptied |
+| After a power cut no revocation or bucket arrived | A doubt was a break, and a break stopped all teams |
+| A key that an import brought back never reached the standby | An absence was recorded as a revocation |
+
+**Fix.** Rule S4 has one gate before every write. Format 6 tells a doubt from a loss (`Site.LostAt`), and a comparison of all keys settles a doubt. Teams are carried whenever the source's config continues the standby's point. `switch` names keys that only the standby has revoked, which covers those of 0.5.0.
+
+**Turned down.** Closing the gate during a doubt: the source forgets its tombstones while the listing runs, so each held delete would pass for a loss. Testing dates against `resolved` with no slack during a doubt: writes in flight at the power cut would pass for revived files.
+
+**Cost.** During a break, overwrites and deletes wait for `accept`. Workers that were stopped for 16,384 changes need one too. A doubt still needs an operator if the source has forgotten a tombstone that the standby never got, or if over 1,000 keys of a partition lose versions during the listing.
+
+**Tests.** `sim/standbybreak_test.go`, with three mutants, and `standby/doubt_test.go`.
