@@ -42,8 +42,12 @@ func takeTypedValues(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		switch flag.Value.Type() {
 		case "duration":
+			read := typed.Duration
+			if flag.Name == "keep" {
+				read = typed.Retention
+			}
 			flag.Value = respelled{flag.Value, func(text string) (string, error) {
-				d, err := typed.Duration(text)
+				d, err := read(text)
 				return d.String(), err
 			}}
 			if flag.DefValue == "0s" {

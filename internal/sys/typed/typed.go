@@ -5,9 +5,11 @@ import (
 	"errors"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // unitOf returns zero for a word that is no unit. Months and years are none, since their lengths vary.
@@ -34,7 +36,11 @@ func unitOf(word string) time.Duration {
 }
 
 // Duration reads what time.ParseDuration does, and also days, weeks, spaces, whole words and any letter case.
+// It refuses a lone M, which is a month in other tools.
 func Duration(text string) (time.Duration, error) {
+	if mayBeMonths(text, "M") {
+		return 0, errAmbiguous
+	}
 	text = strings.ToLower(strings.TrimSpace(text))
 	if d, err := time.ParseDuration(text); err == nil {
 		return d, nil
@@ -54,6 +60,25 @@ func Duration(text string) (time.Duration, error) {
 		total, text = total+time.Duration(math.Round(length)), text[len(found[0]):]
 	}
 	return total, nil
+}
+
+var errAmbiguous = errors.New("that unit could mean minutes or months: write min for minutes, or count days, such as 30d")
+
+// mayBeMonths reports whether text has the unit, and no hours or seconds that show it to be minutes.
+func mayBeMonths(text, unit string) bool {
+	units := strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
+	return slices.Contains(units, unit) && !slices.ContainsFunc(units, func(word string) bool {
+		length := unitOf(strings.ToLower(word))
+		return length == time.Hour || length == time.Second
+	})
+}
+
+// Retention is Duration for how long data is kept. Months are likely there, so it refuses a lone m too.
+func Retention(text string) (time.Duration, error) {
+	if mayBeMonths(text, "m") {
+		return 0, errAmbiguous
+	}
+	return Duration(text)
 }
 
 // Time reads RFC 3339, and also a space for the T, no seconds, UTC for the Z and any letter case.

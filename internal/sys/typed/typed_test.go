@@ -31,3 +31,16 @@ func TestTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestAUnitThatCouldBeMonthsIsRefused(t *testing.T) {
+	for text, want := range map[string][2]bool{
+		"1M": {}, "1 M": {}, "1H30M": {true, true}, "6m": {true, false}, "1m 2d": {true, false},
+		"1 MIN": {true, true}, "5MS": {true, true}, "720h0m0s": {true, true},
+	} {
+		_, errDuration := Duration(text)
+		_, errRetention := Retention(text)
+		if got := [2]bool{errDuration == nil, errRetention == nil}; got != want {
+			t.Errorf("%q: as a duration: %v, as a retention: %v", text, errDuration, errRetention)
+		}
+	}
+}
