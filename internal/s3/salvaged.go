@@ -28,7 +28,17 @@ func (q *request) tellHistory(latest *config.Config) {
 	q.set(extension.HistoryHeader, latest.Point().String())
 	q.set(extension.LastingHeader, "true")
 	since, ok := config.ParsePoint(q.query.Get(extension.SinceParam))
-	if ok && since.Cluster == latest.Cluster.Random && !latest.HasMarksOf(since) {
+	if !ok || since.Cluster != latest.Cluster.Random {
+		return
+	}
+	if !latest.HasMarksOf(since) {
 		q.set(extension.WentBackHeader, "true")
+	}
+	switch latest.BreakAfter(since.Version) {
+	case config.Unbroken:
+	case config.Doubted:
+		q.set(extension.BreakHeader, extension.BreakDoubted)
+	case config.Broken:
+		q.set(extension.BreakHeader, extension.BreakLost)
 	}
 }

@@ -11,4 +11,8 @@ const (
 	MarkParam = "x-baton-mark"
 	// WentBackHeader answers SinceParam if the cluster has never been at that point, so its disks have gone back, or if it can no longer tell.
 	WentBackHeader = "X-Baton-Went-Back"
+	// BreakHeader answers SinceParam if the cluster knows that it has, or may have, lost writes since that point.
+	BreakHeader = "X-Baton-Break"
+	// BreakLost and BreakDoubted are its values.
+	BreakLost, BreakDoubted = "lost", "doubted"
 )

@@ -91,7 +91,7 @@ func (c *creation) run(ctx context.Context) (err error) {
 	if err := c.openBase(ctx); err != nil {
 		return err
 	}
-	sinceBase, err := sight(ctx, c.Cluster, c.base.History)
+	sinceBase, err := c.breakSinceBase(ctx)
 	if err != nil {
 		return err
 	}
@@ -103,12 +103,17 @@ func (c *creation) run(ctx context.Context) (err error) {
 	if r.Stripes, err = c.copyStripes(ctx); err != nil {
 		return err
 	}
-	sinceStart, err := sight(ctx, c.Cluster, c.start.history)
+	sinceStart, err := markAndSight(ctx, c.Cluster, c.start.history)
+	if err != nil {
+		return err
+	}
+	sincePlan, err := breakSince(ctx, c.Cluster, c.plan.History) // other shards, or an earlier process, have copied since
 	if err != nil {
 		return err
 	}
 	r.Ended, r.Failed = c.now(), c.tally.Failures
-	r.History, r.Break = sinceStart.history, cmp.Or(sinceBase.broke, sinceStart.broke)
+	r.History, r.Break = sinceStart.history, cmp.Or(sinceBase, sinceStart.broke, sincePlan)
+	r.SpansBreak = sinceStart.broke != "" || sincePlan != ""
 	return c.end(ctx, r)
 }
 

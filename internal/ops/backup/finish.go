@@ -47,7 +47,7 @@ func (h *head) add(r *receipt) {
 		h.Ended, h.History = r.Ended, r.History
 	}
 	h.Failed += r.Failed
-	h.Break = cmp.Or(h.Break, r.Break)
+	h.Break, h.SpansBreak = cmp.Or(h.Break, r.Break), h.SpansBreak || r.SpansBreak
 	h.Export = cmp.Or(h.Export, r.Export)
 	h.Count = h.plus(countOf(r.Stripes))
 }

@@ -46,6 +46,8 @@ type plan struct {
 	Shards  int  `json:"shards"`
 	// Buckets has their expected sizes, from which each shard works out its stripes.
 	Buckets map[string]Count `json:"buckets"`
+	// History is the cluster's before any shard copied a file. Release 0.5.0 left it out.
+	History history `json:"history,omitzero"`
 }
 
 // Count is a number of files and their size. Each version counts, and no delete marker.
@@ -67,6 +69,8 @@ type receipt struct {
 	Failed  int       `json:"failed,omitempty"`
 	Export  object    `json:"export,omitzero"` // of shard 0
 	Stripes []stripe  `json:"stripes"`
+	// SpansBreak says that a break came after the run had begun.
+	SpansBreak bool `json:"spans_break,omitempty"`
 }
 
 // Snapshot describes a run, finished or not.
@@ -94,6 +98,8 @@ type head struct {
 	History  history  `json:"history"`
 	Export   object   `json:"export"`
 	Receipts []string `json:"receipts"`
+	// SpansBreak is set if any receipt's is. The snapshot may then have the only copies of lost files.
+	SpansBreak bool `json:"spans_break,omitempty"`
 }
 
 // stripe is the files of a bucket whose keys' hashes are in a span.

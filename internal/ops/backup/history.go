@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
@@ -27,16 +28,20 @@ func (h history) cluster() uint64 {
 
 // breakFrom says why a cluster may have lost files since an earlier history, or returns "".
 // It is only an alarm: the files of a break that nobody notices are kept as long as deleted ones.
-func (h history) breakFrom(earlier history, wentBack bool) string {
+func (h history) breakFrom(earlier history, answer http.Header) string {
 	switch {
 	case earlier.Point == "":
 		return ""
 	case h.cluster() != earlier.cluster():
 		return "this is another cluster"
-	case wentBack:
+	case answer.Get(extension.WentBackHeader) != "":
 		return "the cluster has gone back to earlier disks"
 	case h.Salvages != earlier.Salvages:
 		return "the cluster has been salvaged"
+	case answer.Get(extension.BreakHeader) == extension.BreakDoubted:
+		return "the cluster cannot prove that it has lost nothing, as after a power cut"
+	case answer.Get(extension.BreakHeader) != "":
+		return "the cluster has been salvaged, or has lost disks"
 	}
 	return ""
 }
@@ -49,7 +54,17 @@ type sighting struct {
 }
 
 func sight(ctx context.Context, cluster *remote.Store, earlier history) (sighting, error) {
-	buckets, header, err := cluster.Buckets(ctx, url.Values{extension.SinceParam: {earlier.Point}})
+	return sightWith(ctx, cluster, earlier, url.Values{})
+}
+
+// markAndSight first leaves a mark in the cluster's history, which any rollback to an earlier time undoes.
+func markAndSight(ctx context.Context, cluster *remote.Store, earlier history) (sighting, error) {
+	return sightWith(ctx, cluster, earlier, url.Values{extension.MarkParam: {""}})
+}
+
+func sightWith(ctx context.Context, cluster *remote.Store, earlier history, query url.Values) (sighting, error) {
+	query.Set(extension.SinceParam, earlier.Point)
+	buckets, header, err := cluster.Buckets(ctx, query)
 	if err != nil {
 		return sighting{}, fmt.Errorf("listing the cluster's buckets: %w", err)
 	}
@@ -57,11 +72,33 @@ func sight(ctx context.Context, cluster *remote.Store, earlier history) (sightin
 	if s.Point == "" {
 		return s, errors.New("--cluster names a store that is not Baton, or whose servers must be upgraded first")
 	}
-	s.broke = s.breakFrom(earlier, header.Get(extension.WentBackHeader) != "")
+	s.broke = s.breakFrom(earlier, header)
 	for _, b := range buckets {
 		s.buckets = append(s.buckets, b.Name)
 	}
 	return s, nil
+}
+
+// breakSince returns the first break that the cluster has had since any of the histories, or "".
+func breakSince(ctx context.Context, cluster *remote.Store, histories ...history) (string, error) {
+	for _, h := range histories {
+		if s, err := sight(ctx, cluster, h); err != nil || s.broke != "" {
+			return s.broke, err
+		}
+	}
+	return "", nil
+}
+
+// breakSinceBase goes by the end of each of the base's shards, unless the base has told of a break between those.
+func (c *creation) breakSinceBase(ctx context.Context) (string, error) {
+	histories := []history{c.base.History}
+	switch {
+	case c.plan.Base != "" && c.base.Name == "":
+		return "the snapshot before it cannot be read", nil
+	case !c.base.SpansBreak:
+		histories = append(histories, c.base.ends...)
+	}
+	return breakSince(ctx, c.Cluster, slices.Compact(histories)...)
 }
 
 // exportTries lets a backup find an upgraded server during a rolling upgrade. The others answer with XML.

@@ -77,6 +77,11 @@ func (c *creation) resumeOrBegin(ctx context.Context) (*plan, error) {
 			return earlier, nil
 		}
 	}
+	marked, err := markAndSight(ctx, c.Cluster, history{})
+	if err != nil {
+		return nil, err
+	}
+	p.History = marked.history
 	if p.Buckets, err = c.estimate(ctx); err != nil {
 		return nil, err
 	}

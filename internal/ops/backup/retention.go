@@ -22,7 +22,11 @@ func expired(snapshots []*head, now time.Time, keep time.Duration) (old []*head)
 }
 
 // breakAfter returns a snapshot that has found a break since h, if h is the last before it or is its base.
+// That is h itself if the break came during its run.
 func breakAfter(snapshots []*head, h *head) *head {
+	if h.SpansBreak {
+		return h
+	}
 	for i, later := range snapshots[1:] {
 		if later.Break != "" && (snapshots[i] == h || later.Base == h.Name) {
 			return later

@@ -137,6 +137,7 @@ func (v *Vault) isClosed(ctx context.Context, run string) (bool, error) {
 type contents struct {
 	*head
 	buckets map[string][]stripe
+	ends    []history // of each shard
 }
 
 // open reads a snapshot by its name.
@@ -161,12 +162,13 @@ func (v *Vault) open(ctx context.Context, name string) (*contents, error) {
 
 // contentsOf returns what it has read so far beside an error.
 func (v *Vault) contentsOf(ctx context.Context, h *head) (*contents, error) {
-	c := &contents{h, map[string][]stripe{}}
+	c := &contents{head: h, buckets: map[string][]stripe{}}
 	for _, name := range h.Receipts {
 		r, err := load[receipt](ctx, v, object{Name: name})
 		if err != nil {
 			return c, err
 		}
+		c.ends = append(c.ends, r.History)
 		for _, s := range r.Stripes {
 			c.buckets[s.Bucket] = append(c.buckets[s.Bucket], s)
 		}

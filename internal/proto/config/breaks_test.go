@@ -1,0 +1,26 @@
+package config
+
+import (
+	"testing"
+
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+)
+
+func TestASalvageOfGroupsAloneIsABreak(t *testing.T) {
+	salvaged := func(level format.Level) *Config {
+		boots := []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}}
+		c := apply(t, new(Config), Delta{Format: level, Boots: boots, CreateGroups: []NewGroup{{Holders: []ServerID{1, 2, 3}}}})
+		return apply(t, apply(t, c, Delta{Boots: boots}), Delta{SalvageGroups: []record.GroupID{1}})
+	}
+	if c := salvaged(format.Six); c.BreakAfter(c.Version-1) != Broken || c.BreakAfter(c.Version) != Unbroken {
+		t.Errorf("after a salvage at %d, the site is %+v", c.Version, c.Site)
+	}
+	old := salvaged(format.Five)
+	if old.Site.BrokenAt != 0 {
+		t.Error("a change of format 5 replays to another config")
+	}
+	if c := apply(t, old, Delta{Format: format.Six}); c.BreakAfter(old.Version) != Doubted {
+		t.Error("the upgrade passes over an earlier salvage")
+	}
+}
