@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 // dateSlack is how long before its acknowledgement a write may be dated, by skew and delays, and not pass for a
 // revived file during a doubt.
 const dateSlack = time.Minute
+
+var errUnsure = fmt.Errorf("%w, or the source has had a break", remote.ErrChanged)
 
 // gate is rule S4 for a source whose history has a break. Every write of an attempt passes it.
 type gate struct {
@@ -28,6 +31,14 @@ func (g *gate) level() config.Break {
 		return config.Broken
 	}
 	return g.known
+}
+
+// refusal has the attempt start again if only an answer has closed the gate. That may pass, and proves no loss.
+func (g *gate) refusal(reason error) error {
+	if g.level() != g.known {
+		return errUnsure
+	}
+	return reason
 }
 
 func (g *gate) Original(version record.VersionRef, unless record.Source) (*remote.Original, error) {
@@ -54,9 +65,9 @@ func (g *gate) Transfer(slot *remote.Slot, original *remote.Original) error {
 	switch level := g.level(); {
 	case level == config.Doubted && revives(slot, &original.Record, g.resolved.Add(-dateSlack)),
 		level == config.Broken && revives(slot, &original.Record, g.resolved):
-		return errKept
+		return g.refusal(errKept)
 	case level == config.Broken && !onlyAdds(slot, &original.Record):
-		return errHeld
+		return g.refusal(errHeld)
 	}
 	return g.Sites.Transfer(slot, original)
 }
@@ -64,7 +75,7 @@ func (g *gate) Transfer(slot *remote.Slot, original *remote.Original) error {
 func (g *gate) Edit(slot *remote.Slot, edit api.VersionEdit) (record.Ballot, error) {
 	onlyConfirms := len(edit.Remove) == 0 && edit.Retag == nil && !edit.Placing.CopyOf.IsZero()
 	if g.level() == config.Broken && !onlyConfirms {
-		return record.Ballot{}, errHeld
+		return record.Ballot{}, g.refusal(errHeld)
 	}
 	return g.Sites.Edit(slot, edit)
 }

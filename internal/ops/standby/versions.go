@@ -64,7 +64,7 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	if plan.Kept && c.OfSource == config.Doubted && c.sourceHasRemoved() {
 		return errRemoved
 	}
-	if err := c.carryOut(plan); !plan.Kept || err != nil && !errors.Is(err, errHeld) {
+	if err := c.carryOut(plan); !plan.Kept || err != nil && !errors.Is(err, errHeld) && !errors.Is(err, errUnsure) {
 		return err
 	}
 	return errKept
