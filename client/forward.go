@@ -147,16 +147,17 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 func (k *call) reservingByHead() (reserving, error) {
 	write := k.request
 	r := reserving{
-		client: k.client, sender: k.sender, header: write.Header.Clone(),
+		client: k.client, sender: k.sender, header: write.Header.Clone(), began: time.Now(),
 		host: write.Host, path: write.URL.Path, rawPath: write.URL.RawPath,
 		query: strings.TrimPrefix(write.URL.RawQuery+"&"+extension.ReserveParam, "&"),
 	}
 	r.header.Set(extension.CallHeader, rand.Text())
+	r.header.Del(extension.TailHeader)
 	k.dropExpect(r.header)
 	if !k.isForm() {
 		r.header.Set(extension.SignedAsHeader, url.Values{
 			"method":            {write.Method},
-			"content-length":    write.Header["Content-Length"],
+			"content-length":    signedLength(write),
 			"transfer-encoding": write.TransferEncoding,
 		}.Encode())
 		return r, nil
@@ -165,6 +166,14 @@ func (k *call) reservingByHead() (reserving, error) {
 	r.body = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(lead)), nil }
 	r.length = int64(len(lead))
 	return r, err
+}
+
+// signedLength returns the Content-Length that a write's signature covers, which leaves out its sender's tail.
+func signedLength(write *http.Request) []string {
+	if write.Header[extension.TailHeader] != nil && write.ContentLength > extension.TailBytes {
+		return []string{strconv.FormatInt(write.ContentLength-extension.TailBytes, 10)}
+	}
+	return write.Header["Content-Length"]
 }
 
 func (k *call) isForm() bool {

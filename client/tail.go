@@ -11,8 +11,9 @@ import (
 	"baton.example/baton/client/shared/extension"
 )
 
-// A write that is sent only once gives way to all that came after its reservation, since the network may have held it back.
-// So the client reserves again when it has sent the body, and sends that token last.
+// A write goes beneath all that came after its reservation, since the network may have held it back. But an upload
+// must take its place at its last byte. So the client reserves again when it has sent the body, and sends that token last.
+// No attempt takes effect without its tail, and all have the same one, so they still take effect once.
 // A gateway's dated upload would be late after a second, though its sender is still sending. Its tail is a newer date.
 
 const (
@@ -34,46 +35,108 @@ func (k *call) mayHaveDatedTail(response *http.Response) bool {
 	return k.sender != nil && uploads && long && response.Header[extension.TailHeader] != nil
 }
 
-// tail reads as the bytes that follow a body.
+// mayShareTail is mayHaveTail for a reservation that several attempts carry.
+func (k *call) mayShareTail(response *http.Response) bool {
+	uploads := k.request.Method == http.MethodPut && hasBody(k.request) || k.isForm()
+	return uploads && k.request.ContentLength != 0 && response.Header.Get(extension.TailHeader) == extension.SharedTail
+}
+
+// tail is what follows the body in every attempt under one reservation or date.
 type tail struct {
 	// renew returns a newer token or date, or "" if the write has to make do with the one that it has.
-	renew    func(context.Context) string
-	placedAt time.Time
-	ctx      context.Context //nolint:containedctx // that of the attempt, whose Read has none
-	rest     io.Reader
+	renew func(context.Context) string
+	// fresh reports, at the body's end, whether the write's place is as good as a new one.
+	fresh func() bool
+
+	turn   chan struct{} // is full while an attempt uses the fields below
+	chosen bool
+	text   string
+}
+
+func newTail(renew func(context.Context) string, fresh func() bool) *tail {
+	return &tail{renew: renew, fresh: fresh, turn: make(chan struct{}, 1)}
+}
+
+// freshForAMoment returns a tail's fresh for a place that has just been given.
+func freshForAMoment() func() bool {
+	placed := time.Now()
+	return func() bool { return time.Since(placed) < freshFor }
+}
+
+// tailOfReservation returns the tail for the reservation that a request has just got. A gateway that gets no newer token
+// sends the date of its sender's last byte. The server then refuses to put the write beneath an earlier one.
+func (k *call) tailOfReservation(r reserving, response *http.Response) *tail {
+	if r.sender == nil {
+		return newTail(r.newerToken, freshForAMoment())
+	}
+	datable := response.Header.Get(extension.TailHeader) == extension.SharedTail
+	renew := func(ctx context.Context) string {
+		if token := r.newerToken(ctx); token != "" || !datable {
+			return token
+		}
+		return k.newerDate(ctx)
+	}
+	return newTail(renew, func() bool { return time.Since(r.began) <= r.sender.Waited() })
 }
 
 // follow appends the tail to an attempt's request. Whatever the body has beyond its length comes last, for the transport to complain of.
-func (t tail) follow(r *http.Request, u *upload) {
-	t.ctx = r.Context()
-	body := io.Reader(u.source)
+func (t *tail) follow(r *http.Request, u *upload) {
+	body, end := io.Reader(u.source), &tailReader{tail: t, ctx: r.Context()}
 	if r.ContentLength > 0 {
-		body = io.LimitReader(body, r.ContentLength)
+		end.body = &io.LimitedReader{R: body, N: r.ContentLength}
+		body = end.body
 		r.ContentLength += extension.TailBytes
 	}
 	u.source = struct {
 		io.Reader
 		io.Closer
-	}{io.MultiReader(body, &t, u.source), u.source}
-	if r.Header[extension.OnceHeader] != nil { // a dated call may be of a kind that acts without its tail
+	}{io.MultiReader(body, end, u.source), u.source}
+	if r.Header[extension.OnceHeader] != nil { // any other call may be of a kind that acts without its tail
 		u.size += extension.TailBytes
 	}
 }
 
-func (t *tail) Read(p []byte) (int, error) {
-	if t.rest == nil {
-		t.rest = strings.NewReader(fmt.Sprintf("%-*s", extension.TailBytes, t.text()))
+// choose returns the text, which the first attempt to reach the body's end chooses for all.
+func (t *tail) choose(attempt context.Context) (string, error) {
+	select {
+	case t.turn <- struct{}{}:
+		defer func() { <-t.turn }()
+	case <-attempt.Done():
+		return "", context.Cause(attempt)
 	}
-	return t.rest.Read(p)
+	if !t.chosen && !t.fresh() {
+		ctx, cancel := context.WithTimeout(attempt, tailPatience)
+		defer cancel()
+		text := t.renew(ctx)
+		if err := context.Cause(attempt); err != nil {
+			return "", err
+		}
+		t.text = text
+	}
+	t.chosen = true
+	return t.text, nil
 }
 
-func (t *tail) text() string {
-	if time.Since(t.placedAt) < freshFor {
-		return ""
+// tailReader is one attempt's reader of a tail.
+type tailReader struct {
+	tail *tail
+	ctx  context.Context   //nolint:containedctx // that of the attempt, whose Read has none
+	body *io.LimitedReader // nil if the body has no known length
+	rest io.Reader
+}
+
+func (r *tailReader) Read(p []byte) (int, error) {
+	if r.body != nil && r.body.N > 0 {
+		return 0, io.EOF // the body is short, and the tail must not pass for the rest of it
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, tailPatience)
-	defer cancel()
-	return t.renew(ctx)
+	if r.rest == nil {
+		text, err := r.tail.choose(r.ctx)
+		if err != nil {
+			return 0, err
+		}
+		r.rest = strings.NewReader(fmt.Sprintf("%-*s", extension.TailBytes, text))
+	}
+	return r.rest.Read(p)
 }
 
 // newerDate is a tail's renew. It dates the sender's last byte.
@@ -92,13 +155,20 @@ func (k *call) newerDate(ctx context.Context) string {
 
 // newerToken is a tail's renew.
 func (r reserving) newerToken(ctx context.Context) string {
+	if r.senderMayHaveLeft() {
+		return "" // other writes would wait for a ballot that is never used
+	}
 	response, _, err := r.run(ctx)
 	if err != nil {
 		return ""
 	}
 	_ = response.Body.Close()
-	if s := r.sender; s != nil && (s.HungUp() || !extension.InTime(s.Waited())) {
-		return "" // the sender may have left before this reservation was made (rule L7)
+	if r.senderMayHaveLeft() {
+		return "" // and perhaps before this reservation was made (rule L7)
 	}
 	return response.Header.Get(extension.ReservationHeader)
+}
+
+func (r reserving) senderMayHaveLeft() bool {
+	return r.sender != nil && (r.sender.HungUp() || !extension.InTime(r.sender.Waited()))
 }

@@ -5,21 +5,37 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 )
+
+// slowBody is how long a body may go on arriving after its reservation before that is no place for it. A client cannot
+// see how long its bytes stay in the network, and one of an earlier release renews no shared reservation.
+const slowBody = 250 * time.Millisecond
+
+// offerTail tells the client of a reservation what tail its write may have.
+func (q *request) offerTail(scope string) {
+	offer := "true"
+	if scope == "" && q.config.Format >= format.Six {
+		offer = extension.SharedTail
+	}
+	q.set(extension.TailHeader, offer)
+}
 
 // hideTail makes a request whose body has an extension.TailHeader look like one without.
 func (q *request) hideTail() error {
 	if q.r.Header[extension.TailHeader] == nil {
 		return nil
 	}
-	once := q.r.Method == http.MethodPut && q.r.Header[extension.OnceHeader] != nil
+	placed := q.r.Header[extension.ReservationHeader] != nil || q.r.Header[extension.TimeHeader] != nil
 	tooShort := 0 <= q.r.ContentLength && q.r.ContentLength <= extension.TailBytes
-	if tooShort || !once && q.r.Header[extension.TimeHeader] == nil {
-		return invalidArgument(extension.TailHeader + " is for a PUT that has " + extension.OnceHeader +
-			" or an upload that has " + extension.TimeHeader + ", with a body before its tail.")
+	if tooShort || !placed {
+		return invalidArgument(extension.TailHeader + " is for an upload that has " + extension.ReservationHeader +
+			" or " + extension.TimeHeader + ", with a body before its tail.")
 	}
 	r := q.r.Clone(q.r.Context()) // net/http goes by its own copy for what is left to read
 	r.Header.Del(extension.TailHeader)
@@ -57,35 +73,81 @@ func (b *allButTail) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-// readTail reads the tail, if there is one, once the body has been read. Its token or date replaces the request's.
-func (q *request) readTail(once *coord.Reservation) error {
+// readTail returns the text of the tail, if there is one, once the body has been read.
+func (q *request) readTail() (string, error) {
 	if q.tail == nil {
-		return nil
+		return "", nil
 	}
 	if _, err := io.Copy(io.Discard, q); err != nil {
-		return readFailure(err)
+		return "", readFailure(err)
 	}
 	tail, err := q.tail()
 	if err != nil {
-		return readFailure(err)
+		return "", readFailure(err)
 	}
 	q.tail = nil
-	token := bytes.TrimRight(tail, " ")
-	if len(token) == 0 {
-		return nil
+	return string(bytes.TrimRight(tail, " ")), nil
+}
+
+// placeAtLastByte follows an upload's body. The token or date in its tail replaces the request's. reserved may be nil.
+func (q *request) placeAtLastByte(reserved *coord.Reservation) error {
+	tail, err := q.readTail()
+	if err != nil {
+		return err
 	}
-	if sent, ok := q.localTime(string(token)); ok && q.dated != nil {
+	switch sent, isDate := q.localTime(tail); {
+	case isDate && reserved != nil:
+		return q.expireIfPassed(reserved, time.Since(sent))
+	case isDate && q.dated != nil:
 		q.dated.sent.Store(&sent)
 		return nil
+	case tail != "":
+		if err := q.renewReservation(reserved, tail); err != nil {
+			return err
+		}
 	}
-	q.r.Header.Set(extension.ReservationHeader, string(token))
+	if reserved == nil {
+		return nil
+	}
+	sincePlaced := min(time.Since(q.trace.began), q.Now().Sub(reserved.At.Std()))
+	if sincePlaced < slowBody {
+		return nil
+	}
+	if ended := q.arrival.Waited(); sincePlaced-ended >= slowBody {
+		return q.expireIfPassed(reserved, ended)
+	}
+	return nil
+}
+
+func (q *request) renewReservation(reserved *coord.Reservation, token string) error {
+	q.r.Header.Set(extension.ReservationHeader, token)
 	newer, err := q.reservation()
 	if err != nil {
 		return err
 	}
-	if once == nil || newer.Bucket != once.Bucket {
+	if reserved == nil || newer.Bucket != reserved.Bucket {
 		return coord.ErrReservationExpired
 	}
-	*once = *newer
+	*reserved = *newer
+	return nil
+}
+
+// expireIfPassed is for an upload whose reservation is older than its last byte, which came some time ago. If the key's
+// value is from in between, the upload would be acknowledged and never be seen. So its client must start it again.
+func (q *request) expireIfPassed(reserved *coord.Reservation, ago time.Duration) error {
+	if reserved.Swap || q.query.Has(uploadIDParam) || q.found != nil && q.found.Versioning != record.Unversioned {
+		return nil // none of these goes beneath another write
+	}
+	lastByte := q.Now().Add(-ago).UnixNano()
+	present, err := q.Backend.ReserveSwap(q.caller, q.bucket, q.key, nil) // a read that shows deletes too
+	if err != nil {
+		return err
+	}
+	rival := present.Base
+	passed := rival.Above(reserved.Ballot) && rival.Write != reserved.Ballot.Write
+	cameLater := lastByte < rival.Date() && rival.Date() <= q.Now().UnixNano()
+	if passed && !cameLater {
+		return coord.ErrReservationExpired
+	}
 	return nil
 }
