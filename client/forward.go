@@ -131,7 +131,10 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 		k.request.Header.Set("Expect", "100-continue") // so that a stranger's body is not even passed on
 	case response.StatusCode != http.StatusOK:
 	case response.Header[extension.RepeatableHeader] != nil:
-		k.repeatable = replayable(k.request)
+		if k.request.Header[extension.CallHeader] == nil { // the signature may cover the sender's own
+			k.request.Header.Set(extension.CallHeader, response.Header.Get(extension.RepeatableHeader))
+			k.repeatable = replayable(k.request)
+		}
 		k.adoptDate(response, server)
 	case response.Header[extension.ReservationHeader] == nil:
 	case !state.sendersOwn && !replayable(k.request) && !k.mayHaveTail(response):

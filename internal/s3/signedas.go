@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -85,7 +86,7 @@ func (q *request) finalIfCondition(err error) error {
 }
 
 // reservesRepeatable reports whether a gateway asks to reserve a write that may be sent twice as it is. An upload that
-// has been aborted never comes back, and the controller orders the calls on a bucket by their dates.
+// has been aborted never comes back, and the attempts at a call on a bucket know each other by its name.
 func (q *request) reservesRepeatable() bool {
 	if q.r.Header[extension.SignedAsHeader] == nil {
 		return false
@@ -94,8 +95,15 @@ func (q *request) reservesRepeatable() bool {
 	return q.key == "" && method != http.MethodPost || method == http.MethodDelete && q.query.Has(uploadIDParam)
 }
 
+// confirmRepeatable gives the write the name that its attempts share.
 func (q *request) confirmRepeatable() error {
+	if q.key == "" && q.clientsMethod() == http.MethodDelete {
+		// After this, the config has any bucket of the name that was made before the call.
+		if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil && !errors.Is(err, coord.ErrNoSuchBucket) {
+			return err
+		}
+	}
 	q.tellTime()
-	q.set(extension.RepeatableHeader, "true")
+	q.set(extension.RepeatableHeader, object.NameBucketCall(rand.Text(), q.Backend.Config()))
 	return q.respond(http.StatusOK)
 }

@@ -16,7 +16,7 @@ const changePause = 200 * time.Millisecond
 // the first one's answer. So one whose answer is lost is sent again, for long enough that a new controller can take over.
 // A gate, if there is one, is asked before each sending.
 func (c *Coordinator) ChangeBucket(b wire.BucketChange, gate func() error) (*wire.Reply, error) {
-	if b.Action.HasToken() {
+	if b.Action.HasToken() && b.Token == 0 {
 		b.Token = config.Token(c.Runtime.Uint64())
 	}
 	reply, unsure, err := c.awaitAnswer(&wire.Request{Bucket: &b}, gate)
