@@ -141,6 +141,20 @@ func (m *multipart) settle(c claim) (ended bool, err error) {
 	return err == nil && next.Ended, lookAgain(err)
 }
 
+// reopen gives an upload a new record with no claim. It returns errChanged if the upload has had to end instead.
+func (m *multipart) reopen(c claim) error {
+	if !c.Claimed() {
+		_, err := m.swap(c.origin, m.become(c.open()))
+		return lookAgain(err)
+	}
+	ended, err := m.settle(c)
+	if ended {
+		m.tidySoon()
+		return errChanged
+	}
+	return err
+}
+
 // settleAndLookAgain returns errChanged unless it fails.
 func (m *multipart) settleAndLookAgain(c claim) error {
 	ended, err := m.settle(c)

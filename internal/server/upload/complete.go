@@ -139,13 +139,8 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 	w.Value.From, w.Copy, w.Placing = req.Copy, req.Copy != nil, req.Placing
 	w.Call.First = true // whether another attempt has made the file is for the condition to say
 	w.If = func(present *record.Record) error {
-		switch {
-		case present.Manifest.Of(m.ID), !m.madeAs(present, req.ETag).IsZero():
-			return errCompleted
-		case req.If != nil:
-			if err := req.If(present); err != nil {
-				return err
-			}
+		if err := m.refuse(req, present); err != nil {
+			return err
 		}
 		// Where every write keeps a lineage, that can show that none of those since the claim has made the file.
 		if present.Origin.Above(held.First) && (present.History == nil || m.mayBeMade(present, &held)) {
@@ -243,6 +238,8 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 		return file, held, errCompleted
 	case held.Claimed() && present.Origin.Above(held.First):
 		return file, held, m.settleAndLookAgain(held)
+	case req.Reserved != nil && present.Origin.Above(req.Reserved.Base):
+		return file, held, m.expire(req, held)
 	case req.If != nil && req.Reserved == nil: // a reserved write must learn whether its refusal holds for every attempt
 		if err := req.If(&present); err != nil {
 			return file, held, err
@@ -253,6 +250,33 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 	}
 	held, err = m.takeClaim(held, req, present.Ballot)
 	return file, held, err
+}
+
+// expire ends an attempt whose reservation a write has passed. Its client will start again, and forget every attempt so far.
+// A claim that one of those took later would look as if it might have made the file, and could end the upload.
+// So this attempt takes none, and changes the upload's record, which stops any other that has yet to see the write.
+func (m *multipart) expire(req *Completion, found claim) error {
+	if err := m.reopen(found); err != nil {
+		return err
+	}
+	// This write is never made. It learns whether its refusal holds for every attempt.
+	w := coord.Write{ID: m.writeID(req.ETag), Reserved: req.Reserved, Call: coord.Call{First: true}}
+	w.If = func(present *record.Record) error {
+		return cmp.Or(m.refuse(req, present), coord.ErrReservationExpired)
+	}
+	_, err := m.Records.Put(m.ref(m.File), w)
+	return cmp.Or(err, errCompleted)
+}
+
+// refuse says why a Complete must not replace a value, whatever its claim.
+func (m *multipart) refuse(req *Completion, present *record.Record) error {
+	switch {
+	case present.Manifest.Of(m.ID), !m.madeAs(present, req.ETag).IsZero():
+		return errCompleted
+	case req.If != nil:
+		return req.If(present)
+	}
+	return nil
 }
 
 // Abort ends an upload. If it returns nil, no file was or will be made of the upload.
