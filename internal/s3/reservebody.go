@@ -48,12 +48,19 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 	reservations := make([]coord.Reservation, len(order.Objects))
 	var group errgroup.Group
 	group.SetLimit(parallelLooks)
-	for i, file := range order.Objects {
-		if q.checkDeleted(file.Key) != nil {
+	for _, places := range byKey(order.Objects) {
+		key := order.Objects[places[0]].Key
+		if q.checkDeleted(key) != nil {
 			continue
 		}
-		group.Go(func() (err error) {
-			reservations[i], err = q.Backend.Reserve(q.caller, q.bucket, file.Key)
+		group.Go(func() error {
+			// Each delete of the key needs an id of its own, or it would take another's work for its earlier attempt's.
+			// One announcement serves them all, since later writes count past its counter.
+			reserved, err := q.Backend.Reserve(q.caller, q.bucket, key)
+			for _, i := range places {
+				reservations[i] = reserved
+				reserved.Ballot.Write++
+			}
 			return err
 		})
 	}
