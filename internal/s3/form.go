@@ -159,8 +159,10 @@ func (q *request) postObject() error {
 	if err != nil {
 		return err
 	}
-	if err := q.readTail(nil); err != nil {
-		return err
+	if q.r.Header[extension.ReservationHeader] == nil { // it needs the tail's date to begin in time
+		if err := q.placeAtLastByte(nil); err != nil {
+			return err
+		}
 	}
 	q.r.ContentLength = size
 	etag, err := q.storeFile(file)

@@ -113,7 +113,7 @@ func (q *request) reserve() error {
 	for _, key := range q.reservationKeys {
 		signed = append(signed, keyTag(key)...)
 	}
-	q.set(extension.TailHeader, "true")
+	q.offerTail(scope)
 	q.tellTime()
 	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(signed))
 	return q.respond(http.StatusOK)

@@ -3,7 +3,6 @@ package s3
 import (
 	"bytes"
 	"io"
-	"net/http"
 	"strconv"
 	"time"
 
