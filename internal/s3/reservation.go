@@ -141,6 +141,8 @@ func (q *request) reserveWrite() (none coord.Reservation, _ error) {
 		return q.Backend.Reserve(q.caller, q.bucket, record.Upload{File: q.key}.Name()) // the upload takes its id from the reservation
 	case q.query.Has(uploadIDParam):
 		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, nil) // one that is repeated succeeds, though its condition no longer holds
+	case condition != nil && q.query.Has(versionParam):
+		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, nil) // the condition is on that version, and not on the head
 	case condition != nil, q.source != nil && q.copiesOntoItself():
 		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, condition)
 	}
