@@ -1,0 +1,155 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/local"
+)
+
+// door is one way to a cluster.
+type door struct {
+	*cluster
+	user
+	name, process string
+	transport     http.RoundTripper
+	// rival is another client, on a server.
+	rival user
+}
+
+// A call gets the same answer from a server, through a gateway and with the Go client.
+func TestEveryDoorGivesAServersAnswers(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	gateway, plain := c.addGateway(), &http.Transport{DisableKeepAlives: true, ExpectContinueTimeout: patience}
+	routed, routing := c.routedUser()
+	for _, d := range []door{
+		{c, c.user("s1"), "server", "s1", plain, c.user("s2")},
+		{c, c.user(gateway), "gateway", gateway, plain, c.user("s2")},
+		{c, routed, "client", "s1", routing, c.user("s2")},
+	} {
+		for name, check := range map[string]func(door, *testing.T, string){
+			"last-byte":   door.storesTheUploadThatEndsLast,
+			"one-key":     door.makesEachDeleteOfOneKey,
+			"old-version": door.removesAVersionOnItsOwnCondition,
+		} {
+			bucket := d.name + "-" + name
+			t.Run(bucket, func(t *testing.T) {
+				must(t, d.rival.createBucket(bucket))
+				check(d, t, bucket)
+			})
+		}
+	}
+}
+
+func (d door) storesTheUploadThatEndsLast(t *testing.T, bucket string) {
+	for key, rival := range map[string]func(key string) error{
+		"deleted": func(key string) error { return d.rival.delete(bucket, key) },
+		"saved":   func(key string) error { return d.rival.put(bucket, key, []byte("rival")) },
+	} {
+		body := content(1, 20_000)
+		meanwhile := sync.OnceValue(func() error {
+			time.Sleep(50 * time.Millisecond) // the Go client renews no reservation that is younger than 20 ms
+			return rival(key)
+		})
+		open := func() (io.ReadCloser, error) {
+			between := interlude(func() { _ = meanwhile() })
+			return io.NopCloser(io.MultiReader(bytes.NewReader(body[:9000]), between, bytes.NewReader(body[9000:]))), nil
+		}
+		first, _ := open()
+		r := d.signed(d.process, http.MethodPut, bucket+"/"+key, first)
+		r.ContentLength, r.GetBody = int64(len(body)), open
+		r.Header.Set("Expect", "100-continue") // so the first reservation comes before the rival
+		response, err := d.transport.RoundTrip(r)
+		must(t, err)
+		must(t, response.Body.Close())
+		must(t, meanwhile())
+		if err := d.rival.expect(bucket, key, body); err != nil || response.StatusCode != http.StatusOK {
+			t.Errorf("the upload of %s got %s, and a read %v", key, response.Status, err)
+		}
+	}
+}
+
+func (d door) makesEachDeleteOfOneKey(t *testing.T, bucket string) {
+	must(t, d.rival.put(bucket, "old", []byte("null")))
+	must(t, d.rival.enableVersioning(bucket))
+	must(t, d.rival.put(bucket, "old", []byte("current")))
+	files := []types.ObjectIdentifier{
+		{Key: new("old")}, {Key: new("old"), VersionId: new("null")}, {Key: new("twice")}, {Key: new("twice")},
+	}
+	out, err := d.sdk.DeleteObjects(d.ctx, &s3.DeleteObjectsInput{Bucket: &bucket, Delete: &types.Delete{Objects: files}})
+	must(t, err)
+	listed, err := d.sdk.ListObjectVersions(d.ctx, &s3.ListObjectVersionsInput{Bucket: &bucket})
+	must(t, err)
+	var named, stored []string
+	for _, done := range out.Deleted {
+		if aws.ToBool(done.DeleteMarker) {
+			named = append(named, *done.DeleteMarkerVersionId)
+		}
+	}
+	for _, marker := range listed.DeleteMarkers {
+		stored = append(stored, *marker.VersionId)
+	}
+	slices.Sort(named)
+	slices.Sort(stored)
+	if !slices.Equal(named, stored) || len(named) == 0 {
+		t.Errorf("the answer names the markers %v, and the bucket has %v", named, stored)
+	}
+	for _, failure := range out.Errors {
+		if *failure.Code != "ServiceUnavailable" { // a busy machine can make a delete late
+			t.Errorf("%s got %s", *failure.Key, *failure.Code)
+		}
+	}
+}
+
+func (d door) removesAVersionOnItsOwnCondition(t *testing.T, bucket string) {
+	must(t, d.rival.enableVersioning(bucket))
+	var saves [2]*s3.PutObjectOutput
+	var err error
+	for i := range saves {
+		in := &s3.PutObjectInput{Bucket: &bucket, Key: new("k"), Body: strings.NewReader(fmt.Sprint(i))}
+		saves[i], err = d.rival.sdk.PutObject(d.ctx, in)
+		must(t, err)
+	}
+	removal := &s3.DeleteObjectInput{Bucket: &bucket, Key: new("k"), VersionId: saves[0].VersionId, IfMatch: saves[1].ETag}
+	_, err = d.sdk.DeleteObject(d.ctx, removal)
+	wantCode(t, "a removal with the head's ETag", "PreconditionFailed", err)
+	removal.IfMatch = saves[0].ETag
+	_, err = d.sdk.DeleteObject(d.ctx, removal)
+	must(t, err)
+	if ids, err := d.rival.versions(bucket); !slices.Equal(ids, []string{*saves[1].VersionId}) {
+		t.Errorf("the key has the versions %v, %v", ids, err)
+	}
+}
+
+// The client is of an earlier release, or the network has kept its bytes.
+func TestASlowUploadWithAnOldReservationIsNotPutBeneathADelete(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	rival := c.user("s2")
+	must(t, rival.createBucket("inbox"))
+	reserved, err := http.DefaultTransport.RoundTrip(c.signed("s1", http.MethodPost, "inbox/k?"+extension.ReserveParam, nil))
+	must(t, err)
+	must(t, reserved.Body.Close())
+	must(t, rival.delete("inbox", "k"))
+	slow := interlude(func() { time.Sleep(time.Second) })
+	r := c.signed("s1", http.MethodPut, "inbox/k", io.MultiReader(slow, strings.NewReader("text")))
+	r.ContentLength = int64(len("text"))
+	r.Header.Set("Expect", "100-continue")
+	r.Header.Set(extension.ReservationHeader, reserved.Header.Get(extension.ReservationHeader))
+	if status, answer := send(r); status != extension.StatusExpired {
+		t.Errorf("got %d %s", status, answer)
+	}
+}
