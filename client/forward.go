@@ -141,6 +141,9 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 		// Any conditional write during the upload would end its reservation. With a date it outlasts those.
 	case state.sendersOwn || extension.InTime(k.sender.Waited()):
 		k.adoptReservation(state, reserving, response, server)
+		if k.query.Has(extension.DeleteParam) && !state.sendersOwn { // for the keys whose reservations are passed
+			k.request.Header.Set(extension.TimeHeader, backdated(response.Header.Get(extension.TimeHeader), k.sender.Waited()))
+		}
 	}
 	return nil, nil
 }

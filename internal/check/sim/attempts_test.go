@@ -16,7 +16,7 @@ import (
 func TestASecondAttemptAtACallOnABucketUndoesNothing(t *testing.T) {
 	s := newSlowWriter(t)
 	twice := func(name string, call, reversal func(*session) error) error {
-		caller := access.Caller{Bucket: "b", Call: object.NameBucketCall(name, s.n.coord.Config())}
+		caller := access.Caller{Call: object.NameBucketCall(name, s.n.coord.Config())}
 		succeeds(t, s.tryFor(s.n, caller, call))
 		s.do(t, s.n, reversal)
 		return s.tryFor(s.n, caller, call)

@@ -8,6 +8,7 @@ func gatewayMutants() []scriptedMutant {
 		routing, forward = "../test/routing", "../client/forward.go"
 		tickets          = "TestATicketGivesAGatewayTheBytesOfOneDownloadAndNoOthers"
 		late             = "TestAGatewayDatesAWriteWhoseReservationComesLate"
+		twice            = "TestASecondAttemptAtACallOnABucketUndoesNothing"
 		everyKind        = "TestEveryKindOfWriteLeavesAFrozenServerAndUndoesNothingWhenThatWakes"
 	)
 	return []scriptedMutant{
@@ -26,6 +27,12 @@ func gatewayMutants() []scriptedMutant {
 			one("../client/call.go", "spare: k.spare(),", "")},
 		{"gateway-keeps-any-body", routing, "TestAGatewayKeepsNoStrangersBody", "held",
 			one(forward, "response.StatusCode == http.StatusOK && k.keepBody()", "k.keepBody()")},
+		{"bucket-call-shares-no-token", "check/sim", twice, "taken effect twice",
+			one("server/object/bucket.go", "b.Token = bucketCallOf(p.Caller).token", "b.Token = 0")},
+		{"bucket-call-deletes-a-newer-bucket", "check/sim", twice, "taken effect twice",
+			one("server/object/bucketcall.go", "id <= c.lastBucket", "true")},
+		{"expired-complete-stops-no-other-attempt", "check/sim", "TestAForgottenAttemptAtACompleteDoesNotEndItsUpload",
+			"the third attempt", one("server/upload/complete.go", "m.reopen(found)", "error(nil)")},
 		{"ticket-for-any-range", "s3", tickets, "got 206", one("s3/ticket.go", "t.First <= span.first && ", "")},
 		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ticket.go", "!q.access.ReadsRoutes || ", "")},
 	}
