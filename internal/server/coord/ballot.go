@@ -12,11 +12,18 @@ import (
 
 func (c *Coordinator) newWriteID() record.WriteID { return record.WriteID(c.Runtime.Uint64()) }
 
+// counterSpread parts the writes in a line that have counted past the same ballot. Of two with one counter, the second
+// would lose its place.
+const counterSpread = 1 << 12
+
 // choose returns a ballot above all that the request has seen. Its counter is the cluster time if that is high enough.
 // The time dates the file, and makes it likely that a ballot chosen before any query is already the highest.
 func (o *op) choose(id record.WriteID, attempt uint32) record.Ballot {
 	now := uint64(max(o.Now().UnixNano(), 0))
 	o.counter = max(nextCounter(o.counter, now), now)
+	if o.counter > now && o.versioned() {
+		o.counter += uint64(id) % counterSpread
+	}
 	return record.Ballot{Window: o.window.Num, Counter: o.counter, Write: id, Attempt: attempt}
 }
 

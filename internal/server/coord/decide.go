@@ -182,14 +182,15 @@ func (s *situation) straddles(b record.Ballot) bool { return b.Window < s.versio
 // byDecidedLineage is for a write in doubt on a busy key, where it may never see a confirmed winner.
 // A versioned head replaces only a decided one (rule V4), so any such head's lineage is proof.
 func (s *situation) byDecidedLineage() (_ decision, known bool) {
-	if !s.versioned() || s.exposure != inDoubt || s.winner.History == nil || s.isOurs(s.winner.Origin) {
+	mayHaveWon := s.exposure == inDoubt || s.shared != nil
+	if !s.versioned() || !mayHaveWon || s.winner.History == nil || s.isOurs(s.winner.Origin) {
 		return decision{}, false
 	}
 	line := s.winner.Lineage
 	if ours := slices.IndexFunc(line, s.isOurs); ours >= 0 {
 		return decision{origin: line[ours], basis: decidedLineage}, !s.straddles(line[ours])
 	}
-	if s.straddles(s.doubted) || !line[0].Above(s.ballot) || line[len(line)-1].Above(s.doubted) {
+	if s.exposure != inDoubt || s.straddles(s.doubted) || !line[0].Above(s.ballot) || line[len(line)-1].Above(s.doubted) {
 		return decision{}, false
 	}
 	after := *s
@@ -252,7 +253,8 @@ func (s *situation) afterLook() decision {
 	case !s.confirmed && rivalsRound:
 		return decision{move: giveWay}
 	case s.stray.Above(s.winner.Ballot): // readers would wait for that round
-	case s.confirmed && !s.ballot.Above(s.winner.Ballot): // so nothing that the write has sent can still win
+	case s.versioned() && s.exposure == reserved && s.isOurs(s.winner.Origin),
+		s.confirmed && !s.ballot.Above(s.winner.Ballot): // so nothing that the write has sent can still win
 		return s.judge().restingOn(confirmedWinner).or(startRound)
 	}
 	return decision{move: startRound}

@@ -52,7 +52,7 @@ func (w *writer) pass() error {
 	case propose:
 		return w.propose(ballot, &t.winner, s.late)
 	case decideWinner:
-		return w.decideWinner(ballot, t.winner)
+		return w.decideInPlace(ballot, t.winner)
 	case backOff:
 		return errBelowPromise
 	case lookBack:
@@ -128,6 +128,11 @@ func (w *writer) askBid(q question) (step, record.Ballot, *findings, error) {
 	if q.ballot.IsZero() {
 		q.ballot = w.choose(w.id, w.markedAttempt())
 	}
+	if q.bid.Insists {
+		if err := w.takeTicket(q.ballot); err != nil {
+			return bidding, q.ballot, nil, err
+		}
+	}
 	w.needRound()
 	t, won, err := w.bid(q)
 	if won {
@@ -136,6 +141,9 @@ func (w *writer) askBid(q question) (step, record.Ballot, *findings, error) {
 	}
 	if len(t.promisers) > 0 {
 		w.stray = q.ballot
+	}
+	if err == nil {
+		w.stayBehindTwin(q.ballot, t)
 	}
 	w.lostBids++
 	return looking, q.ballot, t, err

@@ -81,11 +81,15 @@ func (w *writer) versionBid(q *question) {
 		// Reserved writes take their turns in the order of their reservations. Under a new ballot, one would expire
 		// the rest.
 		if r.Ballot.Window == w.window.Num && !w.bidReserved {
+			w.goBeforeTwins(r)
 			q.ballot = r.Ballot
 			q.ballot.Attempt = w.markedAttempt()
 		}
 	}
-	w.bidReserved = true
+	if w.placeKept.Window == w.window.Num {
+		q.ballot = w.placeKept
+	}
+	w.bidReserved, w.placeKept = true, record.Ballot{}
 	if w.heard && (w.lostBids >= choosyBids || w.exposure == inDoubt || !w.stray.IsZero()) {
 		q.bid = &wire.Bid{NeedsRoom: q.room, Insists: true}
 	}

@@ -110,6 +110,7 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 		case errors.Is(err, ErrNoSuchVersion) && nullInDoubt:
 			return err // a save may have replaced it first
 		case errors.Is(err, ErrNoSuchVersion), err == nil && req.Reserved != nil && id.Above(req.Reserved.Ballot):
+			p.Records.Release(req.Key, req.Reserved)
 			return nil
 		case err != nil:
 			return err

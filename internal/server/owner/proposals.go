@@ -44,6 +44,16 @@ type proposal struct {
 	over *env.Latch
 	// heard is when its coordinator last asked about it, or when it last moved up in the line.
 	heard time.Duration
+	// inLine says that its key is versioned. held, if it is set, opens once its query has waited for the lower ones.
+	inLine bool
+	held   *env.Latch
+}
+
+// isAheadOf reports whether a round must wait for the proposal.
+func (q *proposal) isAheadOf(subject uint64, ballot record.Ballot) bool {
+	// A reservation is announced with no attempt's number, and belongs to all of them.
+	own := q.ballot.Write == ballot.Write && (q.ballot.Attempt == ballot.Attempt || q.ballot.Attempt == 0)
+	return q.subject == subject && !own && ballot.Above(q.ballot) && !q.over.IsOpen()
 }
 
 // proposals are a route's writes that are between their query and their commit. They are kept in memory only.
@@ -117,14 +127,14 @@ func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, keptIn rec
 	if v.Attempt != 0 {
 		p.endReservations(subject, v.Write) // the attempt holds the write's place in the line from now on
 	}
-	if len(p.open) == maxProposals {
-		p.spill()
+	if len(p.open) >= maxProposals {
+		p.spill(now)
 	}
 	over := new(env.Latch)
 	if slices.ContainsFunc(p.ended, func(e ending) bool { return e.ballot == endOf(v) && e.window >= keptIn }) {
 		over.Open()
 	}
-	p.open = append(p.open, proposal{subject, ofPart, v, keptIn, over, now})
+	p.open = append(p.open, proposal{subject: subject, ofPart: ofPart, ballot: v, keptIn: keptIn, over: over, heard: now})
 }
 
 // endReservations stops rounds from waiting for a write's reservations. One that was hedged has left two.
@@ -137,8 +147,19 @@ func (p *proposals) endReservations(subject uint64, write record.WriteID) {
 }
 
 // spill folds half of the proposals into overflow: the lowest, and those of parts before any file's.
-func (p *proposals) spill() {
-	slices.SortStableFunc(p.open, func(a, b proposal) int {
+// Those that hold a place in a line do not count.
+func (p *proposals) spill(now time.Duration) {
+	kept := 0
+	for i := range p.open {
+		if kept < maxInLine && p.open[i].holdsPlace(now) {
+			p.open[kept], p.open[i] = p.open[i], p.open[kept]
+			kept++
+		}
+	}
+	if len(p.open) < kept+maxProposals {
+		return
+	}
+	slices.SortStableFunc(p.open[kept:], func(a, b proposal) int {
 		switch {
 		case a.ofPart == b.ofPart:
 			return cmp.Compare(b.ballot.Counter, a.ballot.Counter)
@@ -147,7 +168,7 @@ func (p *proposals) spill() {
 		}
 		return -1
 	})
-	for _, low := range p.open[maxProposals/2:] {
+	for _, low := range p.open[kept+maxProposals/2:] {
 		p.overflow.Window = max(p.overflow.Window, low.ballot.Window)
 		p.overflow.Counter = max(p.overflow.Counter, low.ballot.Counter)
 		if !low.ofPart {
@@ -155,16 +176,14 @@ func (p *proposals) spill() {
 		}
 		low.over.Open()
 	}
-	p.open = slices.Delete(p.open, maxProposals/2, maxProposals)
+	p.open = slices.Delete(p.open, kept+maxProposals/2, len(p.open))
 }
 
 // ahead returns something that a round must wait for, which is another attempt's lower proposal, or nil.
 // heard is when the last of their turns counts as begun.
 func (p *proposals) ahead(subject uint64, ballot record.Ballot) (over *env.Latch, heard time.Duration) {
 	for _, other := range p.open {
-		// A reservation is announced with no attempt's number, and belongs to all of them.
-		own := other.ballot.Write == ballot.Write && (other.ballot.Attempt == ballot.Attempt || other.ballot.Attempt == 0)
-		if other.subject == subject && !own && ballot.Above(other.ballot) && !other.over.IsOpen() {
+		if other.isAheadOf(subject, ballot) {
 			if other.ballot.Write == ballot.Write {
 				other.heard -= turnWait - twinWait
 			}
@@ -220,6 +239,9 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 	}
 	if !q.Ballot.IsZero() && !o.shuns(q) {
 		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, keptIn(q), o.Runtime.Elapsed())
+		if own := a.held.proposals.find(q.Ballot); own != nil {
+			own.inLine = formsLine(q, a)
+		}
 	}
 	if q.Ballot.Counter > o.ceiling && o.RaiseCeiling != nil {
 		o.ceiling = q.Ballot.Counter + ceilingLead
@@ -244,6 +266,12 @@ func keptIn(q *wire.Query) record.WindowNum {
 func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error) {
 	turn := o.turn()
 	var deadline time.Duration
+	var held *env.Latch // set once the query waits in a line
+	defer func() {
+		if held != nil {
+			held.Open()
+		}
+	}()
 	for waited := false; ; waited = true {
 		var ahead *env.Latch
 		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
@@ -256,13 +284,24 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			if outbid(q, proposed) || o.shuns(q) {
 				ahead = nil
 			}
+			if ahead != nil && formsLine(q, a) {
+				held = cmp.Or(held, new(env.Latch))
+				ahead, deadline = o.standInLine(q, a, held)
+			}
 			if ahead != nil || !a.counts || q.Intent == wire.Turn {
 				return nil
 			}
 			return &records.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Ballot}}}
 		})
+		if held != nil && (err != nil || a.Status != wire.OK) {
+			o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Ballot})
+		}
 		if ahead == nil || err != nil {
 			return a, proposed, err
+		}
+		if held != nil {
+			ahead.Wait(o.Runtime, max(deadline-o.Runtime.Elapsed(), 0))
+			continue
 		}
 		if ahead.Wait(o.Runtime, max(deadline-o.Runtime.Elapsed(), 0)) {
 			deadline = o.Runtime.Elapsed() + turn // the next one's turn begins only now
@@ -324,6 +363,7 @@ func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot, u
 	o.withProposals(route, func(p *proposals) {
 		p.ended.add(ending{endOf(v), under})
 		p.endReservations(subject, v.Write)
+		p.endTwins(subject, v, under)
 		p.drop(func(q proposal) bool {
 			awaited := q.ballot.Write == v.Write && q.keptIn <= under
 			return q.subject == subject && !q.ballot.Above(v) && (awaited || q.over.IsOpen())

@@ -144,7 +144,16 @@ func (p *Peers) Furthest(id config.ServerID) wire.Sender {
 
 // Send is wire.Network's Send, by server id. A call to this server skips the network and has no timeout.
 func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
-	p.send(to, req.Kind().Errand(), req, timeout, done)
+	p.send(to, errandOf(&req), req, timeout, done)
+}
+
+// errandOf keeps a bid that waits in line apart from other queries. Its time tells how busy its key is, and nothing
+// of the owner. Counted as a query, it would put off every hedge, and so the way round an owner that has paused.
+func errandOf(req *wire.Request) wire.Errand {
+	if q := req.Query; q != nil && q.Bid != nil && q.Bid.Insists {
+		return wire.Anything
+	}
+	return req.Kind().Errand()
 }
 
 func (p *Peers) send(to config.ServerID, errand wire.Errand, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
@@ -19,7 +20,7 @@ func (s *sim) syncEverywhereIn(d time.Duration) {
 	}
 }
 
-// A versioned save takes two syncs, and those of one key take them in turn. Each that is late takes them to be refused.
+// A versioned save takes two syncs, and those of one key take them in turn.
 func TestAVersionedKeyKeepsUpOnSlowDisks(t *testing.T) {
 	fiveASecond := func(s *versionScene) (refusal error) {
 		const saves = 40
@@ -40,7 +41,7 @@ func TestAVersionedKeyKeepsUpOnSlowDisks(t *testing.T) {
 		return refusal
 	}
 	succeeds(t, fiveASecond(newUnversionedScene(t)))
-	known.Bug(t, only(t, coord.ErrLate, fiveASecond(newVersionScene(t))))
+	succeeds(t, fiveASecond(newVersionScene(t)))
 }
 
 // failsOverAfter is well within the second in which a gateway can start a write again.
@@ -114,14 +115,58 @@ func pauseUnderTwelveClients(t *testing.T, after time.Duration, call func(*model
 	return failures
 }
 
-// The two owners that are left end the stalled turns at different instants, and then promise different bids. Nearly
-// any instant of the pause shows that, and the test tries ten.
+// The paused server has an attempt of each call in line. The test tries ten instants of the pause.
 func TestABusyVersionedKeyRefusesNoSaveWhenAnOwnerPauses(t *testing.T) {
-	var refusal error
-	for after := 300 * ms; after < 370*ms && refusal == nil; after += 7 * ms {
+	for after := 300 * ms; after < 370*ms; after += 7 * ms {
 		for _, err := range pauseUnderTwelveClients(t, after, func(g *modelGateway) error { return g.write(reservedSave) }) {
-			refusal = only(t, coord.ErrLate, err)
+			t.Errorf("with a pause after %v, a save ends with %v", after, err)
 		}
 	}
-	known.Bug(t, refusal)
+}
+
+func TestABurstOfSavesKeepsItsOrder(t *testing.T) {
+	s, left := newVersionScene(t), 400
+	s.save("first")
+	s.syncEverywhereIn(3 * ms)
+	var refusal error
+	for i := range left {
+		s.on(s.nodes[i%len(s.nodes)], func(c *session) {
+			err := writeK(object.Write{})(c)
+			refusal, left = cmp.Or(refusal, err), left-1
+		})
+		s.Run(ms / 10)
+	}
+	s.awaitOrFail(t, "the last save", func() bool { return left == 0 })
+	succeeds(t, refusal)
+}
+
+func TestAReservationThatCommitsNothingHoldsNoSaveUp(t *testing.T) {
+	s := newVersionScene(t)
+	for name, call := range map[string]func(*session, *coord.Reservation) error{
+		"the removal of no version": func(c *session, r *coord.Reservation) error {
+			null := object.Removal{Bucket: "b", Key: "k", Version: record.VersionRef{Null: true}, Reserved: r}
+			_, err := c.RemoveVersion(access.Caller{}, null)
+			return err
+		},
+		"a refused PUT": func(c *session, r *coord.Reservation) error {
+			staged, err := c.Stage(object.Write{Bucket: "b", Key: "k", Reserved: r})
+			if err == nil {
+				staged.Close()
+			}
+			return err
+		},
+	} {
+		s.do(t, s.n, func(c *session) error {
+			r, err := c.Reserve("b", "k")
+			return cmp.Or(err, call(c, &r))
+		})
+		s.do(t, s.other, func(c *session) error {
+			began := s.Elapsed()
+			err := writeK(object.Write{})(c)
+			if took := s.Elapsed() - began; took > 100*ms {
+				t.Errorf("after %s, a save takes %v", name, took)
+			}
+			return err
+		})
+	}
 }
