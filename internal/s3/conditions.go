@@ -19,7 +19,10 @@ func modified(r *record.Record) time.Time {
 }
 
 // changedSince reports whether a client that has a file of some date may have another one. Where the date cannot tell, it may.
-func changedSince(r *record.Record, date time.Time) bool {
+func (c *readConditions) changedSince(r *record.Record, date time.Time) bool {
+	if since := r.CurrentSince(); !c.ofVersion && since != r.VersionID() && !date.After(time.Unix(0, since.Date())) {
+		return true // a newer version was current until then
+	}
 	return modified(r).After(date) || r.Meta.SharedSecond && modified(r).Equal(date)
 }
 
@@ -58,6 +61,8 @@ func etagListed(list, etag string, allowWeak bool) bool {
 type readConditions struct {
 	match, noneMatch, ifRange      string
 	modifiedSince, unmodifiedSince time.Time
+	// ofVersion says that the read names a version.
+	ofVersion bool
 }
 
 // conditionHeaders names the headers that give a read's conditions.
@@ -78,6 +83,7 @@ func (n conditionHeaders) all() []string {
 
 func (q *request) parseReadConditions(n conditionHeaders) (c readConditions, err error) {
 	c = readConditions{match: q.header(n.match), noneMatch: q.header(n.noneMatch), ifRange: q.header("If-Range")}
+	c.ofVersion = q.query.Has(versionParam) || q.source != nil && !q.source.version.IsZero()
 	if c.modifiedSince, err = q.dateHeader(n.modifiedSince); err != nil {
 		return c, err
 	}
@@ -110,7 +116,7 @@ func (c *readConditions) failed(r *record.Record) bool {
 	if c.match != "" {
 		return !etagListed(c.match, r.Meta.ETag, false)
 	}
-	return !c.unmodifiedSince.IsZero() && changedSince(r, c.unmodifiedSince)
+	return !c.unmodifiedSince.IsZero() && c.changedSince(r, c.unmodifiedSince)
 }
 
 // unchanged reports whether the answer is 304.
@@ -118,7 +124,7 @@ func (c *readConditions) unchanged(r *record.Record) bool {
 	if c.noneMatch != "" {
 		return etagListed(c.noneMatch, r.Meta.ETag, true)
 	}
-	return !c.modifiedSince.IsZero() && !changedSince(r, c.modifiedSince)
+	return !c.modifiedSince.IsZero() && !c.changedSince(r, c.modifiedSince)
 }
 
 // allowsRange reports whether If-Range lets a Range apply. A date never does: two versions can share one,

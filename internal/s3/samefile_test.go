@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/object"
 )
 
 func ballotAt(second int64) record.Ballot {
@@ -20,6 +21,29 @@ func savedAt(second int64, before *record.Record) *record.Record {
 	id := ballotAt(second)
 	meta := record.Meta{Modified: id.Date()}
 	return &record.Record{Ballot: id, Origin: id, Live: true, Meta: meta, History: before.Adding(id, record.Enabled)}
+}
+
+func TestARemovedVersionIsNotRevalidated(t *testing.T) {
+	second := savedAt(20, savedAt(10, new(record.Record)))
+	head := second.Removing([]record.Ballot{second.Origin}, second.Carried(), ballotAt(30))
+	f := start(t, func(f *fixture) {
+		f.backend.read = func(object.Read) (*object.File, error) { return fileOf(head, nil), nil }
+	})
+	for _, test := range []struct {
+		query, condition string
+		second           int64
+		want             int
+	}{
+		{"", "If-Modified-Since", 20, http.StatusOK},
+		{"", "If-Unmodified-Since", 20, http.StatusPreconditionFailed},
+		{"", "If-Modified-Since", 31, http.StatusNotModified},
+		{"?versionId=" + head.Version().String(), "If-Modified-Since", 10, http.StatusNotModified},
+	} {
+		header := test.condition + ": " + time.Unix(test.second, 0).UTC().Format(http.TimeFormat)
+		if got := f.do(http.MethodHead, "/files/k"+test.query, "", header); got.status != test.want {
+			t.Errorf("%+v: got %d", test, got.status)
+		}
+	}
 }
 
 func TestPruningLeavesACopysSourceTheSameAndTagsDoNot(t *testing.T) {
