@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -169,4 +171,25 @@ func TestAReservationThatCommitsNothingHoldsNoSaveUp(t *testing.T) {
 			return err
 		})
 	}
+}
+
+func TestAPlaceInLineThatIsTakenLateUndoesNothing(t *testing.T) {
+	s := newVersionScene(t)
+	s.save("first")
+	s.do(t, s.other, func(c *session) error { _, err := c.Reserve("b", "k"); return err })
+	s.block(func(p *world.Packet) bool {
+		return queries().from(s.n)(p) && p.Request.Query.Intent == wire.Propose
+	})
+	end := s.begin(func(c *session) error {
+		records, asked := *c.Records, s.Elapsed()
+		records.Now = func() time.Time { // it jumps after the first bid, so that the next ballot is above the later save's
+			return c.Records.Now().Add(min(1e6*(s.Elapsed()-asked), time.Minute))
+		}
+		_, err := records.Put(coord.Named("b", "k"), coord.Write{Waited: func() time.Duration { return s.Elapsed() - asked }})
+		return err
+	})
+	s.Run(2 * coord.Prompt)
+	s.save("later")
+	_ = end() // its client has left
+	s.expect("later first")
 }
