@@ -2,7 +2,7 @@
 
 package sim_test
 
-// keyMutants break the rules of tags, T1 to T3, and the limits on keys and on public files.
+// keyMutants break the rules of tags, T1 to T4, and the limits on keys and on public files.
 func keyMutants() []scriptedMutant {
 	const (
 		sim, s3 = "check/sim", "s3"
@@ -16,16 +16,16 @@ func keyMutants() []scriptedMutant {
 		wrong   = "with the tags"
 	)
 	return []scriptedMutant{
-		{"t1-tag-any-winner", sim, undoes, wrong, []edit{
-			{round, "winner.VersionID() != r.Seen.VersionID()", "!winner.Live"},
-			{round, " && version.VersionID() == r.Seen.VersionID()", ""}}},
-		{"t2-tag-over-a-later-change", sim, undoes, wrong,
-			one(round, "if version.Meta.RetaggedSince(&r.Seen.Meta) {", "if false {")},
+		{"t1-follow-late", sim, undoes, wrong, one(call, "isNamed && !coord.Late(t.waited())", "isNamed")},
+		{"t1-succeed-unseen", sim, "TestAnAbandonedRetagSwallowsNoLaterOne", wrong, []edit{
+			{round, "r.Follows != nil &&", "false &&"}, {call, "t.IsIn(&t.head)", "true"}}},
 		{"t2-tag-late", sim, "TestARetagThatReadsLateIsRefused", wrong,
-			one(call, "coord.Late(waited())", "waited() < 0")},
-		{"t3-leave-removals", sim, removal, wrong,
-			one(call, "return stopRemovals(records, change.Key, head.History.Cut)", "return nil")},
-		{"t3-ignore-the-cut", sim, removal, wrong, one(call, "head.Head().Cut != cut", "false")},
+			one(call, "case coord.Late(t.waited()):", "case false:")},
+		{"t3-carry-no-row", sim, removal, wrong, one("server/coord/versions.go", "r.Retag != nil", "false")},
+		{"t4-overlook-tags", sim, "TestAnAbandonedWriteUndoesNoLaterRetag", wrong,
+			one("server/coord/decide.go", "s.retagged && s.late", "false")},
+		{"t4-reservation-overlooks-tags", sim, "TestARetagOutlivesAnEarlierReservationAndFreesNoBytes", wrong,
+			one("server/coord/decide.go", "s.retagged && s.shared != nil", "false")},
 		{"key-without-prefix", s3, narrow, "outside the prefix",
 			one(decide, "case named && ", "case false && named && ")},
 		{"key-without-expiry", s3, narrow, "an expired key", one(decide, "key.HasExpired(now)", "false")},

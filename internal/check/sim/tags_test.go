@@ -47,7 +47,9 @@ func TestARetagUndoesNothingThatCameAfterItsRead(t *testing.T) {
 		end := s.begin(tagging(current, "held=up"))
 		s.do(t, s.other, rival)
 		s.Run(2 * coord.Prompt)
-		succeeds(t, end())
+		if err := end(); !errors.Is(err, coord.ErrLate) && !errors.Is(err, object.ErrNoSuchKey) {
+			t.Errorf("it has changed nothing, and ends with %v", err)
+		}
 	}
 	s.save("first")
 	overtakenBy(saving("k", "second", 1, nil))
@@ -72,7 +74,7 @@ func TestARetagThatReadsLateIsRefused(t *testing.T) {
 	s.expectTags(current, "first", "later=1")
 }
 
-func TestARetagSpoilsNoReservationAndFreesNoBytes(t *testing.T) {
+func TestARetagOutlivesAnEarlierReservationAndFreesNoBytes(t *testing.T) {
 	var current record.VersionRef
 	for _, s := range []*versionScene{newUnversionedScene(t), newVersionScene(t)} {
 		for _, conditional := range []bool{true, false} {
@@ -91,7 +93,10 @@ func TestARetagSpoilsNoReservationAndFreesNoBytes(t *testing.T) {
 			s.Run(2 * aWhile)
 			s.do(t, s.other, reading(current))
 			s.expectTags(current, "first", "a=1")
-			s.do(t, s.n, writeK(w))
+			if err := s.try(s.n, writeK(w)); !errors.Is(err, coord.ErrReservationExpired) {
+				t.Errorf("the reserved write ends with %v", err)
+			}
+			s.expectTags(current, "first", "a=1")
 		}
 	}
 }
@@ -105,20 +110,21 @@ func TestARemovalBringsNoOldTagsBack(t *testing.T) {
 	succeeds(t, end())
 	s.expectTags(v[0], "first", "a=1")
 
-	// The version is current for a while, between the retag's round and its row.
+	// The version is current for a while, between the retag's read and its commit.
 	third := s.save("third")[0]
-	ofRows := func(p *world.Packet) bool { return p.Request.Commit != nil && record.IsRow(p.Request.Commit.Key.Name) }
-	s.block(requests(ofRows).from(s.n))
+	s.block(commits().from(s.n))
 	end = s.begin(tagging(v[0], "a=2"))
 	s.do(t, s.other, removing(third))
 	s.save("fourth")
 	succeeds(t, end())
 	s.expectTags(v[0], "first", "a=2")
 
-	s.block(requests(ofRows).from(s.n))
+	s.block(roundsBeginning().from(s.n))
 	end = s.begin(tagging(v[0], "a=3"))
 	s.do(t, s.other, removing(v[0]))
-	succeeds(t, end())
+	if err := end(); !errors.Is(err, object.ErrNoSuchVersion) {
+		t.Errorf("its version has gone, and it ends with %v", err)
+	}
 	s.expect("fourth")
 }
 
@@ -163,4 +169,51 @@ func TestEveryAcknowledgedRetagIsReadBack(t *testing.T) {
 		t.Errorf("only %d retags were checked", checked)
 	}
 	t.Log(checked, "retags")
+}
+
+func TestAnAbandonedWriteUndoesNoLaterRetag(t *testing.T) {
+	var current record.VersionRef
+	for _, s := range []*versionScene{newUnversionedScene(t), newVersionScene(t)} {
+		s.save("first")
+		for _, size := range []int{1, -1} {
+			s.block(commits().from(s.n))
+			end := s.begin(saving("k", "abandoned", size, nil))
+			s.Run(2 * coord.Prompt)
+			s.do(t, s.other, tagging(current, "keep=yes"))
+			if err := end(); err == nil {
+				t.Fatal("the abandoned write has replaced the file with the tags")
+			}
+			s.expectTags(current, "first", "keep=yes")
+		}
+	}
+}
+
+func TestAnAbandonedRetagSwallowsNoLaterOne(t *testing.T) {
+	s := newVersionScene(t)
+	for i, v := range s.save("0", "1") {
+		s.block(roundsBeginning())
+		s.begin(tagging(v, "state=draft"))
+		s.Run(2 * coord.Prompt)
+		s.n, s.other = s.other, s.n
+		s.block(roundsBeginning().from(s.n))
+		end := s.begin(tagging(v, "state=final"))
+		s.expectTags(v, fmt.Sprint(i), "state=draft")
+		succeeds(t, end())
+		s.expectTags(v, fmt.Sprint(i), "state=final")
+	}
+}
+
+// A removal has read its heir. The retag's server is cut off once a reader has seen its tags.
+func TestTagsThatAReaderHasSeenDoNotGoBack(t *testing.T) {
+	s := newVersionScene(t)
+	v, tagger := s.save("first", "second"), s.nonOwners()[2]
+	hasTags := func() bool { return new(s.recordOf(s.a.store, s.key().Row(v[0].ID))).Meta.Tags() != "" }
+	s.block(roundsBeginning().from(s.n), func(p *world.Packet) bool { return queries().from(tagger)(p) && hasTags() })
+	end := s.begin(removing(v[1]))
+	s.on(tagger, func(c *session) { _ = tagging(v[0], "a=1")(c) }) // its server dies
+	s.Run(time.Second)
+	s.kill(tagger)
+	s.expectTags(v[0], "first", "a=1")
+	succeeds(t, end())
+	s.expectTags(v[0], "first", "a=1")
 }

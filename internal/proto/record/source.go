@@ -44,7 +44,7 @@ func (r *Record) Source() Source {
 	} else if r.HasVersion() {
 		s.Origin = r.VersionID()
 	}
-	s.Tagged = max(s.Tagged, r.Meta.retaggedAt())
+	s.Tagged = max(s.Tagged, r.Meta.RetaggedAt())
 	return s
 }
 

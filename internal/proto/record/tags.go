@@ -123,8 +123,8 @@ func (m *Meta) RetaggedSince(earlier *Meta) bool {
 	return m.header(retaggedHeader) > earlier.header(retaggedHeader)
 }
 
-// retaggedAt returns the counter of the ballot that Retag has noted, or zero.
-func (m *Meta) retaggedAt() (counter uint64) {
+// RetaggedAt returns the counter of the ballot that Retag has noted, or zero.
+func (m *Meta) RetaggedAt() (counter uint64) {
 	if _, rest, found := strings.Cut(m.header(retaggedHeader), "."); found {
 		_, _ = fmt.Sscanf(rest, "%x", &counter) // no user can write it
 	}

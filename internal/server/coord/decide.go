@@ -86,6 +86,8 @@ type situation struct {
 	late  bool
 	place place
 	sight Sight
+	// retagged says that the winner's tags may have been changed after the client left (rule T4).
+	retagged bool
 	// steady says that the write's Pulse has had no gap, and has seen no value that hides the write.
 	steady bool
 	trail  trail
@@ -320,6 +322,10 @@ func (s *situation) judge() decision {
 func (s *situation) replace() decision {
 	d := decision{askCondition: s.conditional, move: propose}
 	switch {
+	case s.retagged && s.shared != nil:
+		return s.expire(false)
+	case s.retagged && s.late:
+		d.move, d.outcome = end, ErrLate
 	case !s.late, s.shared != nil: // judge has held the winner to a shared reservation
 	case s.steady && !s.conditional && !s.sight.hiddenBy(s.winner) && s.trail.leadsTo(s.winner):
 		// Rule L5. It could go neither before the winner nor after it, and its retry would take as long.

@@ -2,12 +2,13 @@ package coord
 
 import (
 	"cmp"
+	"slices"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/assert"
 )
 
-// Retag is a change of one version's tags. It keeps the version's origin, so to every other rule nothing has changed.
+// Retag is a change of one version's tags. It keeps the version's origin.
 type Retag struct {
 	Key  record.Key
 	Tags record.Tags
@@ -15,8 +16,10 @@ type Retag struct {
 	Seen *record.Record
 	// Allowed is asked before the tags are sent. Its error is the change's.
 	Allowed func() error
-	// Sent is set once they have been. A failure is indeterminate from then on.
-	Sent bool
+	// Follows, when set, reports whether a round's winner may take the place of Seen.
+	Follows func(winner *record.Record) bool
+	// sent has the counters under which the tags have been sent.
+	sent []uint64
 	// Copy, when set, makes it a standby's. It has the only window under which the tags may be sent, and the counter of
 	// the source's change.
 	Copy record.Ballot
@@ -26,23 +29,32 @@ func (r *Retag) hasLeft(window record.WindowNum) bool {
 	return !r.Copy.IsZero() && r.Copy.Window != window
 }
 
-// apply gives the tags to a record of the version. If any change has come since the call began, this one has taken
-// effect already, or does so unseen just before that one (rule T2).
-func (r *Retag) apply(version *record.Record, ballot record.Ballot) error {
-	assert.True(version.Live && version.VersionID() == r.Seen.VersionID(),
-		"tags go only on the version that their call has read (rule T1)")
-	if version.Meta.RetaggedSince(&r.Seen.Meta) {
-		return nil
-	}
-	if err := r.Allowed(); err != nil {
-		return err
-	}
-	version.Meta.Retag(r.Tags, cmp.Or(r.Copy, ballot))
-	r.Sent = true
-	return nil
+// Sent reports whether the tags may have left. A failure is indeterminate from then on.
+func (r *Retag) Sent() bool { return len(r.sent) > 0 }
+
+// IsIn reports whether a version has its tags from this change.
+func (r *Retag) IsIn(version *record.Record) bool {
+	return slices.Contains(r.sent, version.Meta.RetaggedAt())
 }
 
-// RetagHead commits a key's winner again, with the tags if it still holds the version (rule T1), and returns it.
+// apply gives the tags to a record of the version.
+func (r *Retag) apply(version *record.Record, ballot record.Ballot) {
+	assert.True(version.Live && version.Source() == r.Seen.Source(),
+		"tags replace only those that their call has seen in time (rule T2)")
+	ballot = cmp.Or(r.Copy, ballot)
+	version.Meta.Retag(r.Tags, ballot)
+	r.sent = append(r.sent, ballot.Counter)
+}
+
+// rowUnder returns the row that a head carries to change a noncurrent version's tags (rule T3).
+func (r *Retag) rowUnder(ballot record.Ballot) *record.Record {
+	row := *r.Seen
+	r.apply(&row, ballot)
+	row.Ballot = ballot
+	return &row
+}
+
+// RetagHead commits a key's winner again, with the tags if it is still what was seen (rule T1), and returns it.
 func (c *Coordinator) RetagHead(r *Retag) (head record.Record, err error) {
 	o := c.newOp(ByID(r.Key)).above(r.Seen.Ballot)
 	o.counter = max(o.counter, r.Copy.Counter)
@@ -51,17 +63,24 @@ func (c *Coordinator) RetagHead(r *Retag) (head record.Record, err error) {
 			return ErrReservationExpired
 		}
 		head, err = o.rewriteAs(nil, fromAll, func(winner *record.Record, ballot record.Ballot) error {
-			if winner.VersionID() != r.Seen.VersionID() {
+			if r.Follows != nil && !r.Sent() && r.Follows(winner) {
+				r.Seen = new(*winner)
+			}
+			if winner.VersionID() != r.Seen.VersionID() || winner.Source() != r.Seen.Source() {
 				return nil
 			}
-			return r.apply(winner, ballot)
+			err := r.Allowed()
+			if err == nil {
+				r.apply(winner, ballot)
+			}
+			return err
 		})
 		return err
 	})
 	return head, err
 }
 
-// RetagRow commits a noncurrent version's row with the tags, under the ballot of RetagHead's round (rule T3).
+// RetagRow commits a standby's row with the tags, under the ballot of RetagHead's round.
 // It reports false if the row has gone, or has passed that ballot without them.
 func (c *Coordinator) RetagRow(r *Retag, ballot record.Ballot) (done bool, err error) {
 	o := c.newOp(ByID(r.Key.Row(r.Seen.VersionID()))).above(ballot)
@@ -77,10 +96,8 @@ func (c *Coordinator) RetagRow(r *Retag, ballot record.Ballot) (done bool, err e
 			return err
 		case row.LacksInline():
 			return errAgain
-		case ballot.Above(row.Ballot) && !row.Meta.RetaggedSince(&r.Seen.Meta):
-			if err := r.apply(&row, ballot); err != nil {
-				return err
-			}
+		case ballot.Above(row.Ballot) && row.Source() == r.Seen.Source():
+			r.apply(&row, ballot)
 			row.Ballot = ballot
 		}
 		done = row.Meta.RetaggedSince(&r.Seen.Meta)

@@ -18,6 +18,8 @@ type Removal struct {
 	Heir *record.Record
 	// HasRow says that the current version has a confirmed row (rule V14).
 	HasRow bool
+	// Retag, when set, is of a noncurrent version. Its Seen must be the whole row, as of the winner.
+	Retag *Retag
 }
 
 func (o *op) versioned() bool {
@@ -129,6 +131,9 @@ func (w *writer) succeed(winner *record.Record) {
 	if r := w.Removal; r != nil {
 		w.Value = winner.Removing(r.IDs, r.Heir, origin)
 		w.Value.History.CopyOf, w.Value.History.CopiedAfter = w.Placing.CopyOf, w.Placing.CopiedAfter
+		if r.Retag != nil {
+			w.Value.History.Carried = r.Retag.rowUnder(origin)
+		}
 		if r.HasRow {
 			w.Value.History.Restored = winner.CurrentSince()
 		}

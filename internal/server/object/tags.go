@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
@@ -17,55 +18,90 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 	if !p.MayDestroy() {
 		return none, access.ErrNoDestroy
 	}
-	waited := p.Waited()
-	v, err := findVersion(p.Records, coord.Named(file.Bucket, file.Key), file.Version, false)
-	if err := cmp.Or(err, v.requireFile()); err != nil {
-		return none, err
-	}
-	if coord.Late(waited()) {
-		return none, coord.ErrLate // its client may have left, and made what it has read
-	}
-	change := &coord.Retag{Key: v.head.Key, Tags: tags, Seen: &v.Record, Allowed: func() error {
-		return p.AllowsWaiting(v.Key.Bucket, access.Write)
-	}}
-	err = untilSteady(p.Records, func() error { return retag(p.Records, change) })
+	t := &tagging{pass: p, file: file, waited: p.Waited()}
+	t.Tags, t.Follows = tags, t.follows
+	t.Allowed = func() error { return p.AllowsWaiting(t.Key.Bucket, access.Write) }
+	err := untilSteady(p.Records, t.try)
 	switch {
-	case err != nil && change.Sent:
-		return none, fmt.Errorf("%w: %w", coord.ErrIndeterminate, err)
-	case err != nil || v.head.Record.History == nil:
+	case err != nil && t.Sent():
+		return none, fmt.Errorf("%w: %s", coord.ErrIndeterminate, err.Error())
+	case err != nil || t.head.History == nil:
 		return none, err
 	}
-	return v.ref(), nil
+	return t.head.History.RefOf(t.Seen), nil
 }
 
-func retag(records *coord.Coordinator, change *coord.Retag) error {
-	head, err := records.RetagHead(change)
-	if err != nil || head.History == nil || !head.History.Covers(change.Seen.VersionID()) {
-		return err // a version that has gone since had the tags for its last instant
+// tagging is one call of SetTags.
+type tagging struct {
+	coord.Retag
+	pass   *access.Pass
+	file   Read
+	waited func() time.Duration
+	head   record.Record // the last that it has seen
+}
+
+var errTagsPassed = errors.New("another change has followed")
+
+// follows reports whether the call may go on with a version that has changed since it was read.
+func (t *tagging) follows(v *record.Record) bool {
+	isNamed := t.file.Version.IsZero() || v.VersionID() == t.Seen.VersionID()
+	return v.Live && isNamed && !coord.Late(t.waited())
+}
+
+// see takes a confirmed record of the version (rule T2).
+func (t *tagging) see(v *record.Record) error {
+	switch {
+	case t.Seen != nil && v.Source() == t.Seen.Source(), t.IsIn(v):
+	case t.Sent():
+		return errTagsPassed // it must not take effect twice
+	case coord.Late(t.waited()):
+		return coord.ErrLate // its client may have left, and made what it has read
 	}
-	done, err := records.RetagRow(change, head.Ballot)
-	if err != nil {
+	t.Seen = v
+	return nil
+}
+
+func (t *tagging) try() error {
+	records := t.pass.Records
+	if t.Sent() {
+		t.file.Version = record.VersionRef{ID: t.Seen.VersionID()}
+	}
+	v, err := findVersion(records, coord.Named(t.file.Bucket, t.file.Key), t.file.Version, false)
+	if err := cmp.Or(err, v.requireFile()); err != nil {
 		return err
 	}
-	if !done {
-		_, err := findVersion(records, coord.ByID(change.Key), record.VersionRef{ID: change.Seen.VersionID()}, false)
-		if errors.Is(err, ErrNoSuchVersion) {
-			return nil
-		}
-		return cmp.Or(err, errHistoryChanged)
+	t.Key, t.head = v.head.Key, v.head.Record
+	if err := t.see(&v.Record); err != nil {
+		return err
 	}
-	return stopRemovals(records, change.Key, head.History.Cut)
+	if v.Key != v.head.Key {
+		return t.tagRow(v.Key) // even if it has the tags: their head may have lost
+	}
+	if t.head, err = records.RetagHead(&t.Retag); err != nil || t.IsIn(&t.head) {
+		return err
+	}
+	return errHistoryChanged
 }
 
-// stopRemovals gives a key's head a new origin. A removal that has read a row with its old tags, and is about to make
-// that current, then starts again (rule V6). If a removal has come since the cut, it is the caller that must.
-func stopRemovals(records *coord.Coordinator, k record.Key, cut record.Ballot) error {
-	_, err := records.Put(coord.ByID(k), coord.Write{Removal: new(coord.Removal), If: func(head *record.Record) error {
-		if head.Head().Cut != cut {
-			return errHistoryChanged
-		}
-		return nil
-	}})
+// tagRow is rule T3. It reads the row in its own turn, so that no other change of the key comes between.
+func (t *tagging) tagRow(k record.Key) error {
+	records := t.pass.Records
+	_, err := records.Put(coord.ByID(t.Key), coord.Write{
+		Removal: &coord.Removal{Retag: &t.Retag},
+		If: func(head *record.Record) error {
+			row, err := records.Get(coord.ByID(k), true)
+			if err != nil {
+				return err
+			}
+			if !row.Record.Live || !head.Head().Covers(row.Record.Origin) {
+				return errHistoryChanged
+			}
+			if err := t.see(&row.Record); err != nil {
+				return err
+			}
+			return t.Allowed()
+		},
+	})
 	if errors.Is(err, coord.ErrIndeterminate) {
 		return errHistoryChanged
 	}
