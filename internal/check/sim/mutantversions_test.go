@@ -117,8 +117,8 @@ func versionMutants() []scriptedMutant {
 		{"v15-no-search", sim, finds, "may or may not", one(decide, "case s.beyondLineage():", "case false:")},
 		{"v15-one-page", sim, finds, "the save has made|held up",
 			one("server/coord/tombstones.go", "l.From <= end", `l.From == ""`)},
-		{"v15-rows-only", sim, "TestASaveInDoubtFindsItsVersionCurrentAfterManyRemovals", "held up",
-			one(rows, "ids = t.winner.Inherited()", "_ = t")},
+		{"v15-rows-only", sim, "TestASaveInDoubtFindsItsVersionCurrentAfterManyRemovals", "held up", []edit{
+			{rows, "ids = t.winner.Inherited()", "_ = t"}, {decide, "!s.removal && !id.IsZero()", "false"}}},
 		{"v15-any-floor", sim, "TestASaveWhoseVersionMayBeForgottenStaysInDoubt", "the save ends",
 			one("server/coord/survey.go", "o.pinned, o.ownWindow = l.pinned, l.ownWindow", "")},
 		{"v15-final-unversioned", coord, decisions, "V15: but one",
