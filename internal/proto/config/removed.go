@@ -1,6 +1,9 @@
 package config
 
-import "baton.example/baton/internal/proto/record"
+import (
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+)
 
 // maxRemoved bounds how many removals a config remembers.
 const maxRemoved = 200_000
@@ -27,22 +30,33 @@ func (c *Config) HasRemoved(what Removable, bucket string) bool {
 	return c.removed.Contains(removal(what, bucket))
 }
 
-// KnowsEveryRemoval reports whether what HasRemoved does not know is sure never to have been removed here.
-func (c *Config) KnowsEveryRemoval() bool {
+// KnowsEveryRemoval reports whether what HasRemoved does not know is sure never to have been removed, here or at the
+// other site. A standby is not told what its source had removed before it followed.
+func (c *Config) KnowsEveryRemoval() bool { return c.RecordsRemovals() && c.Site.RoleAt == 0 }
+
+// RecordsRemovals reports whether HasRemoved knows all that has been removed at this site.
+func (c *Config) RecordsRemovals() bool {
 	return c.Founded >= FoundedFormat && c.removed.Len() < maxRemoved
 }
 
 func (e *editor) rememberRemoved(what Removable, bucket string) {
-	if e.KnowsEveryRemoval() {
+	if e.RecordsRemovals() {
 		e.removed.insert(e.Config, removal(what, bucket))
 	}
 }
 
 // forgetRemovals is for a bucket that a restore creates, which is the export's own again.
 func (e *editor) forgetRemovals(bucket string) {
-	if e.KnowsEveryRemoval() { // a full set must stay full
-		// A policy that was removed stays so: a restore must not publish files again.
-		for _, what := range []Removable{WholeBucket, ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPublicBlock} {
+	forgotten := []Removable{WholeBucket}
+	if e.Format < format.Six {
+		forgotten = append(forgotten, ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPublicBlock)
+	} else if e.HasRemoved(WholeBucket, bucket) || !e.KnowsEveryRemoval() {
+		// An export may be of any bucket that has had the name. It must neither publish this one's files, nor delete them.
+		e.rememberRemoved(ItsPolicy, bucket)
+		e.rememberRemoved(ItsLifecycle, bucket)
+	}
+	if e.RecordsRemovals() { // a full set must stay full
+		for _, what := range forgotten {
 			e.removed.edit(e.Config).Delete(removal(what, bucket))
 		}
 	}

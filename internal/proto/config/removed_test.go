@@ -32,3 +32,21 @@ func TestAConfigKnowsItsRemovalsOnlyIfItHasRecordedThemAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerStandbyDoesNotKnowWhatItsSourceHadRemoved(t *testing.T) {
+	var err error
+	c := new(Config)
+	for _, d := range []Delta{
+		{Format: format.Six, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}}},
+		{Site: &SiteChange{Standby: true}},
+		{Site: &SiteChange{}},
+		{CreateBuckets: []NewBucket{{Name: "revived", Owners: Owners{1, 2, 3}, Restoring: true}}},
+	} {
+		if c, _, err = c.Apply(d.Encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if c.KnowsEveryRemoval() || !c.HasRemoved(ItsPolicy, "revived") || !c.HasRemoved(ItsLifecycle, "revived") {
+		t.Error("an import could bring back what the other site had removed")
+	}
+}
