@@ -146,7 +146,7 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 	d.setLastModified(&file.Record)
 	d.set("Accept-Ranges", "bytes")
 	d.set("Content-Length", strconv.FormatInt(length, 10))
-	d.set("Content-Type", "binary/octet-stream")
+	d.set("Content-Type", defaultContentType)
 	d.setStored(file.Meta.Headers)
 	d.setStored(overrides)
 	d.setTags(file.Meta.Tags())

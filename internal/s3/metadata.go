@@ -15,6 +15,8 @@ const (
 	metadataPrefix = "X-Amz-Meta-"
 	overridePrefix = "response-"
 	storageClass   = "STANDARD"
+	// defaultContentType is that of a file which was stored with none.
+	defaultContentType = "binary/octet-stream"
 )
 
 // contentHeaders returns the standard headers that are stored with a file, and that a read may override.
@@ -40,7 +42,7 @@ func (q *request) headersToStore() ([]record.Header, error) {
 		if strings.HasPrefix(name, metadataPrefix) {
 			value := q.header(name)
 			headers = append(headers, record.Header{Name: strings.ToLower(name), Value: value})
-			user += len(name) - len(metadataPrefix) + len(decoded(value))
+			user += len(name) - len(metadataPrefix) + metadataSize(value)
 		}
 	}
 	if user > maxMetadataBytes {
@@ -67,10 +69,24 @@ func (q *request) headersToStore() ([]record.Header, error) {
 			}
 		}
 	}
+	if storedSize(headers) > maxStoredBytes { // a read adds this one too
+		headers = slices.DeleteFunc(headers, func(h record.Header) bool {
+			return h == record.Header{Name: "Content-Type", Value: defaultContentType}
+		})
+	}
 	if storedSize(headers) > maxStoredBytes {
 		return nil, badRequest("RequestHeaderSectionTooLarge", "The headers stored with a file are at most 8,192 bytes.")
 	}
 	return headers, nil
+}
+
+// metadataSize is the same for a value and for what inASCII makes of it.
+func metadataSize(value string) int {
+	text := decoded(value)
+	if inASCII(text) == value {
+		text = decoded(text)
+	}
+	return len(text)
 }
 
 func storedSize(headers []record.Header) (total int) {
