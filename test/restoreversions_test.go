@@ -179,3 +179,24 @@ func TestARestoreRefusesABucketThatAnotherSnapshotHasRevived(t *testing.T) {
 	c.backupFails("the snapshot monday,", "restore", "tuesday", vault)
 	c.backupFails("the snapshot monday of another vault", "restore", "monday", second)
 }
+
+func TestABackupListsAKeyAgainIfItsHistoryHasChanged(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("ink"), u.put("ink", "null", []byte("A")), u.enableVersioning("ink"),
+		u.put("ink", "null", []byte("B")), u.put("ink", "undone", []byte("B"))))
+	last, err := u.putVersion("ink", "undone", []byte("C"))
+	must(t, errors.Join(err, u.suspendVersions("ink")))
+	change := sync.OnceValue(func() error {
+		return errors.Join(u.removeVersion("ink", "undone", last), u.put("ink", "null", []byte("C")))
+	})
+	slow := c.behind(func(_ http.ResponseWriter, r *http.Request) bool {
+		return r.URL.Query().Has("versionId") && change() != nil
+	})
+	ask[backup.Created](c.namedBy(slow), "backup", "create", vault, "--snapshot=s")
+	must(t, change())
+	next := c.successor()
+	ask[backup.Restored](next, "backup", "restore", "s", vault)
+	same(t, "the versions", next.histories("ink"), c.histories("ink"))
+}

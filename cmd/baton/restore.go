@@ -63,7 +63,7 @@ The files need an --admin key. The teams need a cluster FILE that has the secret
 		case !restored.Ready || restored.Failures > 0 && !order.AcceptLoss:
 			o.Say("The teams are imported once every bucket is whole. To let them in sooner, run this with --teams.")
 		default:
-			restored.Teams, err = restoreTeams(cmd, vault, order)
+			restored.Teams, err = restoreTeams(cmd, vault, order, restored)
 		}
 		return restored, err
 	}, showRestored)
@@ -75,13 +75,16 @@ func namesSecret(clusterFile string) bool {
 }
 
 // restoreTeams leaves out the keys of secrets that the cluster lacks. Of one bucket it restores only the rules.
-func restoreTeams(cmd *cobra.Command, v *backup.Vault, order backup.Restore) (*api.Imported, error) {
+func restoreTeams(cmd *cobra.Command, v *backup.Vault, order backup.Restore, done *backup.Restored) (*api.Imported, error) {
 	c, err := connect(cmd)
 	if err != nil {
 		return nil, fmt.Errorf("importing the teams: %w", err)
 	}
 	defer c.network.Close()
-	export, revoked, err := v.Teams(cmd.Context(), order.Snapshot)
+	var left []string
+	export, revoked, err := v.Teams(cmd.Context(), order.Snapshot, func(damage error) {
+		left = append(left, fmt.Sprintf("any revocation that only another run has seen, since %v", damage))
+	})
 	if err != nil {
 		return nil, fmt.Errorf("importing the teams: %w", err)
 	}
@@ -89,6 +92,7 @@ func restoreTeams(cmd *cobra.Command, v *backup.Vault, order backup.Restore) (*a
 		export.Keys = nil
 		export.Buckets = slices.DeleteFunc(export.Buckets, func(b api.Bucket) bool { return b.Bucket != order.Bucket })
 	}
+	left = append(left, done.Confine(export)...)
 	secrets := c.secret.ByDigest()
 	foreign := export.TakeKeys(func(k api.Key) bool { _, known := secrets[k.Secret]; return !known })
 	imported, err := abandon.OnCancel(cmd.Context(), func() (*api.Imported, error) {
@@ -98,9 +102,10 @@ func restoreTeams(cmd *cobra.Command, v *backup.Vault, order backup.Restore) (*a
 		return nil, fmt.Errorf("importing the teams: %w", err)
 	}
 	for _, key := range foreign {
-		left := fmt.Sprintf("the key %s (%q) derives from a secret that this cluster lacks", key.AccessKey, key.Name)
-		imported.Left = append(imported.Left, left)
+		left = append(left,
+			fmt.Sprintf("the key %s (%q) derives from a secret that this cluster lacks", key.AccessKey, key.Name))
 	}
+	imported.Left = append(imported.Left, left...)
 	return imported, nil
 }
 

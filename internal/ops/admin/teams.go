@@ -120,6 +120,7 @@ func (c *Client) revoked() (tokens []api.KeyToken, _ error) {
 // Import creates the buckets, keys, quotas and CORS rules that are missing, and were not removed here.
 // It changes nothing unless the whole export is valid. If it is interrupted, running it again finishes it.
 func (t Teams) Import(export *api.Export) (*api.Imported, error) {
+	garbled := export.TakeGarbledPolicies()
 	if err := t.check(export); err != nil {
 		return nil, err
 	}
@@ -129,7 +130,8 @@ func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 	if err := t.Client.checkFormat(anyNew); err != nil {
 		return nil, err
 	}
-	ofBuckets, err := importAll(export.Buckets, t.Client.importBucket)
+	buckets := slices.DeleteFunc(slices.Clone(export.Buckets), func(b api.Bucket) bool { return export.Untouched[b.Bucket] })
+	ofBuckets, err := importAll(buckets, t.Client.importBucket)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +145,7 @@ func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 	if err == nil {
 		err = t.Client.awaitEverywhere(status.Version)
 	}
-	return &api.Imported{Buckets: len(export.Buckets), Keys: len(export.Keys) - len(ofKeys), Left: append(ofBuckets, ofKeys...)}, err
+	return &api.Imported{Buckets: len(buckets), Keys: len(export.Keys) - len(ofKeys), Left: slices.Concat(garbled, ofBuckets, ofKeys)}, err
 }
 
 func (t Teams) check(export *api.Export) error {

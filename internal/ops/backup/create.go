@@ -39,11 +39,12 @@ type Created struct {
 type creation struct {
 	Create
 	*job
-	result *Created
-	start  sighting
-	plan   *plan
-	base   *contents
-	writer writer
+	result   *Created
+	start    sighting
+	plan     *plan
+	base     *contents
+	writer   writer
+	suspects suspects
 }
 
 // Create adds a snapshot. A file that cannot be read is in the result's Failed, and the snapshot is made all the same.
@@ -100,7 +101,13 @@ func (c *creation) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := c.loadSuspects(ctx); err != nil {
+		return err
+	}
 	if r.Stripes, err = c.copyStripes(ctx); err != nil {
+		return err
+	}
+	if err := c.saveSuspects(ctx); err != nil {
 		return err
 	}
 	sinceStart, err := markAndSight(ctx, c.Cluster, c.start.history)

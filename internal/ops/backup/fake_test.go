@@ -209,8 +209,9 @@ func (s *fakeStore) list(w io.Writer, files map[string]fakeFile, query url.Value
 	for _, name := range names {
 		if f, isFile := files[name]; isFile {
 			fmt.Fprintf(w,
-				"<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified></Contents>",
-				name, f.etag, len(f.body), f.modified.Format(time.RFC3339))
+				"<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified>"+
+					"<BatonChanged>%d</BatonChanged></Contents>",
+				name, f.etag, len(f.body), f.modified.Format(time.RFC3339), f.modified.UnixNano())
 		} else {
 			fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", name)
 		}

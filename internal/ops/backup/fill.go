@@ -136,7 +136,7 @@ func (f *filling) visit(ctx context.Context, e *entry, present listed) {
 	case e.hasHistory():
 		f.countKept(e.versions()...)
 	case present.Exists():
-		f.leave(ctx, f.bucket.Name, e, present.Look)
+		f.leave(ctx, e, present.Listed)
 	default:
 		f.transfer(&f.pending, func(buffer *bytes.Buffer) {
 			w := remote.Write{Bucket: f.bucket.Name, Key: e.Key, IfAbsent: true, Query: f.bucket.Filling()}
@@ -150,7 +150,8 @@ func (f *filling) visit(ctx context.Context, e *entry, present listed) {
 // compare accounts for a key of a bucket that is in use.
 func (f *filling) compare(ctx context.Context, e *entry, present listed) {
 	switch {
-	case f.isOwn() && present.stopsShortOf(e), present.servesOneOf(e.Older):
+	case f.isOwn() && present.stopsShortOf(e), present.servesOneOf(e.Older),
+		e.Marker && present.Exists() && e.isLaterThan(present.Listed):
 		f.fail(ctx, f.bucket.Name, e.Key, errOlderIsCurrent)
 		return
 	case !e.Marker && !present.Exists():
@@ -163,7 +164,7 @@ func (f *filling) compare(ctx context.Context, e *entry, present listed) {
 		f.countKept(had...)
 	}
 	if !e.Marker {
-		f.leave(ctx, f.bucket.Name, e, present.Look)
+		f.leave(ctx, e, present.Listed)
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 	exportsFolder   = "exports/"   // <run>/<process>: the teams
 	endsFolder      = "ends/"      // <run>/<process>: a receipt
 	snapshotsFolder = "snapshots/" // <run>: a head, written last
+	suspectsFolder  = "suspects/"  // <run>/<process>: the chunks that it was told to copy again
 	closedFolder    = "closed/"    // <run>: from now on no process finishes this run, or begins to build on it
 	removedFolder   = "removed/"   // <run>: it is gone for good, whatever else is written under its name
 )
@@ -133,6 +134,8 @@ type entry struct {
 	ETag     string `json:"etag"`
 	Size     int64  `json:"size"`
 	Modified int64  `json:"modified"`
+	// Changed is the remote.Listed.Changed from just before it was copied, or zero.
+	Changed int64 `json:"changed,omitempty"`
 	// Unripe is set if the file was so new that a later version could be listed in the same way.
 	Unripe bool `json:"unripe,omitempty"`
 	// Headers are encoded like a URL's query, since they need not be UTF-8.

@@ -148,7 +148,7 @@ func listVersions(ctx context.Context, cluster *remote.Store, l remote.Listing, 
 			return err
 		}
 		if v.Key != file.Key || v.IsLatest { // a key starts again if a page has ended with a version that is gone
-			file = listed{Listed: remote.Listed{Key: v.Key, Look: v.Look()}}
+			file = listed{Listed: remote.Listed{Key: v.Key, Look: v.Look(), Changed: v.BatonChanged}}
 		}
 		file.versions = append(file.versions, v)
 	}

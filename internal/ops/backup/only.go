@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
@@ -25,10 +26,18 @@ func (r *restoration) restoreSelected(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.Bucket != "" {
+		if r.Only, err = r.Only.within(r.Bucket); err != nil {
+			return err
+		}
+	}
+	for _, bucket := range r.Only.buckets {
+		r.fail(ctx, bucket, "", errors.New("--only lists the bucket without a key: restore it with --bucket alone"))
+	}
 	keys := map[string][]string{}
 	for file := range r.Only.Files {
 		switch {
-		case r.Bucket != "" && r.Bucket != file.Bucket, !r.Shard.has(file.Key):
+		case !r.Shard.has(file.Key):
 		case file.Version != "":
 			r.fail(ctx, file.Bucket, file.Key, fmt.Errorf("its version %s is not current, and cannot be put back "+
 				"beneath newer ones: restore the bucket into another cluster to get it", file.Version))
@@ -98,6 +107,8 @@ func (f *filling) restoreKey(ctx context.Context, w remote.Write, e *entry, buff
 	case f.Only.Audited && !lost.Exists(): // a user has saved or deleted it since the audit
 		f.count(present.Size, false)
 		return nil
+	case e == nil && f.Bucket != "" && strings.HasPrefix(w.Key, f.Bucket+"/"):
+		return errors.New("the snapshot lacks this file: with --bucket, list each key without its bucket")
 	case e == nil, e.Marker:
 		return errors.New("the snapshot lacks this file")
 	case lost.Exists() && !lost.HasBytesOf(e.look()):
@@ -106,9 +117,14 @@ func (f *filling) restoreKey(ctx context.Context, w remote.Write, e *entry, buff
 	case lost.Exists():
 		// The headers were not lost, and may be newer than the snapshot's.
 		w.Header = lost.Headers(remote.IsStored)
+		saved, err := e.header()
+		if err != nil {
+			return err
+		}
+		maps.Copy(w.Header, remote.File{Header: saved}.Headers(remote.IsChecksum))
 		w.IfETag, w.IfVersion = lost.ETag, lost.Header.Get(extension.VersionHeader)
 	case present.Exists():
-		f.leave(ctx, w.Bucket, e, present.Look)
+		f.leave(ctx, e, remote.Listed{Look: present.Look})
 		return nil
 	default:
 		w.IfAbsent = true

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +40,9 @@ type Restored struct {
 	Ready bool `json:"-"`
 	// Teams is for the caller, which imports them.
 	Teams *api.Imported `json:"teams,omitempty"`
+
+	// The import gives the untouched buckets no setting, and no key a right to the others.
+	untouched, others map[string]bool
 }
 
 // restoration is one process's part in a restore.
@@ -75,7 +77,7 @@ func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Resto
 		maps.DeleteFunc(r.snapshot.buckets, func(bucket string, _ []stripe) bool { return bucket != order.Bucket })
 	}
 	result := new(Restored)
-	result.Tally, err = v.run(ctx, o, func(ctx context.Context, j *job) (err error) {
+	result.Tally, err = v.run(ctx, o, func(ctx context.Context, j *job) error {
 		r.job = j
 		if n := r.snapshot.Failed; n > 0 {
 			r.say("this snapshot had %d failures, and has those files as the snapshot before it had", n)
@@ -83,14 +85,13 @@ func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Resto
 		if order.Only != nil {
 			return r.restoreSelected(ctx)
 		}
-		result.Ready, err = r.restoreBuckets(ctx)
-		return err
+		return r.restoreBuckets(ctx, result)
 	})
 	result.Differing = r.differing.Load()
 	return result, err
 }
 
-func (r *restoration) restoreBuckets(ctx context.Context) (ready bool, _ error) {
+func (r *restoration) restoreBuckets(ctx context.Context, result *Restored) error {
 	// A shard creates its own buckets first, and then any that are still missing. So nobody else can create one
 	// that takes deletes, once any shard has begun to copy.
 	var own []string
@@ -104,19 +105,18 @@ func (r *restoration) restoreBuckets(ctx context.Context) (ready bool, _ error) 
 		return isOwn
 	})
 	existing, err := r.createBuckets(ctx, own, others)
-	if err != nil || r.NoFiles {
-		return err == nil && r.tally.Failures == 0, err
+	if err == nil && !r.NoFiles {
+		err = r.eachBucket(ctx, r.snapshot, func(name string, portions []portion) error {
+			if bucket, exists := existing[name]; exists {
+				(&filling{restoration: r, bucket: bucket}).run(ctx, portions)
+			}
+			return nil
+		})
 	}
-	err = r.eachBucket(ctx, r.snapshot, func(name string, portions []portion) error {
-		if bucket, exists := existing[name]; exists {
-			(&filling{restoration: r, bucket: bucket}).run(ctx, portions)
-		}
-		return nil
-	})
 	if err != nil {
-		return false, err
+		return err
 	}
-	return r.allFilled(ctx, all)
+	return r.prepareImport(ctx, all, existing, result)
 }
 
 func (r *restoration) existingBuckets(ctx context.Context) (map[string]remote.Bucket, error) {
@@ -165,24 +165,6 @@ func (r *restoration) createBucket(ctx context.Context, name string) {
 	}
 }
 
-// allFilled reports whether every bucket exists and takes deletes. The last shard to end finds that they do.
-func (r *restoration) allFilled(ctx context.Context, buckets []string) (bool, error) {
-	var waiting atomic.Bool
-	err := r.sideBySide(ctx, len(buckets), func(i int) error {
-		if waiting.Load() {
-			return nil
-		}
-		state, err := r.Cluster.RestoreState(ctx, buckets[i])
-		if state.Restoring || remote.StatusOf(err) == http.StatusNotFound {
-			waiting.Store(true)
-		} else if err != nil {
-			return fmt.Errorf("asking the cluster about the bucket %s: %w", buckets[i], err)
-		}
-		return nil
-	})
-	return err == nil && !waiting.Load(), err
-}
-
 // write puts a file back, and reports whether the cluster then has a file of its key.
 func (r *restoration) write(ctx context.Context, w remote.Write, e *entry, buffer *bytes.Buffer) (present bool) {
 	var err error
@@ -220,37 +202,24 @@ func (r *restoration) isSettled(ctx context.Context, w remote.Write) bool {
 	return err == nil && !lost.Exists()
 }
 
-// leave accounts for a file that the cluster has. A key's date goes back only if the cluster has lost a write.
-func (r *restoration) leave(ctx context.Context, bucket string, e *entry, present remote.Look) {
-	r.count(e.Size, false)
-	if present.HasBytesOf(e.look()) {
-		return
+// isLaterThan goes by whole seconds if either side lacks an exact date. Other bytes of the same second may be older.
+func (e *entry) isLaterThan(present remote.Listed) bool {
+	if e.Changed != 0 && present.Changed != 0 {
+		return present.Changed < e.Changed
 	}
-	r.differing.Add(1)
-	if present.Modified < e.Modified {
-		r.fail(ctx, bucket, e.Key, errors.New("the cluster's version is older than the snapshot's: "+
-			"to get the snapshot's, delete the file and list its key in --only"))
-	}
+	return present.Modified < e.Modified || present.Modified == e.Modified && !present.HasBytesOf(e.look())
 }
 
-// Teams returns a snapshot's export, and the revoked keys that the export of any kept run lists.
-func (v *Vault) Teams(ctx context.Context, snapshot string) (_ *api.Export, revoked []api.KeyToken, _ error) {
-	c, err := v.open(ctx, snapshot)
-	if err != nil {
-		return nil, nil, err
+// leave accounts for a file that the cluster has. A key's date goes back only if the cluster has lost a write.
+func (f *filling) leave(ctx context.Context, e *entry, present remote.Listed) {
+	f.count(e.Size, false)
+	if !present.HasBytesOf(e.look()) {
+		f.differing.Add(1)
+	} else if f.isOwn() { // its date is by another cluster's clock
+		return
 	}
-	names, err := v.names(ctx, exportsFolder)
-	if err != nil {
-		return nil, nil, err
+	if e.isLaterThan(present) {
+		f.fail(ctx, f.bucket.Name, e.Key, errors.New("the cluster's version is older than the snapshot's: "+
+			"to get the snapshot's, delete the file and list its key in --only"))
 	}
-	var all api.Export
-	for _, name := range names {
-		if other, err := find[api.Export](ctx, v, exportsFolder+name); err != nil {
-			return nil, nil, fmt.Errorf("looking for revoked keys: %w", err)
-		} else if other != nil {
-			all.Revoke(other.Revoked)
-		}
-	}
-	export, err := load[*api.Export](ctx, v, c.Export)
-	return export, all.Revoked, err
 }

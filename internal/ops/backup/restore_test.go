@@ -135,7 +135,7 @@ func TestNoSnapshotBringsBackAKeyThatAnyHasSeenRevoked(t *testing.T) {
 		s.create(fmt.Sprint("s", i))
 	}
 	for _, snapshot := range []string{"s0", "s2"} {
-		export, revoked, err := s.vault(nil).Teams(t.Context(), snapshot)
+		export, revoked, err := s.vault(nil).Teams(t.Context(), snapshot, func(err error) { t.Error(err) })
 		must(t, err)
 		export.Revoke(revoked)
 		same(t, "the keys of "+snapshot, len(export.Keys), 0)
@@ -154,6 +154,8 @@ func TestSelections(t *testing.T) {
 		{`{"lost": [], "unreachable": 0}`, "", "[]"},
 		{`{"lost": [{"bucket": "a", "ke`, "b", "unexpected end"},
 		{`{"servers": []}`, "", "neither"},
+		{`[{"Path": "a/k"}]`, "a", "BUCKET/KEY"},
+		{`{"failed": [{"Path": "a/k"}]}`, "", "BUCKET/KEY"},
 		{"key", "", "BUCKET/KEY"},
 		{"\n", "", "empty"},
 	} {
@@ -171,4 +173,75 @@ func TestSelections(t *testing.T) {
 			t.Errorf("%q: got %s, want %s", c.text, got, c.want)
 		}
 	}
+}
+
+func TestARestoreUsesEveryEntryOfAListOrFails(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 1)
+	s.create("s1")
+	order := Restore{Snapshot: "s1", Bucket: "a", Only: selection(t, "a/00000\nb/k"), Cluster: s.cluster.client(nil)}
+	_, err := s.vault(nil).Restore(t.Context(), order, s.options(Shard{}))
+	fails(t, err, "outside the bucket a")
+	order.Only = selection(t, `{"failed": [{"bucket": "a"}, {"bucket": "b", "key": "k"}]}`)
+	same(t, "the failures", named(s.restore(s.cluster, order, Shard{}).Failed), []string{"a/"})
+}
+
+func TestALostFileIsRestoredWithItsChecksum(t *testing.T) {
+	const name = "X-Amz-Checksum-Sha256"
+	s := newSite(t)
+	s.fill("a", 1)
+	s.cluster.edit("a/00000", func(f *fakeFile) { f.header = http.Header{name: {"sum"}} })
+	s.create("s1")
+	s.cluster.edit("a/00000", func(f *fakeFile) { f.lost = true })
+	var sent string
+	cluster := s.cluster.client(func(r *http.Request) error { sent += r.Header.Get(name); return nil })
+	order := Restore{Snapshot: "s1", Only: selection(t, "a/00000"), Cluster: cluster}
+	_, err := s.vault(nil).Restore(t.Context(), order, s.options(Shard{}))
+	must(t, err)
+	same(t, "the checksum", sent, "sum")
+}
+
+func TestTheTeamsAreRestoredThoughAnotherRunsExportIsDamaged(t *testing.T) {
+	s := newSite(t)
+	s.cluster.export.Revoked = []api.KeyToken{"00000000000000AB"}
+	s.create("s1")
+	first := s.objects(exportsFolder)[0]
+	s.cluster.export.Revoked = nil
+	s.create("s2")
+	s.store.save(first, "rot")
+	var damage error
+	_, revoked, err := s.vault(nil).Teams(t.Context(), "s2", func(err error) { damage = err })
+	must(t, err)
+	fails(t, damage, "exports/s1/")
+	same(t, "the revoked keys", len(revoked), 1)
+}
+
+func TestNoRunReusesWhatAnOverlappingOneHasCopiedAgain(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 1)
+	s.create("s1")
+	s.store.save(s.objects(dataFolder)[0], "rot")
+	cluster := s.cluster.client(func(r *http.Request) error {
+		if isOfFile(r) {
+			s.create("daily")
+		}
+		return nil
+	})
+	order := Create{Cluster: cluster, Name: "again", Again: selection(t, "a/00000").Files}
+	_, err := s.vault(nil).Create(t.Context(), order, s.options(Shard{}))
+	must(t, err)
+	s.create("next")
+	same(t, "the next snapshot", s.contents("next"), s.cluster.files())
+}
+
+func TestAComparisonNamesEveryFileThatHasGoneBack(t *testing.T) {
+	s := newSite(t)
+	s.cluster.now = s.cluster.now.Add(time.Second / 2)
+	s.fill("a", 3)
+	s.create("s1")
+	s.cluster.edit("a/00000", func(f *fakeFile) { f.etag, f.modified = "older", f.modified.Add(-time.Millisecond) })
+	s.cluster.edit("a/00001", func(f *fakeFile) { f.modified = f.modified.Add(-time.Millisecond) })
+	s.cluster.edit("a/00002", func(f *fakeFile) { f.etag, f.modified = "newer", f.modified.Add(time.Millisecond) })
+	compared := s.restore(s.cluster, Restore{Snapshot: "s1"}, Shard{})
+	same(t, "what it names", named(compared.Failed), []string{"a/00000", "a/00001"})
 }

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"baton.example/baton/internal/proto/api"
@@ -16,6 +18,9 @@ type Selection struct {
 	Files map[api.File]bool
 	// Audited is set for the whole output of an audit. Each of its files was there, so an absent one has been deleted.
 	Audited bool
+	// isReport is set for the output of a command, and buckets has those that it names as having failed as a whole.
+	isReport bool
+	buckets  []string
 }
 
 // beginsAsJSON matches no ordinary key, so a report that was cut short is not taken for a list of keys.
@@ -63,19 +68,43 @@ func (s *Selection) addJSON(text []byte, bucket string) (err error) {
 	if text[0] == '[' {
 		err = json.Unmarshal(text, &items)
 	} else {
+		s.isReport = true
 		items, err = s.itemsOfReport(text)
 	}
 	for i := 0; i < len(items) && err == nil; i++ {
-		var path string
-		var file api.File
-		if json.Unmarshal(items[i], &path) == nil {
-			err = s.addPath(path, bucket)
-		} else if err = json.Unmarshal(items[i], &file); err == nil && file.Key != "" { // a bucket's failure has no key
-			file.Bucket = cmp.Or(file.Bucket, bucket)
-			err = s.add(file, file.Key)
-		}
+		err = s.addItem(items[i], bucket)
 	}
 	return err
+}
+
+func (s *Selection) addItem(item json.RawMessage, bucket string) error {
+	var path string
+	if json.Unmarshal(item, &path) == nil {
+		return s.addPath(path, bucket)
+	}
+	var file api.File
+	if err := json.Unmarshal(item, &file); err != nil {
+		return err
+	}
+	if file.Key == "" && file.Bucket != "" {
+		s.buckets = append(s.buckets, file.Bucket)
+		return nil
+	}
+	file.Bucket = cmp.Or(file.Bucket, bucket)
+	return s.add(file, string(item))
+}
+
+// within returns the part that is in one bucket. It refuses to drop any of an operator's own list, or all of a report.
+func (s *Selection) within(bucket string) (*Selection, error) {
+	part := *s
+	part.Files = maps.Clone(s.Files)
+	maps.DeleteFunc(part.Files, func(file api.File, _ bool) bool { return file.Bucket != bucket })
+	part.buckets = slices.DeleteFunc(slices.Clone(s.buckets), func(name string) bool { return name != bucket })
+	kept := len(part.Files) + len(part.buckets)
+	if dropped := len(s.Files) + len(s.buckets) - kept; dropped > 0 && (!s.isReport || kept == 0) {
+		return nil, fmt.Errorf("--only lists files outside the bucket %s (%d): leave them out, or --bucket", bucket, dropped)
+	}
+	return &part, nil
 }
 
 func (s *Selection) itemsOfReport(text []byte) ([]json.RawMessage, error) {

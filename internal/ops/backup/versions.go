@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -66,12 +67,17 @@ type historyCopy struct {
 	known             map[string][]*entry // the versions of those that are reusable
 	wanted            []wantedVersion     // oldest first
 	failed            bool
+	// outdated says that the key's history has changed in more than losing old versions, since it was listed.
+	outdated bool
+	// copied has the ids of the versions of which the vault has been given anything.
+	copied map[string]bool
 }
 
 // wantedVersion is a version that the cluster has listed.
 type wantedVersion struct {
-	id   string
-	look remote.Look
+	id      string
+	look    remote.Look
+	changed int64
 	// found is its entry, if the vault has that.
 	found *entry
 }
@@ -95,11 +101,12 @@ func byVersion(entries []*entry) map[string][]*entry {
 
 // match finds the listed versions among the reusable ones, and returns what is left to copy.
 func (h *historyCopy) match(file listed) (missing Count) {
+	h.wanted, h.outdated = nil, false
 	if file.versions == nil {
-		h.wanted = []wantedVersion{{look: file.Look}}
+		h.wanted = []wantedVersion{{look: file.Look, changed: file.Changed}}
 	}
 	for _, v := range slices.Backward(file.versions) {
-		h.wanted = append(h.wanted, wantedVersion{id: v.ID, look: v.Look()})
+		h.wanted = append(h.wanted, wantedVersion{id: v.ID, look: v.Look(), changed: v.BatonChanged})
 	}
 	h.known = byVersion(h.reusable)
 	for i := range h.wanted {
@@ -108,7 +115,7 @@ func (h *historyCopy) match(file listed) (missing Count) {
 		at := slices.IndexFunc(same, func(e *entry) bool { return e.isListedAs(w.look) })
 		switch {
 		case !w.look.Exists():
-			w.found = &entry{Key: h.key, Version: w.lastingID(), Marker: true}
+			w.found = &entry{Key: h.key, Version: w.lastingID(), Marker: true, Changed: w.changed}
 		case at >= 0:
 			w.found = same[at]
 		default:
@@ -120,15 +127,50 @@ func (h *historyCopy) match(file listed) (missing Count) {
 
 // run copies what match has not found. It returns nil if the key has no file left.
 func (h *historyCopy) run(ctx context.Context, buffer *bytes.Buffer) *entry {
+	h.copied = map[string]bool{}
+	e := h.copyWanted(ctx, buffer)
+	for try := 1; h.outdated && !h.failed; try++ {
+		file, err := listKey(ctx, h.Cluster, h.bucket, h.key)
+		if try == copyTries {
+			err = errors.New("its versions have been removed or replaced each time that they were listed")
+		}
+		if err != nil && !remote.HasCode(err, "NoSuchBucket") {
+			h.noteFailure(ctx, err)
+			break
+		}
+		if e != nil {
+			h.reusable = append(slices.Clip(h.reusable), e)
+		}
+		h.match(file)
+		e = h.copyWanted(ctx, buffer)
+	}
+	if h.outdated { // an older version must not pass for the current one
+		e = nil
+	}
+	if e == nil && h.failed && len(h.earlier) > 0 {
+		e = h.earlier[0]
+	}
+	if e != nil {
+		for _, v := range e.versions() {
+			if !v.Marker {
+				h.count(v.Size, h.copied[v.Version])
+			}
+		}
+	}
+	return e
+}
+
+func (h *historyCopy) noteFailure(ctx context.Context, err error) {
+	h.failed = true
+	h.fail(ctx, h.bucket, h.key, err)
+}
+
+func (h *historyCopy) copyWanted(ctx context.Context, buffer *bytes.Buffer) *entry {
 	var versions []entry
 	for i := range h.wanted {
 		if e := h.copyVersion(ctx, &h.wanted[i], i == len(h.wanted)-1, buffer); e != nil {
 			versions = append(versions, *e)
 		}
-	}
-	if len(versions) == 0 && h.failed && len(h.earlier) > 0 {
-		h.countKept(h.earlier[0].versions()...)
-		return h.earlier[0]
 	}
 	return entryOf(versions)
 }
@@ -136,31 +178,26 @@ func (h *historyCopy) run(ctx context.Context, buffer *bytes.Buffer) *entry {
 // copyVersion returns nil for a version that has been removed, or that cannot be read and is new to the vault.
 func (h *historyCopy) copyVersion(ctx context.Context, w *wantedVersion, current bool, buffer *bytes.Buffer) *entry {
 	if w.found != nil {
-		h.countKept(*w.found)
 		return w.found
 	}
 	alike := slices.Concat(h.known[w.lastingID()], h.reusable)
 	f := &fileCopy{walk: h.walk, key: h.key, version: w.id, reusable: alike, buffer: buffer}
 	e, copied, err := f.run(ctx)
-	if e != nil {
-		e.Version = w.lastingID()
-		e.Unripe = e.Unripe && e.Version == "" // no later file gets the same id
-	} else if err == nil && current && w.id != "" {
-		// A newer version may have taken its place, and an older one must not pass for current then.
-		f.version = ""
-		if e, copied, err = f.run(ctx); e == nil && err == nil {
-			return &entry{Key: h.key, Marker: true}
-		}
-	}
-	if err != nil {
-		h.failed = true
-		h.fail(ctx, h.bucket, h.key, err)
+	switch {
+	case err != nil:
+		h.noteFailure(ctx, err)
 		if same := byVersion(h.earlier)[w.lastingID()]; same != nil {
 			e = same[0]
 		}
-	}
-	if e != nil {
-		h.count(e.Size, copied)
+	case e == nil: // a newer version may have taken its place
+		h.outdated = h.outdated || current && w.id != "" || w.id == remote.NullVersion
+	default:
+		e.Version, e.Changed = w.lastingID(), w.changed
+		e.Unripe = e.Unripe && e.Version == "" // no later file gets the same id
+		h.copied[e.Version] = h.copied[e.Version] || copied
+		// Another null version is a newer one, and belongs above the rest.
+		isOther := !w.look.HasBytesOf(e.look()) || w.look.Modified != e.Modified
+		h.outdated = h.outdated || w.id == remote.NullVersion && !current && isOther
 	}
 	return e
 }

@@ -146,9 +146,10 @@ func (w *walk) visit(ctx context.Context, file listed) error {
 	if err != nil {
 		return err
 	}
-	reusable := earlier
+	reusable := w.suspects.sound(w.bucket, earlier)
 	if w.Again[api.File{Bucket: w.bucket, Key: file.Key}] {
 		reusable = nil
+		w.suspects.add(w.bucket, earlier)
 	}
 	h := &historyCopy{walk: w, key: file.Key, earlier: earlier, reusable: reusable}
 	if missing := h.match(file); missing.Files == 0 {

@@ -33,6 +33,8 @@ func (l Look) HasBytesOf(other Look) bool {
 type Listed struct {
 	Key string
 	Look
+	// Changed is when it was last written, retagged or made current, in Unix nanoseconds. Only Baton lists that.
+	Changed int64
 }
 
 // Listing selects the keys of a bucket that begin with Prefix and sort above After.
@@ -49,6 +51,7 @@ type listPage struct {
 		Size         *int64
 		LastModified time.Time
 		BatonTags    string
+		BatonChanged int64
 	}
 }
 
@@ -81,7 +84,7 @@ func (p *listPage) files() (_ []Listed, err error) {
 	files := make([]Listed, len(p.Contents))
 	for i, file := range p.Contents {
 		look := Look{strings.Trim(file.ETag, `"`), *file.Size, file.LastModified.Unix(), file.BatonTags}
-		files[i] = Listed{file.Key, look}
+		files[i] = Listed{file.Key, look, file.BatonChanged}
 		if p.EncodingType != "url" {
 			continue
 		}

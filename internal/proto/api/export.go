@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -31,6 +33,8 @@ type Export struct {
 	Keys    []Key    `json:"keys"`
 	// Revoked outlasts a cluster that has forgotten its revocations, by going back to snapshots of its disks.
 	Revoked []KeyToken `json:"revoked,omitempty"`
+	// Untouched names the buckets that an import neither creates nor gives settings.
+	Untouched map[string]bool `json:"-"`
 }
 
 // KeyToken is the last 16 digits of an access key, which is all that a cluster remembers of a revoked one.
@@ -92,6 +96,21 @@ func (e *Export) TakeKeys(chosen func(Key) bool) (taken []Key) {
 	}
 	e.Keys = kept
 	return taken
+}
+
+// TakeGarbledPolicies takes out each policy that was not UTF-8, which 0.5.0 accepted, if JSON has made it invalid.
+// It says what it has taken.
+func (e *Export) TakeGarbledPolicies() (left []string) {
+	for i := range e.Buckets {
+		b := &e.Buckets[i]
+		if !strings.ContainsRune(b.Policy, utf8.RuneError) {
+			continue
+		}
+		if _, err := config.NewPolicy(b.Bucket, b.Policy); err != nil {
+			b.Policy, left = "", append(left, "the policy of the bucket "+b.Bucket+", which was not UTF-8")
+		}
+	}
+	return left
 }
 
 // HasRights reports whether a key could be created again. One whose buckets have all been deleted could not.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // MaxBytes is S3's limit on a policy.
@@ -45,8 +46,8 @@ type reading struct {
 //
 // `mc anonymous set download` adds s3:GetBucketLocation and s3:ListBucket. Parse takes that pair, and grants neither.
 func Parse(bucket string, text []byte) (public []string, _ error) {
-	if len(text) > MaxBytes || !json.Valid(text) {
-		return nil, malformed("it must be JSON, of at most 20 KiB")
+	if len(text) > MaxBytes || !json.Valid(text) || !utf8.Valid(text) {
+		return nil, malformed("it must be JSON, of at most 20 KiB, in UTF-8")
 	}
 	policy, err := fields(text, "Version", "Id", "Statement")
 	if err != nil {
