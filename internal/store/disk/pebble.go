@@ -35,7 +35,7 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 	if err := checkStamps(&indexFiles{FS: files}, dir); err != nil {
 		return nil, err
 	}
-	guarded := &indexFiles{FS: withoutStamps{files}}
+	guarded := &indexFiles{FS: withoutStamps{withoutLog{files}}}
 	// Peek reads only the names of files. It fails for a format that a later version wrote, which is not damage.
 	if _, err := pebble.Peek(dir, guarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("opening the index: %w", err)

@@ -57,11 +57,11 @@ func (f folder) unlockAndCrash(ring Ring, used bool, syncs int) (*seal.Key, erro
 	f.mem.OnSync(func() {
 		syncs--
 		if syncs < 0 {
-			f.mem.PowerLoss()
+			f.mem.ScramblingPowerLoss()
 		}
 	})
 	defer f.mem.OnSync(nil)
-	defer f.mem.PowerLoss()
+	defer f.mem.ScramblingPowerLoss()
 	return f.unlock(ring, used)
 }
 

@@ -158,7 +158,7 @@ func (w *workload) crashCopy(again bool) error {
 	defer c.world.Close()
 	m := w.mems[0].Clone(c.world.Rand)
 	c.mems, c.tuning, c.within = []*disk.Mem{m}, w.tuning, w.within
-	m.PowerLoss()
+	m.ScramblingPowerLoss()
 	if again {
 		m.OnSync(func() { c.failOn(c.crashCopy(false)) })
 	}
@@ -256,7 +256,7 @@ func TestCrashAtEverySync(t *testing.T) {
 			w.kill()
 			switch life % 3 {
 			case 0:
-				m.PowerLoss()
+				m.ScramblingPowerLoss()
 			case 1:
 				must(t, w.resume())
 				m.FailSync()

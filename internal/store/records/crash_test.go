@@ -67,7 +67,7 @@ func runCrashes(r *rig, steps int) {
 		r.world.Run(r.world.UpTo(2 * time.Millisecond))
 		if r.world.Chance(0.5) {
 			r.kill()
-			r.mem.PowerLoss()
+			r.mem.ScramblingPowerLoss()
 		}
 	}
 	for _, err := range r.fatals {
@@ -85,7 +85,7 @@ func (c *crashRun) crashCopy() {
 	defer f.end()
 	c.crashes++
 	if f.world.Chance(0.8) {
-		f.mem.PowerLoss()
+		f.mem.ScramblingPowerLoss()
 	}
 	err := f.boot()
 	if err == nil {

@@ -33,7 +33,7 @@
 //
 // # Faults
 //
-//   - Power loss: The unsynced end of each lane is cut.
+//   - Power loss: The unsynced end of each lane is cut. Bytes that were never synced may hold anything, and are never damage.
 //   - A failed write or sync: The server exits. It never retries.
 //   - A damaged index, a missing segment, or a bad frame among those to replay: The store is set aside.
 //   - Free space is below the reserve: New files are refused. Other work may use all but 8 MiB of the reserve.

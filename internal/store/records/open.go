@@ -119,8 +119,8 @@ func (s *Store) logOptions(id laneID) seglog.Options {
 // create flushes the index before any frame is written. So frames without an index mean that it was lost.
 func (s *Store) create(names []string) error {
 	for _, name := range names {
-		if lane, number, ok := seglog.ParseFileName(name); ok {
-			if err := seglog.RemoveUnused(s.disk, lane, number); err != nil {
+		if lane, _, ok := seglog.ParseFileName(name); ok {
+			if err := seglog.RemoveUnused(s.disk, lane, seglog.Start.Segment()); err != nil {
 				return fmt.Errorf("the index is empty: %w", err)
 			}
 		}

@@ -192,24 +192,3 @@ func (r *Reader) wasSynced(offset int64) (bool, error) {
 }
 
 func isZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
-
-// RemoveUnused removes a segment that a crash left before any frame was written to it, if there is such a file.
-// A segment with frames is corruption: the caller knows of nothing that leads to it.
-func RemoveUnused(files disk.FS, log string, segment uint32) error {
-	r, err := openRaw(files, log, segment)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	err = r.each(HeaderSize, r.size, func(at int64, b []byte) error {
-		if !isZero(b) {
-			return r.corrupt(at, "nothing leads to this segment")
-		}
-		return nil
-	})
-	if err := errors.Join(err, r.Close()); err != nil {
-		return err
-	}
-	return files.Remove(r.name)
-}
