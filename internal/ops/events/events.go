@@ -90,6 +90,14 @@ func (f *follower) round(ctx context.Context) (more bool, _ error) {
 	}); err != nil {
 		return false, err
 	}
+	// The logs may no longer have the last deletes of a bucket that has gone, and no route is left to be listed.
+	var farewells []Record
+	for _, name := range f.goneIn(passed) {
+		farewells = append(farewells, resyncRecord(f.Region, name))
+	}
+	if err := f.post(ctx, farewells); err != nil {
+		return false, err
+	}
 	if err := f.learnBuckets(passed); err != nil {
 		return false, err
 	}
@@ -136,6 +144,7 @@ func (f *follower) resync(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	f.posted.forget(page.Files) // a listing is posted whole
 	var records []Record
 	if len(owed.From) == 0 {
 		records = append(records, resyncRecord(f.Region, f.buckets[owed.Range.Bucket].Name))

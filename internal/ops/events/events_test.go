@@ -135,9 +135,15 @@ func TestAResyncLetsChangesFlowAndOutlastsARestart(t *testing.T) {
 	f.mustPost("ink/c")
 }
 
+func TestAResyncRepeatsFilesThatHaveJustBeenPosted(t *testing.T) {
+	f := newFixture(t, api.Passed{Changes: stored("a")}, api.Passed{Resync: []api.KeyRange{{Bucket: 1}}})
+	f.pages = []api.Resynced{{Files: stored("a")}}
+	f.mustPost("ink/a", "ink/", "ink/a")
+}
+
 func TestADeletedBucketsLastChangesKeepItsName(t *testing.T) {
 	f := newFixture(t, api.Passed{Remaining: []record.BucketID{}})
-	f.mustPost()
+	f.mustPost("ink/")
 	f.passes = append(f.passes, api.Passed{Changes: stored("a")})
 	f.mustPost("ink/a")
 }
@@ -172,8 +178,10 @@ func TestAnEventHasS3sForm(t *testing.T) {
 		Key: "a b/c+é", State: api.FileStored, Sequencer: "0A", ETag: "e", VersionID: "v", Time: time.Unix(1, 0),
 	}))
 	const want = `{"eventVersion":"2.1","eventSource":"aws:s3","awsRegion":"us-east-1",` +
-		`"eventTime":"1970-01-01T00:00:01.000Z","eventName":"ObjectCreated:Put","s3":{"s3SchemaVersion":"1.0",` +
-		`"bucket":{"name":"ink","arn":"arn:aws:s3:::ink"},` +
+		`"eventTime":"1970-01-01T00:00:01.000Z","eventName":"ObjectCreated:Put","userIdentity":{"principalId":"baton"},` +
+		`"requestParameters":{"sourceIPAddress":"0.0.0.0"},"responseElements":{"x-amz-request-id":"baton","x-amz-id-2":"baton"},` +
+		`"s3":{"s3SchemaVersion":"1.0","configurationId":"baton",` +
+		`"bucket":{"name":"ink","ownerIdentity":{"principalId":"baton"},"arn":"arn:aws:s3:::ink"},` +
 		`"object":{"key":"a+b/c%2B%C3%A9","size":0,"eTag":"e","versionId":"v","sequencer":"0A"}}}`
 	if string(got) != want || err != nil {
 		t.Errorf("the event is %s, with the error %v", got, err)

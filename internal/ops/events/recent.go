@@ -24,3 +24,12 @@ func (r *recent) add(c api.FileChange) bool {
 	r.young[key] = c.Sequencer
 	return c.Sequencer != last
 }
+
+// forget has the next change of each key count as new.
+func (r *recent) forget(changes []api.FileChange) {
+	for _, c := range changes {
+		key := record.Key{Bucket: c.Bucket, Name: c.Key}
+		delete(r.young, key)
+		delete(r.old, key)
+	}
+}

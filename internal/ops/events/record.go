@@ -20,15 +20,33 @@ type Record struct {
 	Region  string `json:"awsRegion"`
 	Time    string `json:"eventTime"`
 	Name    string `json:"eventName"`
-	S3      struct {
-		Schema string `json:"s3SchemaVersion"`
-		Bucket struct {
-			Name string `json:"name"`
-			ARN  string `json:"arn"`
+	// The feed does not know who made a change, or by which request. S3's parsers need these all the same.
+	User    identity `json:"userIdentity"`
+	Request struct {
+		Address string `json:"sourceIPAddress"`
+	} `json:"requestParameters"`
+	Response struct {
+		RequestID string `json:"x-amz-request-id"`
+		HostID    string `json:"x-amz-id-2"`
+	} `json:"responseElements"`
+	S3 struct {
+		Schema        string `json:"s3SchemaVersion"`
+		Configuration string `json:"configurationId"`
+		Bucket        struct {
+			Name  string   `json:"name"`
+			Owner identity `json:"ownerIdentity"`
+			ARN   string   `json:"arn"`
 		} `json:"bucket"`
 		Object Object `json:"object"`
 	} `json:"s3"`
 }
+
+type identity struct {
+	Principal string `json:"principalId"`
+}
+
+// placeholder is the value of each field that only S3's form calls for.
+const placeholder = "baton"
 
 // Object is the file of a Record. Its key is encoded as in a form, except for its slashes.
 type Object struct {
@@ -52,6 +70,8 @@ func newRecord(name, region, bucket string, at time.Time) Record {
 	r := Record{Version: "2.1", Source: "aws:s3", Region: region, Name: name}
 	r.Time = at.UTC().Format("2006-01-02T15:04:05.000Z")
 	r.S3.Schema, r.S3.Bucket.Name, r.S3.Bucket.ARN = "1.0", bucket, "arn:aws:s3:::"+bucket
+	r.User.Principal, r.S3.Bucket.Owner.Principal, r.S3.Configuration = placeholder, placeholder, placeholder
+	r.Request.Address, r.Response.RequestID, r.Response.HostID = "0.0.0.0", placeholder, placeholder
 	return r
 }
 

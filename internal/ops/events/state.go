@@ -110,6 +110,20 @@ func (s *state) learnBuckets(p *api.Passed) error {
 	return s.write(bucketsFile, s.buckets)
 }
 
+// goneIn returns the names of the buckets that a pass is the first to lack, in order.
+func (s *state) goneIn(p *api.Passed) (names []string) {
+	if p.Remaining == nil {
+		return nil
+	}
+	for id, b := range s.buckets {
+		if _, remains := slices.BinarySearch(p.Remaining, id); !remains && b.Deleted.IsZero() {
+			names = append(names, b.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func (s *state) allDeleted() bool {
 	for _, b := range s.buckets {
 		if b.Deleted.IsZero() {

@@ -110,7 +110,7 @@ func (r *read) stillOpen() []record.Hint {
 
 func (r *read) change() api.FileChange {
 	c := changeOf(r.hints[0].Key, &r.found)
-	if !r.found.Ballot.IsZero() {
+	if !r.found.Origin.IsZero() {
 		return c
 	}
 	// The tombstone, if there was one, has been forgotten. It came no earlier than any hint that a floor has passed.
