@@ -3,6 +3,8 @@ package test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os/exec"
 	"slices"
 	"strings"
@@ -10,7 +12,9 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/ops/standby"
+	"baton.example/baton/internal/proto/api"
 )
 
 func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
@@ -25,7 +29,7 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 		}
 	}
 	old := east.user("s1")
-	for _, bucket := range []string{"plain", "versioned"} {
+	for _, bucket := range []string{"plain", "versioned", "closed"} {
 		must(t, old.createBucket(bucket))
 		must(t, old.put(bucket, "gone", []byte("copied")))
 	}
@@ -45,6 +49,8 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 	must(t, old.put("plain", strings.Repeat("é", 512), nil))
 	must(t, old.delete("plain", "gone"))
 	must(t, old.delete("versioned", "gone"))
+	must(t, old.delete("closed", "gone"))
+	must(t, old.deleteBucket("closed"))
 	first, err := old.putVersion("versioned", "draft", []byte("first"))
 	must(t, err)
 	must(t, old.put("versioned", "draft", []byte("second")))
@@ -66,7 +72,7 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 	for name, want := range map[string][]byte{
 		"plain/gone??deleted": large, "plain/gone?deleted": {}, "versioned/gone?deleted": {},
 		"versioned/draft": []byte("second"), "versioned/draft?versionId=" + first: []byte("first"),
-		"late/file": []byte("late"),
+		"late/file": []byte("late"), "closed/gone?deleted": {},
 	} {
 		must(t, west.user("s1").expect(saved.Bucket, saved.Prefix+name, want))
 	}
@@ -99,4 +105,39 @@ func TestTheWayBackTakesNoLostFileForADelete(t *testing.T) {
 	saved, err := askStandby[standby.Stranded](t.Context(), "rejoin", "--from", west.File, "--to", east.File)
 	must(t, err)
 	same(t, "stranded files", saved.Files, 0)
+}
+
+func TestTheWayBackSavesBytesThatThePromotedSiteHasLost(t *testing.T) {
+	share(t)
+	east, west := startSites(t, local.Options{Servers: 3}, local.Options{Servers: 3})
+	must(t, east.user("s1").createBucket("ink"))
+	west.startWorker(east)
+	body := content(1, 30_000)
+	must(t, east.user("s1").put("ink", "rotten", body))
+	west.awaitCurrent()
+	_, err := askStandby[any](t.Context(), "promote", "--to", west.File, "--accept-loss")
+	must(t, err)
+	west.eventually(func() error {
+		for _, server := range west.serversBut() {
+			west.flipBit(server, body[1000:1032])
+		}
+		if lost := west.audit("--read").Lost; len(lost) != 1 {
+			return fmt.Errorf("the audit finds %v lost", lost)
+		}
+		return nil
+	})
+	west.awaitLost(1)
+	saved, err := askStandby[standby.Stranded](t.Context(), "rejoin", "--from", west.File, "--to", east.File)
+	must(t, err)
+	must(t, west.user("s1").expect(saved.Bucket, saved.Prefix+"ink/rotten", body))
+}
+
+func TestAWorkerDeletesOnlyTheBucketThatItMeans(t *testing.T) {
+	d := followTheSetUp(t)
+	must(t, d.east.user("s1").createBucket("again"))
+	d.west.awaitCurrent()
+	drop := remote.Call{Method: http.MethodDelete, Bucket: "again", Query: url.Values{api.BucketIDParam: {"1"}}}
+	if _, err := d.west.inside.Ask(t.Context(), drop); !remote.HasCode(err, "NoSuchBucket") {
+		t.Fatalf("a delete that names an earlier bucket's id ends with %v", err)
+	}
 }

@@ -31,6 +31,7 @@ type Copies interface {
 	ReadOriginal(access.Caller, object.Read, api.Trust) (*object.Original, error)
 	VersionsBelow(c access.Caller, bucket, key string, q api.VersionsBelow) (*api.Versions, error)
 	EditVersions(c access.Caller, bucket, key string, r *coord.Reservation, e api.VersionEdit) (record.Ballot, error)
+	MendVersion(staged object.Staged, id record.Ballot) error
 }
 
 // signsAsWorker ignores an unsigned header, which the holder of a link or a form of the root's could have added.
@@ -42,11 +43,7 @@ func (q *request) signsAsWorker() bool {
 func (q *request) admitToSite(op *operation) error {
 	switch {
 	case q.caller.Worker && op.name == "DeleteBucket":
-		cfg, err := q.Backend.Latest()
-		if err == nil && !cfg.Site.Standby {
-			return coord.ErrPrimary
-		}
-		return err
+		return q.admitDrop()
 	case q.caller.Worker:
 		return nil
 	case q.config.Site.Standby:
@@ -54,6 +51,25 @@ func (q *request) admitToSite(op *operation) error {
 	case op.selector == extension.CopyParam, op.selector == extension.CopyVersionsParam:
 		return access.ErrDenied
 	}
+	return nil
+}
+
+// admitDrop lets a worker delete only a standby's bucket, and no later one of the name than it means.
+func (q *request) admitDrop() error {
+	cfg, err := q.Backend.Latest()
+	switch {
+	case err != nil:
+		return err
+	case !cfg.Site.Standby:
+		return coord.ErrPrimary
+	case !q.query.Has(api.BucketIDParam): // the worker is of release 0.5.0
+		return nil
+	}
+	b := cfg.BucketNamed(q.bucket)
+	if b == nil || fmt.Sprint(b.ID) != q.query.Get(api.BucketIDParam) {
+		return coord.ErrNoSuchBucket
+	}
+	q.caller.Bucket, q.caller.Found = b.Name, b.ID
 	return nil
 }
 
@@ -169,7 +185,7 @@ func (q *request) writeCopy() error {
 	}
 	from, meta := original.Source(), original.Meta
 	meta.Headers = record.WithTags(meta.Headers, meta.Tags()) // the ballot of their last change is the other site's
-	if original.Manifest != nil {
+	if original.Manifest != nil && !q.query.Has(api.MendParam) {
 		_, err = q.Multipart.Complete(q.caller, upload.Completion{
 			Bucket: q.bucket, Upload: q.upload(), ETag: cmp.Or(meta.ETag, "-"),
 			If: object.AnyValue, Abandoned: q.abandoned, Reserved: reserved, Copy: &from, Placing: original.Placing(),
@@ -213,6 +229,13 @@ func (q *request) storeOriginal(original *record.Record, meta record.Meta, b *bo
 	}
 	if isMD5 := !strings.Contains(meta.ETag, "-"); original.Live && isMD5 && etag != meta.ETag {
 		return errDamagedCopy()
+	}
+	if q.query.Has(api.MendParam) {
+		version, ok := record.ParseVersionRef(q.query.Get(api.MendParam))
+		if !ok {
+			return errBadVersion()
+		}
+		return q.Copies.MendVersion(staged, version.ID)
 	}
 	_, err = staged.Commit(meta)
 	return err

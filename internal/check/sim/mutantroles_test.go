@@ -22,10 +22,11 @@ func roleMutants() []scriptedMutant {
 			"Standby: e.Site.Standby", "Standby: false"),
 		of("teams-out-of-order", paused, "on top", orders, "site != order.Base", "false"),
 		of("rollback-unseen", goneBack, "is missed", teams, "t.nextBreak(source, own)", "config.Unbroken"),
-		of("break-forgotten", goneBack, "is forgotten", site, "f.SawBreak || ", ""),
+		of("break-forgotten", "TestAComparisonSettlesADoubt", "wrong outcome", site, "f.SawBreak || ", ""),
 		of("gone-after-a-break", goneBack, "is missed", teams, "n.Kept, n.Gone = n.Gone, nil", "n.Kept = n.Gone"),
 		of("revocation-undone", goneBack, "is back", teams, " || own.HasRevoked(k.ID)", ""),
-		of("two-doubts-are-no-break", "TestOnlyTwoUnprovenOwnersOfOneWindowAreABreak", "is missed", "proto/config/breaks.go", "discounted >= Quorum", "discounted > Quorum"),
+		of("two-doubts-are-no-break", "TestOnlyTwoUnprovenOwnersOfOneWindowAreABreak", "is missed", "proto/config/breaks.go",
+			"discounted >= Quorum", "discounted > Quorum"),
 		of("bucket-known-by-name", "TestABucketThatIsMadeAnewInheritsNothing", "passes for", teams,
 			" || own.Identity() != source.Identity()", ""),
 	}

@@ -64,6 +64,7 @@ func standbyMutants() []scriptedMutant {
 		{"s7-trust-a-head-after-a-break", sim, "TestAfterABreakEveryVersionIsComparedAgain", differ,
 			one(versions, " && c.slot.Present.Head().CopiedAfter >= uint64(c.Break)", "")},
 		{"s7-leave-a-lost-version", sim, "TestALostVersionIsCopiedAgain", "is still lost", one(versions, "!c.HasLost && ", "")},
+		{"s7-clear-to-mend", sim, "TestALostVersionIsMendedBeneathTheNewerOnes", gone, one(versions, "c.CanMend && ", "false && ")},
 		{"s7-clear-before-reading", sim, "TestNoVersionIsClearedThatCannotBeCopiedAgain", gone,
 			one(versions, "cleared[v.Source.Origin] = true", "cleared[v.Source.Origin] = false")},
 		{"s7-search-only-the-newest", sim, "TestALongHistoryIsCopiedAndFoundByItsIDs", "the standby lacks",

@@ -242,20 +242,10 @@ func TestALostVersionIsCopiedAgain(t *testing.T) {
 	scriptTwoSites(t, true, func(s twoSites) {
 		first, _ := s.put(), s.put()
 		s.must(s.copyNow())
-		mark := true
-		markLost := func(n *node) (wasLost bool, _ error) {
-			file, err := n.coord.Service.Read(asWorker(), first)
-			if err != nil {
-				return false, err
-			}
-			row := record.Key{Bucket: 1, Name: copiedKey}.Row(file.Origin)
-			return file.Lost, n.coord.Records.MarkLost(row, file.Origin, mark, time.Second)
-		}
-		_, err := at(s.to, markLost)
+		_, err := s.markLost(first, true)
 		s.hasLost = true
 		s.must(errors.Join(err, s.copyNow()))
-		mark = false
-		if stillLost, err := at(s.to, markLost); stillLost || err != nil {
+		if stillLost, err := s.markLost(first, false); stillLost || err != nil {
 			s.to.failf(Standby, "the version is still lost (error %v)", err)
 		}
 		s.mustAgree()
@@ -333,6 +323,44 @@ func TestALongHistoryIsCopiedAndFoundByItsIDs(t *testing.T) {
 			s.must(s.removeVersion(s.from, v))
 		}
 		s.resync()
+		s.mustAgree()
+	})
+}
+
+// markLost sets or clears the mark of one of the standby's noncurrent versions.
+func (s twoSites) markLost(version object.Read, mark bool) (wasLost bool, _ error) {
+	return at(s.to, func(n *node) (bool, error) {
+		file, err := n.coord.Service.Read(asWorker(), version)
+		if err != nil {
+			return false, err
+		}
+		row := record.Key{Bucket: 1, Name: copiedKey}.Row(file.Origin)
+		return file.Lost, n.coord.Records.MarkLost(row, file.Origin, mark, time.Second)
+	})
+}
+
+func TestALostVersionIsMendedBeneathTheNewerOnes(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		small := s.put()
+		large, err := s.save(s.from, copiedKey, 30_000)
+		s.put()
+		s.must(errors.Join(err, s.copyNow()))
+		whole := s.view(s.to)
+		for _, version := range []object.Read{small, large} {
+			_, err := s.markLost(version, true)
+			s.must(err)
+		}
+		s.hasLost = true
+		written := 0
+		_ = s.copy(copiedKey, func(writes bool) bool { // the source is lost after two writes
+			if writes {
+				written++
+			}
+			return written > 2
+		})
+		if after := s.view(s.to); !slices.Equal(whole, after) {
+			s.to.failf(Standby, "the only copy is gone: the standby had %q, and has %q", whole, after)
+		}
 		s.mustAgree()
 	})
 }

@@ -154,7 +154,7 @@ func (f *following) copy(key string, pauses func(writes bool) bool) error {
 		release := func(*record.Record) bool { return f.released }
 		outcome = standby.Attempt{
 			Sites: c, Runtime: p.outside, Release: release, Break: f.lastBreak, HasLost: f.hasLost,
-			OfSource: f.ofSource, Resolved: p.outside.Now().Add(f.resolved - f.to.clock()),
+			CanMend: true, OfSource: f.ofSource, Resolved: p.outside.Now().Add(f.resolved - f.to.clock()),
 		}.Copy()
 		p.Logf("a copy of %s (paused: %v) ends: %v", key, c.hasPaused, outcome)
 		if c.hasPaused {
@@ -255,4 +255,19 @@ func (c *keyCopy) Edit(_ *remote.Slot, edit api.VersionEdit) (record.Ballot, err
 	return at(c.to, func(n *node) (record.Ballot, error) {
 		return n.coord.EditVersions(asWorker(), filesBucket, c.key, &reserved, edit)
 	})
+}
+
+func (c *keyCopy) Mend(_ *remote.Slot, id record.Ballot, original *remote.Original) error {
+	c.mayPause(true)
+	w := object.Write{Bucket: filesBucket, Key: c.key, Reserved: new(c.reserved), Copy: new(original.Record.Source())}
+	w.Body, w.Size = blob.From(original), original.Record.Size
+	_, err := at(c.to, func(n *node) (bool, error) {
+		staged, err := n.coord.Service.Stage(asWorker(), w)
+		if err != nil {
+			return false, err
+		}
+		defer staged.Close()
+		return true, n.coord.MendVersion(staged, id)
+	})
+	return err
 }

@@ -52,6 +52,9 @@ func (d *Draft) CarryBucket(from api.CarriedBucket) error {
 	if err := d.Config.CheckBulk(&d.Delta, options.Bulk()-b.Bulk()); err != nil {
 		return err
 	}
+	if b.Restoring && !options.Restoring { // the mode may change only once the restore has ended
+		options.Versioning = b.Versioning
+	}
 	if mode := options.Versioning; mode != b.Versioning {
 		if reply := d.setVersioning(b, &wire.BucketChange{Versioning: mode}); reply == nil || reply.Status != wire.OK {
 			return problemOf(reply)

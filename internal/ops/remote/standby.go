@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -120,6 +121,7 @@ func (u *Upload) CompleteCopy(ctx context.Context, on *Slot, original *record.Re
 
 func (s *Slot) writing(w Write, body Payload) Call {
 	query := url.Values{extension.CopyParam: {""}, api.PresentParam: {s.Present.Meta.ETag}}
+	maps.Copy(query, w.Query)
 	return Call{http.MethodPut, w.Bucket, w.Key, query, http.Header{extension.ReservationHeader: {s.Token}}, body}
 }
 

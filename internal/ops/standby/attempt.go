@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"net/url"
 	"time"
 
 	"baton.example/baton/internal/ops/remote"
@@ -22,6 +23,8 @@ type Sites interface {
 	StandbyVersions(below record.Ballot, limit int) (*api.Versions, error)
 	// Edit returns the origin of the head that it has made.
 	Edit(*remote.Slot, api.VersionEdit) (record.Ballot, error)
+	// Mend gives the bytes of an original that has no manifest to the standby's noncurrent version with an id.
+	Mend(slot *remote.Slot, id record.Ballot, original *remote.Original) error
 }
 
 // Attempt is one try at making a key of the standby equal to the source's.
@@ -34,10 +37,12 @@ type Attempt struct {
 	HasLost  bool
 	OfSource config.Break
 	Resolved time.Time
+	Reopen   func() error
+	CanMend  bool
 }
 
 func (p Pair) attempt(ctx context.Context, j job) Attempt {
-	return Attempt{overS3{p, ctx, j}, env.Real(0), j.Release, j.Break, j.HasLost, j.OfSource, j.Resolved}
+	return Attempt{overS3{p, ctx, j}, env.Real(0), j.Release, j.Break, j.HasLost, j.OfSource, j.Resolved, j.Reopen, j.CanMend}
 }
 
 // overS3 implements Sites, for one call of copyKey.
@@ -73,4 +78,9 @@ func (s overS3) versionsAt(site *Site, q api.VersionsBelow) (*api.Versions, erro
 
 func (s overS3) Edit(slot *remote.Slot, edit api.VersionEdit) (record.Ballot, error) {
 	return s.To.Store.EditVersions(remote.Impatient(s.ctx), s.job.Bucket, s.job.Key, slot, edit)
+}
+
+func (s overS3) Mend(slot *remote.Slot, id record.Ballot, original *remote.Original) error {
+	version := remote.Write{Bucket: s.job.Bucket, Key: s.job.Key, Query: url.Values{api.MendParam: {record.VersionRef{ID: id}.String()}}}
+	return s.To.Store.WriteCopy(remote.Impatient(s.ctx), version, slot, &original.Record, original)
 }

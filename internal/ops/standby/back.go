@@ -53,6 +53,9 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 	}
 	var followed, led pairing
 	_, fromErr := p.From.load(ctx, pairingFile, &followed)
+	if remote.IsLost(fromErr) { // everything is then compared
+		fromErr = nil
+	}
 	_, toErr := p.To.load(ctx, pairingFile, &led)
 	paired, err := p.isPaired(ctx, from, to)
 	switch err := cmp.Or(fromErr, toErr, err); {
@@ -60,7 +63,7 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 		return nil, err
 	case from.Site.Standby:
 		return nil, fmt.Errorf("%s is a standby: give the promoted site as --from", p.From.Name)
-	case followed.Source != to.Cluster.Random && led.Source != from.Cluster.Random:
+	case from.Site.Source.Cluster != to.Cluster.Random && led.Source != from.Cluster.Random:
 		return nil, fmt.Errorf("neither of %s and %s has been the other's standby", p.From.Name, p.To.Name)
 	}
 	say("demoting " + p.To.Name)
@@ -76,7 +79,9 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 		say("looking for stranded files")
 		var places [partitions]saved // with no checkpoint, everything is compared
 		if followed.Source == to.Cluster.Random {
-			if places, err = p.From.loadPartitions(ctx, followed.Term); err != nil {
+			if places, err = p.From.loadPartitions(ctx, followed.Term); remote.IsLost(err) {
+				places = [partitions]saved{}
+			} else if err != nil {
 				return nil, err
 			}
 		}
@@ -108,14 +113,25 @@ type rescue struct {
 	demoted       *config.Config // the old site's
 	intact        bool           // the old site's history has no break
 	prefix        string
-	createBucket  func() error
+	// lost has the files and versions whose bytes the promoted site has lost.
+	lost         map[api.File]bool
+	createBucket func() error
 }
 
 func (r *rescue) run(ctx context.Context, places [partitions]saved, promoted *config.Config) error {
 	r.intact = promoted.Site.Trusts(r.demoted)
 	r.createBucket = sync.OnceValue(func() error { return r.promoted.Store.CreateBucket(ctx, StrandedBucket) })
+	if err := r.rescueLost(ctx, promoted); err != nil {
+		return err
+	}
 	return eachPartition(ctx, func(ctx context.Context, part int) error {
 		place := places[part]
+		if place.under(promoted).Drained == r.demoted.Site.RoleAt { // a switch was interrupted, and nothing is stranded
+			return nil
+		}
+		if err := r.noteDeletedBuckets(ctx, promoted, part, place.Sent); err != nil {
+			return err
+		}
 		if place.Unnamed > 0 || place.Breaks.Open || place.Breaks.Standby != promoted.Site.BrokenAt {
 			place.Checkpoint = nil
 		}
@@ -128,6 +144,49 @@ func (r *rescue) run(ctx context.Context, places [partitions]saved, promoted *co
 		})
 		return cmp.Or(group.Wait(), err)
 	})
+}
+
+// rescueLost saves the files whose bytes the promoted site has lost. No hint names those, and they look whole.
+func (r *rescue) rescueLost(ctx context.Context, promoted *config.Config) error {
+	lost, err := r.promoted.lostFiles(ctx, promoted)
+	if err != nil {
+		return err
+	}
+	r.lost = make(map[api.File]bool, len(lost))
+	for _, f := range lost {
+		r.lost[f] = true
+	}
+	for _, f := range slices.CompactFunc(lost, func(a, b api.File) bool { return a.Bucket == b.Bucket && a.Key == b.Key }) {
+		if b := r.demoted.BucketNamed(f.Bucket); b != nil && !b.IsForWorkers() {
+			if err := r.rescueKey(ctx, b, f.Key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// noteDeletedBuckets takes one share of the buckets that the promoted site had as a standby, and that the old site has
+// deleted. The feed no longer has their names. followedUntil is the time of the workers' last pass.
+func (r *rescue) noteDeletedBuckets(ctx context.Context, promoted *config.Config, part int, followedUntil time.Time) error {
+	for b := range promoted.Buckets() {
+		old, wasShared := r.demoted.BucketNamed(b.Name), b.CopyOf != 0 || b.Created.Std().Before(followedUntil)
+		isDeleted := r.demoted.HasRemoved(config.WholeBucket, b.Name) && old == nil || old != nil && old.Identity() != b.Identity()
+		if int(b.ID%partitions) != part || b.IsForWorkers() || !wasShared || !isDeleted {
+			continue
+		}
+		for page, err := range r.promoted.Store.Pages(ctx, remote.Listing{Bucket: b.Name}) {
+			if err != nil && !remote.HasCode(err, "NoSuchBucket") {
+				return r.promoted.failure(err)
+			}
+			for _, f := range page {
+				if err := r.noteDelete(ctx, b.Name, f.Key); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // suspects yields each key that a partition owed, or that has changed since its checkpoint.
@@ -196,7 +255,7 @@ func (r *rescue) rescueFile(ctx context.Context, bucket, key string) error {
 	has, err := r.promoted.Store.Head(ctx, bucket, key)
 	sameHeaders := maps.EqualFunc(old.Headers(remote.IsStored), has.Headers(remote.IsStored), slices.Equal)
 	switch {
-	case err != nil || has.HasBytesOf(old.Look) && sameHeaders:
+	case err != nil || has.HasBytesOf(old.Look) && sameHeaders && !r.lost[api.File{Bucket: bucket, Key: key}]:
 		return r.promoted.failure(err)
 	case old.Exists():
 		return r.save(ctx, remote.Read{Bucket: bucket, Key: key}, "")
@@ -207,19 +266,22 @@ func (r *rescue) rescueFile(ctx context.Context, bucket, key string) error {
 }
 
 func (r *rescue) rescueVersions(ctx context.Context, bucket, key string) error {
-	has := map[string]remote.Look{}
+	has := map[string]remote.Version{}
 	if err := r.promoted.eachVersion(ctx, bucket, key, func(v remote.Version) error {
-		has[v.ID] = v.Look()
+		file := api.File{Bucket: bucket, Key: key}
+		if isLost := v.IsLatest && r.lost[file] || r.lost[api.File{Bucket: bucket, Key: key, Version: v.ID}]; !isLost {
+			has[v.ID] = v
+		}
 		return nil
 	}); err != nil {
 		return err
 	}
 	return r.old.eachVersion(ctx, bucket, key, func(v remote.Version) error {
 		file := remote.Read{Bucket: bucket, Key: key, Version: v.ID}
-		switch _, known := has[v.ID]; {
-		case !v.IsFile() && v.IsLatest && !known:
+		switch theirs, known := has[v.ID]; {
+		case !v.IsFile() && v.IsLatest && (!known || theirs.IsFile()): // a null marker has the id of the file that it replaced
 			return r.noteDelete(ctx, bucket, key)
-		case !v.IsFile() || has[v.ID] == v.Look():
+		case !v.IsFile() || known && theirs.Look() == v.Look():
 			return nil
 		case v.IsLatest:
 			return r.save(ctx, file, "")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/client/shared/extension"
@@ -43,13 +44,25 @@ type job struct {
 	// OfSource is the source's break, as far as the worker knows, and Resolved is the partition's resolved time.
 	OfSource config.Break
 	Resolved time.Time
+	// Reopen, when set, is called before the standby gives up versions that it will copy again (rule S7).
+	Reopen func() error
+	// CanMend says that all of the standby's servers know api.MendParam.
+	CanMend bool
+	// Inherited says that an earlier worker or try may have left an upload of the key open.
+	Inherited bool
+
+	sentParts *atomic.Bool
 }
 
 // copyKey returns nil once the standby has what the source had when the call began, or something later.
 func (p Pair) copyKey(ctx context.Context, j job) error {
+	j.sentParts = new(atomic.Bool)
 	err := untilSwapped(p.attempt(ctx, j).Copy)
 	if errors.Is(err, errNoBucket) {
 		return p.needNoBucket(ctx, j)
+	}
+	if err == nil && (j.Inherited || j.sentParts.Load()) {
+		return p.abortUploads(ctx, j)
 	}
 	return err
 }
@@ -162,6 +175,7 @@ func (p Pair) transfer(ctx context.Context, j job, slot *remote.Slot, original *
 	if original.Record.Manifest == nil {
 		return p.To.Store.WriteCopy(remote.Impatient(ctx), file, slot, &original.Record, original)
 	}
+	j.sentParts.Store(true)
 	upload, err := p.To.Store.Begin(ctx, file)
 	if err != nil {
 		return err

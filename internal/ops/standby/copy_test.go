@@ -69,6 +69,10 @@ func TestAFileOfPartsOutlastsABrokenDownloadAndAWindow(t *testing.T) {
 		standby := answering(func(w http.ResponseWriter, r *http.Request) {
 			step, query := "write", r.URL.Query()
 			switch {
+			case query.Has("uploads") && r.Method == http.MethodGet:
+				step = "list"
+				_, _ = io.WriteString(w, "<List><Upload><Key>film</Key><UploadId>left</UploadId></Upload>"+
+					"<Upload><Key>film2</Key><UploadId>other</UploadId></Upload></List>")
 			case query.Has("uploads"):
 				step = "begin"
 				_, _ = io.WriteString(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
@@ -95,7 +99,7 @@ func TestAFileOfPartsOutlastsABrokenDownloadAndAWindow(t *testing.T) {
 			steps = append(steps, step)
 		})
 		err := Pair{From: source.site(t), To: standby.site(t)}.copyKey(t.Context(), job{Bucket: "ink", Key: "film"})
-		if want := slices.Concat(untilRefused, c.then); err != nil || !slices.Equal(steps, want) {
+		if want := slices.Concat(untilRefused, c.then, []string{"list", "reserve", "abort"}); err != nil || !slices.Equal(steps, want) {
 			t.Errorf("%s: ends with %v after\n%q, want\n%q", name, err, steps, want)
 		}
 	}

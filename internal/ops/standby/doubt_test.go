@@ -2,6 +2,7 @@ package standby
 
 import (
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -109,4 +110,15 @@ func TestAFileWhoseBytesTheSourceHasLostIsKept(t *testing.T) {
 			t.Errorf("accepted: %v, the file is kept: %v, the version is kept: %v", accepted, file, version)
 		}
 	}
+}
+
+func TestAKeyThatIsClearedWithdrawsTheResolvedTime(t *testing.T) {
+	p := resume(saved{})
+	p.take(passOf(5))
+	wantResolved(t, p, second(5))
+	f := p.owe(1, "mended", second(5))
+	p.reopen(f)
+	wantResolved(t, p, time.Time{})
+	p.copied(f)
+	wantResolved(t, p, second(5))
 }

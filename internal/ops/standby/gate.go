@@ -17,7 +17,7 @@ const dateSlack = time.Minute
 
 var errUnsure = fmt.Errorf("%w, or the source has had a break", remote.ErrChanged)
 
-// gate is rule S4 for a source whose history has a break. Every write of an attempt passes it.
+// gate is rule S4 for a source whose history has a break. Every write that changes what a key holds passes it.
 type gate struct {
 	Sites
 	known    config.Break

@@ -40,8 +40,26 @@ func (p *partition) oweLost(ctx context.Context, l *owedListing, own *config.Con
 		p.files[record.Key{Bucket: l.Range.Bucket, Name: lost.Key}].HasLost = true
 		p.mu.Unlock()
 	}
+	return p.To.checkAllReached(found)
+}
+
+// lostFiles audits a whole site, if that has had a break or knows of lost bytes.
+func (s *Site) lostFiles(ctx context.Context, own *config.Config) ([]api.File, error) {
+	status, err := s.Admin.Status()
+	if err != nil || status.Lost == 0 && own.BreakAfter(0) != config.Broken {
+		return nil, s.failure(err)
+	}
+	audit := admin.Audit{Abandoned: func() bool { return ctx.Err() != nil }}
+	found, err := abandon.OnCancel(ctx, func() (*api.Audited, error) { return s.Admin.Audit(audit) })
+	if err != nil {
+		return nil, s.failure(err)
+	}
+	return found.Lost, s.checkAllReached(found)
+}
+
+func (s *Site) checkAllReached(found *api.Audited) error {
 	if found.Unreachable > 0 {
-		return p.To.failure(fmt.Errorf("%d files cannot be had from the servers that answer", found.Unreachable))
+		return s.failure(fmt.Errorf("%d files cannot be had from the servers that answer", found.Unreachable))
 	}
 	return nil
 }

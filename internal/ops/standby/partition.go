@@ -115,7 +115,7 @@ func (p *partition) save(ctx context.Context, wait time.Duration) error {
 	}
 	etag, err := p.To.store(ctx, partitionFile(p.part), p.etag, header, text)
 	if err == nil {
-		p.etag, p.stored = etag, p.Saves
+		p.noteStored(etag, p.Saves)
 	}
 	if !isOvertaken(err) {
 		return err
@@ -129,9 +129,29 @@ func (p *partition) save(ctx context.Context, wait time.Duration) error {
 	case found.Worker != p.name || found.Saves <= p.stored:
 		return errLeaseLost
 	default: // the answer to a save was lost
-		p.etag, p.stored = etag, found.Saves
+		p.noteStored(etag, found.Saves)
 		return nil
 	}
+}
+
+func (p *partition) noteStored(etag string, saves uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.etag, p.stored = etag, saves
+}
+
+// reopenAndSave returns once the standby no longer claims to have any write of a key.
+func (p *partition) reopenAndSave(ctx context.Context, f *owedFile) error {
+	p.mu.Lock()
+	p.reopen(f)
+	before := p.Saves
+	p.mu.Unlock()
+	for isSaved := false; !isSaved && pause(ctx, roomPoll); {
+		p.mu.Lock()
+		isSaved = p.stored > before
+		p.mu.Unlock()
+	}
+	return ctx.Err()
 }
 
 // withdraw gives up the partition and all that it has claimed, since the standby has gone back (rule S5).
@@ -212,7 +232,7 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 	p.mu.Lock()
 	tried := cmp.Or(f.tried, now())
 	f.copying, f.tried = true, tried
-	hasLost, resolved := f.HasLost, p.Resolved
+	hasLost, resolved, inherited := f.HasLost, p.Resolved, f.inherited || f.failures > 0
 	p.mu.Unlock()
 
 	var keptIn string
@@ -220,7 +240,8 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 	b, err := v.copyOf(f.Bucket, tried)
 	if b != nil {
 		j := p.jobOf(v, b, f.Key)
-		j.HasLost, j.Resolved = hasLost, resolved
+		j.HasLost, j.Resolved, j.Inherited = hasLost, resolved, inherited
+		j.Reopen = func() error { return p.reopenAndSave(ctx, f) }
 		err = p.copyKey(ctx, j)
 	}
 	switch {

@@ -84,6 +84,8 @@ type owedFile struct {
 	tried time.Time
 	// waits says that the key has been compared, and that only a doubt holds up its copy.
 	waits bool
+	// inherited says that an earlier worker owed it.
+	inherited bool
 }
 
 // owedListing is a range whose keys are owed from From on.
@@ -110,7 +112,7 @@ type progress struct {
 func resume(s saved) *progress {
 	p := &progress{saved: s, files: map[record.Key]*owedFile{}, listings: map[api.KeyRange]*owedListing{}}
 	for _, f := range s.Files {
-		p.files[record.Key{Bucket: f.Bucket, Name: f.Key}] = f
+		p.files[record.Key{Bucket: f.Bucket, Name: f.Key}], f.inherited = f, true
 		if f.KeptIn != "" {
 			p.named++
 		}
@@ -200,6 +202,11 @@ func (p *progress) failed(f *owedFile, keptIn string) bool {
 	}
 	p.Unnamed++
 	return p.copied(f)
+}
+
+// reopen takes back every claim to a key's earlier writes, until it has been copied.
+func (p *progress) reopen(f *owedFile) {
+	f.Since, p.Resolved, p.Drained = time.Time{}, time.Time{}, 0
 }
 
 func (p *progress) setKept(f *owedFile, keptIn string) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -180,7 +181,8 @@ func (w *worker) dropBucket(ctx context.Context, b *config.Bucket) error {
 		}
 		rest.From = page.Next
 		if len(rest.From) == 0 {
-			_, err := w.To.Store.Ask(ctx, remote.Call{Method: http.MethodDelete, Bucket: b.Name})
+			byID := url.Values{api.BucketIDParam: {fmt.Sprint(b.ID)}}
+			_, err := w.To.Store.Ask(ctx, remote.Call{Method: http.MethodDelete, Bucket: b.Name, Query: byID})
 			return err
 		}
 	}

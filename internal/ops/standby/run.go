@@ -16,6 +16,7 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/abandon"
 )
@@ -64,6 +65,7 @@ func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
 	isReleased := func(present *record.Record) bool { return time.Unix(0, present.Origin.Date()).Before(v.released) }
 	return job{
 		Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: isReleased, Break: v.lastBreak(), OfSource: v.Break,
+		CanMend: v.Standby.Format >= format.Six,
 	}
 }
 

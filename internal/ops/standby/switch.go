@@ -74,6 +74,9 @@ func (p Pair) attach(ctx context.Context) (config.Version, error) {
 		return 0, err
 	}
 	if !to.Site.Standby && !from.Site.Standby && isNew(to) {
+		if err := p.checkEncryption(from, to); err != nil {
+			return 0, err
+		}
 		if to, err = p.To.demote(ctx, to, from); err != nil {
 			return 0, err
 		}
@@ -88,6 +91,23 @@ func (p Pair) attach(ctx context.Context) (config.Version, error) {
 			"Use a new cluster, or baton standby rejoin if it is the former primary", p.To.Name, p.From.Name)
 	}
 	return to.Site.RoleAt, p.To.pair(ctx, pairingOf(to, from))
+}
+
+// checkEncryption refuses a standby that would store in the clear what its source has acknowledged as encrypted.
+func (p Pair) checkEncryption(from, to *config.Config) error {
+	if !hasPlainServer(from) && hasPlainServer(to) {
+		return fmt.Errorf("%s is encrypted, and %s has servers that are not: encrypt those first", p.From.Name, p.To.Name)
+	}
+	return nil
+}
+
+func hasPlainServer(c *config.Config) bool {
+	for s := range c.Servers() {
+		if s.Leaves == 0 && s.Encryption == config.Plain {
+			return true
+		}
+	}
+	return false
 }
 
 func isNew(c *config.Config) bool {
@@ -162,6 +182,9 @@ func (p Pair) maySwitch(ctx context.Context, from, to *config.Config) error {
 	if t := (&teams{Source: from, Standby: to}); p.strandedKeys(t) > 0 {
 		return fmt.Errorf("%d access keys would not work at %s: %s",
 			p.strandedKeys(t), p.To.Name, strings.Join(p.missingSecrets(t), " "))
+	}
+	if err := p.checkEncryption(from, to); err != nil {
+		return err
 	}
 	if keys := revokedOnlyAt(to, from); len(keys) > 0 {
 		return fmt.Errorf("%s has revoked access keys that work at %s: replace them, and revoke them there too: %s",

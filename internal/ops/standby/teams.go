@@ -173,11 +173,9 @@ func isCopy(own, source *config.Bucket) bool {
 	return source.Versioning != record.Unversioned || own.Versioning == record.Unversioned
 }
 
-// carriedOptions encodes a bucket's. A restore runs at one site, and its mark would only keep deletes from the copy.
+// carriedOptions encodes a bucket's. They include a restore's mark, so that it goes on at whichever site serves.
 func carriedOptions(b *config.Bucket) []byte {
-	options := b.Options
-	options.Restoring, options.Snapshot = false, ""
-	encoded, _ := options.MarshalMsg(nil) // they have been decoded from a config
+	encoded, _ := b.Options.MarshalMsg(nil) // they have been decoded from a config
 	return encoded
 }
 

@@ -350,3 +350,30 @@ func BenchmarkComparingTeams(b *testing.B) {
 		})
 	}
 }
+
+func TestARestoresMarkIsCarried(t *testing.T) {
+	withControlPair(t, func(p *controlPair) {
+		p.a.change("x", wire.BucketChange{Action: wire.BeginRestore})
+		p.a.enableVersions("x")
+		p.expect(p.carry().Whole && p.b.config().BucketNamed("x").Restoring, "after a switch the bucket would take deletes")
+		p.a.change("x", wire.BucketChange{Action: wire.EndRestore})
+		p.a.change("x", wire.BucketChange{Action: wire.SetVersioning, Versioning: record.Suspended})
+		p.expectEqual()
+		p.expect(!p.b.config().BucketNamed("x").Restoring, "the mark outlasts the restore")
+	})
+}
+
+func TestAnEncryptedSourceGetsNoPlainStandby(t *testing.T) {
+	site := func(encryption config.Encryption) *config.Config {
+		d := config.Delta{Format: format.Six, Boots: []config.Boot{{Name: "s1", Encryption: encryption}}}
+		c, _, err := new(config.Config).Apply(d.Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	plain, sealed, p := site(config.Plain), site(config.Protected), Pair{From: new(Site), To: new(Site)}
+	if p.checkEncryption(sealed, plain) == nil || p.checkEncryption(plain, plain) != nil || p.checkEncryption(plain, sealed) != nil {
+		t.Error("the wrong pairs are refused")
+	}
+}

@@ -60,6 +60,9 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	if err := c.readHistories(); err != nil {
 		return err
 	}
+	if err := c.mendLost(); err != nil {
+		return err
+	}
 	plan := c.Plan()
 	if plan.Kept && c.OfSource == config.Doubted && c.sourceHasRemoved() {
 		return errRemoved
@@ -68,6 +71,33 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 		return err
 	}
 	return errKept
+}
+
+// mendLost puts back the bytes of noncurrent versions, so that no newer one need be cleared. It leaves files of parts to the plan.
+func (c *versionCopy) mendLost() error {
+	lost := map[record.Ballot]*record.Listed{}
+	for i, v := range c.Have {
+		if c.CanMend && v.Lost && v.ID != c.slot.Present.VersionID() {
+			lost[v.Source.Origin] = &c.Have[i]
+		}
+	}
+	for _, want := range c.Want {
+		have := lost[want.Source.Origin]
+		if have == nil || want.Lost {
+			continue
+		}
+		original, err := c.Original(record.VersionRef{ID: want.ID}, record.Source{})
+		if err != nil {
+			return err
+		}
+		if original.Record.Live && original.Record.Manifest == nil {
+			have.Lost, err = false, c.Mend(c.slot, have.ID, original)
+		}
+		if err := cmp.Or(err, original.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sourceHasRemoved reports whether the source has removed or replaced a version since the state that the standby has.
@@ -152,6 +182,11 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 	}
 	if err := c.proveReplaceable(plan); err != nil {
 		return err
+	}
+	if len(plan.Clear) > 0 && c.Reopen != nil {
+		if err := c.Reopen(); err != nil {
+			return err
+		}
 	}
 	if err := c.remove(plan.Clear, record.Ballot{}); err != nil {
 		return err

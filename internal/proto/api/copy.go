@@ -28,6 +28,10 @@ const PresentParam = "x-baton-present"
 
 // The headers of the answers.
 const (
+	// BucketIDParam has the id of the only bucket that a worker's DeleteBucket may delete.
+	BucketIDParam = "x-baton-bucket-id"
+	// MendParam has a copy mend the noncurrent version with that id of the standby's own. It needs format 6.
+	MendParam = "x-baton-mend"
 	// IntactHeader comes with an original, and says whether the source's history is intact.
 	IntactHeader = "X-Baton-Intact"
 	// IdentityHeader comes with an original and with a reservation. It has the bucket's Identity, or 0 if there is no bucket.

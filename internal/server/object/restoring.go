@@ -20,10 +20,10 @@ func (s *Service) EndRestore(c access.Caller, name string) error {
 	return err
 }
 
-// Restoring reports whether a bucket has refused every delete so far.
+// Restoring reports whether a bucket has refused every delete so far. A standby's workers are exempt.
 func (s *Service) Restoring(c access.Caller, name string) (bool, error) {
 	p := s.Gate.Pass(c)
-	if _, b, err := p.Records.FindBucket(name); err != nil || !b.Restoring {
+	if _, b, err := p.Records.FindBucket(name); err != nil || !b.Restoring || c.Worker {
 		return false, err
 	}
 	cfg, err := s.Latest() // the restore may just have ended
