@@ -16,11 +16,11 @@
 
 **The fix** is the two rules in [the vault's page](../docs/internals/vault.md#a-restore), and a guard that the coordinator asks under the write's own window (`access.Keeping`).
 `--accept-loss` names and passes over a damaged version, and puts a delete marker in place of a current one. `--only` writes whole histories while the bucket is being restored.
-A restore without losses ends only on a listing that shows every version. In a bucket that the snapshot has filled, a comparison names the keys that lack versions or serve an outdated one, which finds most of what 0.5.0 has left.
+A restore without losses ends only on a listing that shows every version. A comparison names the keys that lack versions or serve an outdated one, which finds most of what 0.5.0 has left.
 It cannot tell a history that 0.5.0 wrote twice from a user's later saves.
 
 **Cost.** Teams wait for a versioned bucket until it is whole. Each bucket is listed once more, and a HEAD for each version is saved. Versions can be restored only in format 6.
 
 **Turned down.** Refusing every `--only` in a suspended bucket: most keys there have no older null version. Listing a key after each write: that is quadratic, and the answer has the id.
 
-**Tests.** `TestARestoreGivesEachKeyItsExactHistory`, `TestARestoreOfAFileDestroysNoOlderNullVersion` and `TestARestoreRefusesABucketThatAnotherSnapshotHasRevived`.
+**Tests.** `TestRandomHistoriesSurviveRivalAndBrokenRestores`, `TestARestoreGivesEachKeyItsExactHistory`, `TestARestoreOfAFileDestroysNoOlderNullVersion` and `TestARestoreRefusesABucketThatAnotherSnapshotHasRevived`.

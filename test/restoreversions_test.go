@@ -200,3 +200,20 @@ func TestABackupListsAKeyAgainIfItsHistoryHasChanged(t *testing.T) {
 	ask[backup.Restored](next, "backup", "restore", "s", vault)
 	same(t, "the versions", next.histories("ink"), c.histories("ink"))
 }
+
+func TestAComparisonNamesEachVersionAndDeleteThatHasGone(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
+	u := c.user("s1")
+	must(t, u.saveAll("ink", "binned=1", "binned", "edited=1", "edited=2", "secret=1", "secret", "whole=1"))
+	ask[backup.Created](c, "backup", "create", vault, "--snapshot=s")
+	store, err := remote.New(c.Cluster)
+	must(t, err)
+	for _, key := range []string{"binned", "binned", "edited", "secret"} {
+		current, err := store.Current(t.Context(), "ink", key)
+		must(t, errors.Join(err, u.removeVersion("ink", key, current.ID)))
+	}
+	must(t, errors.Join(u.put("ink", "edited", nil), u.put("ink", "whole", nil)))
+	missing := c.backupFails("failures: 3", "restore", "s", vault)
+	c.backupFails("failures: 3", "restore", "s", vault, "--only", missing)
+}

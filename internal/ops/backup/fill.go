@@ -153,18 +153,17 @@ func (f *filling) compare(ctx context.Context, e *entry, present listed) {
 	case f.isOwn() && present.stopsShortOf(e), present.servesOneOf(e.Older),
 		e.Marker && present.Exists() && e.isLaterThan(present.Listed):
 		f.fail(ctx, f.bucket.Name, e.Key, errOlderIsCurrent)
-		return
 	case !e.Marker && !present.Exists():
 		f.fail(ctx, f.bucket.Name, e.Key, errInUse)
-		return
-	case f.isOwn():
+	case e.Marker:
 		f.countOrName(ctx, present, e.Older)
-	default: // old versions expire
-		had, _ := present.split(e.Older)
-		f.countKept(had...)
-	}
-	if !e.Marker {
+	default:
+		f.countOrName(ctx, present, e.Older)
 		f.leave(ctx, e, present.Listed)
+		// A later save would have kept it.
+		if _, lacked := present.split([]entry{*e}); e.Version != "" && !e.isLaterThan(present.Listed) {
+			f.nameLacked(ctx, lacked)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
 )
 
 var (
@@ -232,9 +234,14 @@ func (r *replay) catchUp(ctx context.Context) error {
 func (f *filling) countOrName(ctx context.Context, present listed, versions []entry) bool {
 	had, lacked := present.split(versions)
 	f.countKept(had...)
-	if len(lacked) > 0 {
-		f.fail(ctx, f.bucket.Name, lacked[0].Key, fmt.Errorf("it lacks %d of the snapshot's versions, which cannot "+
-			"be put beneath newer ones: restore the bucket into another cluster to get them", len(lacked)))
-	}
+	f.nameLacked(ctx, lacked)
 	return len(lacked) == 0
+}
+
+func (f *filling) nameLacked(ctx context.Context, versions []entry) {
+	for _, v := range versions {
+		file := api.File{Bucket: f.bucket.Name, Key: v.Key, Version: cmp.Or(v.Version, remote.NullVersion)}
+		f.failFile(ctx, file, fmt.Errorf("it lacks the snapshot's version %s, which cannot be put beneath newer ones: "+
+			"unless that was removed or has expired, restore the bucket into another cluster to get it", file.Version))
+	}
 }

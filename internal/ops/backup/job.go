@@ -158,6 +158,10 @@ func (j *job) count(size int64, copied bool) {
 
 // fail names a file, or with no key a bucket. Once the command has been stopped, it fails as a whole.
 func (j *job) fail(ctx context.Context, bucket, key string, why error) {
+	j.failFile(ctx, api.File{Bucket: bucket, Key: key}, why)
+}
+
+func (j *job) failFile(ctx context.Context, file api.File, why error) {
 	if ctx.Err() != nil {
 		return
 	}
@@ -165,7 +169,6 @@ func (j *job) fail(ctx context.Context, bucket, key string, why error) {
 	defer j.mu.Unlock()
 	j.tally.Failures++
 	if j.tally.Failures <= mostNamed {
-		file := api.File{Bucket: bucket, Key: key}
 		j.tally.Failed = append(j.tally.Failed, remote.Failure{File: file, Why: why.Error()})
 	}
 }
