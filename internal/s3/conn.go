@@ -24,7 +24,6 @@ func (q *request) Read(p []byte) (int, error) {
 	_ = q.conn.SetReadDeadline(began.Add(q.limits.idle))
 	q.turn.awaitClient(unix.POLLIN)
 	n, err := q.arrival.ReadBody(q.r.Body, p)
-	q.dated.noteRead(began)
 	q.turn.resume()
 	q.trace.watch.add(stepClient, time.Since(began))
 	q.trace.Received += int64(n)

@@ -62,21 +62,19 @@ func TestAWriteThatAGatewayHeldBackUndoesNoLaterOne(t *testing.T) {
 }
 
 // A dated PUT's server is healthy throughout, and a conditional save comes while it waits for the body's end.
-func TestADatedPutOutlastsASaveUnlessItsGatewayHasPaused(t *testing.T) {
+func TestADatedPutOutlastsASaveOnlyIfItsClientDoes(t *testing.T) {
 	for name, test := range map[string]struct {
-		gap, newerDate bool
-		want           string
+		newerDate bool
+		want      string
 	}{
-		"the gateway pauses": {gap: true, want: "save"},
-		"the client is slow": {gap: true, newerDate: true, want: "put"},
-		"the server is slow": {want: "put"},
+		"the gateway pauses": {want: "save"},
+		"the client is slow": {newerDate: true, want: "put"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSlowWriter(t)
 			s.do(t, s.n, saveK("first", nil))
-			caller, sent, gapEnded := s.arrive(s.n, nil), s.Elapsed(), time.Duration(0)
+			caller, sent := s.arrive(s.n, nil), s.Elapsed()
 			caller.Waited = func() time.Duration { return s.Elapsed() - sent }
-			caller.Flowing = func() time.Duration { return s.Elapsed() - gapEnded }
 			var staged object.Staged
 			s.do(t, s.n, func(c *session) (err error) {
 				const size = record.MaxBlobSize + 1
@@ -86,9 +84,6 @@ func TestADatedPutOutlastsASaveUnlessItsGatewayHasPaused(t *testing.T) {
 			})
 			s.Run(coord.Prompt + 100*ms)
 			s.do(t, s.nonOwners()[1], saveK("save", ifAnything))
-			if test.gap {
-				gapEnded = s.Elapsed()
-			}
 			if test.newerDate {
 				sent = s.Elapsed()
 			}

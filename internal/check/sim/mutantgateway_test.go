@@ -14,8 +14,6 @@ func gatewayMutants() []scriptedMutant {
 	return []scriptedMutant{
 		{"l7-any-reservation-counts", "check/sim", "TestAWriteThatAGatewayHeldBackUndoesNoLaterOne", "a read finds",
 			one("../client/shared/extension/extension.go", "waited < time.Second", "true")},
-		{"l7-a-gap-counts-as-work", "check/sim", "TestADatedPutOutlastsASaveUnlessItsGatewayHasPaused", "a read finds",
-			one("server/object/write.go", "c.pulse.BrokeAgo(flowing())", "")},
 		{"l7-late-reservation-used", routing, late, "the servers got",
 			one(forward, "extension.InTime(k.sender.Waited())", "true")},
 		{"l7-dated-afresh", routing, late, "the servers got", one(forward, "-int64(waited)", "")},

@@ -24,7 +24,7 @@ func keyMutants() []scriptedMutant {
 		{"t3-carry-no-row", sim, removal, wrong, one("server/coord/versions.go", "r.Retag != nil", "false")},
 		{"t4-overlook-tags", sim, "TestAnAbandonedWriteUndoesNoLaterRetag", wrong,
 			one("server/coord/decide.go", "s.retagged && s.late", "false")},
-		{"t4-reservation-overlooks-tags", sim, "TestARetagOutlivesAnEarlierReservationAndFreesNoBytes", wrong,
+		{"t4-reservation-overlooks-tags", sim, "TestARetagOutlivesAnEarlierReservationAndFreesNoBytes", "reserved write ends",
 			one("server/coord/decide.go", "s.retagged && s.shared != nil", "false")},
 		{"key-without-prefix", s3, narrow, "outside the prefix",
 			one(decide, "case named && ", "case false && named && ")},

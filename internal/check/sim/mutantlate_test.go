@@ -9,13 +9,12 @@ func lateMutants() []scriptedMutant {
 		late     = "server/coord/late.go"
 		decide   = "server/coord/decide.go"
 		pulse    = "server/coord/pulse.go"
-		trail    = "server/coord/trail.go"
-		inParts  = "TestAnAbandonedLongCopyUndoesNoSaveInPartsBeneathOneSwap"
-		busy     = "TestALongCopyOutlastsSwapsWithoutPause"
+		held     = "server/coord/heldturn.go"
+		busy     = "TestSwapsWaitForALongCopy"
 		undone   = "a read finds|history: "
 		heldUp   = "TestAWriteThatWasHeldUpUndoesNoLaterOne"
 		underWay = "TestALateWriteThatHasLookedHidesNoLaterOneThatIsUnderWay"
-		longCopy = "TestAnAbandonedLongCopyUndoesOnlyWhatThePulseAllows"
+		longCopy = "TestAnAbandonedLongCopyUndoesNothing"
 	)
 	return []scriptedMutant{
 		{"l1-any-late-answer-counts", sim, heldUp, undone, one(late, " && !Late(waited-t.age)", "")},
@@ -39,43 +38,29 @@ func lateMutants() []scriptedMutant {
 
 		{"l4-hidden-by-an-earlier-write", sim, "TestALateWriteIsNotAcknowledgedBeneathOneFromBeforeItsLook", undone,
 			one(late, "return v.Origin.Above(s.ceiling)", "return true")},
-		{"l4-hidden-by-a-late-write", sim, "TestALongCopyGoesOnTopOfAWriteThatWasHeldUpSinceBeforeIt", undone,
+		{"l4-hidden-by-a-late-write", sim, "TestALongCopyHidesBeneathNoWriteThatWasHeldUpSinceBeforeIt", undone,
 			one(late, "len(v.Lineage) == 0 || v.Blind", "true")},
 		{"l4-hidden-by-an-older-program", sim, "TestALongCopyHidesBeneathNoLateWriteOfAnOlderProgram", undone,
 			one(late, " && v.Began == 0", "")},
 		{"l4-older-program-in-a-lineage", sim, "TestALongCopyHidesBeneathNoLateWriteOfAnOlderProgram", undone,
 			one(late, "!s.mixed && ", "")},
 
-		{"l5-gap-forgotten", sim, longCopy, undone, one(pulse, "p.broke = now", "")},
 		{"l5-delete-forgotten", sim, "TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile", "held up",
 			one(pulse, "p.hidden || hidden", "hidden")},
-		{"l5-no-proof", sim, "TestAnAbandonedLongCopyUndoesNoDeleteBelowAStrayBallot", undone,
-			one(decide, " && s.trail.leadsTo(s.winner)", "")},
-		{"l5-any-lineage-proves", sim, "TestAnAbandonedLongCopyUndoesNoSaveBeneathManySwaps", undone,
-			one(trail, "t.distance(v) >= 0", "t.distance(v) >= 0 || len(v.Lineage) > 0")},
-		{"l5-late-answer-starts-a-trail", sim, "TestAnAbandonedLongCopyUndoesNoSaveBeneathOneSwapAtFormat4", undone,
-			one(pulse, "if !Late(waited) {", "if !Late(waited) || true {")},
+		{"l5-no-proof", sim, longCopy, undone, one(decide, "s.trail.follows(s.winner.Origin)", "true")},
+		{"l5-late-answer-starts-a-trail", sim, "TestALongCopyUndoesNoConditionalWrite", undone,
+			one(pulse, "case !Late(waited):", "case !Late(waited) || true:")},
 		{"l5-break-forgotten", sim, "TestAnAbandonedLongCopyUndoesNoForgottenDeleteBelowAStrayBallot", undone,
-			one(trail, "return trail{}", "t.asked = asked; return t")},
-		{"l5-complete-taken-for-a-swap", "server/coord", "TestAWritesDecisions", "one in parts",
-			one(trail, "v.Blind || ", "")},
-		{"l5-complete-unmarked", sim, inParts, undone, one("server/coord/write.go", "w.attempt |= blindMark", "")},
-		{"l5-swaps-marked", sim, busy, "held up", one("server/coord/write.go", " &^ blindMark", "")},
-		{"l5-trail-stands-still", sim, busy, "held up", one(trail, "t.proven = successionOf(v)", "")},
-		{"l5-only-the-look-starts-a-trail", sim, busy, "held up", one(pulse, "if !Late(waited) {", "if !Late(waited) && false {")},
-		{"l5-pulse-never-quickens", sim, busy, "held up", one(trail, "max(rest/4, shortestRest)", "rest")},
-		{"l5-no-pulse-while-sending", sim, "TestALongPutThatTurnsLateAtOnceOutlastsSwapsWithoutPause", "held up",
-			one(pulse, " && !p.first.swapped", "")},
+			one(pulse, "p.trail.follows(t.winner.Origin)", "true")},
+		{"l5-no-turn-held", sim, busy, "held up", one(pulse, "&& p.swapped &&", "&& false &&")},
+		{"l5-no-reserved-turn-held", sim, "TestASwapWaitsForALongReservedCopy", "expired", one(held, "!r.Swap", "false")},
+		{"l5-turn-not-renewed", sim, busy, "held up", one("server/owner/proposals.go", "own.announced = own.heard", "")},
+		{"l5-turn-held-for-a-client", sim, "TestAPutThatWaitsForItsClientHoldsNoSwapBack", "has waited",
+			one(held, " && p.works()", "")},
 		{"l5-no-pulse-at-a-handover", sim, "TestALongPutThatTurnsLateAtOnceOutlastsAHandover", "held up",
 			one(pulse, " && o.window.Num <= last.asked", "")},
-		{"l5-older-programs-marks-trusted", sim, "TestAnAbandonedLongCopyUndoesNoSaveInPartsAtFormat4", undone,
-			one(trail, "t.mixed || origin", "!t.mixed && origin")},
-		{"l5-slow-pulse-at-format-4", sim, "TestALongCopyOutlastsSwapsAtFormat4", "held up",
-			one(trail, "return 1", "return keptLineage")},
-		{"l5-lower-origins-proven", sim, "TestAnAbandonedLongCopyUndoesNoSaveBelowASwapThatLost", undone,
-			one(trail, "slices.Contains(t.proven, origin)", "len(t.proven) > 0 && !origin.Above(t.proven[0])")},
 		{"l5-forgotten-between-pulses", sim, "TestAnAbandonedLongCopyUndoesNoDeleteThatIsForgottenAtOnce", undone,
-			one(pulse, "!last.broken()", "false")},
+			one(pulse, "last.asked != 0", "false")},
 		{"l5-forgotten-after-the-pulse", "server/coord", "TestAWritesDecisions", "since its last pulse",
 			one(decide, "d.deletesFrom = s.trail.asked", "")},
 

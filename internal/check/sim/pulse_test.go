@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
@@ -18,6 +19,7 @@ import (
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/env"
 )
 
 func ifAnything(*record.Record) error { return nil }
@@ -117,38 +119,88 @@ func TestAnAbandonedLongCopyUndoesNoForgottenDeleteBelowAStrayBallot(t *testing.
 	succeeds(t, s.undoneBy(end))
 }
 
-// swapWithoutPause swaps "k" until the test ends. The result runs for a span, in which lineages must be cut.
-func (s slowWriter) swapWithoutPause() (run func(time.Duration)) {
-	swaps := 0
+// copyBesideSwaps makes a copy that takes some time, while "k" is swapped without pause.
+func (s slowWriter) copyBesideSwaps(takes time.Duration) error {
+	swapping, lastAcknowledged := true, time.Duration(0) // when that swap began
 	s.on(s.nonOwners()[1], func(c *session) {
-		for {
-			if saveK("swap", ifAnything)(c) == nil {
-				swaps++
+		for swapping {
+			if began := s.Elapsed(); saveK("swap", ifAnything)(c) == nil && swapping {
+				lastAcknowledged = began
 			}
 		}
 	})
-	return func(span time.Duration) {
-		before := swaps
-		s.Run(span)
-		if n := swaps - before; n <= 16*int(span/(coord.Prompt/4)) {
-			s.t.Fatalf("only %d swaps came in %v", n, span)
-		}
+	s.Run(100 * ms)
+	late, end := s.Elapsed()+coord.Prompt, s.copyK()
+	s.Run(takes)
+	swapping = false
+	err := end()
+	if lastAcknowledged == 0 || err == nil && lastAcknowledged > late {
+		s.t.Errorf("the copy was late from %v, and has undone a swap from %v", late, lastAcknowledged)
+	}
+	s.Run(time.Second)
+	if got := s.metaOfK().ETag; err == nil && got != "copy" {
+		s.t.Errorf("a read finds %q", got)
+	}
+	return err
+}
+
+func TestSwapsWaitForALongCopy(t *testing.T) {
+	suspended := newVersionScene(t)
+	suspended.setMode(record.Suspended)
+	for _, s := range []slowWriter{newSlowWriter(t), newVersionScene(t).slowWriter, suspended.slowWriter} {
+		succeeds(t, s.copyBesideSwaps(2*time.Second))
+		succeeds(t, s.copyBesideSwaps(9*time.Second))
 	}
 }
 
-// More swaps than a lineage holds come in each quarter of a second, so the pulse must quicken.
-func TestALongCopyOutlastsSwapsWithoutPause(t *testing.T) { newSlowWriter(t).copyBesideSwaps() }
-
-// The pulse must see every one of them.
-func TestALongCopyOutlastsSwapsAtFormat4(t *testing.T) { newSlowWriterAtFormat4(t).copyBesideSwaps() }
-
-func (s slowWriter) copyBesideSwaps() {
-	run := s.swapWithoutPause()
-	for range 3 {
-		end := s.copyK()
-		run(2 * coord.Prompt)
-		succeeds(s.t, end())
+func TestASwapWaitsForALongReservedCopy(t *testing.T) {
+	for _, s := range []slowWriter{newSlowWriter(t), newVersionScene(t).slowWriter} {
+		s.do(t, s.n, saveK("first", ifAnything))
+		s.do(t, s.n, func(c *session) error {
+			const size = record.MaxBlobSize + 1
+			r, err := c.Reserve("b", "k")
+			if err != nil {
+				return err
+			}
+			body := blob.From(bytes.NewReader(make([]byte, size)))
+			staged, err := c.Stage(object.Write{Bucket: "b", Key: "k", Body: body, Size: size, Reserved: &r})
+			if err != nil {
+				return err
+			}
+			defer staged.Close()
+			env.Sleep(s.n.process, 20*ms)
+			s.on(s.nonOwners()[1], func(c *session) { _ = saveK("swap", ifAnything)(c) }) // it is late by its turn
+			env.Sleep(s.n.process, 2*time.Second)
+			_, err = staged.Commit(record.Meta{ETag: "copy"})
+			return err
+		})
 	}
+}
+
+func TestAVeryLongCopyOutlastsSwaps(t *testing.T) {
+	known.Bug(t, only(t, coord.ErrLate, newSlowWriter(t).copyBesideSwaps(11*time.Second)))
+}
+
+func TestAPutThatWaitsForItsClientHoldsNoSwapBack(t *testing.T) {
+	s := newSlowWriter(t)
+	s.do(t, s.n, saveK("first", ifAnything))
+	caller := s.arrive(s.n, nil)
+	caller.AwaitsClient = func() bool { return true }
+	s.do(t, s.n, func(c *session) error {
+		const size = record.MaxBlobSize + 1
+		w := object.Write{Bucket: "b", Key: "k", Body: blob.From(bytes.NewReader(make([]byte, size))), Size: size}
+		staged, err := c.For(caller).Stage(w)
+		if err != nil {
+			return err
+		}
+		defer staged.Close()
+		env.Sleep(s.n.process, coord.Prompt)
+		err = saveK("swap", ifAnything)(c)
+		if took := caller.Waited() - coord.Prompt; took > 200*ms {
+			t.Errorf("the swap has waited for %v", took)
+		}
+		return err
+	})
 }
 
 // stageK stages a long PUT whose client seems to be sending still. The result makes it late at once, and ends it.
@@ -169,16 +221,6 @@ func (s slowWriter) stageK() (end func() error) {
 			return err
 		})
 	}
-}
-
-// A server learns that it has kept a body waiting only when it reads on.
-func TestALongPutThatTurnsLateAtOnceOutlastsSwapsWithoutPause(t *testing.T) {
-	s := newSlowWriter(t)
-	run := s.swapWithoutPause()
-	run(coord.Prompt / 4)
-	end := s.stageK()
-	run(2 * coord.Prompt)
-	succeeds(t, end())
 }
 
 func TestALongPutThatTurnsLateAtOnceOutlastsAHandover(t *testing.T) {

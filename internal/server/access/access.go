@@ -34,8 +34,8 @@ type Caller struct {
 	Found  record.BucketID
 	// Age says how long ago the request's first bytes reached this machine, and Waited how long ago its last did.
 	Age, Waited func() time.Duration
-	// Flowing, when set, says for how long a gateway has passed the request's body on without a gap.
-	Flowing func() time.Duration
+	// AwaitsClient, when set, reports whether it is the client that keeps the request's body waiting.
+	AwaitsClient func() bool
 	// Unmetered exempts the request from quotas. It is for restores and copies, of files that have had their room before.
 	Unmetered bool
 	// Worker is set for the root as a standby's worker, and for the server's own tidying. A standby serves nobody else (rule S1).

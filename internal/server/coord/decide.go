@@ -88,9 +88,7 @@ type situation struct {
 	sight Sight
 	// retagged says that the winner's tags may have been changed after the client left (rule T4).
 	retagged bool
-	// steady says that the write's Pulse has had no gap, and has seen no value that hides the write.
-	steady bool
-	trail  trail
+	trail    trail
 
 	// versionedFrom is the route's first versioned window, or zero unless the write is under such a one.
 	versionedFrom record.WindowNum
@@ -327,8 +325,7 @@ func (s *situation) replace() decision {
 	case s.retagged && s.late:
 		d.move, d.outcome = end, ErrLate
 	case !s.late, s.shared != nil: // judge has held the winner to a shared reservation
-	case s.steady && !s.conditional && !s.sight.hiddenBy(s.winner) && s.trail.leadsTo(s.winner):
-		// Rule L5. It could go neither before the winner nor after it, and its retry would take as long.
+	case s.trail.follows(s.winner.Origin): // rule L5
 		if s.floor > s.trail.asked {
 			d.deletesFrom = s.trail.asked
 		}

@@ -26,7 +26,7 @@ func aDelete(s *situation)       { s.live = false }
 func noRetry(s *situation)       { s.noRetry = true }
 func late(s *situation)          { s.late = true }
 func sawNothing(s *situation)    { s.place = place{} }
-func steady(s *situation)        { s.steady, s.trail = true, trail{start: s.place, asked: 2} }
+func steady(s *situation)        { s.trail = trail{place: s.place, asked: 2} }
 func highCeiling(s *situation)   { s.sight.ceiling = rival(99) }
 func floorRisen(s *situation)    { s.floor = 3 }
 func sent(s *situation)          { s.exposure, s.first, s.doubted = inDoubt, s.ballot, s.ballot }
@@ -93,10 +93,10 @@ func TestAWritesDecisions(t *testing.T) {
 		{"L3: a delete may be forgotten", is{late, floorRisen}, absent, decision{move: startRound, deletesFrom: 2}},
 		{"L3: but not under the same floor", is{late}, absent, decision{move: startRound}},
 		{"L3: and a delete undoes none", is{late, floorRisen, aDelete}, absent, decision{move: startRound}},
-		{"L5: it goes on top of a swap", is{late, steady}, swapped, decision{move: startRound}},
+		{"L5: it goes on top of no swap", is{late, steady}, swapped, decision{outcome: ErrLate}},
 		{"L5: a delete may be forgotten since its last pulse", is{late, steady, floorRisen}, absent,
 			decision{move: startRound, deletesFrom: 2}},
-		{"L5: but not of a plain write", is{late, steady}, plain, decision{outcome: ErrLate}},
+		{"L5: nor of a plain write", is{late, steady}, plain, decision{outcome: ErrLate}},
 		{"L5: even one that L4 cannot use", is{late, steady, highCeiling}, plain, decision{outcome: ErrLate}},
 		{"L5: or one in parts", is{late, steady, highCeiling}, &assembled, decision{outcome: ErrLate}},
 		{"L5: nor of a lineage that is cut", is{late, steady}, endless, decision{outcome: ErrLate}},

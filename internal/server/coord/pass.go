@@ -156,7 +156,7 @@ func (w *writer) situation(winner *record.Record, waited time.Duration) situatio
 		conditional: w.If != nil, live: w.Value.Live, hasBlobs: w.Bytes != nil,
 		exposure: w.exposure, ballot: w.Value.Ballot, first: w.first, doubted: w.doubted, stray: w.stray,
 		late: Late(waited), place: w.place(), sight: *w.Sight, retagged: w.missedTags(winner),
-		steady: w.Pulse.steadyFor(waited) && !w.Pulse.sawHidden(), trail: w.Pulse.trailOf(w.key),
+		trail:  w.Pulse.trailOf(w.key),
 		winner: winner, floor: w.floor,
 		versionedFrom: w.versionedFrom(), decided: w.decided != nil && *w.decided == winner.Origin,
 		removal: w.Removal != nil, allLost: w.allLost,

@@ -41,6 +41,9 @@ func (w *writer) nextVersionedStep() step {
 	return bidding
 }
 
+// blindMark is a bit of a ballot's Attempt. It shows programs of format 5 which values in a lineage may have been Blind.
+const blindMark = 1
+
 // nullMark is a bit of a ballot's Attempt, which under a versioned window says that the version is null.
 // A head names only the present null version, so it cannot tell another attempt that an earlier one was null too.
 const nullMark = 2
@@ -88,7 +91,7 @@ func (w *writer) versionBid(q *question) {
 			q.ballot.Attempt = w.markedAttempt()
 		}
 	}
-	if w.placeKept.Window == w.window.Num {
+	if w.placeKept.Window == w.window.Num && w.Sight.key == w.key {
 		q.ballot = w.placeKept
 	}
 	w.bidReserved, w.placeKept = true, record.Ballot{}

@@ -44,6 +44,8 @@ type proposal struct {
 	over *env.Latch
 	// heard is when its coordinator last asked about it, or when it last moved up in the line.
 	heard time.Duration
+	// announced is when it was last announced. A long call does that to keep its turn (rule L5).
+	announced time.Duration
 	// inLine says that its key is versioned. held, if it is set, opens once its query has waited for the lower ones.
 	inLine bool
 	held   *env.Latch
@@ -241,6 +243,9 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 		a.held.proposals.add(subject, record.IsPart(q.Key.Name), q.Ballot, keptIn(q), o.Runtime.Elapsed())
 		if own := a.held.proposals.find(q.Ballot); own != nil {
 			own.inLine = formsLine(q, a)
+			if q.Intent == wire.Propose {
+				own.announced = own.heard
+			}
 		}
 	}
 	if q.Ballot.Counter > o.ceiling && o.RaiseCeiling != nil {
@@ -305,9 +310,22 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 		}
 		if ahead.Wait(o.Runtime, max(deadline-o.Runtime.Elapsed(), 0)) {
 			deadline = o.Runtime.Elapsed() + turn // the next one's turn begins only now
+		} else if deadline = o.lastAnnounced(q.Under.Route, ahead) + turn; deadline > o.Runtime.Elapsed() {
+			continue
 		}
 		ahead.Open() // if it has stalled, no other round waits for it again
 	}
+}
+
+// lastAnnounced is of the proposal whose turn ends with a latch.
+func (o *Owner) lastAnnounced(route config.RouteID, over *env.Latch) time.Duration {
+	at := -env.Forever
+	o.withProposals(route, func(p *proposals) {
+		if i := slices.IndexFunc(p.open, func(q proposal) bool { return q.over == over }); i >= 0 {
+			at = p.open[i].announced
+		}
+	})
+	return at
 }
 
 func (o *Owner) turn() time.Duration { return turnWait + turnSyncs*o.syncs.Time() }

@@ -147,10 +147,10 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 	p.send(to, errandOf(&req), req, timeout, done)
 }
 
-// errandOf keeps a bid that waits in line apart from other queries. Its time tells how busy its key is, and nothing
+// errandOf keeps a wait for a turn apart from other queries. Its time tells how busy its key is, and nothing
 // of the owner. Counted as a query, it would put off every hedge, and so the way round an owner that has paused.
 func errandOf(req *wire.Request) wire.Errand {
-	if q := req.Query; q != nil && q.Bid != nil && q.Bid.Insists {
+	if q := req.Query; q != nil && q.Intent == wire.Turn && (q.Bid == nil || q.Bid.Insists) {
 		return wire.Anything
 	}
 	return req.Kind().Errand()

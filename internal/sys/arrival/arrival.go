@@ -68,6 +68,9 @@ func (r *Request) Waited() time.Duration {
 	return max(time.Since(r.Began)-time.Duration(r.lasted.Load()), r.holdup.waited())
 }
 
+// AwaitsClient reports whether a read of a large body is waiting, with nothing held up in any buffer.
+func (r *Request) AwaitsClient() bool { return r.holdup.isDry() }
+
 // Stop ends the watch.
 func (r *Request) Stop() {
 	if r != nil {

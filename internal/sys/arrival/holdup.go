@@ -29,6 +29,7 @@ type holdup struct {
 	woke  time.Time     // when that ended
 	// read is when the last read ended, and beat when the process was last seen to run.
 	read, beat time.Time
+	reading    time.Time   // when the last read began
 	timer      *time.Timer // nil once it is stopped
 	// passed says when each of the last bufferedMiB whole MiBs of got had been read.
 	got    int64
@@ -84,6 +85,7 @@ func (h *holdup) readFrom(body io.Reader, p []byte) (int, error) {
 	}
 	began := time.Now()
 	h.mu.Lock()
+	h.reading = began
 	if began.Sub(h.read) > lull {
 		h.stalled(h.read)
 	}
@@ -110,6 +112,12 @@ func (h *holdup) lastRead() time.Time {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.read
+}
+
+func (h *holdup) isDry() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.reading.After(h.read) && (h.since.IsZero() || time.Since(h.reading) > dryRead)
 }
 
 // count moves since up to when the client must still have been sending.

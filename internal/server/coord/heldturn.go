@@ -1,0 +1,99 @@
+package coord
+
+import (
+	"errors"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+)
+
+// A long call may replace no write that comes once it is late, so it would starve beside an autosave. It takes the
+// key's turn in time instead, and conditional writes wait for it (rule L5).
+
+const (
+	// longestHold leaves those that wait half of their patience.
+	longestHold = Patience / 2
+	// renewEvery is well within a turn.
+	renewEvery = 50 * time.Millisecond
+)
+
+func (p *Pulse) isRunningLate() bool { return p.waited() >= pulseRest && p.works() }
+
+// holdTurn announces a ballot again and again, for as long as the call needs it.
+func (p *Pulse) holdTurn(c *Coordinator) {
+	o, id := c.newOp(ByID(p.first.key)).within(longestHold), c.newWriteID()
+	o.asksAll = true
+	var ballot record.Ballot
+	announce := func() (err error) {
+		ballot, _, err = o.announce(id, (&writer{op: o, attempt: blindMark}).markedAttempt(), question{})
+		if err == nil && Late(p.waited()) {
+			return ErrLate
+		} else if err == nil {
+			p.setTurn(ballot)
+		}
+		return err
+	}
+	renew := func() error {
+		t, err := o.query(question{intent: wire.Propose, ballot: ballot})
+		if err == nil && t.passes(ballot) && !p.stopped.IsOpen() {
+			return announce() // a bid has reached the third owner first
+		}
+		return err
+	}
+	err := o.run(announce)
+	for err == nil && !o.expired() && !p.stopped.Wait(c.Runtime, renewEvery) && p.isRunningLate() {
+		_ = p.ask(c) // the next one covers the gap
+		err = o.run(renew)
+	}
+	if held := p.setTurn(record.Ballot{}); (!held.IsZero() || errors.Is(err, ErrLate)) && o.chain != nil {
+		o.withdraw(ballot)
+	}
+}
+
+// HoldReserved is Pulse for a long call that has a reservation. It only keeps that ballot's turn.
+func (c *Coordinator) HoldReserved(name string, r Reservation, works func() bool) *Pulse {
+	p, o := new(Pulse), c.newOp(ByID(record.Key{Bucket: r.Bucket, Name: name})).within(longestHold)
+	o.asksAll = true
+	needed := !r.Swap
+	renew := func() error {
+		t, err := o.query(question{intent: wire.Propose, ballot: r.Ballot})
+		needed = err == nil && isSwap(&t.winner) && !t.passes(r.Ballot)
+		return err
+	}
+	c.Runtime.Go(func() {
+		for needed && !o.expired() && !p.stopped.Wait(c.Runtime, renewEvery) && works() {
+			if o.run(renew) != nil {
+				return
+			}
+		}
+	})
+	return p
+}
+
+// isSwap reports whether a value's client may have given a condition.
+func isSwap(v *record.Record) bool { return len(v.Lineage) > 0 && !v.Blind }
+
+// setTurn returns the ballot that was held.
+func (p *Pulse) setTurn(ballot record.Ballot) (held record.Ballot) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	held, p.turn = p.turn, ballot
+	return held
+}
+
+// adoptTurn gives a write the ballot that its Pulse holds, if any.
+func (w *writer) adoptTurn() {
+	p := w.Pulse
+	if p == nil || p.waited == nil || !p.isRunningLate() {
+		return
+	}
+	ballot := p.setTurn(record.Ballot{})
+	if ballot.IsZero() {
+		return
+	}
+	p.Stop()
+	w.id, w.opened, w.key.Bucket, w.attempt = ballot.Write, ballot.Window, p.first.key.Bucket, ballot.Attempt
+	w.Sight.ticket, w.placeKept, w.placedIn, w.heard = ballot, ballot, w.key.Bucket, true
+	w.originate(ballot)
+}
