@@ -36,6 +36,8 @@ type fakeStore struct {
 	// careless ignores If-None-Match, as some vaults do.
 	careless bool
 	pageSize int
+	// markers, in order, end a listing in silence once it has met 1,000 of them.
+	markers []string
 }
 
 type fakeFile struct {
@@ -201,6 +203,10 @@ func (s *fakeStore) list(w io.Writer, files map[string]fakeFile, query url.Value
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
+	met := slices.DeleteFunc(slices.Clone(s.markers), func(key string) bool { return key <= after || !strings.HasPrefix(key, prefix) })
+	if len(met) > 1000 {
+		names = slices.DeleteFunc(names, func(key string) bool { return key > met[1000] })
+	}
 	fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%t</IsTruncated>", len(names) > s.pageSize)
 	if len(names) > s.pageSize {
 		names = names[:s.pageSize]

@@ -69,7 +69,7 @@ func (v *Vault) confirm(ctx context.Context, s *survey) error {
 func (v *Vault) surveyOnce(ctx context.Context) (_ *survey, err error) {
 	listed := map[string][]string{}
 	for _, folder := range []string{removedFolder, closedFolder, runsFolder, snapshotsFolder} {
-		if listed[folder], err = v.names(ctx, folder); err != nil {
+		if listed[folder], err = v.namesPast(ctx, folder, listed[removedFolder]); err != nil {
 			return nil, err
 		}
 	}

@@ -37,13 +37,15 @@ func newSweep(ctx context.Context, j *job) (s *sweep, err error) {
 
 func (s *sweep) findRoots(ctx context.Context) error {
 	inHead := map[string]bool{}
-	err := s.vault.each(ctx, endsFolder, func(name string) {
-		if !s.runs.isRemoved(runIn(name, 1)) {
-			inHead[name] = false
+	for _, prefix := range s.runs.receiptFolders() {
+		err := s.vault.each(ctx, prefix, func(name string) {
+			if !s.runs.isRemoved(runIn(name, 1)) {
+				inHead[name] = false
+			}
+		})
+		if err != nil {
+			return err
 		}
-	})
-	if err != nil {
-		return err
 	}
 	for _, h := range s.runs.snapshots {
 		for _, name := range h.Receipts {
