@@ -2,10 +2,12 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/sys/env"
 )
@@ -81,4 +83,24 @@ func TestADoubtLetsWritesThroughAndKeepsRemovedVersions(t *testing.T) {
 			s.mustKeep()
 		}
 	})
+}
+
+func TestAHoleIsFilledBeneathTheNewerVersions(t *testing.T) {
+	var broken error
+	scriptTwoSites(t, true, func(s twoSites) {
+		s.put()
+		s.put()
+		s.must(errors.Join(s.copyNow(), s.loseARow()))
+		before, hasWritten := s.view(s.to), false
+		s.hasLost = true
+		_ = s.copy(copiedKey, func(writes bool) (pauses bool) { // the source is lost after one write
+			pauses, hasWritten = hasWritten, hasWritten || writes
+			return pauses
+		})
+		if after := s.view(s.to); !slices.Contains(after, before[len(before)-1]) {
+			broken = fmt.Errorf("the standby had %q, and has %q", before, after)
+		}
+		s.mustAgree()
+	})
+	known.Bug(t, broken)
 }
