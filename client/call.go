@@ -313,7 +313,7 @@ func (k *call) renewSignature() error {
 		return nil
 	}
 	k.request.Header, k.signed = k.request.Header.Clone(), now // attempts in flight are reading the old one
-	return c.keyring.Sign(k.request, now)
+	return c.sign(k.request, now)
 }
 
 // updateHealth marks the winner's server healthy, and blames those it overtook, unless they served others meanwhile:

@@ -158,7 +158,7 @@ func (c *Client) newCall(r *http.Request, sender Sender) (*call, error) {
 	}
 	if sender == nil && r.Header.Get("Authorization") == "" && !query.Has("X-Amz-Signature") {
 		k.request.Host = c.servers.seed.Host // the cluster would refuse a host that it does not know
-		if err := c.keyring.Sign(k.request, k.signed); err != nil {
+		if err := c.sign(k.request, k.signed); err != nil {
 			return nil, err
 		}
 	}
@@ -168,6 +168,12 @@ func (c *Client) newCall(r *http.Request, sender Sender) (*call, error) {
 	}
 	k.owners = c.routes.lookup(k.bucket).owners(k.key, k.signed)
 	return k, nil
+}
+
+// sign signs a path-style request with the client's key.
+func (c *Client) sign(r *http.Request, now time.Time) error {
+	r.Header.Set(extension.PathStyleHeader, "true")
+	return c.keyring.SignIn(sigv4.Region, r, now, extension.PathStyleHeader)
 }
 
 // ownCall prepares a request of the client's own making. It has no body, and is safe to repeat.

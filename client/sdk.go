@@ -11,6 +11,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 )
 
@@ -31,6 +32,7 @@ func (c *Client) Configure(o *s3.Options) {
 		return errors.Join(
 			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("BatonCall", aroundCall), middleware.Before),
 			stack.Build.Add(middleware.BuildMiddlewareFunc("BatonBody", noteBody), middleware.After),
+			stack.Build.Add(sayPathStyle(stack), middleware.After),
 			stack.Finalize.Add(middleware.FinalizeMiddlewareFunc("BatonTry", aroundTry), middleware.After))
 	})
 }
@@ -50,6 +52,19 @@ func noteBody(ctx context.Context, in middleware.BuildInput, next middleware.Bui
 		ctx.Value(writeStateKey{}).(*writeState).rewindable = r.IsStreamSeekable()
 	}
 	return next.HandleBuild(ctx, in)
+}
+
+// sayPathStyle adds extension.PathStyleHeader to a request that the SDK will sign and send. A presigned URL must need no header.
+func sayPathStyle(stack *middleware.Stack) middleware.BuildMiddleware {
+	return middleware.BuildMiddlewareFunc("BatonPathStyle", func(ctx context.Context, in middleware.BuildInput, next middleware.BuildHandler) (
+		middleware.BuildOutput, middleware.Metadata, error,
+	) {
+		_, signs := stack.Finalize.Get("Signing")
+		if r, ok := in.Request.(*smithyhttp.Request); ok && signs {
+			r.Header.Set(extension.PathStyleHeader, "true")
+		}
+		return next.HandleBuild(ctx, in)
+	})
 }
 
 // aroundTry runs inside the retry loop, on the signed request.

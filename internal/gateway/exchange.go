@@ -106,6 +106,9 @@ func (x *exchange) bodyBroke() bool {
 func (x *exchange) dropRest() {
 	if !x.bodyUnread() {
 		x.body.close()
+		if x.bodyBroke() {
+			x.dropConnection()
+		}
 		return
 	}
 	_ = http.NewResponseController(x.w).Flush()
@@ -116,5 +119,17 @@ func (x *exchange) dropRest() {
 	defer x.closeAfter(wait).Stop()
 	x.body.close()
 	x.share.release()
-	_, _ = io.Copy(io.Discard, x.r.Body)
+	if _, err := io.Copy(io.Discard, x.r.Body); err != nil || x.bodyBroke() {
+		x.dropConnection()
+	}
+}
+
+// dropConnection follows the answer to a request whose body has broken off. net/http would go on reading that body
+// beside the next request, and panic.
+func (x *exchange) dropConnection() {
+	controller := http.NewResponseController(x.w)
+	_ = controller.Flush() // if the client has gone, there is nobody to tell
+	if conn, _, err := controller.Hijack(); err == nil {
+		_ = conn.Close()
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"strings"
 
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -23,6 +25,11 @@ func parseHost(header string, cfg *config.Config) host {
 		return host{}
 	}
 	return host{unknown: name}
+}
+
+// saysPathStyle goes only by a signed header. Anybody could add another, and so turn a request to a different bucket.
+func (q *request) saysPathStyle() bool {
+	return q.r.Header[extension.PathStyleHeader] != nil && sigv4.Covers(q.r.Header, q.query, "baton-path-style")
 }
 
 func isAddress(name string) bool {

@@ -68,7 +68,8 @@ func (q *request) probe() bool {
 	if path != extension.ReadyPath && path != livePath && path != balancerPath || q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
 		return false
 	}
-	if signed := q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil; signed && parseHost(q.r.Host, q.Backend.Config()).bucket != "" {
+	cfg, signed := q.Backend.Config(), q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil
+	if bucket := parseHost(q.r.Host, cfg).bucket; bucket != "" && (signed || cfg.BucketNamed(bucket).Publishes(path[1:])) {
 		return false // in a bucket that the host names, the path is a key like any other
 	}
 	status := http.StatusOK

@@ -69,6 +69,8 @@ type request struct {
 	used   int
 	// made is the version that the request has written, and copied the one that it has copied.
 	made, copied record.VersionRef
+	// copiedEarlier says that an earlier attempt has made the copy, so the version that it read is not known.
+	copiedEarlier bool
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -159,7 +161,9 @@ func (q *request) serve() (err error) {
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.
 func (q *request) parsePath() error {
 	path, rooted := strings.CutPrefix(q.r.URL.Path, "/")
-	q.host = parseHost(q.r.Host, q.Backend.Config())
+	if !q.saysPathStyle() {
+		q.host = parseHost(q.r.Host, q.Backend.Config())
+	}
 	q.bucket, q.key = q.host.bucket, path
 	if q.bucket == "" {
 		q.bucket, q.key, _ = strings.Cut(path, "/")
