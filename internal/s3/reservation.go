@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -25,6 +26,7 @@ import (
 type token struct {
 	coord.Reservation
 	// Source pins the file that a copy reads, so that all its attempts write the same.
+	// Of a removal, it is not zero if the version is a delete marker, so that all its attempts answer the same.
 	Source record.Ballot
 }
 
@@ -97,6 +99,11 @@ func (q *request) reserve() error {
 		t.Source, size = q.pinOf(&file.Record), file.Size
 		q.set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
 	}
+	if marker, err := q.removesMarker(); err != nil {
+		return err
+	} else if marker {
+		t.Source = t.Ballot
+	}
 	if !t.Swap && q.wouldStarve(size) {
 		return notImplemented("the reservation of a large write beside conditional ones")
 	}
@@ -117,6 +124,26 @@ func (q *request) reserve() error {
 	q.tellTime()
 	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(signed))
 	return q.respond(http.StatusOK)
+}
+
+// removesMarker reports whether the request reserves the removal of a version that is a delete marker.
+func (q *request) removesMarker() (bool, error) {
+	version, named := record.ParseVersionRef(q.query.Get(versionParam))
+	if !named || version.IsZero() || q.source != nil {
+		return false, nil
+	}
+	_, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key, Version: version})
+	if errors.Is(err, coord.ErrUnavailable) {
+		return false, err
+	}
+	_, marker := errors.AsType[*object.MarkerError](err)
+	return marker, nil
+}
+
+// reservedMarker reports whether the reservation of a removal has found a delete marker.
+func (q *request) reservedMarker() bool {
+	t, _ := q.token() // newWrite has refused a bad one
+	return t != nil && !t.Source.IsZero()
 }
 
 // confirmToken gives a write that has a reservation the same one back. A gateway asks so for the Go client's writes.

@@ -1,5 +1,5 @@
 package extension
 
-// PathStyleHeader, if it is signed, says that the path names the bucket, whatever the host is. A client's attempts all
+// PathStyleHeader says, if it is signed, that the path names the bucket, whatever the host is. A client's attempts all
 // have its first endpoint's host, which the cluster forgets once that machine is replaced. Older servers ignore this name.
 const PathStyleHeader = "Baton-Path-Style"

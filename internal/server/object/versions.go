@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -92,8 +93,9 @@ type Removal struct {
 	If func(*record.Record) error
 	// Reserved, when set, is that of the call's attempts. None of them removes a null version from after it.
 	Reserved *coord.Reservation
-	// Sight is as in a Write.
+	// Sight and Call are as in a Write.
 	Sight *coord.Sight
+	Call  coord.Call
 }
 
 // RemoveVersion succeeds also if there is no such version. It reports whether it has removed a delete marker.
@@ -102,7 +104,9 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 	if !p.MayDestroy() {
 		return false, access.ErrNoDestroy
 	}
-	waited, nullInDoubt := p.Waited(), false
+	waited, nullInDoubt, asked := p.Waited(), false, req
+	w := removalBy(p, req.Reserved)
+	w.ID = cmp.Or(req.writeID(), w.ID)
 	err := untilRemoved(p.Records, func() error {
 		v, err := findVersion(p.Records, coord.Named(req.Bucket, req.Key), req.Version, false)
 		id := v.Record.VersionID()
@@ -117,12 +121,15 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 		case req.Version.Null && req.Reserved == nil && coord.Late(waited()) && !req.Sight.Follows(v.head.Key, id):
 			return coord.ErrLate // its client may have left, and written this null version
 		case req.If != nil:
+			if made, err := asked.wasMade(p.Records); made || err != nil {
+				return err
+			}
 			if err := req.If(&v.Record); err != nil {
 				return err
 			}
 		}
 		marker = v.Record.IsMarker()
-		if err = s.remove(p.Records, &v, removalBy(p, req.Reserved)); errors.Is(err, coord.ErrIndeterminate) {
+		if err = s.remove(p.Records, &v, w); errors.Is(err, coord.ErrIndeterminate) {
 			// From here on it is about one id, so that it can be repeated.
 			nullInDoubt = nullInDoubt || req.Version.Null && req.If != nil
 			req.Version = record.VersionRef{ID: id}

@@ -69,33 +69,32 @@ func (s *Service) Complete(c access.Caller, req Completion) (file record.Record,
 	if !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, errCompleted) && !errors.Is(err, errPassed) || errors.Is(err, coord.ErrIndeterminate) {
 		return file, err
 	}
-	present, readErr := m.read(m.File)
-	switch origin := m.madeAs(&present, req.ETag); {
+	work, readErr := m.Records.FindWork(m.ref(m.File), m.writeID(req.ETag))
+	switch {
 	case readErr != nil:
 		return record.Record{}, readErr
-	case origin.IsZero() && m.wasReplaced(&req, sight):
-		return record.Record{Meta: record.Meta{ETag: req.ETag}}, nil
-	case origin.IsZero() && errors.Is(err, errPassed):
-		return record.Record{}, fmt.Errorf("%w: %s", coord.ErrIndeterminate, err.Error())
-	case origin.IsZero():
-		return record.Record{}, ErrNoSuchUpload
-	case origin != present.Origin:
-		file = record.Record{Origin: origin, Meta: record.Meta{ETag: req.ETag}}
-		if present.History != nil {
-			file.History = &record.History{ID: origin, Null: present.History.Null}
-		}
+	case work.Present.Manifest.Of(m.ID) && work.Present.Meta.ETag == req.ETag:
+		file = work.Present
+		file.Origin = file.CurrentSince() // the head has a new one whenever another version is removed
 		return file, nil
+	case !work.Origin.IsZero():
+		history := historyOf(work.Origin, work.Version)
+		return record.Record{Origin: work.Origin, Meta: record.Meta{ETag: req.ETag}, History: history}, nil
+	case m.wasReplaced(&req, sight):
+		return record.Record{Meta: record.Meta{ETag: req.ETag}}, nil
+	case errors.Is(err, errPassed):
+		return record.Record{}, fmt.Errorf("%w: %s", coord.ErrIndeterminate, err.Error())
 	}
-	return present, nil
+	return record.Record{}, ErrNoSuchUpload
 }
 
 // historyOf returns as much of a History as tells which version a write has made.
-func historyOf(w coord.Written) *record.History {
-	if w.Version.IsZero() {
+func historyOf(origin record.Ballot, version record.VersionRef) *record.History {
+	if version.IsZero() {
 		return nil
 	}
-	h := &record.History{ID: w.Record.Origin}
-	if w.Version.Null {
+	h := &record.History{ID: origin}
+	if version.Null {
 		h.Null = h.ID
 	}
 	return h
@@ -153,7 +152,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 	written, err := m.files.Put(m.Pass, m.ref(m.File), m.Gated(w))
 	if err == nil || errors.Is(err, errCompleted) && !errors.Is(err, coord.ErrIndeterminate) {
 		m.end()
-		written.Record.History = historyOf(written)
+		written.Record.History = historyOf(written.Record.Origin, written.Version)
 		return written.Record, err
 	}
 	if errors.Is(err, ErrNoSuchUpload) {

@@ -1,0 +1,54 @@
+package coord
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// Work is what an earlier attempt at a call has written, which is the answer to every repeat of that call.
+type Work struct {
+	// Origin is zero if no attempt is known to have taken effect.
+	Origin record.Ballot
+	// Version is as in Written.
+	Version record.VersionRef
+	// Present is the key's value, which may be a later one.
+	Present record.Record
+}
+
+// MayBeRetry reports whether an earlier attempt at the call may have taken effect.
+func (c Call) MayBeRetry() bool { return c.Name != "" && !c.First }
+
+// WriteID returns the id under which a named call writes a value. The value of a Whole call may be nil.
+func (c Call) WriteID(value *record.Record) record.WriteID { return c.id(value) }
+
+// FindWork looks for a write in a key's head, then in its lineage, and then among its newest rows (rule V15).
+func (c *Coordinator) FindWork(ref Ref, id record.WriteID) (work Work, err error) {
+	read := reader{op: c.newOp(ref)}
+	if work.Present, err = read.resolve(); err != nil {
+		return Work{}, err
+	}
+	head, ours := &work.Present, func(b record.Ballot) bool { return b.Write == id && !b.IsZero() }
+	known := append([]record.Ballot{head.VersionID()}, successionOf(head)...)
+	if !slices.ContainsFunc(known, ours) && head.History != nil && len(head.Lineage) == keptLineage {
+		first := record.Ballot{Window: read.versionedFrom()}
+		if known, err = c.newOp(ByID(read.key)).versionsSince(first, record.RowsOf(read.key.Name)); err != nil {
+			return Work{}, err
+		}
+	}
+	if i := slices.IndexFunc(known, ours); i >= 0 {
+		work.Origin, work.Version = known[i], versionOf(known[i], head, read.versionedFrom())
+	}
+	return work, nil
+}
+
+// versionOf names the version that was written under an origin, given that head or a later one.
+func versionOf(origin record.Ballot, head *record.Record, versionedFrom record.WindowNum) (none record.VersionRef) {
+	switch {
+	case head.History == nil:
+		return none
+	case origin.Window < versionedFrom || origin.Attempt&nullMark != 0:
+		return record.VersionRef{Null: true}
+	}
+	return head.History.Ref(origin)
+}
