@@ -13,6 +13,8 @@ const (
 	WentBackHeader = "X-Baton-Went-Back"
 	// BreakHeader answers SinceParam if the cluster knows that it has, or may have, lost writes since that point.
 	BreakHeader = "X-Baton-Break"
-	// BreakLost and BreakDoubted are its values.
-	BreakLost, BreakDoubted = "lost", "doubted"
+	// BreakLost is its value if the cluster has done without data.
+	BreakLost = "lost"
+	// BreakDoubted is its value if disks could not be proven whole.
+	BreakDoubted = "doubted"
 )
