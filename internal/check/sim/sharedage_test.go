@@ -6,11 +6,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/server/coord"
 )
 
-// twinOf returns another name that has the same slot in an owner's changeTimes.
+// twinOf returns another name that has the same set in an owner's changeTimes.
 func twinOf(name string) string {
 	const slots = 1 << 17
 	for i := 0; ; i++ {
@@ -20,7 +19,7 @@ func twinOf(name string) string {
 	}
 }
 
-// A server whose cores are full holds up all its uploads. Among 2,500 keys, one in fifty has such a twin.
+// A server whose cores are full holds up all its uploads.
 func TestAnUploadThatWasHeldUpIsNotRefusedForTheSaveOfAnotherKey(t *testing.T) {
 	heldUpBeside := func(other string) error {
 		s := newSlowWriter(t)
@@ -31,5 +30,5 @@ func TestAnUploadThatWasHeldUpIsNotRefusedForTheSaveOfAnotherKey(t *testing.T) {
 		return s.tryFor(s.n, caller, saveK("late", nil))
 	}
 	succeeds(t, heldUpBeside("another"))
-	known.Bug(t, only(t, coord.ErrLate, heldUpBeside(twinOf("k"))))
+	succeeds(t, heldUpBeside(twinOf("k")))
 }
