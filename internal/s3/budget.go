@@ -30,7 +30,7 @@ func newBudgets(l limits) budgets {
 	return budgets{quick: newBudget(l.bodyBytes, l.admission), slow: newBudget(l.bodyBytes/8, l.admission)}
 }
 
-// budget is an amount of memory. Waiters get theirs in order. Nobody waits for a budget while holding some of it.
+// budget is an amount of memory, or a keyPool's keys. Waiters get theirs in order. Nobody waits for a budget while holding some of it.
 type budget struct {
 	all *semaphore.Weighted
 	// groups holds each bucket to half of all, so that one team cannot shut out the others.
@@ -41,10 +41,16 @@ type budget struct {
 }
 
 func newBudget(bytes int64, wait time.Duration) *budget {
-	bytes = max(bytes, 2*streamingBytes)
-	b := &budget{all: semaphore.NewWeighted(bytes), wait: wait}
+	b := budgetOf(max(bytes, 2*streamingBytes))
+	b.wait = wait
+	return b
+}
+
+// budgetOf returns a budget in any unit.
+func budgetOf(amount int64) *budget {
+	b := &budget{all: semaphore.NewWeighted(amount)}
 	for i := range b.groups {
-		b.groups[i] = semaphore.NewWeighted(bytes / 2)
+		b.groups[i] = semaphore.NewWeighted(amount / 2)
 	}
 	return b
 }

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"golang.org/x/sync/errgroup"
-
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/server/coord"
@@ -45,26 +43,26 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 			return notImplemented("the reservation of a DeleteObjects with conditions or versions")
 		}
 	}
-	reservations := make([]coord.Reservation, len(order.Objects))
-	var group errgroup.Group
-	group.SetLimit(parallelLooks)
-	for _, places := range byKey(order.Objects) {
-		key := order.Objects[places[0]].Key
-		if q.checkDeleted(key) != nil {
-			continue
-		}
-		group.Go(func() error {
-			// Each delete of the key needs an id of its own, or it would take another's work for its earlier attempt's.
-			// One announcement serves them all, since later writes count past its counter.
-			reserved, err := q.Backend.Reserve(q.caller, q.bucket, key)
-			for _, i := range places {
-				reservations[i] = reserved
-				reserved.Ballot.Write++
-			}
-			return err
-		})
+	reserving, err := q.awaitReserving(byKey(order.Objects))
+	if err != nil {
+		return err
 	}
-	if err := group.Wait(); err != nil {
+	reservations := make([]coord.Reservation, len(order.Objects))
+	err = reserving.run(func(places []int) error {
+		key := order.Objects[places[0]].Key
+		if refused := q.checkDeleted(key) != nil; refused {
+			return nil
+		}
+		// Each delete of the key needs an id of its own, or it would take another's work for its earlier attempt's.
+		// One announcement serves them all, since later writes count past its counter.
+		reserved, err := q.Backend.Reserve(q.caller, q.bucket, key)
+		for _, i := range places {
+			reservations[i] = reserved
+			reserved.Ballot.Write++
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	var packed bytes.Buffer
@@ -79,6 +77,19 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 	q.tellTime()
 	q.set(extension.ReservationHeader, token)
 	return q.respond(http.StatusOK)
+}
+
+// awaitReserving waits only briefly for a gateway, which has no use for a late reservation. Told that there is none,
+// it sends the call with its date.
+func (q *request) awaitReserving(keys [][]int) (*fanOut, error) {
+	if q.r.Header[extension.SignedAsHeader] == nil {
+		return q.awaitFanOut(q.limits.keys.looks, keys, q.limits.admission)
+	}
+	reserving, err := q.awaitFanOut(q.limits.keys.looks, keys, coord.Prompt)
+	if err != nil {
+		return nil, notImplemented("a reservation behind so many others")
+	}
+	return reserving, nil
 }
 
 func deletionScope(files []keyToDelete) string {

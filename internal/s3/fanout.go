@@ -1,0 +1,89 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton.example/baton/internal/server/coord"
+)
+
+const (
+	// parallelLooks and parallelDeletes are how many keys of one DeleteObjects are in flight.
+	parallelLooks, parallelDeletes = 128, 32
+	// pooledKeys is how many keys a keyPool has in flight. A bucket gets half.
+	pooledKeys = 256
+	// fewKeys is the size up to which a call is left to admission control, and never queues behind large ones.
+	fewKeys = 4
+)
+
+// keyPool bounds the keys that all DeleteObjects together have in flight. Admission control counts requests, and
+// in the peers' queues buckets take no turns.
+type keyPool struct {
+	keys    *budget
+	perCall int
+}
+
+// keyPools keeps looks and reservations from queueing behind deletes, which would make their calls late.
+type keyPools struct{ looks, deletes keyPool }
+
+func newKeyPools() keyPools {
+	return keyPools{
+		looks:   keyPool{budgetOf(pooledKeys), parallelLooks},
+		deletes: keyPool{budgetOf(pooledKeys), parallelDeletes},
+	}
+}
+
+// fanOut is a call's turn in a keyPool. It lasts for all the call's keys, so that calls finish one after another.
+type fanOut struct {
+	q     *request
+	keys  [][]int // as from byKey
+	width int
+	share share
+}
+
+// awaitFanOut waits for a turn, which must then be run. It fails with SlowDown.
+func (q *request) awaitFanOut(pool keyPool, keys [][]int, patience time.Duration) (*fanOut, error) {
+	f := &fanOut{q: q, keys: keys, width: min(len(keys), pool.perCall), share: pool.keys.emptyShare(q.bucket)}
+	if f.width <= fewKeys || f.share.tryGrow(int64(f.width)) {
+		return f, nil
+	}
+	q.limits.gate.Yield(&q.seat) // or waiting calls would take every seat
+	ctx, cancel := context.WithTimeout(q.r.Context(), patience)
+	defer cancel()
+	q.trace.enter(stepQueue)
+	defer q.trace.enter(stepRecord)
+	var err error
+	if f.share, err = pool.keys.await(ctx, q.bucket, int64(f.width)); err != nil {
+		return nil, cmp.Or[error](q.ended(), &apiError{http.StatusServiceUnavailable, "SlowDown",
+			"This server has too many DeleteObjects under way. Nothing has changed; reduce the request rate."})
+	}
+	return f, nil
+}
+
+// run calls do for each key, and ends the turn. It starts no more once one has failed or the request has ended.
+func (f *fanOut) run(do func(places []int) error) error {
+	defer f.share.release()
+	group, ctx := errgroup.WithContext(f.q.r.Context())
+	group.SetLimit(f.width)
+	for _, places := range f.keys {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return coord.ErrAbandoned // after a failure, Wait returns that instead
+			}
+			return do(places)
+		})
+	}
+	return group.Wait()
+}
+
+// ended returns an error once the request's connection has closed.
+func (q *request) ended() error {
+	if q.r.Context().Err() != nil {
+		return coord.ErrAbandoned
+	}
+	return nil
+}
