@@ -27,11 +27,14 @@ import (
 //	length of the rest: uint32 | CRC32C of the rest: uint32 | kind | body
 //
 // The first is the header, and the next name the members and the further secrets. Deltas and promises follow in the order in which they were made.
+// Each append is one record, and is synced before the next. So a whole record proves that all before it was synced,
+// and a bad one that no whole one follows is the end of a write that was never acknowledged.
 const (
 	headerRecord  = 'h' // format level: uint8 | cluster: 8 bytes | epoch: uint64 | base: uint64 | snapshot
 	membersRecord = 'm' // addresses, with blanks between
 	secretRecord  = 's' // cluster: 8 bytes
 	deltaRecord   = 'd' // the next delta
+	batchRecord   = 'b' // the next deltas, each as length: uint32 | delta
 	promiseRecord = 'p' // epoch: uint64
 
 	recordPrefix = 8
@@ -137,15 +140,21 @@ func parseArchive(b []byte, ids ...clusterID) (c contents, err error) {
 	c.Snapshot = header[1+headerPrefix:]
 	for len(b) > 0 {
 		record, rest, ok := nextRecord(b)
+		if !ok && !holdsRecord(b) {
+			break
+		}
 		b = rest
 		switch {
-		case !ok && len(rest) == 0: // the last write was cut short
 		case ok && record[0] == membersRecord:
 			c.Members = strings.Fields(string(record[1:]))
 		case ok && record[0] == secretRecord && len(record) == 1+8:
 			ours = ours || slices.Contains(ids, clusterID(record[1:]))
 		case ok && record[0] == deltaRecord:
 			c.Deltas = append(c.Deltas, record[1:])
+		case ok && record[0] == batchRecord:
+			if c.Deltas, ok = appendFromBatch(c.Deltas, record[1:]); !ok {
+				return contents{}, errDamaged
+			}
 		case ok && record[0] == promiseRecord && len(record) == 1+8:
 			c.promised = epoch(binary.BigEndian.Uint64(record[1:]))
 		default:
@@ -173,6 +182,20 @@ func nextRecord(b []byte) (record, rest []byte, ok bool) {
 		return nil, b[n:], false
 	}
 	return b[:n:n], b[n:], true
+}
+
+// holdsRecord reports whether a whole record begins anywhere in b.
+func holdsRecord(b []byte) bool {
+	kinds := []byte{membersRecord, secretRecord, deltaRecord, batchRecord, promiseRecord}
+	for ; len(b) > recordPrefix; b = b[1:] {
+		if !slices.Contains(kinds, b[recordPrefix]) {
+			continue
+		}
+		if _, _, ok := nextRecord(b); ok {
+			return true
+		}
+	}
+	return false
 }
 
 func appendRecord(b []byte, kind byte, body ...[]byte) []byte {
@@ -210,6 +233,24 @@ func appendDeltas(b []byte, deltas [][]byte) []byte {
 		b = appendRecord(b, deltaRecord, delta)
 	}
 	return b
+}
+
+func batchOf(deltas [][]byte) (body []byte) {
+	for _, delta := range deltas {
+		body = append(binary.BigEndian.AppendUint32(body, uint32(len(delta))), delta...)
+	}
+	return body
+}
+
+func appendFromBatch(deltas [][]byte, body []byte) (_ [][]byte, ok bool) {
+	for len(body) >= 4 {
+		end := 4 + int(binary.BigEndian.Uint32(body))
+		if end > len(body) {
+			break
+		}
+		deltas, body = append(deltas, body[4:end:end]), body[end:]
+	}
+	return deltas, len(body) == 0
 }
 
 // contents returns only what has been synced.
@@ -256,7 +297,7 @@ func (a *archive) promise(e epoch) error {
 func (a *archive) append(deltas [][]byte) error {
 	return a.change(func(c *contents) error {
 		c.Deltas = append(c.Deltas, deltas...)
-		return a.extend(appendDeltas(nil, a.storedForms(deltas)))
+		return a.extend(appendRecord(nil, batchRecord, batchOf(a.storedForms(deltas))))
 	})
 }
 

@@ -46,6 +46,37 @@ func TestArchiveCutAnywhereKeepsAPrefix(t *testing.T) {
 	}
 }
 
+// After a power cut, any part of an append that was not synced may be zeros or noise.
+func TestATornAppendCostsNothingThatWasSynced(t *testing.T) {
+	synced, want, _ := sampleArchive(t)
+	path := filepath.Join(t.TempDir(), "config")
+	must(0, os.WriteFile(path, synced, 0o600))
+	a := must(openArchive(path, []clusterID{{1}}, keyfile.Ring{Plain: true}, slog.New(slog.DiscardHandler), nil))
+	defer a.close()
+	synced = must(os.ReadFile(path))
+	must(0, a.append([][]byte{[]byte("six"), []byte("seven")}))
+	whole := must(os.ReadFile(path))
+	must(0, a.promise(5))
+	later := must(os.ReadFile(path))[len(whole):]
+
+	for from := len(synced); from < len(whole); from++ {
+		for to := from + 1; to <= len(whole); to++ {
+			for _, noise := range []byte{0, 0xa5} {
+				torn := slices.Concat(whole[:from], bytes.Repeat([]byte{noise}, to-from), whole[to:])
+				if bytes.Equal(torn, whole) {
+					continue
+				}
+				if c, err := parseArchive(torn, clusterID{1}); err != nil || !isPrefix(c, want) || !isPrefix(want, c) {
+					t.Fatalf("with %#x from %d to %d: %+v, %v", noise, from, to, c, err)
+				}
+				if _, err := parseArchive(append(torn, later...), clusterID{1}); !errors.Is(err, errDamaged) {
+					t.Fatalf("with %#x from %d to %d, and then a later append: %v", noise, from, to, err)
+				}
+			}
+		}
+	}
+}
+
 func TestArchiveWithAFlippedBitNeverLies(t *testing.T) {
 	file, want, _ := sampleArchive(t)
 	for bit := range 8 * len(file) {
