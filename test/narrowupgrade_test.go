@@ -24,7 +24,7 @@ func TestNoProgramOfTheLastReleaseWidensAKey(t *testing.T) {
 		}
 		c.switchTo(binary, next...)
 	}
-	c.awaitFormat(format.Five)
+	c.awaitFormat(format.Newest)
 	_, err := c.operator.CreateKey(order)
 	must(t, err)
 	out, err := exec.CommandContext(t.Context(), old, "export", "--cluster", c.File).CombinedOutput()

@@ -24,6 +24,7 @@ const (
 	release2 = "2b4720e"
 	release3 = "0db1ea2"
 	release4 = "f375ef6"
+	release5 = "12b2ab5b"
 )
 
 // buildRelease builds a commit of this repository.

@@ -12,10 +12,13 @@ import (
 	"baton.example/baton/internal/proto/format"
 )
 
-// The load has conditional writes and slow uploads, and its whole history is checked.
-func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
+func TestRollingUpgradeFromTheLastRelease(t *testing.T) { rollOutFrom(t, release5, format.Five) }
+func TestRollingUpgradeFromTheOldestPeer(t *testing.T)  { rollOutFrom(t, release4, format.OldestPeer) }
+
+// rollOutFrom upgrades under a load with conditional writes and slow uploads, whose whole history is checked.
+func rollOutFrom(t *testing.T, release string, level format.Level) {
 	t.Parallel()
-	old := buildRelease(t, release4)
+	old := buildRelease(t, release)
 	for name, upgrade := range map[string]func(c *upgrading, mixed func(stage string)){
 		"servers first": func(c *upgrading, mixed func(string)) {
 			c.switchInOrder(slices.Concat(c.serversBut(), c.controls()), mixed)
@@ -40,7 +43,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 				c.awaitFloorRise(l.hot)
 				stopMoving()
 				c.awaitComplete()
-				same(t, "the format while a process is older", c.status().Format, format.OldestPeer)
+				same(t, "the format while a process is older", c.status().Format, level)
 				c.expectEverything()
 			})
 			c.awaitFormat(format.Newest)
