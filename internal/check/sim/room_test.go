@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
 )
@@ -13,8 +14,10 @@ import (
 const roomFile = 100 << 10
 
 // smallDisks returns three servers with the default grace, each with room for about 100 files.
-func smallDisks(t *testing.T) *sim {
-	s := scriptedWith(t, 3, config.DefaultSettings(), "b")
+func smallDisks(t *testing.T) *sim { return smallDisksOf(t, 3) }
+
+func smallDisksOf(t *testing.T, servers int) *sim {
+	s := scriptedWith(t, servers, config.DefaultSettings(), "b")
 	for _, n := range s.nodes {
 		s.fill(n, 100*roomFile+2<<20)
 	}
@@ -76,8 +79,23 @@ func TestAFullClusterRefusesPromptlyAndTakesAFileRightAfterADelete(t *testing.T)
 // With a delete each second there is always garbage, and always too little. The writes that are to get it wait, and
 // do get it. The others do not wait.
 func TestRefusalsArePromptBesideATrickleOfDeletes(t *testing.T) {
+	succeeds(t, trickleDeletes(t, smallDisks(t)))
+}
+
+// The garbage is dealt as if all groups shared it. That shows in about two runs of five.
+func TestRefusalsArePromptBesideATrickleOfDeletesOnSixServers(t *testing.T) {
+	var slow error
+	for run := time.Duration(0); run < 30 && slow == nil; run++ {
+		s := smallDisksOf(t, 6)
+		s.Run(run * 7 * ms)
+		slow = trickleDeletes(t, s)
+	}
+	known.Bug(t, slow)
+}
+
+// trickleDeletes returns an error if a refusal was slow.
+func trickleDeletes(t *testing.T, s *sim) error {
 	const writers, deletes = 8, 30
-	s := smallDisks(t)
 	for files := 0; s.try(s.nodes[0], putOf("b", fmt.Sprint(files), roomFile)) == nil; {
 		files++
 	}
@@ -110,8 +128,11 @@ func TestRefusalsArePromptBesideATrickleOfDeletes(t *testing.T) {
 		s.Run(time.Second)
 	}
 	s.RunUntil(time.Minute, func() bool { return running == 0 })
-	if running > 0 || stored < deletes || slow > 0 {
-		t.Errorf("%d deletes made room for %d files, and %d of %d refusals were slow, up to %v",
-			deletes, stored, slow, refused, longest)
+	if running > 0 || stored < deletes {
+		t.Errorf("%d deletes made room for %d files, and %d writers have not ended", deletes, stored, running)
 	}
+	if slow > 0 {
+		return fmt.Errorf("%d of %d refusals were slow, up to %v", slow, refused, longest)
+	}
+	return nil
 }

@@ -72,11 +72,14 @@ func (w *roomWatch) leave(wait *wire.RoomWait) {
 	w.waiting = slices.DeleteFunc(w.waiting, func(other *wire.RoomWait) bool { return other == wait })
 }
 
-// lastWord returns when the controller last spoke, and whether it left garbage for a blob that began to wait at a time.
-func (w *roomWatch) lastWord(since config.Time) (at time.Duration, hope bool) {
-	at, advice := time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load())), w.advice.Load()
-	named := func(other wire.RoomWait) bool { return other.Since == since }
-	return at, advice != nil && advice.Releasing && (!advice.Rationed || slices.ContainsFunc(advice.RoomFor, named))
+// lastWord returns what the controller last said of a blob that began to wait at a time.
+func (w *roomWatch) lastWord(since config.Time) word {
+	last := word{at: time.Duration(max(w.garbageAt.Load(), w.noGarbageAt.Load()))}
+	if advice := w.advice.Load(); advice != nil && advice.Releasing {
+		named := func(other wire.RoomWait) bool { return other.Since == since }
+		last.garbage, last.dealt = true, !advice.Rationed || slices.ContainsFunc(advice.RoomFor, named)
+	}
+	return last
 }
 
 // promised returns the room that a blob must leave on a holder, for the blobs that have waited longer.
@@ -135,7 +138,7 @@ func (s *staging) waitForRoom() error {
 	if s.fullSince == 0 {
 		s.fullSince = s.Runtime.Elapsed()
 		s.wait = wire.RoomWait{Since: config.TimeOf(s.Peers.ClusterTime()), Bytes: int64(s.data.Len())}
-		s.hopedAt = s.fullSince
+		s.hope = hope{firmAt: s.fullSince}
 		if s.room.join(&s.wait) > maxWaitingForRoom {
 			if !s.room.quiet() {
 				return fmt.Errorf("%w: too many writes are waiting for room", ErrUnavailable)
@@ -144,17 +147,14 @@ func (s *staging) waitForRoom() error {
 		}
 	}
 	s.room.noteRoom(&s.wait, s.roomOfQuorum())
-	heard, hope := s.room.lastWord(s.wait.Since)
-	if hope {
-		s.hopedAt = max(s.hopedAt, heard)
-	}
+	hopeless := s.hope.endsAt(s.room.lastWord(s.wait.Since))
 	now := s.Runtime.Elapsed()
 	switch {
 	case s.lastTry:
 		return s.errFull()
 	case now-s.fullSince >= s.room.patience(s.fullSince):
 		return s.errFull()
-	case heard >= s.hopedAt+adviceLag:
+	case hopeless:
 		s.lastTry = true // the refusal may be older than the last release
 		s.sendMissing()
 	case now >= s.restUntil:

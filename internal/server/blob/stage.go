@@ -54,7 +54,7 @@ type staging struct {
 	fullSince time.Duration
 	lastTry   bool
 	wait      wire.RoomWait
-	hopedAt   time.Duration // when the controller last left garbage for it
+	hope      hope
 }
 
 type copyState uint8
@@ -120,6 +120,11 @@ func (s *staging) sendMissing() {
 	}
 	if s.count(refusedAsFull) >= config.Quorum {
 		return
+	}
+	// A release frees room on all holders at once, and the third's last word may be older than that. Blobs with only
+	// two copies would take more than the garbage that was dealt, and their repair the room of those that wait on.
+	if third := slices.Index(s.copies[:], refusedAsFull); third >= 0 && s.fullSince != 0 {
+		s.copies[third] = unsent
 	}
 	put := wire.Request{PutCopy: &wire.PutCopy{Blob: s.id, Epoch: s.group.Epoch, Key: s.key, Sums: s.sums}, Payload: s.data}
 	answers, timeout := s.answers, copyTimeout<<min(s.rounds, 3)
