@@ -85,9 +85,9 @@ func TestRefusalsArePromptBesideATrickleOfDeletes(t *testing.T) {
 // The garbage is dealt as if all groups shared it. That shows in about two runs of five.
 func TestRefusalsArePromptBesideATrickleOfDeletesOnSixServers(t *testing.T) {
 	var slow error
-	for run := time.Duration(0); run < 30 && slow == nil; run++ {
+	for offset := time.Duration(0); offset < 210*ms && slow == nil; offset += 7 * ms {
 		s := smallDisksOf(t, 6)
-		s.Run(run * 7 * ms)
+		s.Run(offset)
 		slow = trickleDeletes(t, s)
 	}
 	known.Bug(t, slow)
