@@ -11,7 +11,7 @@ func waitMutants() []scriptedMutant {
 		{"garbage-is-awaited-twice", "server/blob", "TestAWriteIsRefusedSoonIfAnotherWaitsForAllTheGarbage",
 			"waits in vain", one(room, "!advice.Rationed", "true")},
 		{"garbage-is-not-awaited", "server/blob", "TestAWriteWaitsForGarbageThoughTheLastWaitedInVain",
-			"before the garbage is released", one(room, "if hope {", "if hope && false {")},
+			"before the garbage is released", one("server/blob/hope.go", "if last.dealt {", "if last.dealt && false {")},
 		{"room-goes-to-whoever-asks", "check/sim", "TestRefusalsArePromptBesideATrickleOfDeletes",
 			"refusals were slow", one(room, "ahead += other.Bytes + padding", "ahead += 0")},
 		{"doubt-ends-with-the-bucket", "check/sim", "TestAWriteThatWasSeenBeforeItsBucketWentStaysInDoubt",
