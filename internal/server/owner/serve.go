@@ -66,6 +66,9 @@ func (o *Owner) read(u wire.Under, a admission, err error, fill func(*wire.Reply
 
 // Commit acknowledges once the record, or a higher one, is synced.
 func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
+	if isEssential(c) {
+		o.Store.AwaitEssentialRoom()
+	}
 	a, err := o.enter(c.Under, func(a *admission) *records.Batch {
 		if !a.counts {
 			return nil // its Since tells the coordinator that this is no acknowledgement

@@ -28,7 +28,7 @@ type Batch struct {
 	Floor record.WindowNum
 	// Commit is a merge of a record that is refused if its ballot is below the key's promise.
 	Commit *record.Entry
-	// Essential lets the batch use the reserve, all but its last segment. It is for what reads wait on, never for new files.
+	// Essential lets the batch use the reserve, but not compaction's room. It is for what reads wait on, never for new files.
 	Essential bool
 }
 

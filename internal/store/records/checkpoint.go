@@ -76,9 +76,14 @@ func (s *Store) checkpoint() error {
 	}
 	s.applyMu.Lock()
 	s.unflushed = unflushed{}
-	applied, dropped := s.state.Applied, s.dropped
+	applied, flushed, dropped := s.state.Applied, s.flushed, s.dropped
 	s.dropped = droppedChunks{}
 	s.applyMu.Unlock()
+	for _, id := range dead {
+		if id.number() < flushed[id.lane()].Segment() && s.space.crowdsCompaction() {
+			s.punchDeadBodies(id) // the flush may need that room
+		}
+	}
 	if err := s.index.Flush(); err != nil {
 		return s.fail(err)
 	}

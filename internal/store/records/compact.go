@@ -14,8 +14,10 @@ import (
 const (
 	// spaceTarget is the ratio of stored to live bytes above which compaction runs.
 	spaceTarget = 1.32
-	// maxLiveShare is the share of live bytes above which a segment is never worth rewriting.
+	// maxLiveShare is the share of live bytes above which a segment is not worth rewriting.
 	maxLiveShare = 0.95
+	// maxLiveShareOnDemand takes its place while a write waits for the last room.
+	maxLiveShareOnDemand = 0.99
 	// packInterval is how often an idle store looks at its garbage and at the free space.
 	packInterval = 2 * time.Second
 	// skipFailedFor is how long a segment is left alone after its compaction has failed, so that others get their turn.
@@ -30,21 +32,35 @@ type plan struct {
 	ended  bool      // whether the victim has ended
 	// flush says that enough segments are empty to be worth a checkpoint, which unlinks them.
 	flush bool
+	// needsBallast says that the victim's live bodies fit only in the ballast's room.
+	needsBallast bool
 }
 
 // runCompactor keeps the garbage in the segments within bounds.
 func (s *Store) runCompactor() {
 	failedAt := map[segmentID]time.Duration{}
+	defer s.demand.heeded.Store(false)
 	for !s.background.Stopped() && s.failed() == nil {
 		maps.DeleteFunc(failedAt, func(_ segmentID, at time.Duration) bool { return s.clock()-at > skipFailedFor })
 		s.space.measure()
+		s.demand.heeded.Store(true)
+		demanded := s.demand.raised.Swap(false)
+		if demanded {
+			s.punchWhile(s.space.crowdsEssential)
+		}
+		pressed := demanded && s.space.crowdsEssential()
 		var err error
-		switch p := s.plan(failedAt); {
+		switch p := s.plan(failedAt, pressed); {
 		case p.flush:
 			err = s.checkpoint()
 		case p.victim == 0:
+			if pressed {
+				s.demand.unmet.Add(1)
+			}
 			err = s.space.keepBallast()
 			s.wakePack.Wait(env.UntilTick(s.rt, packInterval))
+		case p.needsBallast:
+			err = s.disk.Remove(ballastName)
 		case !p.ended:
 			err = s.lanes[p.victim.lane()].roll(p.victim.number()).Wait()
 		default:
@@ -55,6 +71,7 @@ func (s *Store) runCompactor() {
 		}
 		if err != nil && s.failed() == nil {
 			s.log.Warn("compaction is held up", "error", err)
+			s.demand.heeded.Store(false)
 			s.background.Sleep(packInterval)
 		}
 	}
@@ -62,9 +79,12 @@ func (s *Store) runCompactor() {
 
 // plan picks the segment with the most garbage for the cost of moving the rest. It weights that by age, since a young
 // segment's bytes are likely to die by themselves. On a nearly full disk it does not wait for that.
-func (s *Store) plan(skipped map[segmentID]time.Duration) (p plan) {
+func (s *Store) plan(skipped map[segmentID]time.Duration, pressed bool) (p plan) {
 	low, now := s.space.low(), s.clock()
-	room := s.roomForMoves()
+	room, mostLive, ballast := s.roomForMoves(), maxLiveShare, int64(0)
+	if pressed {
+		mostLive, ballast = maxLiveShareOnDemand, s.space.ballast.Load()
+	}
 	var stored, live, empty int64
 	var best float64
 	s.applyMu.Lock()
@@ -86,8 +106,8 @@ func (s *Store) plan(skipped map[segmentID]time.Duration) (p plan) {
 			score *= math.Sqrt(float64(max(now-r.Written, 1)))
 		}
 		_, skip := skipped[id]
-		if !skip && share <= maxLiveShare && score > best && r.Live <= room {
-			best, p.victim, p.ended = score, id, ended
+		if !skip && share <= mostLive && score > best && r.Live <= room+ballast {
+			best, p.victim, p.ended, p.needsBallast = score, id, ended, r.Live > room
 		}
 		return true
 	})

@@ -50,9 +50,19 @@ func openDir(rt env.Runtime, dir string, ring keyfile.Ring, log *slog.Logger, tu
 		return true
 	})
 	indexFiles = disk.Encrypting(indexFiles, key)
-	index, err := disk.OpenPebble(indexFiles, filepath.Join(dir, storeDir, indexDir), cmp.Or(tuning.IndexCache, 256<<20), log, fatal)
+	indexPath := filepath.Join(dir, storeDir, indexDir)
+	o := Options{Runtime: rt, Disk: files, Key: key, Log: log, Fatal: fatal, Tuning: tuning}
+	if free, capacity, err := files.Space(); err == nil && free < tuning.withDefaults(capacity).SegmentSize {
+		if o.Index, err = disk.OpenDraft(indexFiles, indexPath, log); err == nil {
+			err = makeRoomToStart(o)
+		}
+		if err != nil {
+			log.Warn("cannot make room on a full disk before the start", "error", err)
+		}
+	}
+	o.Index, err = disk.OpenPebble(indexFiles, indexPath, cmp.Or(tuning.IndexCache, 256<<20), log, fatal)
 	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}
-	return Open(Options{Runtime: rt, Disk: files, Index: index, Key: key, Log: log, Fatal: fatal, Tuning: tuning})
+	return Open(o)
 }

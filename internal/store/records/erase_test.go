@@ -288,6 +288,9 @@ func TestAFullDiskErasesWhatItCanAndSaysThatItIsLate(t *testing.T) {
 	r.must(r.wait(r.Submit(Batch{Merge: []record.Entry{r.next("shares a frame", 9000), r.next("with this", 9000)}})))
 	r.delete("name 7")
 	r.delete("shares a frame")
+	// With a ballast or holes, the store would make the room.
+	r.must(r.disk.Remove(ballastName))
+	r.mem.ForbidHoles()
 	r.mem.SetCapacity(r.diskUse() + r.tuning.SegmentSize)
 	r.idle(2 * testDeadline)
 	if left := r.leftovers(); left["name 7"] != "" || left["shares a frame"] == "" || !r.EraseIsLate() {

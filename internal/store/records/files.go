@@ -37,6 +37,10 @@ func (c *fileCache) read(id segmentID, into []byte, offset int64) error {
 	})
 }
 
+func (c *fileCache) punch(at place) error {
+	return c.use(at.segment(), func(f disk.File) error { return f.Punch(at.Pos.Offset(), int64(at.Len)) })
+}
+
 func (c *fileCache) use(id segmentID, do func(disk.File) error) error {
 	f, err := c.hold(id)
 	if err != nil {

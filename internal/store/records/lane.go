@@ -147,6 +147,7 @@ func (l *lane) run() {
 		group, stopping := l.take()
 		switch {
 		case len(group) > 0:
+			l.yieldToCompaction()
 			l.commit(group)
 			sealed = false
 		case !sealed && (stopping || !l.wake.Wait(sealDelay)):
@@ -264,7 +265,7 @@ func (l *lane) segmentLimit() int64 {
 	if now < l.youngUntil {
 		wanted = max(wanted, 16*least)
 	}
-	return max(least, min(wanted, 32*least, l.s.tuning.Reserve/4))
+	return max(least, min(wanted, l.s.tuning.largestSegment()))
 }
 
 // roll ends a segment early, if it is still the open one, so that it can be compacted.

@@ -251,7 +251,7 @@ func (t *txn) planHole(at place) {
 
 func (s *Store) punch(holes ...place) {
 	for _, at := range holes {
-		err := s.files.use(at.segment(), func(f disk.File) error { return f.Punch(at.Pos.Offset(), int64(at.Len)) })
+		err := s.files.punch(at)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a segment may have gone meanwhile
 			s.log.Warn("the space of migrated bytes comes back only with their whole segment", "error", err)
 			return

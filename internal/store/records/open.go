@@ -43,14 +43,7 @@ func checkNotCondemned(d disk.FS) error {
 // Open recovers a store, or makes one on an empty disk, and begins a new run.
 // It fails with ErrCorrupt if anything that had been synced, other than file bytes, is damaged or missing.
 func Open(o Options) (*Store, error) {
-	s := &Store{
-		Pacer: pace.New(o.Runtime), rt: o.Runtime, disk: o.Disk, index: o.Index, log: o.Log, fatal: o.Fatal, sealer: sealer{o.Key},
-		synced: env.NewMailbox[syncedGroup](o.Runtime), files: newFileCache(o.Disk), background: env.NewGroup(o.Runtime),
-		sizes: bucketSizes{rows: map[record.BucketID]sizeRow{}},
-	}
-	s.wakeCheckpoint, s.wakeRangeDeletes, s.wakePack = s.background.NewSignal(), s.background.NewSignal(), s.background.NewSignal()
-	s.wakeEraser, s.segmentTurn = s.background.NewSignal(), env.NewMailbox[struct{}](o.Runtime)
-	s.segmentTurn.Put(struct{}{})
+	s := newStore(o)
 	if err := s.recover(o.Tuning); err != nil {
 		return nil, errors.Join(err, s.release())
 	}
@@ -65,6 +58,18 @@ func Open(o Options) (*Store, error) {
 		s.background.Go(task)
 	}
 	return s, nil
+}
+
+func newStore(o Options) *Store {
+	s := &Store{
+		Pacer: pace.New(o.Runtime), rt: o.Runtime, disk: o.Disk, index: o.Index, log: o.Log, fatal: o.Fatal, sealer: sealer{o.Key},
+		synced: env.NewMailbox[syncedGroup](o.Runtime), files: newFileCache(o.Disk), background: env.NewGroup(o.Runtime),
+		sizes: bucketSizes{rows: map[record.BucketID]sizeRow{}},
+	}
+	s.wakeCheckpoint, s.wakeRangeDeletes, s.wakePack = s.background.NewSignal(), s.background.NewSignal(), s.background.NewSignal()
+	s.wakeEraser, s.segmentTurn = s.background.NewSignal(), env.NewMailbox[struct{}](o.Runtime)
+	s.segmentTurn.Put(struct{}{})
+	return s
 }
 
 func (s *Store) recover(tuning Tuning) error {

@@ -22,6 +22,7 @@ func (s *Store) runProbe() {
 			_ = s.fail(err) // it returns err
 			return
 		}
+		s.punchWhile(s.space.crowdsCompaction) // the compactor may itself be waiting for room
 	}
 }
 

@@ -53,11 +53,31 @@ func (s *Store) Full() bool { return s.Room() <= 0 }
 // Room returns how many more bytes of new files the store takes. It is negative once some of the reserve is in use.
 func (s *Store) Room() int64 { return s.space.offered() - s.tuning.Reserve }
 
-func (p *space) refusesInline() bool { return p.offered() < p.tuning.Reserve-p.tuning.Reserve/4 }
+func (p *space) inlineFloor() int64 { return p.tuning.Reserve - p.tuning.Reserve/4 }
 
-// refusesEssential keeps one segment for fences, promises and deletes. The ballast goes when it is needed, so it counts.
+func (p *space) refusesInline() bool { return p.offered() < p.inlineFloor() }
+
+// leavesUnder reports whether the reserve is in use, and some room has less than margin beyond compaction's: what it takes
+// to move the largest segment, and to flush the index. The ballast goes when it is needed, so it counts.
+func (p *space) leavesUnder(room, margin int64) bool {
+	return room < p.inlineFloor() && room+p.ballast.Load() < p.tuning.largestSegment()+p.tuning.SegmentSize+margin
+}
+
+func (p *space) crowdsCompaction() bool { return p.leavesUnder(p.room(), 0) }
+
+// besideCompaction is the room without the copies that compaction has made in its own.
+func (p *space) besideCompaction() int64 {
+	return p.room() + min(p.copied.Load(), p.tuning.largestSegment())
+}
+
+// refusesEssential keeps half a segment for fences, promises and deletes.
 func (p *space) refusesEssential() bool {
-	return p.room()+p.ballast.Load() < p.tuning.SegmentSize && p.refusesInline()
+	return p.leavesUnder(p.besideCompaction(), p.tuning.SegmentSize/2)
+}
+
+// crowdsEssential comes before refusesEssential, so that the writes that have waited together all fit.
+func (p *space) crowdsEssential() bool {
+	return p.leavesUnder(p.besideCompaction()-p.tuning.SegmentSize/2, p.tuning.SegmentSize/2)
 }
 
 // room returns what will be free once the queued writes are on disk.

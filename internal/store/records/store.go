@@ -80,6 +80,8 @@ func (t Tuning) withDefaults(capacity int64) Tuning {
 	return t
 }
 
+func (t Tuning) largestSegment() int64 { return max(t.SegmentSize, min(32*t.SegmentSize, t.Reserve/4)) }
+
 // cachedRows and recentChanges are 131,072 and 65,536 with plenty of memory.
 func (t Tuning) cachedRows() int64  { return max(t.RowCache/disk.CachedRowBytes, 1) }
 func (t Tuning) recentChanges() int { return int(max(t.RowCache/1024, 1)) }
@@ -102,6 +104,7 @@ type Store struct {
 	applied env.Latch                 // the applier has returned
 	files   *fileCache
 	space   *space
+	demand  demand
 	sizes   bucketSizes
 	sliced  slicedBuckets
 	gaps    gaps
@@ -177,7 +180,9 @@ func (s *Store) Close() error {
 	return errors.Join(err, s.release())
 }
 
-func (s *Store) release() error {
+func (s *Store) release() error { return errors.Join(s.closeFiles(), s.disk.Close()) }
+
+func (s *Store) closeFiles() error {
 	var err error
 	for _, l := range s.lanes {
 		if l != nil {
@@ -185,5 +190,5 @@ func (s *Store) release() error {
 		}
 	}
 	s.files.close()
-	return errors.Join(err, s.index.Close(), s.disk.Close())
+	return errors.Join(err, s.index.Close())
 }
