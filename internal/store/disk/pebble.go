@@ -42,7 +42,7 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 	}
 	manifest := new(atomic.Uint64)
 	o := &pebble.Options{
-		FS:                  guarded,
+		FS:                  reportingFS{guarded, fatal},
 		MaxOpenFiles:        CachedFiles(),
 		DisableWAL:          true,
 		FormatMajorVersion:  pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
