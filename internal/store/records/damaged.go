@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
 
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/store/keyfile"
 )
 
 // damagedDir holds the first store that was set aside. Later ones add ".2", ".3" and so on.
@@ -46,4 +48,26 @@ func Damaged(dir string) (paths []string, err error) {
 		}
 	}
 	return paths, err
+}
+
+// rewrapDamaged takes the stores that were set aside through a rotation of the secret. Their damage must not stop a start.
+func rewrapDamaged(dir string, ring keyfile.Ring, log *slog.Logger) {
+	paths, err := Damaged(dir)
+	for _, path := range paths {
+		if failure := rewrap(path, ring); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", path, failure))
+		}
+	}
+	if err != nil {
+		log.Warn("cannot wrap the key of a store that was set aside under the present secrets", "error", err)
+	}
+}
+
+func rewrap(path string, ring keyfile.Ring) error {
+	files, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	_, err = keyfile.Unlock(files, ring, true)
+	return errors.Join(err, files.Close())
 }

@@ -37,6 +37,7 @@ func openDir(rt env.Runtime, dir string, ring keyfile.Ring, log *slog.Logger, tu
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, storeDir), err), files.Close())
 	}
+	rewrapDamaged(dir, ring, log)
 	// This comes before Pebble, whose background work could meet the damage again and end the process at every start.
 	if err := checkNotCondemned(files); err != nil {
 		return nil, errors.Join(err, files.Close())
