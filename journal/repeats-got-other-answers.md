@@ -7,6 +7,7 @@
 | `design/02`, `sequences/07` | A repeated Complete named a version that no read shows, or got 404 | It took the head's origin for the file's id, and looked only in the lineage |
 | `versions/09` | It gave a null version an id | It ignored the origin's null mark |
 | `sequences/04` | A copy's retry named no version, and a wrong source | Its own search set neither |
+| `sequences/03` | A retry got 403 from the quota that it had filled | Room was taken before the call was looked for |
 | `sequences/08` | The retry of a conditional removal got 412, or removed a later save | A removal did not have its call's id |
 
 **Fix.** `coord.FindWork` looks for a write's id in the head, the lineage and the newest rows, and names the version. Each of those paths asks it.
@@ -14,11 +15,13 @@ A copy's retry asks even if its source opens, since that may be another version 
 
 In `sequences/06`, a second attempt at removing a delete marker did not say that it was one. No record keeps that, so the token now does.
 
-**Cost.** One read for such a retry, and one for the reservation of a removal.
+In `sequences/05`, a noncurrent null version that a save had replaced counted for another second. The save now buries its row before it answers.
+
+**Cost.** One read for such a retry, one for the reservation of a removal, and one round for such a save.
 
 **Left.**
 - A hedged DeleteObjects that removes a null marker can still leave out that it was one.
 - `sequences/01`: a retry gets 500 if versioning was enabled after its first attempt. No record shows whether that value was decided before, which rule V2 needs to know.
 - `sequences/10`: two attempts at one part can both be stored, and both count until the upload ends. Under one name, a late attempt could replace the blobs of a completed file's part.
 
-**Test.** `TestARepeatedCallGetsItsFirstAnswer`.
+**Test.** `TestARepeatedCallGetsItsFirstAnswer`. `TestARetrySucceedsThoughVersioningHasBeenEnabledSince` and `TestTwoAttemptsAtAPartStoreItOnce` are expected to fail.

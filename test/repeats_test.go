@@ -29,8 +29,9 @@ func TestARepeatedCallGetsItsFirstAnswer(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})
 	for bucket, check := range map[string]func(repeater){
-		"copy": repeater.copiesAChangingSource, "marker": repeater.removesAMarker,
+		"quota": repeater.fillsItsQuota, "copy": repeater.copiesAChangingSource, "marker": repeater.removesAMarker,
 		"null": repeater.removesNull, "pruned": repeater.completesAndPrunes, "suspended": repeater.completesNull,
+		"buried": repeater.replacesANoncurrentNull,
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			must(t, c.user("s1").createBucket(bucket))
@@ -81,6 +82,22 @@ func (r repeater) agree(first, repeat http.Header) {
 			r.Errorf("%s was %q, and is %q in the repeat", name, first.Get(name), repeat.Get(name))
 		}
 	}
+}
+
+func (r repeater) fillsItsQuota() {
+	ask[any](r.cluster, "quota", r.bucket, "--bytes", "3000000")
+	put := r.retried(http.MethodPut, "/k", strings.Repeat("x", 2_000_000), "If-None-Match: *")
+	r.agree(put(), put())
+}
+
+func (r repeater) replacesANoncurrentNull() {
+	ask[any](r.cluster, "quota", r.bucket, "--bytes", "1000000")
+	large := strings.Repeat("x", 600_000)
+	for _, save := range [][2]string{{"Suspended", large}, {"Enabled", "x"}, {"Suspended", "x"}} {
+		r.setVersioning(save[0])
+		r.call(http.MethodPut, "/k", save[1])
+	}
+	r.call(http.MethodPut, "/other", large)
 }
 
 func (r repeater) copiesAChangingSource() {

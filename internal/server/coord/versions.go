@@ -156,10 +156,7 @@ func (w *writer) succeed(winner *record.Record) {
 // adoptOrigin notes under which origin a write has taken effect, as a later winner shows.
 func (w *writer) adoptOrigin(origin record.Ballot, winner *record.Record, versionedFrom record.WindowNum) {
 	if known := origin == w.Value.Origin && w.Value.History != nil; !known && winner.History != nil {
-		w.version = winner.History.Ref(origin)
-		if origin.Window < versionedFrom || origin.Attempt&nullMark != 0 {
-			w.version = record.VersionRef{Null: true}
-		}
+		w.version = versionOf(origin, winner, versionedFrom)
 	}
 	w.Value.Origin = origin
 }

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
+)
+
+func TestARetrySucceedsThoughVersioningHasBeenEnabledSince(t *testing.T) {
+	s := newSlowWriter(t)
+	attempt := func(first bool) error {
+		return s.try(s.n, writeK(object.Write{If: ifAnything, Call: coord.Call{Name: "save", First: first}}))
+	}
+	succeeds(t, attempt(true))
+	s.do(t, s.n, func(c *session) error { return c.SetVersioning(access.Caller{}, "b", record.Enabled) })
+	err := attempt(false)
+	if err != nil && !errors.Is(err, coord.ErrIndeterminate) {
+		t.Fatal(err)
+	}
+	known.Bug(t, err)
+}
+
+func TestTwoAttemptsAtAPartStoreItOnce(t *testing.T) {
+	s := newLateScene(t)
+	reserved, ended := s.reserve(s.u.PartName(record.Part{Number: 99}), false), 0
+	for range 2 {
+		s.on(s.late, func(c *session) {
+			if err := sendPartOf(s.u, "text", reserved)(c); err != nil {
+				t.Error(err)
+			}
+			ended++
+		})
+	}
+	s.until("both attempts", func() bool { return ended == 2 })
+	stored := 0
+	s.do(t, s.late, func(c *session) error {
+		count := func(coord.Listed) bool { stored++; return true }
+		return c.Records.Each(coord.Named(filesBucket, s.u.Name()), s.u.NumberPrefix(99), "", object.PartsPage, count)
+	})
+	var err error
+	if stored != 1 {
+		err = fmt.Errorf("the part is stored %d times", stored)
+	}
+	known.Bug(t, err)
+}
