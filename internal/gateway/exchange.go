@@ -77,9 +77,12 @@ func (x *exchange) forward() {
 	}
 	out := outgoing(x.r)
 	x.vouch(out)
-	if x.r.ContentLength == 0 {
+	switch {
+	case x.r.ContentLength == 0 && !claimsKey(x.r):
+		defer connlimit.KeepStranger(x.r)() // it may download a public file, as slowly as it likes
+	case x.r.ContentLength == 0:
 		connlimit.Keep(x.r) // it waits for a server, and not for its client
-	} else {
+	default:
 		x.body = &body{from: x, pool: x.buffers, share: &x.share, length: x.r.ContentLength}
 		out.Body, _ = x.body.open() // nothing has been read yet
 		defer x.dropRest()

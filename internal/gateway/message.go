@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"baton.example/baton/client/shared/extension"
@@ -24,6 +25,15 @@ func locate(host, path string, domains []string) (bucket, key string) {
 		bucket, key, _ = strings.Cut(key, "/")
 	}
 	return bucket, key
+}
+
+// claimsKey reports whether a server will refuse a request unless its signature is right.
+func claimsKey(r *http.Request) bool {
+	if r.Header["Authorization"] != nil {
+		return true
+	}
+	query, _ := sigv4.ParseQuery(r.URL.RawQuery) // Forward reports a bad query
+	return slices.ContainsFunc(query, func(p sigv4.Param) bool { return sigv4.IsAuthParam(p.Name) })
 }
 
 // outgoing returns the request to pass on, without its body. The two share their header.

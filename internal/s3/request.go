@@ -139,7 +139,11 @@ func (q *request) serve() (err error) {
 	if err := cmp.Or(q.may(access.SignIn, nil, ""), q.refuseSessionToken()); err != nil {
 		return err
 	}
-	connlimit.Keep(q.r)
+	if q.asksForPublicFile() {
+		defer connlimit.KeepStranger(q.r)()
+	} else {
+		connlimit.Keep(q.r)
+	}
 	if err := q.refuseAmbiguousHost(); err != nil {
 		return err
 	}

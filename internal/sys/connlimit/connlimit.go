@@ -27,7 +27,7 @@ const (
 // It also bounds the memory that unfinished headers take between them. l must be a TCP listener.
 func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	limit = min(limit, maxConnections)
-	c := &connections{limit: int64(limit)}
+	c := &connections{limit: int64(limit), strangers: make(chan struct{}, limit/2)}
 	handler := server.Handler
 	server.ConnState, server.ErrorLog = c.track, spare(server.ErrorLog)
 	inner := server.ConnContext
@@ -35,7 +35,7 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 		if inner != nil {
 			ctx = inner(ctx, conn)
 		}
-		return context.WithValue(ctx, keeperKey{}, func() { c.idleSince.Delete(conn) })
+		return context.WithValue(ctx, keeperKey{}, keeper{c, conn})
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c.full() {
@@ -49,11 +49,32 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 
 type keeperKey struct{}
 
+// keeper is a request's connection, among its server's.
+type keeper struct {
+	*connections
+	conn net.Conn
+}
+
 // Keep protects a request's connection until its response has been sent. It is for requests whose caller is known.
 func Keep(r *http.Request) {
-	if keep, limited := r.Context().Value(keeperKey{}).(func()); limited {
-		keep()
+	if k, limited := r.Context().Value(keeperKey{}).(keeper); limited {
+		k.idleSince.Delete(k.conn)
 	}
+}
+
+// KeepStranger is Keep for a request with no key. It protects at most half of the connections so.
+// The request must call done as it ends.
+func KeepStranger(r *http.Request) (done func()) {
+	k, limited := r.Context().Value(keeperKey{}).(keeper)
+	if limited {
+		select {
+		case k.strangers <- struct{}{}:
+			Keep(r)
+			return func() { <-k.strangers }
+		default:
+		}
+	}
+	return func() {}
 }
 
 // connections follows the state of a server's connections.
@@ -62,6 +83,7 @@ type connections struct {
 	open      atomic.Int64
 	idleSince sync.Map // net.Conn to time.Time, for those that have no request which is kept
 	evicting  atomic.Bool
+	strangers chan struct{} // has an element for each connection that KeepStranger protects
 }
 
 func (c *connections) full() bool { return c.open.Load() >= c.limit }
