@@ -113,7 +113,7 @@ func versionMutants() []scriptedMutant {
 		{"v14-free-markers", sim, "TestDeleteMarkersKeepToTheQuota", "past the quota",
 			one("server/quota/charge.go", " && !c.keepsVersions()", "")},
 		{"v8-mark-unread", sim, "TestAnotherAttemptCallsAReplacedNullVersionNull", "says that it has made",
-			one("server/coord/versions.go", " || origin.Attempt&nullMark != 0 {", " {")},
+			one("server/coord/repeat.go", " || origin.Attempt&nullMark != 0:", ":")},
 		{"v15-no-search", sim, finds, "may or may not", one(decide, "case s.beyondLineage():", "case false:")},
 		{"v15-one-page", sim, finds, "the save has made|held up",
 			one("server/coord/tombstones.go", "l.From <= end", `l.From == ""`)},
