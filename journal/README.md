@@ -245,7 +245,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 A K number is the bug's place in the list of those that testers found in 0.3.0. The testers are models. [The limits and contradictions of its manual](limits-and-contradictions.md) have a page of their own.
 
-"Open" in a title was true when the entry was written. The [known issues](../docs/reference/known-issues.md) list what is open now.
+"Open" in a title was true when the entry was written. The [known issues](../README.md#known-issues) list what is open now.
 
 ### Backups, restores and the mirror
 
@@ -302,6 +302,17 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A backup with a team's key missed a rollback (open)](a-backup-that-could-not-mark.md)
 - [A vault that changes a key's name lost the file (partly open)](a-vault-that-renames-keys.md)
 - [An export during an upgrade took a later change for a rollback (partly open)](an-export-from-before-the-cluster-had-an-id.md)
+- [A month of one minute](a-month-of-one-minute.md)
+- [A restore that guessed at histories](a-restore-that-guessed-at-histories.md)
+- [A restore that revived settings](a-restore-that-revived-settings.md)
+- [A rewind that undid too much, or too little](a-rewind-that-undid-too-much.md)
+- [A standby after a break](a-standby-after-a-break.md)
+- [Breaks that nobody saw](breaks-that-nobody-saw.md)
+- [Events that never came](events-that-never-came.md)
+- [Mending an old version](mending-an-old-version.md)
+- [Snapshots behind delete markers](snapshots-behind-delete-markers.md)
+- [Snapshots that were not restored whole](snapshots-that-were-not-restored-whole.md)
+- [What a switch left behind](what-a-switch-left-behind.md)
 
 ### The control plane
 
@@ -328,6 +339,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Blank servers filled their links with copies of the config, and did not boot](a-link-full-of-snapshots.md)
 - [Overwrites got 507 just after the control plane had stopped](room-just-after-the-controller-stopped.md)
 - [`control recover --lost` forgot that a server had a newer config](a-declaration-that-forgot-a-newer-config.md)
+- [A torn append cost a control member its whole archive](a-torn-append-cost-the-archive.md)
 
 ### Disks, pieces and repair
 
@@ -377,6 +389,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A test of erasing failed now and then](a-table-that-outlived-a-crash.md)
 - [Failed reads destroyed a small file](a-failed-read-erased-a-small-file.md)
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
+- [Garbage that was dealt twice made refusals slow](garbage-that-was-dealt-twice.md)
+- [Bytes that were never synced condemned a store](unsynced-bytes-condemned-a-store.md)
 
 ### Drains, redeploys, loans and upgrades
 
@@ -418,6 +432,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A held-back stream of the Go client brought a deleted file back](a-stream-that-outlasted-a-tombstone.md)
 - [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [A stream from an open pipe hung](a-tail-that-waited-for-an-end.md)
+- [A forgotten host, a file named like a health check, and a gateway's panic](hosts-and-hang-ups.md)
 
 ### Keys, secrets and signatures
 
@@ -460,6 +475,14 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A write kept its ballot at a boundary, and lost its turn](a-turn-lost-at-a-boundary.md)
 - [A conditional write was excused for turns that it never waited for](turns-that-were-never-waited-for.md)
 - [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
+- [A call on a bucket took effect twice](a-call-on-a-bucket-took-effect-twice.md)
+- [A TLS goodbye made an abandoned write prompt](a-goodbye-made-a-write-young.md)
+- [B1: an abandoned long copy undid later conditional writes](a-long-copy-undid-swaps.md)
+- [Busy versioned keys lost their order](a-place-in-line.md)
+- [An upload got 200 and was never stored](an-upload-beneath-an-earlier-write.md)
+- [Null, dates and origins were taken for a file's identity](names-that-proved-sameness.md)
+- [A repeated call got another answer than its first attempt](repeats-got-other-answers.md)
+- [Acknowledged tags were lost, or went back](tags-that-no-guard-saw.md)
 
 ### Memory, connections and logs
 
@@ -479,6 +502,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A server died with the reader of its log (K129)](a-server-died-with-its-log.md)
 - [Carried log lines were removed though their write had failed](carried-lines-and-a-broken-log.md)
 - [A broken log took the count of its lost lines (open)](a-count-that-a-broken-log-took.md)
+- [One team's DeleteObjects took every team down](bulk-deletes-took-every-team-down.md)
 
 ### Multipart uploads
 
@@ -498,6 +522,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Replacing a file in parts needs room for both (C19)](replacing-in-parts-under-a-quota.md)
 - [Two equal Completes beside a save both failed](two-completes-beside-a-save.md)
 - [A held-up Complete or copy brought a deleted file back](a-watch-that-began-late.md)
+- [A hedged Complete ended its upload, and made no file](a-hedged-complete-ended-its-upload.md)
 
 ### Proxies
 
@@ -538,6 +563,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Settled was said while a restarted server served nothing (K99)](settled-before-the-pull.md)
 - [A hung peer looked quick in the metrics](a-hung-peer-that-looked-quick.md)
 - [`locate` showed a spare of five](a-spare-of-five.md)
+- [The last zone's servers stepped aside](the-last-zone-stepped-aside.md)
 
 ### S3 calls, and the rest
 
@@ -565,6 +591,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A refusal arrived as a broken pipe](a-refusal-that-arrived-as-a-broken-pipe.md)
 - [A DeleteObjects that was given up at once deleted a later save](a-dated-call-that-was-given-up-at-once.md)
 - [A state that went back deleted a file that had been saved again (open)](a-save-of-the-same-bytes.md)
+- [A half-read lifecycle rule expired a whole bucket](a-half-read-document.md)
+- [Deletes that a gateway lost, failed or refused](deletes-through-a-gateway.md)
+- [A key under a delete marker was taken for empty](markers-taken-for-nothing.md)
 
 ## Past runs
 

@@ -114,11 +114,21 @@ func TestTheManualAndTheJournalHaveEveryPageInTheirIndex(t *testing.T) {
 
 func TestTheManualNamesOnlyTestsThatExist(t *testing.T) {
 	tests := captures(`(?m)^func (Test\w+)\(`, strings.Join(slices.Collect(maps.Values(files(t, `_test\.go$`))), "\n"))
-	for name, page := range files(t, `^docs/.*\.md$`) {
+	for name, page := range files(t, `^(docs/.*|README)\.md$`) {
 		for _, test := range captures(`\b(Test[A-Z]\w+)`, page) {
 			if !slices.Contains(tests, test) {
 				t.Errorf("%s names %s, which does not exist", name, test)
 			}
+		}
+	}
+}
+
+func TestTheKnownIssuesNameEveryScriptOfAnOpenBug(t *testing.T) {
+	paths := strings.Join(slices.Sorted(maps.Keys(files(t, `^test/open/testdata/`))), "\n")
+	scripts := captures(`testdata/(\w+/\d\d)-`, paths)
+	for name, pattern := range map[string]string{"README.md": "`(\\w+/\\d\\d)`", "test/open/table": `(?m)^(\w+/\d\d) `} {
+		if named := slices.Compact(slices.Sorted(slices.Values(captures(pattern, read(t, name))))); !slices.Equal(named, scripts) {
+			t.Errorf("%s names %v, and the scripts are %v", name, named, scripts)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package known runs the tests of bugs that are still open. docs/reference/known-issues.md lists each.
+// Package known runs the tests of bugs that are still open. The README's known issues list each.
 package known
 
 import "testing"
