@@ -391,6 +391,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [One failed read condemned a sound record store](a-failed-read-condemned-a-store.md)
 - [Garbage that was dealt twice made refusals slow](garbage-that-was-dealt-twice.md)
 - [Bytes that were never synced condemned a store](unsynced-bytes-condemned-a-store.md)
+- [A further disk panicked its server](a-further-disk-panicked-its-server.md)
+- [Deletes wedged full servers](deletes-wedged-full-servers.md)
 
 ### Drains, redeploys, loans and upgrades
 
@@ -503,6 +505,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Carried log lines were removed though their write had failed](carried-lines-and-a-broken-log.md)
 - [A broken log took the count of its lost lines (open)](a-count-that-a-broken-log-took.md)
 - [One team's DeleteObjects took every team down](bulk-deletes-took-every-team-down.md)
+- [Strangers held every connection](strangers-held-every-connection.md)
 
 ### Multipart uploads
 
@@ -594,6 +597,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A half-read lifecycle rule expired a whole bucket](a-half-read-document.md)
 - [Deletes that a gateway lost, failed or refused](deletes-through-a-gateway.md)
 - [A key under a delete marker was taken for empty](markers-taken-for-nothing.md)
+- [A retired secret opened a store that was set aside](a-retired-secret-opened-a-store-set-aside.md)
 
 ## Past runs
 
