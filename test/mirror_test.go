@@ -281,4 +281,6 @@ func TestAnAppsSaveJustBeforeTheMirrorsCommitStays(t *testing.T) {
 	for _, key := range []string{"put", "completed", "deleted"} {
 		must(t, app.expect("designs", key, first))
 	}
+	must(t, errors.Join(o.delete("designs", "own/put"), o.delete("designs", "own/completed")))
+	mirrored(t, from, c.File, state, "0 copied, 0 unchanged, 2 deleted"+kept, "--delete")
 }

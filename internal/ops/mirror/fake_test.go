@@ -238,7 +238,6 @@ func (s *fake) write(w http.ResponseWriter, r *http.Request, files map[string]*f
 		if slices.ContainsFunc(next.parts[:len(next.parts)-1], func(p []byte) bool { return len(p) < smallestPart }) {
 			return http.StatusBadRequest, "EntityTooSmall"
 		}
-		fmt.Fprintf(w, "<CompleteMultipartUploadResult><ETag>%s</ETag></CompleteMultipartUploadResult>", next.etag)
 	case r.Method == http.MethodDelete:
 		next = nil
 	}
@@ -246,6 +245,12 @@ func (s *fake) write(w http.ResponseWriter, r *http.Request, files map[string]*f
 		return http.StatusPreconditionFailed, "PreconditionFailed"
 	}
 	s.commit(files, key, next)
+	if s.baton {
+		w.Header().Set(extension.VersionHeader, strconv.Itoa(s.writes))
+	}
+	if upload > 0 {
+		fmt.Fprintf(w, "<CompleteMultipartUploadResult><ETag>%s</ETag></CompleteMultipartUploadResult>", next.etag)
+	}
 	return 0, ""
 }
 
@@ -335,7 +340,11 @@ func isListing(r *http.Request) bool { return r.URL.Query().Has("list-type") }
 
 func isOfFile(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/"+bucket+"/") }
 
-func isDownload(r *http.Request) bool { return r.Method == http.MethodGet && isOfFile(r) }
+func isDownload(r *http.Request) bool {
+	return r.Method == http.MethodGet && isOfFile(r) && !isOfTags(r)
+}
+
+func isOfTags(r *http.Request) bool { return r.URL.Query().Has("tagging") }
 
 func isWrite(r *http.Request) bool {
 	return isOfFile(r) && r.Method != http.MethodGet && r.Method != http.MethodHead

@@ -27,12 +27,15 @@ type job struct {
 	// idle is set if there is nothing to do.
 	idle bool
 
+	tags tagRight
+
 	pending             sync.WaitGroup // its files
 	failed, anyVanished atomic.Bool
 }
 
 func (j *job) run(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{j.listDestination, j.copyListed, j.recheck, j.sweep} {
+	steps := []func(context.Context) error{j.listDestination, j.copyListed, j.recheck, j.copyUnlisted, j.sweep}
+	for _, step := range steps {
 		err := step(ctx)
 		j.pending.Wait()
 		if err != nil {
@@ -119,6 +122,52 @@ func (j *job) recheck(ctx context.Context) error {
 		j.start(ctx, file.Key, func() (outcome, error) { return j.bring(ctx, file.Key, p) })
 		return j.pairs().set(file.Key, p)
 	})
+}
+
+// copyUnlisted brings the files that only a listing of versions has. SeaweedFS ends a folder's plain listing early
+// if delete markers keep a page from filling.
+func (j *job) copyUnlisted(ctx context.Context) error {
+	if j.gone || j.fromBaton {
+		return nil
+	}
+	if may, err := j.From.MayHaveVersions(ctx, j.bucket); err != nil {
+		return fmt.Errorf("reading the source's versioning: %w", err)
+	} else if !may {
+		return nil
+	}
+	begun := false
+	for v, err := range j.From.Versions(ctx, remote.Listing{Bucket: j.bucket}) {
+		switch {
+		case remote.IsDeclined(err) && !begun:
+			return nil
+		case err == nil && v.IsLatest && v.IsFile():
+			err = j.bringUnlisted(ctx, v.Key, v.Look())
+		}
+		if err != nil {
+			return fmt.Errorf("listing the source's versions: %w", err)
+		}
+		begun = true
+	}
+	return nil
+}
+
+func (j *job) bringUnlisted(ctx context.Context, key string, look remote.Look) error {
+	p, err := j.pairs().get(key)
+	if err != nil || p.From.Exists() {
+		return err
+	}
+	p = pair{From: look, To: p.To}
+	if err := j.pairs().set(key, p); err != nil {
+		return err
+	}
+	j.start(ctx, key, func() (outcome, error) {
+		o, err := j.bring(ctx, key, p)
+		if errors.Is(err, errVanished) {
+			return uncounted, j.pairs().set(key, pair{To: p.To, Vanished: true})
+		}
+		return o, err
+	})
+	return nil
 }
 
 // sweep deals with the keys that only the destination lists.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"baton.example/baton/internal/ops/remote"
 )
@@ -25,13 +26,17 @@ type pair struct {
 	Vanished bool `json:",omitempty"`
 }
 
+func listingsIn(stateDir string) string { return filepath.Join(stateDir, "baton-listings") }
+
 // openListings needs the state's lock, since it removes what an interrupted run has left.
 func openListings(stateDir string) (*listings, error) {
-	dir := filepath.Join(stateDir, "baton-listings")
+	dir := listingsIn(stateDir)
 	if err := os.RemoveAll(dir); err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(dir, &pebble.Options{Logger: quiet{pebble.DefaultLogger}, DisableWAL: true})
+	options := databaseOptions(stateDir, vfs.Default, pebble.DefaultLogger)
+	options.DisableWAL = true
+	db, err := pebble.Open(dir, options)
 	return &listings{db, dir}, err
 }
 

@@ -47,6 +47,7 @@ type Mirror struct {
 	listings *listings
 	// salvaged is the destination's extension.SalvagedHeader, as the run began.
 	salvaged string
+	probes   probes
 	files    errgroup.Group
 	stop     context.CancelCauseFunc
 
@@ -98,6 +99,7 @@ func (m *Mirror) run(ctx context.Context, work func(context.Context) error) (_ *
 	ctx, m.stop = context.WithCancelCause(ctx)
 	defer m.stop(nil)
 	m.result.Failed = remote.Failures{}
+	m.probes.heeded = map[condition]bool{}
 	m.files.SetLimit(transfers)
 	err = work(ctx)
 	err = errors.Join(m.files.Wait(), cmp.Or(context.Cause(ctx), err), m.state.db.Close())

@@ -23,10 +23,19 @@ func (j *job) rights() rights { return rights{j.AcceptLoss, j.fromBaton} }
 // update makes the destination's file equal to the source's.
 func (j *job) update(ctx context.Context, file api.File, p pair) (outcome, error) {
 	known, err := j.entries().get(pathOf(file))
-	switch {
-	case err != nil:
+	if err != nil {
 		return uncounted, err
-	case known.Original == p.From && known.Copy.Look == p.To:
+	}
+	isAsKnown := known.Original == p.From && known.Copy.Look == p.To
+	if isAsKnown && known.WithTags {
+		return unchanged, nil
+	}
+	if err := j.askForTags(ctx, file.Key); err != nil {
+		return uncounted, err
+	}
+	mayLackTags := !known.WithTags && j.tags.granted.Load()
+	switch {
+	case isAsKnown && !mayLackTags:
 		return unchanged, nil
 	case !p.To.Exists() && !known.Copy.Exists():
 		return j.write(ctx, file, p.From, known, remote.File{})
@@ -39,20 +48,20 @@ func (j *job) update(ctx context.Context, file api.File, p pair) (outcome, error
 		return uncounted, errVanished
 	case present.Exists() && !p.To.Exists() && known.Copy == stampOf(present):
 		return uncounted, errHiddenCopy
-	case known.Original == original.Look && known.Copy == stampOf(present): // a listing spells the look otherwise
-		return unchanged, nil
+	case known.Original == original.Look && known.Copy == stampOf(present) && !mayLackTags:
+		return unchanged, nil // a listing spells the look otherwise
 	}
 	switch equal, err := j.areEqual(ctx, file, original, present); {
 	case err != nil:
 		return uncounted, err
 	case equal:
-		return unchanged, j.entries().set(pathOf(file), entryOf(original, present, known.owns(present)))
+		return unchanged, j.entries().set(pathOf(file), j.entryOf(original, present, known.owns(present)))
 	}
 	return j.write(ctx, file, original.Look, known, present)
 }
 
-func entryOf(original, present remote.File, own bool) fileEntry {
-	entry := fileEntry{Copy: stampOf(present), Own: own}
+func (j *job) entryOf(original, present remote.File, own bool) fileEntry {
+	entry := fileEntry{Copy: stampOf(present), Own: own, WithTags: j.tags.granted.Load()}
 	if original.Ripe() {
 		entry.Original = original.Look
 	}
@@ -72,14 +81,20 @@ func (j *job) write(
 	}
 	t := transfer{
 		Mirror: j.Mirror, expected: expected, replaces: before.Copy, write: j.rights().confine(writeOf(file), present),
-		beforeCommit: func(sending content) error {
+		beforeCommit: func(sending content, by commit) error {
+			if err := j.checkHeeded(ctx, condition{by, present.Exists()}); err != nil {
+				return err
+			}
 			return entries.set(path, fileEntry{Copy: before.Copy, Own: before.Own, Sending: sending})
 		},
 	}
 	after, err := t.run(ctx)
 	switch {
 	case err == nil:
-		return copied, entries.set(path, entryOf(t.original, after, true))
+		return copied, entries.set(path, j.entryOf(t.original, after, t.hasMade(after)))
+	case errors.Is(err, errUnread) && t.taken:
+		taken := fileEntry{Copy: stamp{Look: t.sent.Look}, Sending: t.sent, Made: t.made}
+		return uncounted, cmp.Or(entries.set(path, taken), err)
 	case errors.Is(err, errUnread): // the next run finds out
 	case errors.Is(err, errNotShown): // the file has been there, so its absence would be by a delete
 		return uncounted, cmp.Or(entries.set(path, fileEntry{Copy: stamp{Look: t.sent.Look}}), err)
@@ -115,6 +130,9 @@ func (j *job) remove(ctx context.Context, file api.File) (outcome, error) {
 	}
 	before := fileEntry{Copy: stampOf(present), Own: known.owns(present)}
 	if err := j.rights().toDestroy(before.Own); err != nil {
+		return uncounted, err
+	}
+	if err := j.checkHeeded(ctx, condition{byDelete, true}); err != nil {
 		return uncounted, err
 	}
 	if err := entries.set(path, fileEntry{Copy: before.Copy, Own: before.Own, Deleting: true}); err != nil {

@@ -54,6 +54,9 @@ func (m *Mirror) plan(ctx context.Context) ([]*job, error) {
 		return nil, err
 	}
 	m.state.cluster, m.salvaged = to.cluster, to.salvaged
+	if err := m.checkSameCluster(to); err != nil {
+		return nil, err
+	}
 	jobs, err := m.candidates(ctx)
 	if err != nil {
 		return nil, err
@@ -76,6 +79,21 @@ func (m *Mirror) plan(ctx context.Context) ([]*job, error) {
 		}
 	}
 	return slices.DeleteFunc(jobs, func(j *job) bool { return j.failed.Load() || j.idle }), nil
+}
+
+var errOtherCluster = errors.New("this --state was used with another cluster, such as this one's other site, so a " +
+	"run could bring back what has been deleted since: to copy all that this cluster lacks, give a new --state")
+
+// checkSameCluster lets a state go on to another cluster only if that is empty.
+func (m *Mirror) checkSameCluster(to catalog) error {
+	if to.cluster == "" || len(to.born) == 0 || m.Restore || m.AcceptLoss {
+		return nil
+	}
+	met, err := m.state.clusters()
+	if err == nil && len(met) > 0 && !met[to.cluster] {
+		return errOtherCluster
+	}
+	return err
 }
 
 // candidates returns the buckets that the source lists, and those that earlier runs have copied from it.

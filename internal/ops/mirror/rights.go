@@ -39,7 +39,8 @@ func stampOf(f remote.File) stamp {
 
 // owns reports whether the mirror has written the destination's file.
 func (e fileEntry) owns(present remote.File) bool {
-	return present.Exists() && (e.Own && e.Copy == stampOf(present) || e.Sending.isIn(present))
+	isMade := e.Made != "" && e.Made == stampOf(present).Version && e.Sending.isIn(present)
+	return present.Exists() && (e.Own && e.Copy == stampOf(present) || isMade)
 }
 
 // rights are those of one run in one bucket.

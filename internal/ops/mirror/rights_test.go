@@ -66,7 +66,7 @@ func TestASaveThatRacesTheMirrorsWriteStays(t *testing.T) {
 	}
 }
 
-func TestTheMirrorKnowsItsWritesWhoseAnswersWereLost(t *testing.T) {
+func TestTheMirrorKnowsItsWritesThatItCouldNotReadBack(t *testing.T) {
 	v := newMove(t, "a")
 	var cutOff bool
 	breaking := func(r *http.Request, serve func() *http.Response) *http.Response {
@@ -74,7 +74,7 @@ func TestTheMirrorKnowsItsWritesWhoseAnswersWereLost(t *testing.T) {
 			return nil
 		}
 		answer := serve()
-		if cutOff = isWrite(r); cutOff {
+		if cutOff = isWrite(r); r.Method == http.MethodDelete {
 			return nil
 		}
 		return answer

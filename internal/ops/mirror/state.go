@@ -4,11 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
@@ -30,7 +33,11 @@ type fileEntry struct {
 	Source uint64
 	// Original is the source's file that Copy equals. It is zero if a later save could have had the same look.
 	Original remote.Look `json:",omitzero"`
-	// Sending or Deleting is synced before the call, so that a run which is cut short still knows its own work.
+	// WithTags is set if the source's key could read tags when Original was noted.
+	WithTags bool `json:",omitempty"`
+	// Made is the version that Baton has given to Sending, if the copy could not be read back.
+	Made string `json:",omitempty"`
+	// Sending or Deleting is synced before the call.
 	Sending  content `json:",omitzero"`
 	Deleting bool    `json:",omitempty"`
 }
@@ -47,16 +54,30 @@ func openState(dir string) (*state, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(filepath.Join(dir, "files"), &pebble.Options{Logger: quiet{pebble.DefaultLogger}})
-	if err != nil {
+	path, options := filepath.Join(dir, "files"), databaseOptions(dir, vfs.Default, pebble.DefaultLogger)
+	// Pebble would take a database that has lost its marker for a new one, and delete its tables.
+	tables, _ := fs.Glob(os.DirFS(path), "*.sst") // the pattern is valid
+	options.ErrorIfNotExists = len(tables) > 0
+	db, err := pebble.Open(path, options)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return nil, fmt.Errorf("the state in %s is damaged: a new --state copies deleted files again", dir)
+	} else if err != nil {
 		return nil, fmt.Errorf("opening %s, which only one mirror can use at a time: %w", dir, err)
 	}
 	return &state{db: db}, nil
 }
 
-type quiet struct{ pebble.Logger }
-
-func (quiet) Infof(string, ...any) {}
+// clusters returns the ids of those in which a run has met a bucket.
+func (s *state) clusters() (map[string]bool, error) {
+	met := map[string]bool{}
+	err := table[bucketEntry]{db: s.db, prefix: "/buckets/"}.each(func(key string, _ bucketEntry) error {
+		if cluster, _, _ := strings.Cut(key, "/"); cluster != "" {
+			met[cluster] = true
+		}
+		return nil
+	})
+	return met, err
+}
 
 func (s *state) buckets() table[bucketEntry] {
 	return table[bucketEntry]{s.db, "/buckets/" + s.cluster + "/", pebble.Sync}

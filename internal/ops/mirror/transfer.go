@@ -40,13 +40,19 @@ type transfer struct {
 	expected     remote.Look
 	onlyExpected bool
 	// beforeCommit, when set, is called before the call that makes the file appear.
-	beforeCommit func(content) error
+	beforeCommit func(content, commit) error
 
 	original remote.File
 	// sent is zero until that call.
 	sent  content
 	spool spool
+	// taken is set once the destination has confirmed that call. made is the version in its answer, if it gave one.
+	taken bool
+	made  string
 }
+
+// hasMade reports whether a file that has what was sent is this very write. An app may have saved the same.
+func (t *transfer) hasMade(f remote.File) bool { return t.taken && t.made == stampOf(f).Version }
 
 // run returns the destination's file afterwards, if it has tried to commit.
 func (t *transfer) run(ctx context.Context) (remote.File, error) {
@@ -100,6 +106,11 @@ func (t *transfer) try(ctx context.Context) error {
 	if w.Header == nil {
 		w.Header = storedHeaders(t.original)
 	}
+	w.Stamped = &t.made
+	sizes, by := parts.toSend(t.original.Size), byPut
+	if sizes != nil {
+		by = byComplete
+	}
 	body := io.TeeReader(download, io.MultiWriter(tagger, hash))
 	mayCommit := func(etag string) error {
 		if extra, _ := io.CopyN(io.Discard, download, 1); extra > 0 {
@@ -108,9 +119,9 @@ func (t *transfer) try(ctx context.Context) error {
 		if err := t.prove(ctx, parts, tagger.ETag(), digest(hash.Sum(nil))); err != nil {
 			return err
 		}
-		return t.announce(content{remote.Look{ETag: etag, Size: t.original.Size}, w.Header})
+		return t.announce(content{remote.Look{ETag: etag, Size: t.original.Size}, w.Header}, by)
 	}
-	if sizes := parts.toSend(t.original.Size); sizes != nil {
+	if by == byComplete {
 		return t.putParts(ctx, w, body, sizes, mayCommit)
 	}
 	return t.putWhole(ctx, w, body, mayCommit)
@@ -142,9 +153,9 @@ func (t *transfer) identify(ctx context.Context, got remote.File) error {
 
 func broken(err error) error { return fmt.Errorf("%w: %w", errAgain, err) }
 
-func (t *transfer) announce(sending content) error {
+func (t *transfer) announce(sending content, by commit) error {
 	if t.beforeCommit != nil {
-		if err := t.beforeCommit(sending); err != nil {
+		if err := t.beforeCommit(sending, by); err != nil {
 			return err
 		}
 	}
@@ -157,6 +168,7 @@ func (t *transfer) committed(etag string, err error) error {
 	if err != nil {
 		return fmt.Errorf("writing: %w", err)
 	}
+	t.taken = true
 	t.sent.ETag = cmp.Or(etag, t.sent.ETag)
 	return nil
 }

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -26,10 +27,25 @@ type bucketPage struct {
 		Name         string
 		CreationDate time.Time
 	} `xml:"Buckets>Bucket"`
-	ContinuationToken string
+	// In S3, ContinuationToken leads to the next page. R2 only echoes it, and pages as a listing of files does.
+	ContinuationToken, NextContinuationToken string
+	IsTruncated                              *bool
 }
 
-func (*bucketPage) check() error { return nil }
+func (p *bucketPage) check() error {
+	if p.IsTruncated != nil && *p.IsTruncated && p.next() == "" {
+		return errors.New("the store gives no token for the next page")
+	}
+	return nil
+}
+
+// next is empty on the last page.
+func (p *bucketPage) next() string {
+	if p.IsTruncated != nil && !*p.IsTruncated {
+		return ""
+	}
+	return cmp.Or(p.NextContinuationToken, p.ContinuationToken)
+}
 
 // Buckets returns those that the key may see, and the headers of the last page. Each page is asked with params too.
 func (s *Store) Buckets(ctx context.Context, params url.Values) (all []Bucket, _ http.Header, _ error) {
@@ -43,13 +59,13 @@ func (s *Store) Buckets(ctx context.Context, params url.Values) (all []Bucket, _
 		for _, b := range page.Buckets {
 			all = append(all, Bucket{b.Name, b.CreationDate.UnixMilli()})
 		}
-		switch page.ContinuationToken {
+		switch page.next() {
 		case "":
 			return all, header, nil
 		case query.Get("continuation-token"):
 			return nil, nil, errors.New("the store gives the same token for the next page")
 		}
-		query.Set("continuation-token", page.ContinuationToken)
+		query.Set("continuation-token", page.next())
 	}
 }
 

@@ -52,6 +52,12 @@ func HasCode(err error, code string) bool {
 // IsLost reports whether Baton has said that the file's bytes are on no disk.
 func IsLost(err error) bool { return HasCode(err, "DataLost") }
 
+// IsDeclined reports whether a store does not have the call, or not for this key or file.
+func IsDeclined(err error) bool {
+	status := StatusOf(err)
+	return status == http.StatusNotImplemented || status/100 == 4 && !mayPass(err)
+}
+
 // mayPass reports whether another attempt could succeed.
 func mayPass(err error) bool {
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {

@@ -24,6 +24,14 @@ type Look struct {
 // Exists reports whether there is such a file.
 func (l Look) Exists() bool { return l != Look{} }
 
+// ofFile keeps an empty file of 1970 with no ETag from looking absent. It counts as having no date.
+func (l Look) ofFile() Look {
+	if !l.Exists() {
+		l.Modified = time.Time{}.Unix()
+	}
+	return l
+}
+
 // HasBytesOf reports whether the ETags and sizes are the same.
 func (l Look) HasBytesOf(other Look) bool {
 	return l.ETag != "" && l.ETag == other.ETag && l.Size == other.Size
@@ -84,7 +92,7 @@ func (p *listPage) files() (_ []Listed, err error) {
 	files := make([]Listed, len(p.Contents))
 	for i, file := range p.Contents {
 		look := Look{strings.Trim(file.ETag, `"`), *file.Size, file.LastModified.Unix(), file.BatonTags}
-		files[i] = Listed{file.Key, look, file.BatonChanged}
+		files[i] = Listed{file.Key, look.ofFile(), file.BatonChanged}
 		if p.EncodingType != "url" {
 			continue
 		}

@@ -37,6 +37,7 @@ func fileIn(header http.Header) File {
 	if f.Size, err = strconv.ParseInt(size, 10, 64); err != nil {
 		f.Size = -1
 	}
+	f.Look = f.ofFile()
 	return f
 }
 
@@ -73,13 +74,37 @@ func (f File) Headers(wanted func(name string) bool) http.Header {
 
 // Head returns no error for an absent file.
 func (s *Store) Head(ctx context.Context, bucket, key string) (File, error) {
-	header, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Key: key, Header: wantingTags()})
+	answer, err := s.asStored(ctx, Call{Method: http.MethodHead, Bucket: bucket, Key: key, Header: wantingTags()})
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusNotFound {
 		return File{Header: refusal.Header}, nil
 	} else if err != nil {
 		return File{}, err
 	}
-	return fileIn(header), nil
+	return fileIn(answer.Header), answer.Body.Close()
+}
+
+// asStored is Do for a read of a file. Google's store unpacks a compressed file, and omits its length, unless the call
+// accepts gzip. No call does so at first, since a proxy may then pack a plain file.
+func (s *Store) asStored(ctx context.Context, c Call) (*http.Response, error) {
+	plain, err := s.Do(ctx, c)
+	if err != nil || fileIn(plain.Header).Size >= 0 || plain.Header.Get("Content-Encoding") != "" {
+		return plain, err
+	}
+	c.Header = c.Header.Clone()
+	c.Header.Set("Accept-Encoding", "gzip")
+	packed, err := s.Do(ctx, c)
+	if err != nil {
+		_ = plain.Body.Close()
+		return nil, err
+	}
+	// What a proxy packs on the way has no length, or an ETag that is weak or its own.
+	f, etag := fileIn(packed.Header), strings.TrimPrefix(fileIn(plain.Header).ETag, `W/"`)
+	if f.Header.Get("Content-Encoding") == "gzip" && f.Size >= 0 && etag != "" && f.ETag == etag {
+		_ = plain.Body.Close()
+		return packed, nil
+	}
+	_ = packed.Body.Close()
+	return plain, nil
 }
 
 // Read selects a whole file, or one Part of it, or Length bytes that begin at From.
@@ -120,7 +145,7 @@ func (s *Store) Get(ctx context.Context, r Read) (*Download, error) {
 	if r.Checksum {
 		c.Header.Set("X-Amz-Checksum-Mode", "ENABLED")
 	}
-	answer, err := s.Do(ctx, c) //nolint:bodyclose // Download.Close does
+	answer, err := s.asStored(ctx, c) //nolint:bodyclose // Download.Close does
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +201,7 @@ func (d *Download) resume(cause error) error {
 	rest := d.call
 	rest.Query = ofVersion(d.call.Query.Get(versionParam))
 	rest.Header = http.Header{"Range": {byteRange(from, length)}, "If-Match": {`"` + d.ETag + `"`}}
-	answer, err := d.store.Do(d.ctx, rest) //nolint:bodyclose // Close does
+	answer, err := d.store.asStored(d.ctx, rest) //nolint:bodyclose // Close does
 	switch status := StatusOf(err); {
 	case status == http.StatusNotFound, status == http.StatusPreconditionFailed,
 		status == http.StatusRequestedRangeNotSatisfiable:

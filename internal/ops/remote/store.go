@@ -197,8 +197,8 @@ func (c Call) request(ctx context.Context, base *url.URL) *http.Request {
 		Method: c.Method, Header: make(http.Header, len(c.Header)+4),
 		URL: &url.URL{Scheme: base.Scheme, Host: base.Host, Path: path, RawPath: sigv4.EscapePath(path), RawQuery: query},
 	}
+	r.Header.Set("Accept-Encoding", "identity") // or a proxy may pack a plain file
 	maps.Copy(r.Header, c.Header)
-	r.Header.Set("Accept-Encoding", "identity") // or a proxy may unpack a file that is stored compressed
 	if c.Body != nil && c.Body.Size() > 0 {
 		r.Body, r.ContentLength = io.NopCloser(fromStart(c.Body)), c.Body.Size()
 	}

@@ -23,13 +23,25 @@ type tagging struct {
 
 func (*tagging) check() error { return nil }
 
+func tagsOf(bucket, key string) Call {
+	return Call{Method: http.MethodGet, Bucket: bucket, Key: key, Query: url.Values{"tagging": {""}}}
+}
+
+// HidesTags reports whether the key lacks the right to read a file's tags. S3 then does not count them either.
+func (s *Store) HidesTags(ctx context.Context, bucket, key string) (bool, error) {
+	_, err := s.Ask(ctx, tagsOf(bucket, key))
+	if IsDeclined(err) && StatusOf(err) != http.StatusNotFound {
+		return StatusOf(err) == http.StatusForbidden, nil
+	}
+	return false, err
+}
+
 // AddTags puts a file's tags into its Header, if its store has only counted them.
 func (s *Store) AddTags(ctx context.Context, bucket, key string, f File) error {
 	if count := f.Header.Get("X-Amz-Tagging-Count"); !f.Exists() || f.Tags != "" || count == "" || count == "0" {
 		return nil
 	}
-	c := Call{Method: http.MethodGet, Bucket: bucket, Key: key, Query: url.Values{"tagging": {""}}}
-	answer, _, err := fetch[tagging](ctx, s, c)
+	answer, _, err := fetch[tagging](ctx, s, tagsOf(bucket, key))
 	if StatusOf(err) == http.StatusNotFound {
 		return ErrChanged
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -24,6 +25,8 @@ const (
 	bufferBytes = 16 << 10
 	// writeBytes bounds one write, which must end within silence on a slow link too.
 	writeBytes = 512 << 10
+	// mostAnswers bounds those to one call, of which all but the last are interim.
+	mostAnswers = 1000
 )
 
 // transport makes each call on the caller's goroutine, and has ceased to read the request's body when it returns.
@@ -174,15 +177,17 @@ func (c *connection) exchange(r *http.Request) (*http.Response, error) {
 	if sendErr != nil && !c.broken {
 		return nil, sendErr
 	}
-	answer, err := http.ReadResponse(c.in, r)
-	if err == nil && answer.StatusCode < http.StatusOK {
+	for range mostAnswers {
+		answer, err := http.ReadResponse(c.in, r)
+		if err != nil {
+			return nil, cmp.Or(sendErr, err)
+		}
+		if answer.StatusCode >= http.StatusOK {
+			return answer, nil
+		}
 		_ = answer.Body.Close() // an interim answer has none
-		answer, err = http.ReadResponse(c.in, r)
 	}
-	if err != nil {
-		return nil, cmp.Or(sendErr, err)
-	}
-	return answer, nil
+	return nil, fmt.Errorf("the store has sent %d interim answers, and no final one", mostAnswers)
 }
 
 func (c *connection) close() { _ = c.socket.Close() }

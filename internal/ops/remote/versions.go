@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
+	"io"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -57,29 +59,43 @@ func (v *Version) Look() (none Look) {
 	if !v.IsFile() {
 		return none
 	}
-	return Look{ETag: v.ETag, Size: v.Size, Modified: v.LastModified.Unix(), Tags: v.BatonTags}
+	return Look{ETag: v.ETag, Size: v.Size, Modified: v.LastModified.Unix(), Tags: v.BatonTags}.ofFile()
 }
 
 // IsFile is false for a delete marker, and for the zero Version.
 func (v *Version) IsFile() bool { return v.XMLName.Local == "Version" }
 
 type versionPage struct {
-	XMLName     xml.Name `xml:"ListVersionsResult"`
-	IsTruncated *bool
-	NextKey     string `xml:"NextKeyMarker"`
-	NextVersion string `xml:"NextVersionIdMarker"`
+	XMLName      xml.Name `xml:"ListVersionsResult"`
+	IsTruncated  *bool
+	EncodingType string
+	NextKey      string `xml:"NextKeyMarker"`
+	NextVersion  string `xml:"NextVersionIdMarker"`
 	// Entries keeps files and markers in their order. It has the page's other elements too.
 	Entries []Version `xml:",any"`
+}
+
+// mayBeEncoded reports whether the page does not say that its keys are encoded, and has one for which that matters.
+func (p *versionPage) mayBeEncoded() bool {
+	matters := func(v Version) bool { return strings.ContainsAny(v.Key, "%+") }
+	return p.EncodingType != "url" && slices.ContainsFunc(p.Entries, matters)
+}
+
+func (p *versionPage) decoded(key string) (string, error) {
+	if p.EncodingType != "url" {
+		return key, nil
+	}
+	return url.QueryUnescape(key)
 }
 
 func (p *versionPage) check() (err error) {
 	for i := 0; i < len(p.Entries) && err == nil; i++ {
 		v := &p.Entries[i]
 		v.ETag = strings.Trim(v.ETag, `"`)
-		v.Key, err = url.QueryUnescape(v.Key)
+		v.Key, err = p.decoded(v.Key)
 	}
 	if err == nil {
-		p.NextKey, err = url.QueryUnescape(p.NextKey)
+		p.NextKey, err = p.decoded(p.NextKey)
 	}
 	if err == nil && (p.IsTruncated == nil || *p.IsTruncated && p.NextKey == "") {
 		return errors.New("a listing of versions does not say whether it has ended, or where it goes on")
@@ -98,12 +114,20 @@ func (s *Store) Versions(ctx context.Context, l Listing) iter.Seq2[Version, erro
 				yield(Version{}, err)
 				return
 			}
+			if query.Has("encoding-type") && page.mayBeEncoded() {
+				query.Del("encoding-type")
+				continue
+			}
 			for _, v := range page.Entries {
 				if v.ID != "" && !yield(v, nil) {
 					return
 				}
 			}
 			if !*page.IsTruncated {
+				return
+			}
+			if page.NextKey == query.Get("key-marker") && page.NextVersion == query.Get("version-id-marker") {
+				yield(Version{}, errors.New("the store gives the same marker for the next page"))
 				return
 			}
 			query.Set("key-marker", page.NextKey)
@@ -140,6 +164,22 @@ func (s *Store) Versioning(ctx context.Context, bucket string) (record.Versionin
 		return record.Unversioned, err
 	}
 	return answer.Status, nil
+}
+
+// MayHaveVersions asks any store. One that has no versioning refuses the call, or takes it for another.
+func (s *Store) MayHaveVersions(ctx context.Context, bucket string) (may bool, _ error) {
+	c := Call{Method: http.MethodGet, Bucket: bucket, Query: url.Values{"versioning": {""}}}
+	err := s.retry(ctx, c, func(answer *http.Response) error {
+		defer answer.Body.Close()
+		text, err := io.ReadAll(io.LimitReader(answer.Body, largestDocument))
+		var mode versioning
+		may = xml.Unmarshal(text, &mode) == nil && mode.Status != record.Unversioned
+		return err
+	})
+	if IsDeclined(err) {
+		return StatusOf(err) == http.StatusForbidden, nil
+	}
+	return may, err
 }
 
 // CheckKeepsOlder fails if a write with extension.KeepOlder could destroy an older version all the same.

@@ -32,6 +32,8 @@ type Write struct {
 	Query url.Values
 	// Made, when set, is given the id of the version that a Put, a Complete or a delete has made, if the answer has it.
 	Made *string
+	// Stamped, when set, is likewise given the answer's extension.VersionHeader.
+	Stamped *string
 }
 
 // AnyETag is the IfETag of a write that replaces any file.
@@ -40,6 +42,9 @@ const AnyETag = "*"
 func (w Write) noteAnswer(header http.Header) {
 	if w.Made != nil {
 		*w.Made = header.Get(versionHeader)
+	}
+	if w.Stamped != nil {
+		*w.Stamped = header.Get(extension.VersionHeader)
 	}
 }
 
