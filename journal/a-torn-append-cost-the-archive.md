@@ -8,6 +8,8 @@
 
 **Fix.** Each append is now one record. A bad record is damage only if a whole one lies somewhere after it, which proves that it was synced. That also catches a damaged length, which used to cut the archive short in silence.
 
+**A slip.** Opening an archive wrote it afresh, which now changed its bytes, also in another cluster's directory. `TestAnotherClustersDisksAreRefused` caught that. A sound, current file is now left as it is.
+
 **Cost.** One new kind of record. Damage to an archive's last records reads as a disk that went back, as a truncation always has.
 
 **Test.** `TestATornAppendCostsNothingThatWasSynced`.

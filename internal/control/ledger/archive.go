@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -106,9 +107,23 @@ func openArchive(path string, ids []clusterID, ring keyfile.Ring, log *slog.Logg
 	a.synced.Store(&c)
 	// Either write drops a torn tail, and keeps older programs out. A needless new seal would change a stranger's archive.
 	if isSealed(found.Snapshot) && ring.IsCurrent(found.Snapshot[len(sealedMark):]) {
+		if a.needsNoRewrite(b, found) {
+			return a, a.reopen()
+		}
 		return a, a.writeFile(found)
 	}
 	return a, a.rewrite(c)
+}
+
+// needsNoRewrite reports whether a file has this program's format and stamps, and no torn tail.
+func (a *archive) needsNoRewrite(file []byte, found contents) bool {
+	rest, ok := bytes.CutPrefix(file, a.head(found))
+	for ok && len(rest) > 0 {
+		var record []byte
+		record, rest, ok = nextRecord(rest)
+		ok = ok && record[0] != secretRecord
+	}
+	return ok
 }
 
 // open follows parseArchive. The records have passed their checksums, so one that does not open is not damage.
@@ -332,21 +347,34 @@ func (a *archive) rewrite(c contents) error {
 	return a.writeFile(c)
 }
 
-// writeFile takes the snapshot and the deltas in their stored form.
-func (a *archive) writeFile(c contents) (err error) {
+// head returns the records that come before any delta or promise.
+func (a *archive) head(c contents) []byte {
 	b := appendRecord(nil, headerRecord, []byte{byte(format.Newest)}, a.stamps[0][:], number(c.Epoch), number(c.Base), c.Snapshot)
 	b = appendRecord(b, membersRecord, []byte(strings.Join(c.Members, " ")))
 	for _, id := range a.stamps[1:] {
 		b = appendRecord(b, secretRecord, id[:])
 	}
-	b = appendDeltas(appendRecord(b, promiseRecord, number(c.promised)), c.Deltas)
+	return b
+}
+
+// writeFile takes the snapshot and the deltas in their stored form.
+func (a *archive) writeFile(c contents) error {
+	b := appendDeltas(appendRecord(a.head(c), promiseRecord, number(c.promised)), c.Deltas)
 	defer a.allow(len(b))()
 	if err := durable.WriteFile(a.path, b); err != nil {
 		return err
 	}
+	return a.reopen()
+}
+
+// reopen prepares for appends. It syncs the file, whose last append may be that of a process that was killed.
+func (a *archive) reopen() (err error) {
 	_ = a.file.Close() // all of it is synced; it is nil at first
 	a.file, err = os.OpenFile(a.path, os.O_WRONLY|os.O_APPEND, 0)
-	return err
+	if err != nil {
+		return err
+	}
+	return a.file.Sync()
 }
 
 func (a *archive) close() {
