@@ -200,6 +200,7 @@ func TestEventsShowAKeyOnlyItsOwnFiles(t *testing.T) {
 	must(t, u.delete("other", "ann/a"))
 	must(t, u.deleteBucket("other"))
 	all["new/ann/a"], all["other/ann/a"] = events.Marked, events.Removed
+	all["other/"] = events.Resync // a deleted bucket's last deletes may have gone unseen
 	c.eventually(roots.shows(all))
 	if last := <-ofOther.ended; !strings.Contains(last, "the bucket other has been deleted") {
 		t.Errorf("the follower of a deleted bucket ends with %s", last)
