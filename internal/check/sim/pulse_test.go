@@ -124,7 +124,8 @@ func (s slowWriter) copyBesideSwaps(takes time.Duration) error {
 	swapping, lastAcknowledged := true, time.Duration(0) // when that swap began
 	s.on(s.nonOwners()[1], func(c *session) {
 		for swapping {
-			if began := s.Elapsed(); saveK("swap", ifAnything)(c) == nil && swapping {
+			began := s.Elapsed()
+			if saveK("swap", ifAnything)(c) == nil && swapping {
 				lastAcknowledged = began
 			}
 		}

@@ -161,7 +161,8 @@ func (f *filling) compare(ctx context.Context, e *entry, present listed) {
 		f.countOrName(ctx, present, e.Older)
 		f.leave(ctx, e, present.Listed)
 		// A later save would have kept it.
-		if _, lacked := present.split([]entry{*e}); e.Version != "" && !e.isLaterThan(present.Listed) {
+		_, lacked := present.split([]entry{*e})
+		if e.Version != "" && !e.isLaterThan(present.Listed) {
 			f.nameLacked(ctx, lacked)
 		}
 	}

@@ -52,7 +52,8 @@ func (s *Store) RestoreState(ctx context.Context, bucket string) (RestoreState, 
 	header, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Query: restoreStep(extension.RestoreAsk)})
 	mark := header.Get(extension.RestoringHeader)
 	state := RestoreState{Known: mark != "", Restoring: mark == "true", Snapshot: header.Get(extension.SnapshotHeader)}
-	if state.Guards = header.Get(extension.GuardsHeader) != ""; state.Guards {
+	state.Guards = header.Get(extension.GuardsHeader) != ""
+	if state.Guards {
 		state.Now, err = strconv.ParseInt(header.Get(extension.TimeHeader), 10, 64)
 	}
 	return state, err

@@ -22,7 +22,8 @@ type hope struct {
 // endsAt takes the controller's last word, and reports whether the blob should have its last try.
 func (h *hope) endsAt(last word) bool {
 	if last.dealt {
-		if h.dealtAt = last.at; h.dealtFrom == 0 {
+		h.dealtAt = last.at
+		if h.dealtFrom == 0 {
 			h.dealtFrom = last.at
 		}
 		if last.at-h.dealtFrom >= adviceLag {

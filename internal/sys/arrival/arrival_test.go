@@ -32,11 +32,13 @@ func TestNoLaterByteMakesARequestYoung(t *testing.T) {
 			must(t, err)
 			r = Watch(conn, time.Now(), 0)
 		}
-		if send(); readAtOnce {
+		send()
+		if readAtOnce {
 			read()
 		}
 		time.Sleep(pause)
-		if send(); !readAtOnce {
+		send()
+		if !readAtOnce {
 			read()
 		}
 		if got := r.Waited(); got < pause-3*kernelTick {

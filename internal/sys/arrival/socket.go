@@ -77,7 +77,8 @@ func (c *datedConn) Read(p []byte) (int, error) {
 	var empty time.Time
 	// If the wait fails, so does the read.
 	_ = c.raw.Read(func(fd uintptr) bool {
-		if now := time.Now(); !isReady(fd, unix.POLLIN) {
+		now := time.Now()
+		if !isReady(fd, unix.POLLIN) {
 			empty = now
 			return false
 		}

@@ -82,7 +82,8 @@ func (i *item) setPage(n int64, p *page) {
 	if _, ok := i.old[n]; !ok {
 		i.old[n] = i.pages[n]
 	}
-	if i.pages[n] = p; p == nil {
+	i.pages[n] = p
+	if p == nil {
 		delete(i.pages, n)
 	}
 }
@@ -133,7 +134,8 @@ func (c change) removes() bool {
 }
 func apply(kids, set map[string]*item) {
 	for name, kid := range set {
-		if kids[name] = kid; kid == nil {
+		kids[name] = kid
+		if kid == nil {
 			delete(kids, name)
 		}
 	}
@@ -281,7 +283,9 @@ func (n *node) Allocate(_ context.Context, _ fs.FileHandle, at, size uint64, mod
 	defer mu.Unlock()
 	if !powered() {
 		return syscall.EIO
-	} else if end := int64(at + size); mode&2 != 0 {
+	}
+	end := int64(at + size)
+	if mode&2 != 0 {
 		n.i.zero(int64(at), end)
 	} else if mode&1 == 0 && end > n.i.size {
 		n.i.resize(end)
@@ -301,8 +305,10 @@ func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	i, path := n.i, n.i.path()
 	seen[digits.ReplaceAllString(path, "#")]++
 	if hold != nil && hold.MatchString(path) {
-		if counts[machine(path)]++; counts[machine(path)] == nth {
-			for held = append(held, path); !failing; {
+		counts[machine(path)]++
+		if counts[machine(path)] == nth {
+			held = append(held, path)
+			for !failing {
 				wake.Wait()
 			}
 			return syscall.EIO
@@ -365,7 +371,8 @@ func (i *item) cut(r *rand.Rand, data, names string, spare *regexp.Regexp, repor
 					copy(p[s:s+512], i.pages[n][s:])
 				}
 			}
-			if i.pages[n] = p; *p == (page{}) {
+			i.pages[n] = p
+			if *p == (page{}) {
 				delete(i.pages, n)
 			}
 		}
