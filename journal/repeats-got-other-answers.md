@@ -7,6 +7,7 @@
 | `design/02`, `sequences/07` | A repeated Complete named a version that no read shows, or got 404 | It took the head's origin for the file's id, and looked only in the lineage |
 | `versions/09` | It gave a null version an id | It ignored the origin's null mark |
 | `sequences/04` | A copy's retry named no version, and a wrong source | Its own search set neither |
+| `calls/04` | A copy's second attempt gave the ETag of a later save | It described the source that it had read afresh |
 | `sequences/03` | A retry got 403 from the quota that it had filled | Room was taken before the call was looked for |
 | `sequences/08` | The retry of a conditional removal got 412, or removed a later save | A removal did not have its call's id |
 

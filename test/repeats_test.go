@@ -31,7 +31,7 @@ func TestARepeatedCallGetsItsFirstAnswer(t *testing.T) {
 	for bucket, check := range map[string]func(repeater){
 		"quota": repeater.fillsItsQuota, "copy": repeater.copiesAChangingSource, "marker": repeater.removesAMarker,
 		"null": repeater.removesNull, "pruned": repeater.completesAndPrunes, "suspended": repeater.completesNull,
-		"buried": repeater.replacesANoncurrentNull,
+		"buried": repeater.replacesANoncurrentNull, "itself": repeater.copiesOntoItself,
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			must(t, c.user("s1").createBucket(bucket))
@@ -113,6 +113,19 @@ func (r repeater) copiesAChangingSource() {
 		if source := repeat.Get("X-Amz-Copy-Source-Version-Id"); source != "" {
 			r.Errorf("the repeat names the source %s", source)
 		}
+	}
+}
+
+// The second attempt reads a later save, and must not describe that.
+func (r repeater) copiesOntoItself() {
+	source := "X-Amz-Copy-Source: " + r.bucket + "/k"
+	r.call(http.MethodPut, "/k", "copied")
+	token := r.call(http.MethodPost, "/k?"+extension.ReserveParam, "", source).Get(extension.ReservationHeader)
+	copyIt := r.retried(http.MethodPut, "/k", "", source, "X-Amz-Metadata-Directive: REPLACE", extension.ReservationHeader+": "+token)
+	copyIt()
+	later := r.call(http.MethodPut, "/k", "later", "If-Match: *").Get(versionIDHeader)
+	if copyIt().Get("X-Amz-Copy-Source-Version-Id") == later {
+		r.Error("the repeat describes a later save")
 	}
 }
 
