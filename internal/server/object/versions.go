@@ -110,10 +110,12 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 	err := untilRemoved(p.Records, func() error {
 		v, err := findVersion(p.Records, coord.Named(req.Bucket, req.Key), req.Version, false)
 		id := v.Record.VersionID()
+		// A bucket that has been made again numbers its windows afresh.
+		later := err == nil && req.Reserved != nil && (v.head.Key.Bucket != req.Reserved.Bucket || id.Above(req.Reserved.Ballot))
 		switch {
 		case errors.Is(err, ErrNoSuchVersion) && nullInDoubt:
 			return err // a save may have replaced it first
-		case errors.Is(err, ErrNoSuchVersion), err == nil && req.Reserved != nil && id.Above(req.Reserved.Ballot):
+		case errors.Is(err, ErrNoSuchVersion), later:
 			p.Records.Release(req.Key, req.Reserved)
 			return nil
 		case err != nil:
