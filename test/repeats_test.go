@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 )
 
@@ -31,7 +33,8 @@ func TestARepeatedCallGetsItsFirstAnswer(t *testing.T) {
 	for bucket, check := range map[string]func(repeater){
 		"quota": repeater.fillsItsQuota, "copy": repeater.copiesAChangingSource, "marker": repeater.removesAMarker,
 		"null": repeater.removesNull, "pruned": repeater.completesAndPrunes, "suspended": repeater.completesNull,
-		"buried": repeater.replacesANoncurrentNull, "itself": repeater.copiesOntoItself,
+		"buried": repeater.replacesANoncurrentNull, "itself": repeater.copiesOntoItself, "remade": repeater.removesNullFromAFormerBucket,
+		"replaced": func(r repeater) { must(r.T, r.copiesAroundASave("k")) },
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			must(t, c.user("s1").createBucket(bucket))
@@ -42,7 +45,7 @@ func TestARepeatedCallGetsItsFirstAnswer(t *testing.T) {
 	}
 }
 
-// call returns the header of an answer, which must be a success.
+// call returns the header of an answer, which must be a success. A copy's ETag is put there too.
 func (r repeater) call(method, path, body string, headers ...string) http.Header {
 	r.Helper()
 	request, err := http.NewRequestWithContext(r.Context(), method, r.Process("s1").Endpoint+"/"+r.bucket+path, strings.NewReader(body))
@@ -55,8 +58,13 @@ func (r repeater) call(method, path, body string, headers ...string) http.Header
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	must(r.T, err)
 	defer response.Body.Close()
-	if answer, err := io.ReadAll(response.Body); err != nil || response.StatusCode/100 != 2 || bytes.Contains(answer, []byte("<Error>")) {
+	answer, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode/100 != 2 || bytes.Contains(answer, []byte("<Error>")) {
 		r.Fatalf("%s %s got %s %s, %v", method, path, response.Status, answer, err)
+	}
+	var copied struct{ ETag string }
+	if method == http.MethodPut && xml.Unmarshal(answer, &copied) == nil {
+		response.Header.Set("ETag", copied.ETag)
 	}
 	return response.Header
 }
@@ -122,11 +130,51 @@ func (r repeater) copiesOntoItself() {
 	r.call(http.MethodPut, "/k", "copied")
 	token := r.call(http.MethodPost, "/k?"+extension.ReserveParam, "", source).Get(extension.ReservationHeader)
 	copyIt := r.retried(http.MethodPut, "/k", "", source, "X-Amz-Metadata-Directive: REPLACE", extension.ReservationHeader+": "+token)
-	copyIt()
+	first := copyIt()
 	later := r.call(http.MethodPut, "/k", "later", "If-Match: *").Get(versionIDHeader)
-	if copyIt().Get("X-Amz-Copy-Source-Version-Id") == later {
-		r.Error("the repeat describes a later save")
+	if repeat := copyIt(); repeat.Get("X-Amz-Copy-Source-Version-Id") == later || repeat.Get("ETag") != first.Get("ETag") {
+		r.Errorf("the copy got %v, and its repeat %v", first, repeat)
 	}
+}
+
+// copiesAroundASave returns an error if a copy's repeat has no ETag. It must never have another file's.
+func (r repeater) copiesAroundASave(key string, headers ...string) error {
+	etag := r.call(http.MethodPut, "/source", "copied").Get("ETag")
+	copyIt := r.retried(http.MethodPut, "/"+key, "", append(headers, "If-None-Match: *", "X-Amz-Copy-Source: "+r.bucket+"/source")...)
+	copyIt()
+	r.call(http.MethodPut, "/"+key, "later", "If-Match: "+etag)
+	switch got := copyIt().Get("ETag"); got {
+	case etag:
+	case "":
+		return fmt.Errorf("the repeat lacks the ETag %s", etag)
+	default:
+		r.Errorf("the repeat has the ETag %s, not %s", got, etag)
+	}
+	return nil
+}
+
+// Without versions, no record keeps that ETag. Only a source that is pinned shows it.
+func TestTheRepeatOfACopyThatIsGoneHasItsETag(t *testing.T) {
+	share(t)
+	r := repeater{startCluster(t, local.Options{Servers: 3}), t, "plain"}
+	r.call(http.MethodPut, "", "")
+	etag := r.call(http.MethodPut, "/source", "copied").Get("ETag")
+	must(t, r.copiesAroundASave("pinned", "X-Amz-Copy-Source-If-Match: "+etag))
+	known.Bug(t, r.copiesAroundASave("loose"))
+}
+
+func (r repeater) removesNullFromAFormerBucket() {
+	const null = "/k?versionId=null"
+	r.setVersioning("Suspended")
+	r.call(http.MethodPut, "/k", "old")
+	token := extension.ReservationHeader + ": " + r.call(http.MethodPost, null+"&"+extension.ReserveParam, "").Get(extension.ReservationHeader)
+	r.call(http.MethodDelete, null, "", token)
+	r.call(http.MethodDelete, "", "")
+	r.call(http.MethodPut, "", "")
+	r.call(http.MethodPut, "/k", "new")
+	r.setVersioning("Enabled")
+	r.call(http.MethodDelete, null, "", token)
+	r.call(http.MethodGet, "/k", "")
 }
 
 func (r repeater) removesAMarker() {
