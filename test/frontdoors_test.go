@@ -93,6 +93,7 @@ func (d door) makesEachDeleteOfOneKey(t *testing.T, bucket string) {
 	began := time.Now()
 	out, err := d.sdk.DeleteObjects(d.ctx, &s3.DeleteObjectsInput{Bucket: &bucket, Delete: &types.Delete{Objects: files}})
 	must(t, err)
+	late := coord.Late(time.Since(began) + coord.Prompt/10) // with a margin for the servers' clocks
 	listed, err := d.sdk.ListObjectVersions(d.ctx, &s3.ListObjectVersionsInput{Bucket: &bucket})
 	must(t, err)
 	var named, stored []string
@@ -104,15 +105,22 @@ func (d door) makesEachDeleteOfOneKey(t *testing.T, bucket string) {
 	for _, marker := range listed.DeleteMarkers {
 		stored = append(stored, *marker.VersionId)
 	}
-	slices.Sort(named)
-	slices.Sort(stored)
-	if !slices.Equal(named, stored) && len(out.Errors) == 0 {
-		t.Errorf("the answer names the markers %v, and the bucket has %v", named, stored)
-	}
+	inDoubt, refused := 0, 0
 	for _, failure := range out.Errors {
-		if time.Since(began) < coord.Prompt/2 { // a busy machine can make a delete late
+		// Only a call that was late may fail a key, and only a gateway's, whose attempts are shared, may leave it in doubt.
+		doubt := *failure.Code == "InternalError" && d.name == "gateway"
+		if !late || !doubt && *failure.Code != "ServiceUnavailable" {
 			t.Errorf("%s got %s", *failure.Key, *failure.Code)
 		}
+		if failure.VersionId == nil && doubt {
+			inDoubt++
+		} else if failure.VersionId == nil {
+			refused++
+		}
+	}
+	unnamed := slices.DeleteFunc(slices.Clone(stored), func(id string) bool { return slices.Contains(named, id) })
+	if len(named)+inDoubt+refused != 3 || len(stored)-len(unnamed) != len(named) || len(unnamed) > inDoubt {
+		t.Errorf("the answer names the markers %v, with %d in doubt and %d refused, and the bucket has %v", named, inDoubt, refused, stored)
 	}
 }
 
