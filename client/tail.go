@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -70,11 +71,12 @@ func (k *call) tailOfReservation(r reserving, response *http.Response) *tail {
 		return newTail(r.newerToken, freshForAMoment())
 	}
 	datable := response.Header.Get(extension.TailHeader) == extension.SharedTail
+	reservedAt, got := response.Header.Get(extension.TimeHeader), time.Now()
 	renew := func(ctx context.Context) string {
 		if token := r.newerToken(ctx); token != "" || !datable {
 			return token
 		}
-		return k.newerDate(ctx)
+		return cmp.Or(k.newerDate(ctx), backdated(reservedAt, r.sender.Waited()-time.Since(got)))
 	}
 	return newTail(renew, func() bool { return time.Since(r.began) <= r.sender.Waited() })
 }

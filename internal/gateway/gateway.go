@@ -92,7 +92,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x.expectsContinue = strings.EqualFold(r.Header.Get("Expect"), "100-continue")
 	switch {
 	case r.URL.Path == extension.ReadyPath && r.URL.RawQuery == "" && r.Header["Authorization"] == nil:
-		if g.stopping.Load() {
+		if g.stopping.Load() && r.Header[extension.AskTimeHeader] == nil {
 			w.Header().Set(extension.StoppingHeader, "true")
 			x.respond(http.StatusServiceUnavailable)
 			return

@@ -105,7 +105,7 @@ func (q *request) placeAtLastByte(reserved *coord.Reservation) error {
 			return err
 		}
 	}
-	if reserved == nil {
+	if reserved == nil || q.r.Header[extension.PlacedHeader] != nil {
 		return nil
 	}
 	sincePlaced := min(time.Since(q.trace.began), q.Now().Sub(reserved.At.Std()))

@@ -1,12 +1,15 @@
 package routing
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
+
+	"baton.example/baton/internal/gateway"
 )
 
 func (c *cluster) putStream(body io.Reader, length int64) error {
@@ -41,4 +44,49 @@ func TestATailFillsUpNoStreamThatIsShort(t *testing.T) {
 		t.Error("it was acknowledged")
 	}
 	c.holds("k", "old")
+}
+
+// heldBack is a body that the network takes whole, and passes on after a wait.
+type heldBack struct {
+	io.ReadCloser
+	wait func()
+	rest io.Reader
+}
+
+func (b *heldBack) Read(p []byte) (int, error) {
+	if b.rest == nil {
+		whole, err := io.ReadAll(b.ReadCloser)
+		if err != nil {
+			return 0, err
+		}
+		b.wait()
+		b.rest = bytes.NewReader(whole)
+	}
+	return b.rest.Read(p)
+}
+
+func TestAnUploadOverASlowLinkOutlastsPlainSaves(t *testing.T) {
+	content := strings.Repeat("new", 1000)
+	for name, put := range map[string]func(*cluster) error{
+		"the Go client":          func(c *cluster) error { return c.put("k", strings.NewReader(content)) },
+		"a gateway":              func(c *cluster) error { return c.putThroughGateway(gateway.MaxKept, content) },
+		"a gateway with no room": func(c *cluster) error { return c.putThroughGateway(0, content) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithoutHedges(t)
+			c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+				if r.ContentLength >= int64(len(content)) {
+					r = r.Clone(r.Context())
+					r.Body = &heldBack{ReadCloser: r.Body, wait: func() {
+						if err := c.put("k", strings.NewReader("rival")); err != nil {
+							t.Error(err)
+						}
+						time.Sleep(400 * time.Millisecond) // a server overlooks 250 ms
+					}}
+				}
+				front.ServeHTTP(w, r)
+			})
+			c.must(put(c))
+		})
+	}
 }
