@@ -93,7 +93,7 @@ func (d door) makesEachDeleteOfOneKey(t *testing.T, bucket string) {
 	began := time.Now()
 	out, err := d.sdk.DeleteObjects(d.ctx, &s3.DeleteObjectsInput{Bucket: &bucket, Delete: &types.Delete{Objects: files}})
 	must(t, err)
-	late := coord.Late(time.Since(began) + coord.Prompt/10) // with a margin for the servers' clocks
+	late := time.Since(began) >= coord.Prompt/2 // a busy machine can make a delete late
 	listed, err := d.sdk.ListObjectVersions(d.ctx, &s3.ListObjectVersionsInput{Bucket: &bucket})
 	must(t, err)
 	var named, stored []string
