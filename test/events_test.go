@@ -205,7 +205,7 @@ func TestEventsShowAKeyOnlyItsOwnFiles(t *testing.T) {
 	if last := <-ofOther.ended; !strings.Contains(last, "the bucket other has been deleted") {
 		t.Errorf("the follower of a deleted bucket ends with %s", last)
 	}
-	must(t, others.shows(map[string]string{"other/ann/a": events.Removed})())
+	must(t, others.shows(map[string]string{"other/": events.Resync, "other/ann/a": events.Removed})())
 	c.revoke(ann)
 	if last := <-ofAnn.ended; !strings.Contains(last, "403") {
 		t.Errorf("the follower with a revoked key ends with %s", last)

@@ -74,7 +74,8 @@ func TestTheMirrorKnowsItsWritesThatItCouldNotReadBack(t *testing.T) {
 			return nil
 		}
 		answer := serve()
-		if cutOff = isWrite(r); r.Method == http.MethodDelete {
+		cutOff = isWrite(r)
+		if r.Method == http.MethodDelete {
 			return nil
 		}
 		return answer
