@@ -15,6 +15,7 @@
 **Fix.** `coord.FindWork` looks for a write's id in the head, the lineage and the newest rows, and names the version. Each of those paths asks it.
 A copy's retry asks even if its source opens, since that may be another version by now. It leaves the source's version out.
 Its ETag comes from the copy's own record or row, or else from a source that a token, a version id or an ETag pins.
+A retry with no such pin asks again after its commit, since the first attempt may have overtaken it.
 
 In `sequences/06`, a second attempt at removing a delete marker did not say that it was one. No record keeps that, so the token now does.
 
@@ -25,7 +26,6 @@ In `sequences/05`, a noncurrent null version that a save had replaced counted fo
 **Left.**
 - `writes/04` without versions: if the copy is gone and nothing pins its source, the retry succeeds with no ETag (`TestTheRepeatOfACopyThatIsGoneHasItsETag`, expected to fail).
   Going by the source's date was rejected: a save during the first attempt's copy is older than that copy too. The lineage would have to keep ETags.
-- From reading: if an SDK's first attempt commits while its retry is copying a newer source, the retry gives that source's ETag.
 - A hedged DeleteObjects that removes a null marker can still leave out that it was one.
 - `sequences/01`: a retry gets 500 if versioning was enabled after its first attempt. No record shows whether that value was decided before, which rule V2 needs to know.
 - `sequences/10`: two attempts at one part can both be stored, and both count until the upload ends. Under one name, a late attempt could replace the blobs of a completed file's part.

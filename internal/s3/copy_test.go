@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -71,5 +72,26 @@ func TestALargeCopyTestsItsConditionFirst(t *testing.T) {
 		if got := f.do(http.MethodPut, "/files/"+test.key, "", "X-Amz-Copy-Source: files/source", test.condition); got.code != test.code {
 			t.Errorf("%s: %d %s", test.condition, got.status, got.body)
 		}
+	}
+}
+
+// The first attempt commits an older source while the retry is copying, so the retry's commit writes nothing.
+func TestARetryThatItsFirstAttemptOvertakesGivesThatETag(t *testing.T) {
+	first := record.Record{Live: true, Origin: record.Ballot{Window: 1, Counter: 1}, Meta: record.Meta{ETag: "older"}}
+	f := start(t, func(f *fixture) {
+		var work coord.Work
+		f.backend.work = func() coord.Work { return work }
+		f.backend.write = f.backend.afterCommit(func(_ record.Ballot, err error) (record.Ballot, error) {
+			if _, absent := f.backend.read(object.Read{Bucket: bucket, Key: "k"}); absent == nil {
+				work = coord.Work{Origin: first.Origin, Present: first}
+			}
+			return first.Origin, err
+		})
+	})
+	f.put("source", "newer")
+	got := f.do(http.MethodPut, "/files/k", "", "X-Amz-Copy-Source: files/source", "If-None-Match: *",
+		"User-Agent: Botocore/1.40", invocationHeader+": call", attemptHeader+": attempt=2")
+	if got.status != http.StatusOK || !strings.Contains(got.body, first.Meta.ETag) {
+		t.Errorf("%d %s", got.status, got.body)
 	}
 }

@@ -38,6 +38,7 @@ type hooked struct {
 	*s3test.Backend
 	write func(object.Write) (object.Staged, error)
 	read  func(object.Read) (*object.File, error)
+	work  func() coord.Work // may be nil
 }
 
 // afterCommit returns a hook that lets the backend do a write, and then passes on its result as change says.
@@ -58,6 +59,13 @@ func (h *hooked) Write(_ access.Caller, w object.Write) (record.Ballot, error) {
 	return s3test.Write(h.write, w, record.Meta{})
 }
 func (h *hooked) Read(_ access.Caller, r object.Read) (*object.File, error) { return h.read(r) }
+
+func (h *hooked) FindWork(c access.Caller, bucket, key string, id record.WriteID) (coord.Work, error) {
+	if h.work != nil {
+		return h.work(), nil
+	}
+	return h.Backend.FindWork(c, bucket, key, id)
+}
 
 // fixture is a front end with one empty bucket.
 type fixture struct {
