@@ -67,9 +67,21 @@ func start(t *testing.T) *cluster { return startWith(t, client.Options{}) }
 // startWithoutHedges is for tests that count attempts, to which a slow machine would add.
 func startWithoutHedges(t *testing.T) *cluster { return startWith(t, client.Options{NoHedges: true}) }
 
+// clusters counts those that have been started.
+var clusters atomic.Uint32
+
 func startWith(t *testing.T, options client.Options) *cluster {
 	t.Parallel()
-	return startOn(t, options, func() net.Listener { return httptest.NewUnstartedServer(nil).Listener })
+	// Each cluster has a loopback address of its own, or another's server could take the port of one that a test has closed.
+	n := clusters.Add(1)
+	address := &net.TCPAddr{IP: net.IPv4(127, 1, byte(n>>8), byte(n))}
+	return startOn(t, options, func() net.Listener {
+		listener, err := net.ListenTCP("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return listener
+	})
 }
 
 // startOld starts a cluster that reserves only plain PUTs and DELETEs, as 0.2.0 does. No greeting keeps a client from one.
