@@ -4,7 +4,7 @@
 
 | Script | How it showed | Fix |
 |---|---|---|
-| `record/01`, `gateway/07` | A change of tags got 200 and stored nothing, since an abandoned change or a late attempt at the PUT came first. | T1: none succeeds unseen. It goes on if it is in time, and is refused otherwise. |
+| `record/01`, `gateway/07` | A change of tags got 200 and stored nothing, since an abandoned change or a late attempt at the PUT came first. | T1: none succeeds unseen beneath an earlier call. It goes on if it is in time, and is refused otherwise. |
 | `standins/04` | An abandoned PUT or DELETE replaced a file that was tagged seconds later. | T4: a late or reserved write checks the tags' ballot. |
 | `leads/22` | A removal made a version current with its old tags, after readers had seen the new ones. | T3: a head carries the row, so both change in one step. |
 | `gateway/04`, `leads/30` | A copy undid tags, or took later ones. | [Its source's tags are pinned](names-that-proved-sameness.md). |

@@ -20,10 +20,13 @@ func modified(r *record.Record) time.Time {
 
 // changedSince reports whether a client that has a file of some date may have another one. Where the date cannot tell, it may.
 func (c *readConditions) changedSince(r *record.Record, date time.Time) bool {
+	if modified(r).Equal(date) {
+		return r.Meta.SharedSecond
+	}
 	if since := r.CurrentSince(); !c.ofVersion && since != r.VersionID() && !date.After(time.Unix(0, since.Date())) {
 		return true // a newer version was current until then
 	}
-	return modified(r).After(date) || r.Meta.SharedSecond && modified(r).Equal(date)
+	return modified(r).After(date)
 }
 
 // answerDate returns the answer's Date, which is read from the clock once.

@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
@@ -36,6 +38,8 @@ func TestARemovedVersionIsNotRevalidated(t *testing.T) {
 	}{
 		{"", "If-Modified-Since", 20, http.StatusOK},
 		{"", "If-Unmodified-Since", 20, http.StatusPreconditionFailed},
+		{"", "If-Modified-Since", 10, http.StatusNotModified},
+		{"", "If-Unmodified-Since", 10, http.StatusOK},
 		{"", "If-Modified-Since", 31, http.StatusNotModified},
 		{"?versionId=" + head.Version().String(), "If-Modified-Since", 10, http.StatusNotModified},
 	} {
@@ -44,6 +48,26 @@ func TestARemovedVersionIsNotRevalidated(t *testing.T) {
 			t.Errorf("%+v: got %d", test, got.status)
 		}
 	}
+}
+
+// revalidates returns an error if a head is taken for unchanged by a client that has a removed version's date.
+func revalidates(head record.Record, removed *record.Record) error {
+	if new(readConditions).changedSince(&head, modified(removed)) {
+		return nil
+	}
+	return errors.New("the heir passes for the removed version")
+}
+
+func TestARemovedVersionOfItsHeirsSecondIsNotRevalidated(t *testing.T) {
+	twin := savedAt(11, savedAt(10, new(record.Record)))
+	twin.Meta.Modified--
+	if err := revalidates(twin.Removing([]record.Ballot{twin.Origin}, twin.Carried(), ballotAt(30)), twin); err != nil {
+		t.Error(err)
+	}
+	t.Run("though it was removed from beneath another", func(t *testing.T) {
+		top := savedAt(20, twin).Removing([]record.Ballot{twin.Origin}, nil, ballotAt(25))
+		known.Bug(t, revalidates(top.Removing([]record.Ballot{ballotAt(20)}, twin.Carried(), ballotAt(30)), twin))
+	})
 }
 
 func TestPruningLeavesACopysSourceTheSameAndTagsDoNot(t *testing.T) {

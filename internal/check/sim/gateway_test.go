@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -64,11 +65,12 @@ func TestAWriteThatAGatewayHeldBackUndoesNoLaterOne(t *testing.T) {
 // A dated PUT's server is healthy throughout, and a conditional save comes while it waits for the body's end.
 func TestADatedPutOutlastsASaveOnlyIfItsClientDoes(t *testing.T) {
 	for name, test := range map[string]struct {
-		newerDate bool
-		want      string
+		newerDate, knownBug bool
+		want                string
 	}{
 		"the gateway pauses": {want: "save"},
 		"the client is slow": {newerDate: true, want: "put"},
+		"the server is slow": {knownBug: true, want: "put"}, // it cannot tell that from the gateway's pause
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSlowWriter(t)
@@ -92,6 +94,10 @@ func TestADatedPutOutlastsASaveOnlyIfItsClientDoes(t *testing.T) {
 				_, err := staged.Commit(record.Meta{ETag: "put"})
 				return err
 			})
+			if test.knownBug {
+				known.Bug(t, only(t, coord.ErrLate, err))
+				test.want = "save"
+			}
 			if got := s.metaOfK().ETag; got != test.want || errors.Is(err, coord.ErrLate) != (got == "save") {
 				t.Errorf("the PUT ends with %v, and a read finds %q", err, got)
 			}

@@ -16,6 +16,14 @@ func keyMutants() []scriptedMutant {
 		wrong   = "with the tags"
 	)
 	return []scriptedMutant{
+		{"t1-tag-any-winner", sim, "TestASaveThatOvertakesARetagKeepsItsOwnTags", wrong,
+			one(call, "t.sight.Precedes(v)", "false")},
+		{"t1-hide-beneath-an-earlier-save", sim, "TestARetagHidesBeneathNoAbandonedSave", wrong,
+			one(call, " && t.sight.Precedes(v)", "")},
+		{"t1-hide-beneath-a-late-save", sim, "TestARetagHidesBeneathNoAbandonedSave", wrong,
+			one(call, " || !t.sight.FitsBefore(&v.Record)", "")},
+		{"t1-late-version-unmarked", sim, "TestARetagHidesBeneathNoAbandonedSave", wrong,
+			one("server/coord/pass.go", "w.markLate()", "")},
 		{"t1-follow-late", sim, undoes, wrong, one(call, "isNamed && !coord.Late(t.waited())", "isNamed")},
 		{"t1-succeed-unseen", sim, "TestAnAbandonedRetagSwallowsNoLaterOne", wrong, []edit{
 			{round, "r.Follows != nil &&", "false &&"}, {call, "t.IsIn(&t.head)", "true"}}},

@@ -121,18 +121,34 @@ func TestAnAbandonedLongCopyUndoesNoForgottenDeleteBelowAStrayBallot(t *testing.
 
 // copyBesideSwaps makes a copy that takes some time, while "k" is swapped without pause.
 func (s slowWriter) copyBesideSwaps(takes time.Duration) error {
-	swapping, lastAcknowledged := true, time.Duration(0) // when that swap began
+	return s.copyBeside(saveK("swap", ifAnything), takes)
+}
+
+// runBusily runs for a span, and demands more swaps than a lineage holds for each quarter of a second.
+func (s slowWriter) runBusily(span time.Duration, swaps *int) {
+	before := *swaps
+	s.Run(span)
+	if n := *swaps - before; n <= 16*int(span/(coord.Prompt/4)) {
+		s.t.Fatalf("only %d swaps came in %v", n, span)
+	}
+}
+
+// copyBeside has a rival repeat a swap, which must keep its pace until the copy holds the turn.
+func (s slowWriter) copyBeside(swap func(*session) error, takes time.Duration) error {
+	const quarter = coord.Prompt / 4
+	swaps, swapping, lastAcknowledged := 0, true, time.Duration(0) // when that swap began
 	s.on(s.nonOwners()[1], func(c *session) {
 		for swapping {
 			began := s.Elapsed()
-			if saveK("swap", ifAnything)(c) == nil && swapping {
-				lastAcknowledged = began
+			if swap(c) == nil && swapping {
+				swaps, lastAcknowledged = swaps+1, began
 			}
 		}
 	})
-	s.Run(100 * ms)
+	s.runBusily(quarter, &swaps)
 	late, end := s.Elapsed()+coord.Prompt, s.copyK()
-	s.Run(takes)
+	s.runBusily(quarter, &swaps)
+	s.Run(takes - quarter)
 	swapping = false
 	err := end()
 	if lastAcknowledged == 0 || err == nil && lastAcknowledged > late {
@@ -151,6 +167,13 @@ func TestSwapsWaitForALongCopy(t *testing.T) {
 	for _, s := range []slowWriter{newSlowWriter(t), newVersionScene(t).slowWriter, suspended.slowWriter} {
 		succeeds(t, s.copyBesideSwaps(2*time.Second))
 		succeeds(t, s.copyBesideSwaps(9*time.Second))
+	}
+}
+
+func TestALongCopyOutlastsSwapsAtFormat4(t *testing.T) {
+	s := newSlowWriterAtFormat4(t)
+	for range 3 {
+		succeeds(t, s.copyBesideSwaps(2*coord.Prompt))
 	}
 }
 
@@ -222,6 +245,22 @@ func (s slowWriter) stageK() (end func() error) {
 			return err
 		})
 	}
+}
+
+// A server learns that it has kept a body waiting only when it reads on. By then it is too late to hold the turn.
+func TestALongPutThatTurnsLateAtOnceOutlastsSwapsWithoutPause(t *testing.T) {
+	s, swaps := newSlowWriter(t), 0
+	s.on(s.nonOwners()[1], func(c *session) {
+		for {
+			if saveK("swap", ifAnything)(c) == nil {
+				swaps++
+			}
+		}
+	})
+	s.runBusily(coord.Prompt/4, &swaps)
+	end := s.stageK()
+	s.runBusily(2*coord.Prompt, &swaps)
+	known.Bug(t, only(t, coord.ErrLate, end()))
 }
 
 func TestALongPutThatTurnsLateAtOnceOutlastsAHandover(t *testing.T) {

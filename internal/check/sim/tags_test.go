@@ -42,36 +42,99 @@ func roundsBeginning() requests {
 func TestARetagUndoesNothingThatCameAfterItsRead(t *testing.T) {
 	var current record.VersionRef
 	s := newUnversionedScene(t)
-	overtakenBy := func(rival func(*session) error) {
+	overtakenBy := func(rival func(*session) error, want error) {
 		s.block(roundsBeginning().from(s.n))
 		end := s.begin(tagging(current, "held=up"))
 		s.do(t, s.other, rival)
 		s.Run(2 * coord.Prompt)
-		if err := end(); !errors.Is(err, coord.ErrLate) && !errors.Is(err, object.ErrNoSuchKey) {
+		if err := end(); !errors.Is(err, want) {
 			t.Errorf("it has changed nothing, and ends with %v", err)
 		}
 	}
 	s.save("first")
-	overtakenBy(saving("k", "second", 1, nil))
+	overtakenBy(saving("k", "second", 1, nil), nil)
 	s.expectTags(current, "second", "")
-	overtakenBy(tagging(current, ""))
+	overtakenBy(tagging(current, ""), coord.ErrLate)
 	s.expectTags(current, "second", "")
-	overtakenBy(saving("k", "", -1, nil))
+	overtakenBy(saving("k", "", -1, nil), object.ErrNoSuchKey)
 	s.expect("")
+}
+
+func scenesOfEachMode(t *testing.T) []*versionScene {
+	suspended := newVersionScene(t)
+	suspended.setMode(record.Suspended)
+	return []*versionScene{newUnversionedScene(t), newVersionScene(t), suspended}
+}
+
+func TestASaveThatOvertakesARetagKeepsItsOwnTags(t *testing.T) {
+	var current record.VersionRef
+	for _, s := range scenesOfEachMode(t) {
+		overtakenBy := func(rival func(*session) error) error {
+			s.block(roundsBeginning().from(s.n))
+			end := s.begin(tagging(current, "scan=clean"))
+			s.do(t, s.other, rival)
+			return end()
+		}
+		first := s.save("first")[0]
+		succeeds(t, overtakenBy(saving("k", "second", 1, nil)))
+		s.expectTags(current, "second", "")
+		if !first.ID.IsZero() {
+			s.expectTags(first, "first", "scan=clean")
+		}
+		if err := overtakenBy(saveK("swap", ifAnything)); !errors.Is(err, coord.ErrUnavailable) {
+			t.Errorf("the swap may have copied the old tags, and their change ends with %v", err)
+		}
+		s.expectTags(current, "swap", "")
+	}
+}
+
+// The save lands between the retag's read and its round, under its old ballot or a new one.
+func TestARetagHidesBeneathNoAbandonedSave(t *testing.T) {
+	var current record.VersionRef
+	for _, held := range []requests{commits(), queries()} {
+		for _, s := range scenesOfEachMode(t) {
+			s.save("first")
+			saver, ended := s.nonOwners()[2], false
+			s.block(held.from(saver))
+			s.on(saver, func(c *session) {
+				succeeds(t, saving("k", "abandoned", 1, nil)(c))
+				ended = true
+			})
+			s.Run(2 * coord.Prompt)
+			s.block(held.from(saver), roundsBeginning().from(s.n))
+			end := s.begin(tagging(current, "keep=yes"))
+			s.block(roundsBeginning().from(s.n))
+			s.awaitOrFail(t, "the save", func() bool { return ended })
+			if err := end(); !errors.Is(err, coord.ErrUnavailable) {
+				succeeds(t, err)
+				s.expectTags(current, "abandoned", "keep=yes")
+			}
+		}
+	}
+}
+
+func TestRetagsWaitForALongCopy(t *testing.T) {
+	for _, s := range scenesOfEachMode(t) {
+		s.save("first")
+		succeeds(t, s.copyBeside(tagging(record.VersionRef{}, "seen=yes"), 3*time.Second))
+	}
 }
 
 func TestARetagThatReadsLateIsRefused(t *testing.T) {
 	var current record.VersionRef
-	s := newUnversionedScene(t)
-	s.save("first")
-	s.block(queries().from(s.n))
-	end := s.begin(tagging(current, "given=up"))
-	s.Run(2 * coord.Prompt)
-	s.do(t, s.other, tagging(current, "later=1"))
-	if err := end(); !errors.Is(err, coord.ErrLate) {
-		t.Errorf("the late call ends with %v", err)
+	afterItsLook := func(p *world.Packet) bool { return queries()(p) && p.Request.Query.Intent != wire.Propose }
+	for _, held := range []requests{queries(), afterItsLook} {
+		s := newUnversionedScene(t)
+		s.save("first")
+		s.block(held.from(s.n))
+		end := s.begin(tagging(current, "given=up"))
+		s.Run(2 * coord.Prompt)
+		s.do(t, s.other, tagging(current, "later=1"))
+		if err := end(); !errors.Is(err, coord.ErrLate) {
+			t.Errorf("the late call ends with %v", err)
+		}
+		s.expectTags(current, "first", "later=1")
 	}
-	s.expectTags(current, "first", "later=1")
 }
 
 func TestARetagOutlivesAnEarlierReservationAndFreesNoBytes(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 )
 
 //msgp:vartuple History
@@ -143,6 +144,7 @@ func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
 		value, next.Restored = Record{}, Ballot{}
 		if heir != nil {
 			value, next.Restored = *heir, origin
+			value.Meta.SharedSecond = heir.Meta.SharedSecond || heir.Live && r.Live && r.second() == heir.second()
 		}
 		next.ID = value.VersionID()
 	}
@@ -150,6 +152,9 @@ func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
 	next.Edited = origin.Date()
 	return value
 }
+
+// second returns the version's date as clients see it.
+func (r *Record) second() int64 { return time.Unix(0, r.Meta.Modified).Unix() }
 
 // handOver gives the next head its cut and its carry.
 func (r *Record) handOver(next *History, origin Ballot) *History {

@@ -9,7 +9,7 @@ import (
 )
 
 // A long call may replace no write that comes once it is late, so it would starve beside an autosave. It takes the
-// key's turn in time instead, and conditional writes wait for it (rule L5).
+// key's turn in time instead, and conditional writes and changes of tags wait for it (rule L5).
 
 const (
 	// longestHold leaves those that wait half of their patience.
@@ -58,7 +58,7 @@ func (c *Coordinator) HoldReserved(name string, r Reservation, works func() bool
 	needed := !r.Swap
 	renew := func() error {
 		t, err := o.query(question{intent: wire.Propose, ballot: r.Ballot})
-		needed = err == nil && isSwap(&t.winner) && !t.passes(r.Ballot)
+		needed = err == nil && isContested(&t.winner) && !t.passes(r.Ballot)
 		return err
 	}
 	c.Runtime.Go(func() {
@@ -73,6 +73,9 @@ func (c *Coordinator) HoldReserved(name string, r Reservation, works func() bool
 
 // isSwap reports whether a value's client may have given a condition.
 func isSwap(v *record.Record) bool { return len(v.Lineage) > 0 && !v.Blind }
+
+// isContested reports whether a value has had a change of a kind that a late call can neither replace nor hide beneath.
+func isContested(v *record.Record) bool { return isSwap(v) || v.Meta.RetaggedAt() != 0 }
 
 // setTurn returns the ballot that was held.
 func (p *Pulse) setTurn(ballot record.Ballot) (held record.Ballot) {

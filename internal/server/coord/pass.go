@@ -249,6 +249,9 @@ func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool)
 	w.originate(ballot)
 	if w.versioned() {
 		w.succeed(winner)
+		if late {
+			w.markLate()
+		}
 	}
 	if w.If != nil || late || w.versioned() {
 		succession := successionOf(winner)

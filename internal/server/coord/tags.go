@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/assert"
 )
@@ -52,6 +53,31 @@ func (r *Retag) rowUnder(ballot record.Ballot) *record.Record {
 	r.apply(&row, ballot)
 	row.Ballot = ballot
 	return &row
+}
+
+// markLate notes a late write's place in its version. Every version has a lineage, so that cannot show it.
+func (w *writer) markLate() {
+	if w.config.Format < format.Six || w.Copy || w.Removal != nil {
+		return
+	}
+	w.Value.Began = max(1, w.Sight.ticket.Counter)
+	if r := cmp.Or(w.Reserved, w.Since); r != nil {
+		w.Value.Began = r.Ballot.Counter
+	}
+}
+
+// Precedes reports whether a version was made current by a write that took its place after the call's first query.
+func (s *Sight) Precedes(v *record.Record) bool {
+	if v.History != nil && v.History.Restored.IsZero() && v.Began != 0 {
+		return v.Began > s.ceiling.Counter
+	}
+	return v.CurrentSince().Above(s.ceiling)
+}
+
+// FitsBefore reports whether a change of tags can be put just before a head that it Precedes (rule T1). That must be
+// from a plain save. One with a condition may have copied the old tags, and a late one may have been abandoned.
+func (s *Sight) FitsBefore(head *record.Record) bool {
+	return head.Origin == head.VersionID() && !isSwap(head) && (head.History != nil || head.Began == 0)
 }
 
 // RetagHead commits a key's winner again, with the tags if it is still what was seen (rule T1), and returns it.

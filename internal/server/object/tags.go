@@ -38,14 +38,35 @@ type tagging struct {
 	file   Read
 	waited func() time.Duration
 	head   record.Record // the last that it has seen
+	// sight is from the call's arrival. It is nil if the call names a version's id.
+	sight *coord.Sight
+	// overtaken says that the call has its place just before a save that has been stored.
+	overtaken bool
 }
 
-var errTagsPassed = errors.New("another change has followed")
+var (
+	errTagsPassed = errors.New("another change has followed")
+	errOvertaken  = fmt.Errorf("%w: the file was replaced while its tags were being changed", coord.ErrUnavailable)
+)
+
+// isOvertakenBy reports whether a write from after the call's arrival has put another version in place of the call's.
+func (t *tagging) isOvertakenBy(v *record.Record) bool {
+	return t.sight != nil && t.Seen != nil && v.VersionID() != t.Seen.VersionID() && t.sight.Precedes(v)
+}
+
+// stayBehind keeps the call to the version that it has read, which another has overtaken (rule T1).
+func (t *tagging) stayBehind(v *version) error {
+	if v.Key != t.Key || !t.sight.FitsBefore(&v.Record) {
+		return errOvertaken
+	}
+	t.overtaken = true
+	return errHistoryChanged
+}
 
 // follows reports whether the call may go on with a version that has changed since it was read.
 func (t *tagging) follows(v *record.Record) bool {
 	isNamed := t.file.Version.IsZero() || v.VersionID() == t.Seen.VersionID()
-	return v.Live && isNamed && !coord.Late(t.waited())
+	return v.Live && !t.isOvertakenBy(v) && isNamed && !coord.Late(t.waited())
 }
 
 // see takes a confirmed record of the version (rule T2).
@@ -61,14 +82,25 @@ func (t *tagging) see(v *record.Record) error {
 	return nil
 }
 
-func (t *tagging) try() error {
-	records := t.pass.Records
-	if t.Sent() {
+func (t *tagging) try() (err error) {
+	records, key := t.pass.Records, coord.Named(t.file.Bucket, t.file.Key)
+	if t.Seen == nil && t.file.Version.ID.IsZero() {
+		if t.sight, err = records.Look(key, t.waited); err != nil {
+			return err
+		}
+	}
+	if t.Sent() || t.overtaken {
 		t.file.Version = record.VersionRef{ID: t.Seen.VersionID()}
 	}
-	v, err := findVersion(records, coord.Named(t.file.Bucket, t.file.Key), t.file.Version, false)
+	v, err := findVersion(records, key, t.file.Version, false)
+	if t.overtaken && !t.Sent() && errors.Is(err, ErrNoSuchVersion) {
+		return nil // it had the tags for its last instant
+	}
 	if err := cmp.Or(err, v.requireFile()); err != nil {
 		return err
+	}
+	if t.isOvertakenBy(&v.Record) {
+		return t.stayBehind(&v)
 	}
 	t.Key, t.head = v.head.Key, v.head.Record
 	if err := t.see(&v.Record); err != nil {
