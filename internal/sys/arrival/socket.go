@@ -28,9 +28,10 @@ func infoOf(fd uintptr) (info unix.TCPInfo) {
 	return info
 }
 
-// ago turns one of the kernel's ages into a time.
-func ago(milliseconds uint32) time.Time {
-	return time.Now().Add(-max(time.Duration(milliseconds)*time.Millisecond-kernelTick, 0))
+// ago turns one of the kernel's ages into a time. asked must be from before the kernel was: a pause just after
+// its answer would otherwise make the bytes young.
+func ago(asked time.Time, milliseconds uint32) time.Time {
+	return asked.Add(-max(time.Duration(milliseconds)*time.Millisecond-kernelTick, 0))
 }
 
 // isReady reports whether a socket has an event, or is broken: POLLHUP and POLLERR are always reported.
@@ -100,10 +101,10 @@ func (c *datedConn) date(fd uintptr, empty time.Time) {
 	}
 	if waited || afterLull {
 		info := infoOf(fd)
-		came = ago(info.Last_data_recv)
+		came = ago(now, info.Last_data_recv)
 		switch from, until := c.stalls.last(); {
 		case !waited:
-			came = earlier(came, later(c.read, ago(info.Last_data_sent)))
+			came = earlier(came, later(c.read, ago(now, info.Last_data_sent)))
 		case info.Data_segs_in-c.segments != 1 && !came.After(until.Add(kernelTick)):
 			came = earlier(came, later(empty, from))
 		}
