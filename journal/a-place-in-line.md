@@ -19,6 +19,8 @@
 
 **A failed attempt.** A new attempt ended the turns of its twins. That passed in the simulator, but a real gateway hedges nearly every save in a long line. Owners then disagreed on which twin lived, and at worst 39 of 600 saves succeeded.
 
+**A collapse that this fix brought.** On an overloaded machine, the fault matrix showed saves waiting for 8 s. Clients left after 2 s and sent their saves again, and each save that had been left still cost a promise's sync. Such a save now leaves the line. `TestSavesWhoseClientsHaveLeftHoldNobodyUp`
+
 **Cost.** One more round trip for a save that meets a rival. Saves beyond one in two syncs now wait, for up to 20 s. A save that is late is still refused if it loses its place: to a handover, or to a stall of over 250 ms in its own turn.
 
 **Test.** `line_test.go` in the simulator, `TestNoCallOnABusyVersionedKeyStalls`, and the mutants `v17-*`.

@@ -193,3 +193,23 @@ func TestAPlaceInLineThatIsTakenLateUndoesNothing(t *testing.T) {
 	_ = end() // its client has left
 	s.expect("later first")
 }
+
+// Clients that time out send their saves again. If each that has left still cost a sync, the line would only grow.
+func TestSavesWhoseClientsHaveLeftHoldNobodyUp(t *testing.T) {
+	const sync = 250 * ms
+	s, left := newVersionScene(t), false
+	s.save("first")
+	s.syncEverywhereIn(sync)
+	for i := range 40 {
+		n := s.nodes[i%len(s.nodes)]
+		caller := s.arrive(n, nil)
+		s.on(n, func(c *session) { _ = writeK(object.Write{Abandoned: func() bool { return left }})(c.For(caller)) })
+		s.Run(10 * ms)
+	}
+	left = true
+	began := s.Elapsed()
+	s.save("last")
+	if took := s.Elapsed() - began; took > 10*sync {
+		t.Errorf("stuck: a save takes %v behind those whose clients have left", took)
+	}
+}

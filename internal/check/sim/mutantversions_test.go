@@ -46,6 +46,8 @@ func versionMutants() []scriptedMutant {
 			one("server/owner/proposals.go", "kept < maxInLine", "false")},
 		{"v17-keep-reservations", sim, "TestAReservationThatCommitsNothingHoldsNoSaveUp", "a save takes",
 			one("server/coord/line.go", "r == nil || r.Swap", "true")},
+		{"v17-stay-in-line", sim, "TestSavesWhoseClientsHaveLeftHoldNobodyUp", "a save takes",
+			one("server/coord/line.go", "w.leavesLine = w.Abandoned", "w.leavesLine = nil")},
 		{"v1-return-unsettled", sim, "TestEnablingWaitsUntilItsWindowHasSettled", "has returned",
 			one("server/object/bucket.go", "cfg.ModeHasSettled(b, at)", "true")},
 		{"v2-resend-plain", sim, straddles, wrong, []edit{unasserted,

@@ -26,6 +26,15 @@ func (w *writer) takeTicket(ballot record.Ballot) error {
 	return err
 }
 
+// bidInLine gives a write's place up once its client has gone. A reservation's place belongs to its other attempts too.
+func (w *writer) bidInLine(q question) (t *findings, won bool, err error) {
+	if q.bid.Insists && cmp.Or(w.Reserved, w.Since) == nil {
+		w.leavesLine = w.Abandoned
+		defer func() { w.leavesLine = nil }()
+	}
+	return w.bid(q)
+}
+
 // goBeforeTwins gives a later attempt under a reservation a lower ballot, and so the call's turn. Its client has found
 // the earlier ones slow, and a paused server's would each waste a turn.
 func (w *writer) goBeforeTwins(r *Reservation) {

@@ -134,7 +134,7 @@ func (w *writer) askBid(q question) (step, record.Ballot, *findings, error) {
 		}
 	}
 	w.needRound()
-	t, won, err := w.bid(q)
+	t, won, err := w.bidInLine(q)
 	if won {
 		w.lostBids = 0
 		return promising, q.ballot, t, nil

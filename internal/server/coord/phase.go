@@ -143,6 +143,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 				return fmt.Errorf("%w: %w", ErrUnavailable, problem)
 			case hedged && (o.outdated() && !p.awaitsTurn() || p.abort != nil && p.abort()):
 				return errAgain
+			case hedged && o.leavesLine != nil && o.leavesLine():
+				return ErrAbandoned
 			case hedged && p.inVain():
 				return errOwnersDown
 			case hedged && !o.sent && p.outOfReach(o.Runtime.Elapsed()-began):
