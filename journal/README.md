@@ -313,6 +313,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Snapshots behind delete markers](snapshots-behind-delete-markers.md)
 - [Snapshots that were not restored whole](snapshots-that-were-not-restored-whole.md)
 - [What a switch left behind](what-a-switch-left-behind.md)
+- [The mirror misjudged what its state proves](the-mirror-misjudged-its-state.md)
+- [The mirror took other stores' behaviour on trust](the-mirror-trusted-other-stores.md)
 
 ### The control plane
 
@@ -598,6 +600,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Deletes that a gateway lost, failed or refused](deletes-through-a-gateway.md)
 - [A key under a delete marker was taken for empty](markers-taken-for-nothing.md)
 - [A retired secret opened a store that was set aside](a-retired-secret-opened-a-store-set-aside.md)
+- [The Go client sent a call without its date](a-call-went-without-its-date.md)
+- [A late removal destroyed a file in a bucket that had been made again](a-removal-reached-a-new-bucket.md)
+- [An upload over a slow link starved beside plain saves](an-upload-starved-on-a-slow-link.md)
 
 ## Past runs
 
