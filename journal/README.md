@@ -487,6 +487,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Null, dates and origins were taken for a file's identity](names-that-proved-sameness.md)
 - [A repeated call got another answer than its first attempt](repeats-got-other-answers.md)
 - [Acknowledged tags were lost, or went back](tags-that-no-guard-saw.md)
+- [Tags landed on the save that overtook them, and starved long copies](tags-on-the-wrong-save.md)
 
 ### Memory, connections and logs
 
@@ -603,6 +604,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The Go client sent a call without its date](a-call-went-without-its-date.md)
 - [A late removal destroyed a file in a bucket that had been made again](a-removal-reached-a-new-bucket.md)
 - [An upload over a slow link starved beside plain saves](an-upload-starved-on-a-slow-link.md)
+- [After an undelete, a file failed conditions on its own date](a-date-that-never-passed.md)
+- [A pause just after the kernel's answer made a request young](a-pause-after-the-kernels-answer.md)
 
 ## Past runs
 
