@@ -208,8 +208,8 @@ func TestSavesWhoseClientsHaveLeftHoldNobodyUp(t *testing.T) {
 	}
 	left = true
 	began := s.Elapsed()
-	s.save("last")
-	if took := s.Elapsed() - began; took > 10*sync {
-		t.Errorf("stuck: a save takes %v behind those whose clients have left", took)
+	err := s.try(s.other, writeK(object.Write{}))
+	if took := s.Elapsed() - began; err != nil || took > 10*sync {
+		t.Errorf("stuck: a save takes %v behind those whose clients have left: %v", took, err)
 	}
 }
