@@ -85,11 +85,12 @@ func (s *Store) plan(skipped map[segmentID]time.Duration, pressed bool) (p plan)
 	if pressed {
 		mostLive, ballast = maxLiveShareOnDemand, s.space.ballast.Load()
 	}
-	var stored, live, empty int64
+	var stored, live, empty, fullest int64
 	var best float64
 	s.applyMu.Lock()
 	defer s.applyMu.Unlock()
 	s.segments.Scan(func(id segmentID, r segmentRow) bool {
+		fullest = max(fullest, r.Live)
 		ended := s.state.ended(id)
 		switch {
 		case ended && r.Live == 0:
@@ -111,6 +112,7 @@ func (s *Store) plan(skipped map[segmentID]time.Duration, pressed bool) (p plan)
 		}
 		return true
 	})
+	s.space.fullest.Store(fullest)
 	if !low && float64(stored) <= spaceTarget*float64(live) {
 		p.victim = 0
 	}

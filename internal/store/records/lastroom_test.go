@@ -96,3 +96,26 @@ func TestAStoreWithNoRoomAtAllMakesSomeToStart(t *testing.T) {
 	}
 	r.must(errors.Join(r.delete(files[1]), audit(r.Store)))
 }
+
+// The reserve allows segments of 512 KiB. Something else then leaves the device less than that.
+func TestCompactionKeepsOnlyTheRoomThatItsSegmentsNeed(t *testing.T) {
+	r := started(t, 1, func(r *rig) { r.tuning.SegmentSize, r.tuning.Reserve = 16<<10, 4<<20 })
+	files := r.fill(100, 1000)
+	capacity := r.diskUse() + 400<<10
+	r.mem.SetCapacity(capacity)
+	r.Measure()
+	var err error
+	n := len(files)
+	for ; err == nil; n++ {
+		err = r.wait(r.Submit(Batch{Commit: new(file{n, 1, 1000}.inline()), Essential: true}))
+	}
+	if taken := n - len(files) - 1; !errors.Is(err, ErrFull) || taken < 50 {
+		t.Fatalf("after %d essential batches: %v", taken, err)
+	}
+	left := capacity - r.diskUse() + r.space.findBallast()
+	for _, row := range r.segments.Values() {
+		if row.Live > left {
+			t.Fatalf("%d bytes are left to move a segment with %d", left, row.Live)
+		}
+	}
+}

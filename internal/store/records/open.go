@@ -166,6 +166,7 @@ func (s *Store) load(names []string) error {
 			missing = fmt.Errorf("%w: %s is missing", ErrCorrupt, id.fileName())
 		}
 		s.segments.Set(id, *r)
+		s.space.noteLive(r.Live)
 		s.space.logBytes.Add(r.Size)
 		return missing == nil
 	})

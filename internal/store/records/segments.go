@@ -29,6 +29,7 @@ func (st *stateRow) ended(id segmentID) bool { return id.number() < st.Applied[i
 
 func (t *txn) setSegment(id segmentID, r segmentRow) {
 	t.s.segments.Set(id, r)
+	t.s.space.noteLive(r.Live)
 	if changed := &t.s.scratch.segments; !slices.Contains(*changed, id) {
 		*changed = append(*changed, id)
 	}

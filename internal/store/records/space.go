@@ -28,6 +28,7 @@ type space struct {
 	free       atomic.Int64 // on the device, when last measured
 	queued     atomic.Int64 // in the lanes
 	logBytes   atomic.Int64 // in all segments
+	fullest    atomic.Int64 // no segment has more live bytes; written under applyMu
 	unmeasured atomic.Int64 // written since the last measurement
 	copied     atomic.Int64 // by compaction, since segments were last unlinked
 	ballast    atomic.Int64 // its size if it was there at the last measurement that found the reserve in use
@@ -57,17 +58,25 @@ func (p *space) inlineFloor() int64 { return p.tuning.Reserve - p.tuning.Reserve
 
 func (p *space) refusesInline() bool { return p.offered() < p.inlineFloor() }
 
+// noteLive accounts for a segment's live bytes, which may have grown.
+func (p *space) noteLive(live int64) { p.fullest.Store(max(p.fullest.Load(), live)) }
+
+// largestMove is the room that is kept for the live bytes of one segment.
+func (p *space) largestMove() int64 {
+	return min(max(p.fullest.Load(), p.tuning.SegmentSize), p.tuning.largestSegment())
+}
+
 // leavesUnder reports whether the reserve is in use, and some room has less than margin beyond compaction's: what it takes
-// to move the largest segment, and to flush the index. The ballast goes when it is needed, so it counts.
+// to move the fullest segment, and to flush the index. The ballast goes when it is needed, so it counts.
 func (p *space) leavesUnder(room, margin int64) bool {
-	return room < p.inlineFloor() && room+p.ballast.Load() < p.tuning.largestSegment()+p.tuning.SegmentSize+margin
+	return room < p.inlineFloor() && room+p.ballast.Load() < p.largestMove()+p.tuning.SegmentSize+margin
 }
 
 func (p *space) crowdsCompaction() bool { return p.leavesUnder(p.room(), 0) }
 
 // besideCompaction is the room without the copies that compaction has made in its own.
 func (p *space) besideCompaction() int64 {
-	return p.room() + min(p.copied.Load(), p.tuning.largestSegment())
+	return p.room() + min(p.copied.Load(), p.largestMove())
 }
 
 // refusesEssential keeps half a segment for fences, promises and deletes.
