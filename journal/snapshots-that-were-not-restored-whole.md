@@ -16,4 +16,4 @@
 
 **Cost.** A comparison names expired versions too, as it does deleted files. Each run lists one more folder, whose notes are never pruned. A key whose current version is removed during each of five tries keeps its earlier entry, and fails the run.
 
-**Left.** An entry that 0.5.0 has written has no exact date. Against that, a comparison names other bytes of the same second even if they are newer, and misses a lost change of tags, or of headers within that second.
+**Left.** An entry that 0.5.0 has written has no exact date. Against that, a comparison misses older bytes of the same second if the file was copied as soon as it was saved. It also misses a lost change of tags, or of headers within that second.

@@ -117,6 +117,7 @@ func (q *request) headBucket() error {
 		}
 		if b := q.Backend.Config().BucketNamed(q.bucket); b != nil && b.Snapshot != "" {
 			q.set(extension.SnapshotHeader, b.Snapshot)
+			q.tellTwin(b)
 		}
 	}
 	q.set(regionHeader, q.region())

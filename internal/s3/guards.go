@@ -5,6 +5,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 )
@@ -50,12 +51,30 @@ func (q *request) keeping() (none access.Keeping) {
 
 // refuseTeamDuringRestore keeps teams and strangers from the files of a bucket whose versions are being restored.
 // An admin may look, as the restore itself does. Its other writes are refused as they commit.
+// A key that reads every bucket may ask for versions, as a backup does.
 func (q *request) refuseTeamDuringRestore(action access.Action, b *config.Bucket) error {
 	switch {
 	case !access.RestoresVersions(b), q.access.Admin, action == access.Route, action == access.Find:
+		return nil
+	case q.access.ReadsAll && q.namesVersions():
 		return nil
 	case q.access.ID == config.KeyID{}: // a stranger causes no message to the control plane
 		return access.ErrBeingRestored
 	}
 	return access.CheckOpen(b, q.Backend.Latest)
+}
+
+// namesVersions reports whether a call is about a bucket's versions or one of them, and not about what is current.
+func (q *request) namesVersions() bool {
+	if q.key == "" {
+		return q.query.Has("versions") || q.query.Has("versioning")
+	}
+	return q.query.Get("versionId") != ""
+}
+
+// tellTwin lets a restore know the other site's snapshots of a bucket from those of any other bucket of its name.
+func (q *request) tellTwin(b *config.Bucket) {
+	if cfg := q.Backend.Config(); cfg.Format >= format.Six && cfg.Site.Source.Cluster != 0 {
+		q.set(extension.TwinHeader, fmt.Sprint(cfg.Site.Source.Cluster, b.Identity().Std().UnixMilli()))
+	}
 }

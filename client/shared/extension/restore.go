@@ -37,3 +37,7 @@ const (
 	SnapshotParam  = "x-baton-snapshot"
 	SnapshotHeader = "X-Baton-Snapshot"
 )
+
+// TwinHeader answers RestoreAsk at a site that has been a standby. It has two decimal numbers: the other site's
+// cluster, and when the bucket was first created at either site, in milliseconds since 1970.
+const TwinHeader = "X-Baton-Twin"

@@ -76,14 +76,22 @@ func (f *filling) refuseOtherSnapshot() error {
 		"go on with that snapshot, or begin again with an empty cluster", other)
 }
 
+// isOfItsTwin reports whether the snapshot is of this very bucket, as the other site of a pair had it.
+func (f *filling) isOfItsTwin() bool {
+	twin := f.state.Twin
+	return twin.Cluster != 0 && twin.Cluster == f.snapshot.History.cluster() && f.snapshot.Time.UnixMilli() > twin.Born
+}
+
 func (f *filling) fillAndEnd(ctx context.Context, portions []portion) error {
 	err := f.begin(ctx)
 	if err != nil {
 		return err
 	}
-	if err := f.refuseOtherSnapshot(); err != nil && (f.foreign || f.state.Restoring) {
+	switch err := f.refuseOtherSnapshot(); {
+	case err == nil, f.isOfItsTwin() && !f.state.Restoring:
+	case f.foreign || f.state.Restoring:
 		return err
-	} else if err != nil { // the cluster's other buckets can still be compared
+	default: // the cluster's other buckets can still be compared
 		f.fail(ctx, f.bucket.Name, "", err)
 		return nil
 	}
@@ -157,6 +165,9 @@ func (f *filling) compare(ctx context.Context, e *entry, present listed) {
 		f.fail(ctx, f.bucket.Name, e.Key, errInUse)
 	case e.Marker:
 		f.countOrName(ctx, present, e.Older)
+	case f.servesSameVersion(e, present):
+		f.countOrName(ctx, present, e.Older)
+		f.countKept(*e)
 	default:
 		f.countOrName(ctx, present, e.Older)
 		f.leave(ctx, e, present.Listed)
@@ -166,6 +177,15 @@ func (f *filling) compare(ctx context.Context, e *entry, present listed) {
 			f.nameLacked(ctx, lacked)
 		}
 	}
+}
+
+// servesSameVersion reports whether a key's current version is the entry's, whenever it became current.
+// A standby's copy lacks that date, so there a null version is known by its look alone.
+func (f *filling) servesSameVersion(e *entry, present listed) bool {
+	if present.versions == nil || present.Look != e.look() {
+		return false
+	}
+	return present.versions[0].ID == cmp.Or(e.Version, remote.NullVersion) && (e.Version != "" || f.foreign)
 }
 
 // isWhole reports whether the cluster lists every version of the bucket. Of shards that share it, the last finds so.

@@ -32,14 +32,19 @@ func (e *entry) isRestoredAs(has remote.Look) bool {
 }
 
 // restoredOf returns how many of some versions, oldest first, a restore has dealt with. It may have passed over
-// damaged ones, and put a delete marker in place of the last. ok is false if the key has any other version.
+// damaged ones, and put a delete marker in place of the last. ok is false if the key has any other version,
+// except for new files above them all, which 0.5.0 let teams save.
 func (l *listed) restoredOf(versions []entry) (n int, ok bool) {
 	if len(l.versions) == 0 && l.Exists() {
 		return 0, false
 	}
 	possible := append(slices.Clip(versions), entry{Marker: true})
 	for _, v := range slices.Backward(l.versions) {
-		i := slices.IndexFunc(possible[n:], func(want entry) bool { return want.isRestoredAs(v.Look()) })
+		isIt := func(want entry) bool { return want.isRestoredAs(v.Look()) }
+		if n >= len(versions) && !slices.ContainsFunc(possible, isIt) {
+			continue
+		}
+		i := slices.IndexFunc(possible[n:], isIt)
 		// A null version is from before versioning shut the teams out.
 		if i < 0 || v.ID == remote.NullVersion && len(versions) > 1 {
 			return 0, false

@@ -202,12 +202,14 @@ func (r *restoration) isSettled(ctx context.Context, w remote.Write) bool {
 	return err == nil && !lost.Exists()
 }
 
-// isLaterThan goes by whole seconds if either side lacks an exact date. Other bytes of the same second may be older.
+// isLaterThan goes by whole seconds if either side lacks an exact date.
+// Other bytes of the same second are older if that had ended when the entry was copied. Only a null version records so.
 func (e *entry) isLaterThan(present remote.Listed) bool {
 	if e.Changed != 0 && present.Changed != 0 {
 		return present.Changed < e.Changed
 	}
-	return present.Modified < e.Modified || present.Modified == e.Modified && !present.HasBytesOf(e.look())
+	ripe := !e.Unripe && e.Version == ""
+	return present.Modified < e.Modified || present.Modified == e.Modified && ripe && !present.HasBytesOf(e.look())
 }
 
 // leave accounts for a file that the cluster has. A key's date goes back only if the cluster has lost a write.

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -41,6 +42,14 @@ type RestoreState struct {
 	Guards bool
 	// Now is the cluster's time in Unix nanoseconds, if it has Guards.
 	Now int64
+	// Twin is zero unless the cluster has been a standby.
+	Twin Twin
+}
+
+// Twin is what extension.TwinHeader says.
+type Twin struct {
+	Cluster uint64
+	Born    int64
 }
 
 // ErrNoGuards refuses work that is safe only with RestoreState.Guards.
@@ -55,6 +64,9 @@ func (s *Store) RestoreState(ctx context.Context, bucket string) (RestoreState, 
 	state.Guards = header.Get(extension.GuardsHeader) != ""
 	if state.Guards {
 		state.Now, err = strconv.ParseInt(header.Get(extension.TimeHeader), 10, 64)
+	}
+	if twin := header.Get(extension.TwinHeader); twin != "" && err == nil {
+		_, err = fmt.Sscanf(twin, "%d %d", &state.Twin.Cluster, &state.Twin.Born)
 	}
 	return state, err
 }

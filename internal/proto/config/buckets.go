@@ -119,6 +119,7 @@ func (e *editor) deleteBucket(id record.BucketID) error {
 		return errors.New("no such bucket")
 	}
 	e.names.edit(e.Config).Delete(b.Name)
+	e.forgetOverruled(b)
 	e.rememberRemoved(WholeBucket, b.Name)
 	e.bulk -= b.Bulk()
 	for _, ref := range b.Routes {

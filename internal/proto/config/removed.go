@@ -45,6 +45,18 @@ func (e *editor) rememberRemoved(what Removable, bucket string) {
 	}
 }
 
+// forgetOverruled is for a bucket that is deleted. A restore may bring it back with the settings that it had at its end.
+func (e *editor) forgetOverruled(b *Bucket) {
+	if e.Format < format.Six || !e.RecordsRemovals() {
+		return
+	}
+	for _, what := range []Removable{ItsQuota, ItsCORS, ItsTags, ItsPublicBlock} {
+		if !b.lacks(what) {
+			e.removed.edit(e.Config).Delete(removal(what, b.Name))
+		}
+	}
+}
+
 // forgetRemovals is for a bucket that a restore creates, which is the export's own again.
 func (e *editor) forgetRemovals(bucket string) {
 	forgotten := []Removable{WholeBucket}
