@@ -18,4 +18,6 @@
 
 **Cost.** During a break, overwrites and deletes wait for `accept`. Workers that were stopped for 16,384 changes need one too. A doubt still needs an operator if the source has forgotten a tombstone that the standby never got, or if over 1,000 keys of a partition lose versions during the listing.
 
-**Tests.** `sim/standbybreak_test.go`, with three mutants, and `standby/doubt_test.go`.
+**The first fix lost data.** A tester put the primary's servers back to snapshots, saved each key again and removed its oldest version. The doubt ended, and the standby deleted its only copies of the lost versions. Any later removal in a key had passed as the reason for all that it lacked, and equal heads were believed. Now a doubt compares every version, and any missing one makes it a break, except a replaced null version. That costs a read of both histories and a write for each versioned key, and an `accept` if a version is removed on purpose around the power cut. `History.Gone` was tried as evidence, but no longer named the version when the worker read the head.
+
+**Tests.** `sim/standbybreak_test.go` and `standby/doubt_test.go`, with six mutants.

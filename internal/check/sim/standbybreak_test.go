@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,38 @@ func TestADoubtLetsWritesThroughAndKeepsRemovedVersions(t *testing.T) {
 			s.must(s.removeVersion(s.from, first))
 			s.mustKeep()
 		}
+	})
+}
+
+// mustFindLoss checks that the key makes a doubt a break.
+func (s twoSites) mustFindLoss() {
+	s.ofSource = config.Doubted
+	if err := s.copyNow(); err == nil || !strings.Contains(err.Error(), "may have lost it") {
+		s.to.failf(Standby, "a lost version lets the doubt end: %v", err)
+	}
+	s.mustKeep()
+}
+
+func TestADoubtTakesNoRemovalForAnother(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		s.put()
+		s.must(s.copyNow())
+		s.put()
+		s.turnRound() // so the source lacks that version
+		other := s.put()
+		s.put()
+		s.must(s.removeVersion(s.from, other))
+		s.mustFindLoss()
+	})
+}
+
+func TestADoubtLooksBeneathEqualHeads(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		s.put()
+		s.put()
+		s.must(errors.Join(s.copyNow(), s.loseARow()))
+		s.turnRound()
+		s.mustFindLoss()
 	})
 }
 

@@ -122,3 +122,22 @@ func TestAKeyThatIsClearedWithdrawsTheResolvedTime(t *testing.T) {
 	p.copied(f)
 	wantResolved(t, p, second(5))
 }
+
+func TestANullVersionAccountsOnlyForAnEarlierOne(t *testing.T) {
+	version := func(date uint64, null bool) record.Listed {
+		return record.Listed{Source: record.Source{Origin: record.Ballot{Counter: date * uint64(time.Second)}}, Null: null}
+	}
+	for name, test := range map[string]struct {
+		have []record.Listed
+		want bool
+	}{
+		"an earlier null version": {[]record.Listed{version(1, true)}, true},
+		"a later null version":    {[]record.Listed{version(4, true)}, false},
+		"another version too":     {[]record.Listed{version(1, true), version(2, false)}, false},
+	} {
+		c := versionCopy{Histories: record.Histories{Have: test.have, Want: []record.Listed{version(3, true)}}}
+		if got := c.sourceHasRemoved(); got != test.want {
+			t.Errorf("the source lacks %s, and that passes for a removal: %v", name, got)
+		}
+	}
+}

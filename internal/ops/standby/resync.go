@@ -95,7 +95,7 @@ func (p *partition) listPages(ctx context.Context, l *owedListing, own record.Bu
 			return p.To.failure(err)
 		}
 		v := p.view.Load()
-		keys, next := differing(source, standby, v.lastBreak() != 0 || v.Break == config.Broken)
+		keys, next := differing(source, standby, v.lastBreak() != 0 || v.Break != config.Unbroken)
 
 		p.mu.Lock()
 		for _, key := range keys {

@@ -100,15 +100,20 @@ func (c *versionCopy) mendLost() error {
 	return nil
 }
 
-// sourceHasRemoved reports whether the source has removed or replaced a version since the state that the standby has.
+// sourceHasRemoved reports whether the plan keeps nothing but a null version that a later one has replaced.
+// Any other removal leaves no lasting trace of which version it took, so it looks just like a loss.
 func (c *versionCopy) sourceHasRemoved() bool {
-	source := c.head.Record.Head()
-	return max(source.Edited, source.Null.Date()) > c.slot.Present.State().Origin.Date()
+	rest := c.Histories
+	rest.Have = slices.DeleteFunc(slices.Clone(c.Have), func(v record.Listed) bool {
+		replaces := func(other record.Listed) bool { return other.Null && other.Date() > v.Date() }
+		return v.Null && slices.ContainsFunc(c.Want, replaces)
+	})
+	return !rest.Plan().Kept
 }
 
 // isUndamaged reports whether the two heads still speak for their versions.
 func (c *versionCopy) isUndamaged() bool {
-	if c.OfSource == config.Broken || c.head.Record.Lost {
+	if c.OfSource != config.Unbroken || c.head.Record.Lost {
 		return false
 	}
 	return !c.HasLost && !c.slot.Present.Lost && c.slot.Present.Head().CopiedAfter >= uint64(c.Break)
