@@ -17,8 +17,12 @@ func aQueueGivesOutNoDamagedByte(t *testing.T) {
 	written := make([]byte, slotBytes+3*blockBytes+77)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(written)
 	damages := map[string]func(f *file, at int64) error{
-		"a flipped bit": func(f *file, at int64) error { return f.write([]byte{written[at] ^ 4}, at) },
-		"a cut":         func(f *file, at int64) error { return f.Truncate(at) },
+		"a flipped bit": func(f *file, at int64) error {
+			stored := make([]byte, 1) // it is encrypted, so any other byte might happen to equal it
+			_, err := f.ReadAt(stored, at)
+			return errors.Join(err, f.write([]byte{stored[0] ^ 4}, at))
+		},
+		"a cut": func(f *file, at int64) error { return f.Truncate(at) },
 	}
 	for name, damage := range damages {
 		for _, at := range []int64{0, blockBytes - 1, slotBytes, int64(len(written)) - 1} {
