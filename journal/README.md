@@ -315,6 +315,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [What a switch left behind](what-a-switch-left-behind.md)
 - [The mirror misjudged what its state proves](the-mirror-misjudged-its-state.md)
 - [The mirror took other stores' behaviour on trust](the-mirror-trusted-other-stores.md)
+- [Restores that refused too much](restores-that-refused-too-much.md)
 
 ### The control plane
 
@@ -395,6 +396,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Bytes that were never synced condemned a store](unsynced-bytes-condemned-a-store.md)
 - [A further disk panicked its server](a-further-disk-panicked-its-server.md)
 - [Deletes wedged full servers](deletes-wedged-full-servers.md)
+- [Room was kept for segments that did not exist](room-kept-for-segments-that-did-not-exist.md)
 
 ### Drains, redeploys, loans and upgrades
 
@@ -606,6 +608,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [An upload over a slow link starved beside plain saves](an-upload-starved-on-a-slow-link.md)
 - [After an undelete, a file failed conditions on its own date](a-date-that-never-passed.md)
 - [A pause just after the kernel's answer made a request young](a-pause-after-the-kernels-answer.md)
+- [A test's flipped bit was sometimes no damage](a-bit-that-did-not-flip.md)
+- [A new disk's label was never synced](a-label-that-was-never-synced.md)
 
 ## Past runs
 

@@ -17,8 +17,10 @@ const labelName = "label"
 // loadLabel reads either copy of the label, or makes one for an empty disk, and leaves the copy in labelName sound.
 func (v *volume) loadLabel() (label, error) {
 	l, own, err := readLabel(v.dir, labelName, v.data.labelFormat())
-	if err != nil || own == labelSound {
+	if err != nil {
 		return l, err
+	} else if own == labelSound {
+		return l, v.settleLabel(l)
 	}
 	l, inData, err := readLabel(v.dir, dataName(0), v.data.labelFormat())
 	switch {
@@ -30,6 +32,18 @@ func (v *volume) loadLabel() (label, error) {
 		l = label{Salt: v.rt.Uint64(), LogPages: pagesFor(int(v.tuning.LogSize)), FilePages: pagesFor(int(v.tuning.FileSize))}
 	}
 	return l, createFile(v.dir, labelName, l.sealed(v.data.labelFormat()))
+}
+
+// settleLabel writes the label again if no data file has followed it. The last run may have ended before it was synced,
+// and a power cut would then leave a data file with no label.
+func (v *volume) settleLabel(l label) error {
+	f, err := v.dir.Open(dataName(0))
+	if errors.Is(err, fs.ErrNotExist) {
+		return createFile(v.dir, labelName, l.sealed(v.data.labelFormat()))
+	} else if err != nil {
+		return err
+	}
+	return f.Close()
 }
 
 func (l label) sealed(level uint16) []byte {
