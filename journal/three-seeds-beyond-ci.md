@@ -6,7 +6,7 @@
 |---|---|---|---|---|
 | 2103 of `TestVersions` | `708da80f` | untidy | The simulator | Fixed |
 | 67 of `TestRetiring` | `2930e8d4` | stuck | [A boot that died unheard](a-boot-that-died-unheard.md) | Already fixed by `d9684bc0` |
-| 777 of `TestRetiring`, one of 1,000 | `38b33c66` | untidy | A loss that awaits no disk | Open |
+| 777 of `TestRetiring`, one of 1,000 | `38b33c66` | untidy | A loss that awaits no disk | [Fixed later](a-dropped-group-awaited-a-dead-disk.md) |
 
 ## 2103: a backup that nobody mounted
 
@@ -37,9 +37,7 @@ The seed passes at `38b33c66`, which alone proves little, since any change can r
 
 Alone, that fault heals once s2 has finished an epoch. Here s1 also lost its disk before then, so the group kept two faults after the retired disk was back, and waited for a salvage.
 
-`TestARetiredDiskThatIsLateLeavesNoFaultOnceItIsBack` scripts this, and also shows that the group completes if the inventory is current.
-
-**It is not fixed.** Two changes are worth trying, and neither was built: end such a loss once no disk is missing, as `Unmarked` does, or do not count a retired disk as missing. Both make a holder count as whole sooner. The first is wrong if a blank disk has replaced one that the inventory never saw, and the second needs to know which disk is the missing one. A mistake there loses blobs, while the bug costs a needless salvage.
+Two changes seemed worth trying, and neither was built then: end such a loss once no disk is missing, as `Unmarked` does, or do not count a retired disk as missing. Both make a holder count as whole sooner. The first is wrong if a blank disk has replaced one that the inventory never saw, and the second needs to know which disk is the missing one. A mistake there loses blobs, while the bug costs a needless salvage.
 
 ## Known issues that still have no test
 

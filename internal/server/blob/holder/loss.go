@@ -129,19 +129,31 @@ func (h *Holder) takeLossesAtStart(first bool) {
 		}
 	}
 	h.stock.Wiped = wiped
-	// The inventory lags, so a group may have left its shelf for a disk that is now away.
-	var moved []record.GroupID
-	for _, s := range h.stock.Shelves {
-		if isBack(s.Mark) {
-			moved = append(moved, slices.DeleteFunc(slices.Clone(s.Groups), func(id record.GroupID) bool { return isShelved(present, id) })...)
-		}
-	}
+	h.loseMoved(cfg, present)
 	h.takeLosses(cfg, nil, present)
-	if !allPresent || len(h.stock.Away) > 0 {
-		refused = append(refused, moved...)
-	}
 	for _, id := range refused {
 		h.loseUnlisted(cfg, id)
+	}
+}
+
+// loseMoved notes a loss in each group that has left its shelf, and may be on a disk that has gone since. The inventory lags,
+// but pieces move only between the disks that it shows in use. If all of those are here, the group has been dropped.
+func (h *Holder) loseMoved(cfg *config.Config, present []pieces.Shelf) {
+	var moved []record.GroupID
+	var gone []record.Position
+	for _, s := range h.stock.Shelves {
+		switch {
+		case hasDisk(present, s.Mark):
+			moved = append(moved, slices.DeleteFunc(slices.Clone(s.Groups), func(id record.GroupID) bool { return isShelved(present, id) })...)
+		case !s.Retired:
+			gone = append(gone, s.Mark)
+		}
+	}
+	if len(gone) == 0 {
+		return
+	}
+	for _, id := range moved {
+		h.lose(cfg, id, gone...)
 	}
 }
 
