@@ -3,7 +3,9 @@
 package test
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -17,17 +19,45 @@ type gauge struct {
 }
 
 func (c *cluster) gauges() []gauge {
+	ours := sync.OnceValue(c.farEndsOfOurConnections)
 	return []gauge{
 		{"MiB of memory", 16, func(_ string, p procfs.Proc) (int64, error) {
 			status, err := p.NewStatus()
 			return int64(status.RssAnon >> 20), err
 		}},
+		// The load keeps the connections that it opened during a stall. One that it has closed counts until the server closes it too.
 		{"descriptors", 10, func(_ string, p procfs.Proc) (int64, error) {
-			n, err := p.FileDescriptorsLen()
-			return int64(n), err
+			all, err := p.FileDescriptorTargets()
+			return int64(len(slices.DeleteFunc(all, func(target string) bool { return ours()[target] }))), err
 		}},
 		{"MiB of disk", 8, func(name string, _ procfs.Proc) (int64, error) { return c.diskUse(name) >> 20, nil }},
 	}
+}
+
+// farEndsOfOurConnections has the targets of the descriptors at the other end of this process's open connections.
+func (c *cluster) farEndsOfOurConnections() map[string]bool {
+	system, err := procfs.NewDefaultFS()
+	must(c.t, err)
+	self, err := system.Self()
+	must(c.t, err)
+	own, err := self.FileDescriptorTargets()
+	must(c.t, err)
+	slices.Sort(own)
+	sockets, err := system.NetTCP()
+	must(c.t, err)
+	target := func(inode uint64) string { return fmt.Sprintf("socket:[%d]", inode) }
+	byPorts := map[[2]uint64]string{}
+	for _, s := range sockets {
+		byPorts[[2]uint64{s.LocalPort, s.RemPort}] = target(s.Inode)
+	}
+	ends := map[string]bool{}
+	for _, s := range sockets {
+		_, isOwn := slices.BinarySearch(own, target(s.Inode))
+		if end, found := byPorts[[2]uint64{s.RemPort, s.LocalPort}]; isOwn && found {
+			ends[end] = true
+		}
+	}
+	return ends
 }
 
 // expectLevel watches processes for a while. For servers and for control members, the median of each gauge over the
