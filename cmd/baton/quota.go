@@ -21,7 +21,7 @@ func quotaCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "quota BUCKET",
 		Short:   "Set or show the limits on what a bucket holds",
-		Long:    "A limit that is not named stays as it is. Reads and deletes always work.",
+		Long:    "A limit that is not named stays as it is. Reads always work, and so do deletes that add no delete marker.",
 		Example: "  baton quota ink-designs --bytes 500GiB --files none",
 		Args:    arguments(1),
 	}

@@ -87,7 +87,7 @@ func (s *sim) beginVersioning() {
 	}
 	if v := s.versioning; v != nil && (s.isDrill || s.Chance(0.5)) {
 		s.switchMode(s.coordinator(nil))
-		s.RunUntil(refusalLimit, func() bool { return v.switches[0].end != 0 })
+		s.await("enabling versioning", refusalLimit, func() bool { return v.switches[0].end != 0 })
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"baton.example/baton/internal/check/sim"
 )
 
-const versionSeeds = 600
+const versionSeeds = 1500
 
 func TestVersions(t *testing.T) {
 	runSeeds(t, sim.RunVersions, seedsOr(versionSeeds), sim.ExpectedOfVersions(), "TestTraceVersions")

@@ -65,7 +65,7 @@ func TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards(t *testing.T)
 		r.coder().holder.Peers.HearFleet(&wire.Fleet{Down: down})
 		r.wait(time.Second)
 	}
-	r.within(codersPause+2*aWhile, "coding", r.hasCodedAll)
+	r.within(codersPause+aWhile, "coding", r.hasCodedAll)
 	r.save(1)
 	r.wait(2 * time.Second)
 	if n := r.count(func(p *world.Packet) bool { return p.Request.ShardRoom != nil }); n > 0 {
