@@ -189,7 +189,8 @@ func (s *sequence) removed(key, id string) {
 func (s *sequence) deleteMany(string) error {
 	var named []types.ObjectIdentifier
 	for _, key := range s.keys {
-		if id := oneOf(s, "", s.someID(key)); len(named) == 0 || s.random.IntN(2) == 0 {
+		id := oneOf(s, "", s.someID(key))
+		if len(named) == 0 || s.random.IntN(2) == 0 {
 			named = append(named, types.ObjectIdentifier{Key: &key, VersionId: optional(id)})
 			s.logf("  among others, delete %q, version %q", key, id)
 		}
