@@ -3,29 +3,26 @@ package control
 import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // stepCalendar adds the time that this controller has counted. A step that is not written is lost, which only
 // delays expiry. If the cluster's time has gone back, that is noted at once: new files now get old dates.
+// The calendar believes all dates from before its first step, so it begins with the first bucket, rules or none.
 func (t *controller) stepCalendar(d *core.Draft) {
-	if !d.Timed {
+	if !d.Timed || d.Config.Format < format.Five {
 		return
 	}
+	calendar, tick := d.Config.Calendar, d.Config.Settings.CalendarTick()
 	step := config.CalendarStep{Passed: d.Elapsed - max(t.stepped, t.Began), Now: d.Now}
-	if tick := d.Config.Settings.CalendarTick(); step.Passed < tick && !d.Config.Calendar.WentBack(step, tick) {
-		return
-	}
-	t.stepped = d.Elapsed
-	if d.Config.Calendar != nil || hasLifecycleRules(d.Config) { // a cluster that never has any stays idle
-		d.Delta.Calendar = &step
+	if calendar == nil && hasBuckets(d) || calendar != nil && step.Passed >= tick || calendar.WentBack(step, tick) {
+		t.stepped, d.Delta.Calendar = d.Elapsed, &step
 	}
 }
 
-func hasLifecycleRules(c *config.Config) bool {
-	for b := range c.Buckets() {
-		if len(b.Lifecycle) > 0 {
-			return true
-		}
+func hasBuckets(d *core.Draft) bool {
+	for range d.Config.Buckets() {
+		return true
 	}
-	return false
+	return len(d.Delta.CreateBuckets) > 0
 }

@@ -77,8 +77,14 @@ func TestErasCloseAfterGraceAndOnlyWithAFix(t *testing.T) {
 	})
 	withEras(t, time.Hour, func(c *cluster) {
 		quiesce()
-		version := c.config().Version
-		time.Sleep(10 * time.Minute)
-		equal(c, "the version of an idle cluster", c.config().Version, version)
+		c.staysIdleFor(10 * time.Minute)
 	})
+}
+
+// staysIdleFor allows no change of the config but the calendar's steps.
+func (c *cluster) staysIdleFor(span time.Duration) {
+	before := c.config()
+	time.Sleep(span)
+	steps := (c.config().Calendar.Counted - before.Calendar.Counted) / before.Settings.CalendarTick()
+	equal(c, "the version of an idle cluster", c.config().Version, before.Version+config.Version(steps))
 }

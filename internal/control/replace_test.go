@@ -80,9 +80,7 @@ func TestNothingIsReplacedInAMassOutage(t *testing.T) {
 		c.work(true)
 		c.kill(1, 4, 7)
 		c.awaitStandIns()
-		version := c.config().Version
-		time.Sleep(10 * time.Minute)
-		equal(c, "the config", c.config().Version, version)
+		c.staysIdleFor(10 * time.Minute)
 		equal(c, "mass outage", must(c.admin.Status())(c).MassOutage, true)
 		c.silence(false, 7)
 		time.Sleep(55 * time.Second)

@@ -43,7 +43,7 @@ func TestARuleRemovesNoMarkerOverVersionsThatItHasSkipped(t *testing.T) {
 		if err := c.ReadHistory(s.key(), record.Gap{Until: oldest.ID}, see); err != nil {
 			return err
 		}
-		if c.RemoveExpired(s.key(), seen[0], seen) == nil {
+		if c.RemoveExpired(access.Caller{}, s.key(), seen[0], seen) == nil {
 			return fmt.Errorf("the rule has removed the %d versions that it saw", len(seen))
 		}
 		return nil

@@ -190,6 +190,17 @@ func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Rep
 	if d.Config.CheckBulk(&d.Delta, config.BulkOfLifecycle(req.Lifecycle)-config.BulkOfLifecycle(b.Lifecycle)) != nil {
 		return &wire.Reply{Status: wire.Full}
 	}
+	// Rule V18.
+	if config.WithdrawsRules(b.Lifecycle, req.Lifecycle) {
+		routes := OfBucket(d.Config, b)
+		switch {
+		case !d.Timed:
+			return nil
+		case slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }):
+			return core.NotReady("the bucket's rules cannot be changed until its handovers complete")
+		}
+		d.renewAll(routes)
+	}
 	d.Delta.ChangeOptions(d.Config, b, config.ItsLifecycle, func(o *config.Options) { o.Lifecycle = req.Lifecycle })
 	return &wire.Reply{}
 }
@@ -225,11 +236,16 @@ func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Re
 		return core.NotReady("the bucket's versioning cannot be changed until its handovers complete")
 	}
 	d.Delta.ChangeOptions(d.Config, b, config.NotExported, func(o *config.Options) { o.Versioning = req.Versioning })
+	d.renewAll(routes)
+	return &wire.Reply{}
+}
+
+// renewAll fences the writes that go by a bucket's earlier settings.
+func (d *Draft) renewAll(routes []*config.Route) {
 	for _, r := range routes {
 		d.Claimed[r.ID] = struct{}{}
 		d.renewNow(r, false)
 	}
-	return &wire.Reply{}
 }
 
 func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.Reply {

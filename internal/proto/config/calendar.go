@@ -59,6 +59,15 @@ func (c *Calendar) Cutoff(span, tick time.Duration) (cutoff Time) {
 	return cutoff - Time(tick)
 }
 
+// WithoutJumps returns the cluster's time, less whatever it has jumped forward within a span. It overlooks three
+// ticks, so that it is the cluster's time itself if there was no jump. c may be nil.
+func (c *Calendar) WithoutJumps(now Time, span, tick time.Duration) Time {
+	if c == nil {
+		return now
+	}
+	return min(now, c.Cutoff(span, tick)+Time(span+3*tick))
+}
+
 // WentBack reports whether a step would show that the cluster's time has. c may be nil.
 func (c *Calendar) WentBack(step CalendarStep, tick time.Duration) bool {
 	return c != nil && c.jump(step) < -tick

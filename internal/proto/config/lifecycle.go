@@ -1,5 +1,7 @@
 package config
 
+import "slices"
+
 //msgp:vartuple LifecycleRule
 
 // MaxLifecycleDays keeps every span of a rule within a time.Duration.
@@ -34,4 +36,9 @@ func BulkOfLifecycle(rules []LifecycleRule) (n int) {
 func (r LifecycleRule) IsValid() bool {
 	least, longest := min(r.Days, r.NoncurrentDays, r.AbortDays), max(r.Days, r.NoncurrentDays, r.AbortDays)
 	return least >= 0 && longest <= MaxLifecycleDays && r.KeepNewer >= 0 && r.Date >= 0
+}
+
+// WithdrawsRules reports whether a change of a bucket's rules takes away or alters one that was in force.
+func WithdrawsRules(old, next []LifecycleRule) bool {
+	return slices.ContainsFunc(old, func(r LifecycleRule) bool { return !r.Disabled && !slices.Contains(next, r) })
 }

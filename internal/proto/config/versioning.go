@@ -17,6 +17,17 @@ func (c *Config) ModeHasSettled(b *Bucket, at Version) bool {
 	})
 }
 
+// RenewalsHaveSettled reports whether every renewal of a bucket's routes that was opened up to a version has settled.
+// No write under an earlier window can then be acknowledged.
+func (c *Config) RenewalsHaveSettled(b *Bucket, at Version) bool {
+	return c.Version >= at && !slices.ContainsFunc(b.Routes, func(ref RouteRef) bool {
+		r := c.Route(ref.ID)
+		return slices.ContainsFunc(r.Consulted(r.Last().Num)[1:], func(w Window) bool {
+			return w.FixedAt <= at && w.Num <= r.Opened && w.Owners == r.Window(w.Num-1).Owners
+		})
+	})
+}
+
 // InCharge picks one of the floor's owners for each key, so that they do not repeat each other's chores.
 func (c *Config) InCharge(k record.Key) ServerID {
 	route := c.RouteOf(k)

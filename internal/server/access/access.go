@@ -54,6 +54,8 @@ type Caller struct {
 	Abandoned func() bool
 	// Call, when set, is the same in all requests that reserve one write.
 	Call string
+	// Warrant, when set, must accept each config under which the request goes on. It is for the work of lifecycle rules.
+	Warrant func(*config.Config) error
 }
 
 // Gate lets requests in. Its methods block, and are safe for concurrent use.
@@ -100,6 +102,11 @@ func (p *Pass) check(cfg *config.Config, b *config.Bucket, action Action) error 
 			return err
 		}
 	}
+	if p.Caller.Warrant != nil {
+		if err := p.Caller.Warrant(cfg); err != nil {
+			return err
+		}
+	}
 	return p.checkSame(b)
 }
 
@@ -127,7 +134,7 @@ func (p *Pass) checkSame(b *config.Bucket) error {
 // The request may have begun hours ago, and this server may have been paused or cut off since.
 func (p *Pass) Allows(bucket record.BucketID, action Action) (err error) {
 	cfg := p.Records.Config()
-	if p.Caller.Key != nil {
+	if p.Caller.Key != nil || p.Caller.Warrant != nil {
 		if cfg, err = p.gate.Recent(); err != nil {
 			return err
 		}
@@ -156,6 +163,7 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 		return p.Allows(bucket, Write)
 	}
 	p.Caller.Keeps.guard(&w)
+	w.OthersFirst = p.Caller.Warrant != nil
 	if !p.MayDestroy() {
 		w.Under = requireVersions
 	}

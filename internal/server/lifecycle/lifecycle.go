@@ -32,6 +32,8 @@ const (
 	tick = time.Second
 	// writers is how many keys are changed at once.
 	writers = 8
+	// mostFollowed is how many changed keys are judged one by one in a tick. Any others have their whole runs read.
+	mostFollowed = 16384
 )
 
 // Options are the parts of a booted server that this package needs.
@@ -104,6 +106,19 @@ func policyOf(cfg *config.Config, id record.BucketID) *policy {
 	return p
 }
 
+var errRulesChanged = errors.New("the bucket's rules have changed")
+
+// callerUnder returns the caller of writes that a config's rules for a bucket ask for (rule V18).
+func callerUnder(judged *config.Config, id record.BucketID) access.Caller {
+	rules := policyOf(judged, id).rules
+	return access.Caller{Warrant: func(cfg *config.Config) error {
+		if !slices.Equal(policyOf(cfg, id).rules, rules) {
+			return errRulesChanged
+		}
+		return nil
+	}}
+}
+
 func (e *expirer) pass() (err error) {
 	cfg := e.Feed.Current()
 	e.follow(cfg)
@@ -141,18 +156,53 @@ func (e *expirer) review(cfg *config.Config) {
 	e.schedules = kept
 }
 
-// follow brings forward the runs in which keys have changed.
+// follow brings forward the runs in which keys have changed. A change can make a key due at once: a removal brings
+// back an old file, a save pushes an old version past those that are kept, and a repair brings records of any age.
 func (e *expirer) follow(cfg *config.Config) {
 	var all bool
+	var changed []record.Key
 	e.followed, all = e.Owner.ChangedKeys(e.followed, func(k record.Key) bool {
-		if s := e.schedules[k.Bucket]; s != nil && !record.Internal(k.Name) {
-			s.hasten(k.Name, after(cfg.Calendar.Counted, policyOf(cfg, k.Bucket).afterChange(k.Name)))
+		if record.IsRow(k.Name) {
+			k = k.OfBytes()
+		}
+		s := e.schedules[k.Bucket]
+		switch {
+		case s == nil || record.Internal(k.Name) || cfg.InCharge(k) != e.Owner.Self:
+		case len(changed) < mostFollowed:
+			changed = append(changed, k)
+		default:
+			s.hasten(k.Name, 0)
 		}
 		return len(e.schedules) > 0
 	})
 	if !all {
 		e.schedules = nil
+		return
 	}
+	for _, k := range pace.Paced(e.Owner.Store.Pacer, pace.Chore, slices.Compact(changed)) {
+		if s := e.schedules[k.Bucket]; s.runOf(k.Name).due > cfg.Calendar.Counted {
+			s.hasten(k.Name, after(cfg.Calendar.Counted, e.afterChange(cfg, k)))
+		}
+	}
+}
+
+// afterChange returns how soon anything of a key expires, by this server's records. In doubt it returns zero.
+func (e *expirer) afterChange(cfg *config.Config, k record.Key) time.Duration {
+	v := policyOf(cfg, k.Bucket).judge(k.Name)
+	if len(v.on) == 0 {
+		return env.Forever
+	}
+	head, err := e.Owner.LocalEntry(k, false)
+	if err != nil {
+		return 0
+	}
+	if !head.Record.HasVersion() {
+		return env.Forever
+	}
+	if _, err := v.seeLocal(&head.Record, e.Owner.LocalRows(&head)); err != nil || v.end() {
+		return 0
+	}
+	return v.wait
 }
 
 // expireDue goes through the runs that are due, and cuts them anew.
@@ -240,13 +290,13 @@ func (e *expirer) expire(k record.Key, gap record.Gap) error {
 			return err
 		}
 		if len(v.remove) == 0 {
-			err := e.Files.DeleteExpired(k, v.head)
+			err := e.Files.DeleteExpired(callerUnder(cfg, k.Bucket), k, v.head)
 			if err == nil {
 				e.Expired.Files.Add(1)
 			}
 			return err
 		}
-		if err := e.Files.RemoveExpired(k, v.head, v.remove); err != nil {
+		if err := e.Files.RemoveExpired(callerUnder(cfg, k.Bucket), k, v.head, v.remove); err != nil {
 			return err
 		}
 		for _, version := range v.remove {
@@ -281,7 +331,7 @@ func (e *expirer) abortUploads(bucket record.BucketID) error {
 		return len(old) < mostAborted
 	})
 	writeEach(e.Options, old, func(u record.Upload) {
-		if e.Abort(access.Caller{}, cfg.Bucket(bucket).Name, u) == nil { // or the next pass tries again
+		if e.Abort(callerUnder(cfg, bucket), cfg.Bucket(bucket).Name, u) == nil { // or the next pass tries again
 			e.Expired.Uploads.Add(1)
 		}
 	})

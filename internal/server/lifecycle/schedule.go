@@ -46,9 +46,13 @@ func (b basis) equal(o basis) bool {
 
 func newSchedule(on basis) *schedule { return &schedule{on, []run{{}}} }
 
+func (s *schedule) runOf(name string) *run {
+	return &s.runs[sort.Search(len(s.runs), func(i int) bool { return s.runs[i].from > name })-1]
+}
+
 // hasten has a key looked at by a count.
 func (s *schedule) hasten(name string, due time.Duration) {
-	r := &s.runs[sort.Search(len(s.runs), func(i int) bool { return s.runs[i].from > name })-1]
+	r := s.runOf(name)
 	r.due = min(r.due, due)
 }
 

@@ -53,25 +53,6 @@ func (p *policy) untilExpiry(r *config.LifecycleRule, date int64) time.Duration 
 	return env.Forever
 }
 
-// afterChange returns how soon a change to a file can make any of its versions expire.
-func (p *policy) afterChange(file string) time.Duration {
-	wait := env.Forever
-	for _, r := range p.rulesOn(file) {
-		if r.LoneMarkers {
-			return 0
-		}
-		if r.NoncurrentDays+r.KeepNewer > 0 {
-			wait = min(wait, p.span(r.NoncurrentDays))
-		}
-		if r.Days > 0 {
-			wait = min(wait, p.span(r.Days))
-		} else {
-			wait = min(wait, p.untilExpiry(r, 0))
-		}
-	}
-	return wait
-}
-
 // aborts reports whether an upload has been open for too long.
 func (p *policy) aborts(u record.Upload) bool {
 	return slices.ContainsFunc(p.rulesOn(u.File), func(r *config.LifecycleRule) bool {

@@ -25,7 +25,8 @@ func (s *Service) ReadHistory(k record.Key, gap record.Gap, yield func(*record.R
 
 // RemoveExpired removes some versions that ReadHistory has shown under a head: noncurrent ones, or a lone delete
 // marker. It fails if the choice may no longer hold (rule V12).
-func (s *Service) RemoveExpired(k record.Key, head *record.Record, versions []*record.Record) error {
+func (s *Service) RemoveExpired(c access.Caller, k record.Key, head *record.Record, versions []*record.Record) error {
+	p := s.Gate.Pass(c)
 	lone := slices.Contains(versions, head)
 	if lone { // the read may have left rows out
 		if heir, err := heirOf(s.Records, &record.Entry{Key: k, Record: *head}); err != nil || heir != nil {
@@ -38,12 +39,13 @@ func (s *Service) RemoveExpired(k record.Key, head *record.Record, versions []*r
 		}
 		return nil
 	}
-	return s.removeAll(s.Records, k, coord.Write{If: unchanged}, versions)
+	return s.removeAll(p.Records, k, p.Gated(coord.Write{If: unchanged}), versions)
 }
 
 // DeleteExpired deletes a file as a client would, unless it is no longer current.
-func (s *Service) DeleteExpired(k record.Key, head *record.Record) error {
-	_, err := s.Put(s.Gate.Pass(access.Caller{}), coord.ByID(k), coord.Write{
+func (s *Service) DeleteExpired(c access.Caller, k record.Key, head *record.Record) error {
+	p := s.Gate.Pass(c)
+	_, err := s.Put(p, coord.ByID(k), p.Gated(coord.Write{
 		Expects: coord.Expectation{ETag: head.Meta.ETag},
 		If: func(present *record.Record) error {
 			if present.VersionID() != head.VersionID() {
@@ -51,7 +53,7 @@ func (s *Service) DeleteExpired(k record.Key, head *record.Record) error {
 			}
 			return nil
 		},
-	})
+	}))
 	return err
 }
 

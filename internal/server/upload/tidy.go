@@ -23,10 +23,12 @@ const (
 )
 
 // Expired reports whether an open upload with this record has been sent nothing for upload-expiry.
-// Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided.
+// Nothing expires while the cluster's time is only a guess, which one wrong clock may have decided. No jump of it is age.
 func (s *Service) Expired(id record.UploadID, state *record.Record) bool {
-	now, expiry := s.peers.Clock.Read(), s.files.Config().Settings.UploadExpiry
-	return s.expiry.steady(expiry, s.rt.Elapsed()) && now.Generation != 0 && id.Abandoned(state, now.Now.Std(), expiry)
+	clock, cfg := s.peers.Clock.Read(), s.files.Config()
+	expiry := cfg.Settings.UploadExpiry
+	now := cfg.Calendar.WithoutJumps(clock.Now, expiry, cfg.Settings.CalendarTick())
+	return s.expiry.steady(expiry, s.rt.Elapsed()) && clock.Generation != 0 && id.Abandoned(state, now.Std(), expiry)
 }
 
 // Tidy ends an upload that has expired, and settles a claim that its Complete has left. If the upload has ended, it deletes the parts that its file does not name.

@@ -1,0 +1,18 @@
+# Lifecycle rules deleted after their removal, after a jump of the clocks, and too late
+
+**Found by** a tester (a model), as `versions/14`, `versions/06` and `versions/07`. The fixer (a model) found the cases of uploads and of `NewerNoncurrentVersions` by reading.
+
+**How it showed.** A paused server went on deleting files seconds after their rule was gone. Clocks that jumped soon after a cluster's first rule had it delete new files, and any jump ended open uploads. An undeleted file expired a whole period late, and so did an old version that a save had pushed past those that a rule keeps.
+
+**Causes.** A pass asked for the latest config once, and its writes checked nothing. The calendar began a tick after the first rule, and believed whatever time it was then. Uploads did not use it. The schedule took every change of a key for a new file.
+
+**Fixes.**
+- Rule V18. The fence and the check of the rules were not enough: a server that is paused just before its commit stores the tombstone on its own disk when it wakes, and a later read takes that for the winner. So a rule's write goes to another owner first.
+- The calendar begins with the first bucket, and uploads expire by the cluster's time less its jumps.
+- A changed key is judged by its own records.
+
+**Cost.** A rule's write takes one more round trip. Withdrawing a rule renews the bucket's routes, so it needs two owners of each, and gets 503 while a route has 64 windows. The config of an idle cluster changes every ten minutes, so two tests of an idle config now allow the calendar's steps, and still nothing else. In a bucket with rules, the owner in charge reads each changed key once.
+
+**Left.** A rule's `Date` still believes a jump after seven days. To refuse it for ever would make every outage of the controller delay that date, and a cluster that was born in 1970 never reach it. Dates from before an upgraded cluster's calendar began are believed.
+
+**Tests.** `TestARemovedRuleDeletesNothing` and `TestARemovedRulesWriteThatWasOnItsWayIsFenced` with three mutants, `TestAJumpBeforeTheFirstRuleIsNoAge`, `TestAJumpEndsNoUpload`, `TestAnUndeletedFileExpiresByItsOwnDate`, `TestAnOldVersionGoesOnceItIsNoLongerAmongTheNewest`.
