@@ -43,6 +43,21 @@ func (a *attempt) aside() bool {
 	return a.err == nil && a.response.Header[extension.AsideHeader] != nil
 }
 
+// misdirected reports whether an attempt has been collected, and had reached another cluster.
+func (a *attempt) misdirected() bool { return a.collected && errors.Is(a.err, errForeign) }
+
+// unserved reports whether a collected attempt has found no cluster that works.
+func (a *attempt) unserved() bool {
+	return a.err != nil || a.response.StatusCode == http.StatusServiceUnavailable && !wasShed(a.response)
+}
+
+// discard is for an attempt that has come back.
+func (a *attempt) discard() {
+	if a.err == nil {
+		_ = a.response.Body.Close()
+	}
+}
+
 // final reports whether a collected attempt was refused in a way that holds for all attempts of its write.
 func (a *attempt) final() bool {
 	return a.err == nil && a.response.Header[extension.FinalHeader] != nil
@@ -98,7 +113,10 @@ func (a *attempt) send(r *http.Request) {
 	}
 	a.server.inFlight.Add(1)
 	a.response, a.err = a.server.pool.transport.RoundTrip(r) //nolint:bodyclose // the call closes it, or hands it to its caller
-	if a.err == nil && awaitsOutcome(r, a.response) {
+	if a.err == nil && a.call.cluster.disowns(a.response) {
+		a.discard()
+		a.err = errForeign
+	} else if a.err == nil && awaitsOutcome(r, a.response) {
 		a.err = readOutcome(a.response, heartbeat{a})
 	} else if a.err == nil && a.call.mayHold(a.response) {
 		a.held = true
@@ -117,6 +135,9 @@ func (a *attempt) unsent() bool {
 // uncertain reports whether the attempt, if it is a write, may have taken effect without saying so.
 // Its call must have run, so that an attempt without a response can send no more.
 func (a *attempt) uncertain() bool {
+	if a.misdirected() {
+		return false
+	}
 	if !a.collected || a.err != nil {
 		return !a.incomplete() && (!a.collected || !a.unsent())
 	}

@@ -34,7 +34,8 @@ type call struct {
 	signed      time.Time     // about when that was, by the client's clock
 	query       sigv4.Query
 	bucket, key string
-	sender      Sender // nil unless the request is somebody else's, which the client must never sign
+	sender      Sender   // nil unless the request is somebody else's, which the client must never sign
+	cluster     *cluster // the client's, when the call was run
 	owners      []*server
 	first       *server // if set, the server to start with
 	excluded    *server // if set, a server to leave out
@@ -58,6 +59,8 @@ type call struct {
 func (k *call) run() (*http.Response, error) {
 	k.client.hedging.earn()
 	k.results = make(chan *attempt, maxAttempts)
+	k.cluster = k.client.servers.cluster.Load()
+	k.cluster.address(k.request.Header)
 	if !k.launch() {
 		return nil, errNoServer
 	}
@@ -66,6 +69,9 @@ func (k *call) run() (*http.Response, error) {
 		k.awaitOtherAttempts()
 	}
 	k.dismissLosers()
+	if k.winner.unserved() && k.movedOn() && !k.changes() && !hasBody(k.request) {
+		return k.runAgain()
+	}
 	if k.winner.err != nil {
 		k.finish()
 		return nil, k.winner.err
@@ -79,6 +85,19 @@ func (k *call) run() (*http.Response, error) {
 	}
 	k.client.followStamp(k.bucket, response, k.winner.server)
 	return response, nil
+}
+
+// runAgain is run at the client's new cluster, for a call that changes nothing and has no body.
+func (k *call) runAgain() (*http.Response, error) {
+	k.winner.discard()
+	k.finish()
+	again := *k
+	again.request = k.request.Clone(k.request.Context())
+	again.request.Header.Del(extension.ClusterHeader)
+	again.owners, again.first, again.attempts, again.pending = nil, nil, nil, 0
+	response, err := again.run()
+	k.winner = again.winner
+	return response, err
 }
 
 func (k *call) race() *attempt {
@@ -113,7 +132,7 @@ func (k *call) race() *attempt {
 func (k *call) mostTelling() *attempt {
 	last := k.attempts[len(k.attempts)-1]
 	for _, a := range slices.Backward(k.attempts) {
-		if last.unsent() && a.err == nil && !a.dropped {
+		if (last.unsent() || last.misdirected()) && a.err == nil && !a.dropped {
 			return a
 		}
 	}
@@ -123,9 +142,8 @@ func (k *call) mostTelling() *attempt {
 func (k *call) collect(a *attempt) {
 	a.collected = true
 	k.pending--
-	if a.aside() { // which is as good as a probe that has failed
-		a.server.silent.Store(true)
-		a.server.penalize()
+	if a.aside() || a.misdirected() {
+		a.server.shun()
 	}
 }
 
@@ -330,21 +348,16 @@ func (k *call) updateHealth(winner *attempt) {
 }
 
 func (k *call) dismissLosers() {
-	discard := func(a *attempt) {
-		if a.err == nil {
-			_ = a.response.Body.Close()
-		}
-	}
 	for _, a := range k.attempts {
 		if a != k.winner {
 			a.end()
 			if a.collected {
-				discard(a)
+				a.discard()
 			}
 		}
 	}
 	for range k.pending {
-		go func() { discard(<-k.results) }()
+		go func() { (<-k.results).discard() }()
 	}
 }
 

@@ -51,6 +51,7 @@ type Client struct {
 	servers *pool
 	routes  routeCache
 	hedging hedging
+	review  review
 
 	throttles [256]throttle
 

@@ -54,8 +54,8 @@ func (t *table) owners(key string, now time.Time) []*server {
 	return windows[i].owners
 }
 
-// parseTable leaves out owners whose endpoints the pool refuses.
-func parseTable(encoded io.Reader, servers *pool) (*table, error) {
+// parseTable reads routes that were asked of a cluster. It leaves out owners whose endpoints the pool refuses.
+func parseTable(encoded io.Reader, asked *cluster, servers *pool) (*table, error) {
 	var routes extension.Routes
 	if err := json.NewDecoder(io.LimitReader(encoded, maxRoutesBytes)).Decode(&routes); err != nil {
 		return nil, err
@@ -65,6 +65,9 @@ func parseTable(encoded io.Reader, servers *pool) (*table, error) {
 	}
 	if len(routes.Routes) == 0 || routes.Routes[0].From != 0 {
 		return nil, errors.New("the routes do not cover the bucket")
+	}
+	if err := servers.adopt(asked, routes); err != nil {
+		return nil, err
 	}
 	t := &table{version: routes.Version, routes: make([]route, len(routes.Routes))}
 	for i, r := range routes.Routes {
@@ -88,7 +91,7 @@ func parseTable(encoded io.Reader, servers *pool) (*table, error) {
 type routeCache struct {
 	mu       sync.RWMutex
 	tables   map[string]*table
-	fetching map[string]bool
+	fetching map[string]bool // false for a fetch whose result is no longer wanted
 }
 
 func (c *routeCache) lookup(bucket string) *table {
@@ -97,11 +100,23 @@ func (c *routeCache) lookup(bucket string) *table {
 	return c.tables[bucket]
 }
 
+// clearAfter drops every table, and whatever the fetches under way will bring, once it has run a change of cluster.
+func (c *routeCache) clearAfter(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	clear(c.tables)
+	for bucket := range c.fetching {
+		c.fetching[bucket] = false
+	}
+}
+
 // begin reports whether the caller may fetch a bucket's routes, as of a version. If so it must call end.
 func (c *routeCache) begin(bucket string, version uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t := c.tables[bucket]; t != nil && t.version >= version || c.fetching[bucket] || len(c.fetching) == maxFetches {
+	_, busy := c.fetching[bucket]
+	if t := c.tables[bucket]; t != nil && t.version >= version || busy || len(c.fetching) == maxFetches {
 		return false
 	}
 	c.fetching[bucket] = true
@@ -112,9 +127,10 @@ func (c *routeCache) begin(bucket string, version uint64) bool {
 func (c *routeCache) end(bucket string, t *table) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	wanted, begun := c.fetching[bucket]
 	delete(c.fetching, bucket)
 	old := c.tables[bucket]
-	if t == nil || old != nil && old.version > t.version {
+	if t == nil || begun && !wanted || old != nil && old.version > t.version {
 		return
 	}
 	if old == nil && len(c.tables) == maxCachedBuckets {
@@ -164,5 +180,5 @@ func (c *Client) fetchTable(bucket string, from *server) (*table, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, errors.New(response.Status)
 	}
-	return parseTable(response.Body, c.servers)
+	return parseTable(response.Body, k.winner.call.cluster, c.servers)
 }

@@ -22,7 +22,7 @@ func TestTheHashPicksTheRoute(t *testing.T) {
 	const route = `{"from": "%d", "windows": [{"owners": ["https://%s.test", "http://plain.test"]}]}`
 	hash := extension.KeyHash("k")
 	for from, want := range map[uint64]string{hash - 1: "high.test", hash: "high.test", hash + 1: "low.test"} {
-		table, err := parseTable(strings.NewReader(fmt.Sprintf(`{"format": 1, "routes": [`+route+","+route+"]}", 0, "low", from, "high")), testPool(t))
+		table, err := parseTable(strings.NewReader(fmt.Sprintf(`{"format": 1, "routes": [`+route+","+route+"]}", 0, "low", from, "high")), nil, testPool(t))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -40,7 +40,7 @@ func TestUnusableRoutesAreRefused(t *testing.T) {
 		`{"format": 1, "routes": [{"from": "0"}]}`,
 		`{"format": 1, "routes": [{"from": "0", "windows": [{}]}, {"from": "0", "windows": [{}]}]}`,
 	} {
-		if _, err := parseTable(strings.NewReader(text), testPool(t)); err == nil {
+		if _, err := parseTable(strings.NewReader(text), nil, testPool(t)); err == nil {
 			t.Errorf("accepted %s", text)
 		}
 	}

@@ -30,16 +30,18 @@ const (
 	maxDoublings = 5
 )
 
-// pool is every server that the client has heard of.
+// pool is every server of its cluster that the client has heard of.
 type pool struct {
 	background context.Context
 	transport  http.RoundTripper
 	seed       *url.URL // the first endpoint
+	seeds      int      // how many of all are the endpoints
 	epoch      time.Time
+	cluster    atomic.Pointer[cluster]
 
 	mu     sync.RWMutex
 	byHost map[string]*server
-	all    []*server // only appended to
+	all    []*server // only appended to, or replaced
 }
 
 func newPool(background context.Context, transport http.RoundTripper, endpoints []string) (*pool, error) {
@@ -52,6 +54,7 @@ func newPool(background context.Context, transport http.RoundTripper, endpoints 
 			return nil, err
 		}
 	}
+	p.seeds = len(p.all)
 	return p, nil
 }
 
@@ -75,9 +78,14 @@ func (p *pool) add(endpoint string) (*server, error) {
 	case len(p.all) == maxServers:
 		return nil, fmt.Errorf("baton: more than %d endpoints", maxServers)
 	}
+	return p.enter(u), nil
+}
+
+// enter is called with the lock held.
+func (p *pool) enter(u *url.URL) *server {
 	s := &server{pool: p, url: u, number: len(p.all)}
 	p.byHost[u.Host], p.all = s, append(p.all, s)
-	return s, nil
+	return s
 }
 
 // chooseFor is choose for a call to a key. Each key has a favourite among its owners, so that one cache holds the file
@@ -183,6 +191,12 @@ func (s *server) penalize() {
 	}
 }
 
+// shun is for a server whose answer is as good as a probe that has failed.
+func (s *server) shun() {
+	s.silent.Store(true)
+	s.penalize()
+}
+
 // gone tells a dead, paused or cut-off server from a busy one, without blocking. Whoever waits on the server asks repeatedly,
 // and says for how long it has been idle. Answers to others excuse only a short wait: the server may reach only some of its peers.
 func (s *server) gone(idle time.Duration) bool {
@@ -263,18 +277,26 @@ func (s *server) watchedProbe() bool {
 }
 
 func (s *server) ready() bool {
+	own := s.pool.cluster.Load()
+	response, err := s.askReady(own) //nolint:bodyclose // it is closed already
+	// A server that is stopping may close its port, and still finish its requests.
+	s.stopping.Store(err == nil && response.Header[extension.StoppingHeader] != nil || s.stopping.Load() && errors.Is(err, syscall.ECONNREFUSED))
+	return err == nil && response.StatusCode == http.StatusOK && !own.disowns(response)
+}
+
+// askReady returns the answer to a probe, with its body closed.
+func (s *server) askReady(own *cluster) (*http.Response, error) {
 	ctx, cancel := context.WithTimeout(s.pool.background, probeTimeout)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url.String()+extension.ReadyPath, nil)
 	if err != nil {
-		return false
+		return nil, err
 	}
+	own.address(r.Header)
 	response, err := s.pool.transport.RoundTrip(r)
-	// A server that is stopping may close its port, and still finish its requests.
-	s.stopping.Store(err == nil && response.Header[extension.StoppingHeader] != nil || s.stopping.Load() && errors.Is(err, syscall.ECONNREFUSED))
 	if err != nil {
-		return false
+		return nil, err
 	}
 	_ = response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	return response, nil
 }

@@ -441,6 +441,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The Go client hedged without bound under overload](hedges-without-bound.md)
 - [A stream from an open pipe hung](a-tail-that-waited-for-an-end.md)
 - [A forgotten host, a file named like a health check, and a gateway's panic](hosts-and-hang-ups.md)
+- [A drained server's address led to another cluster](a-retired-address-led-to-another-cluster.md)
 
 ### Keys, secrets and signatures
 

@@ -87,6 +87,7 @@ func (q *request) probe() bool {
 		status = http.StatusServiceUnavailable
 	}
 	q.tellTime()
+	q.tellCluster(cfg)
 	q.set(extension.TailHeader, "true")
 	_ = q.respond(status)
 	return true

@@ -115,6 +115,9 @@ func (q *request) serve() (err error) {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next response.
 		q.w.WriteHeader(http.StatusContinue)
 	}
+	if err := q.refuseMisdirected(); err != nil {
+		return err
+	}
 	if q.Refusal != nil && q.Refusal() != nil {
 		q.set("Connection", "close") // so that a balancer takes the next attempt elsewhere
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "This process has been replaced. Nothing has changed; try another server."}

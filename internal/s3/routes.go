@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 )
@@ -48,6 +49,7 @@ func (q *request) getRoutes() error {
 		return err
 	}
 	routes := extension.Routes{Format: extension.RoutesFormat, Version: uint64(cfg.Version)}
+	routes.Cluster, routes.AlwaysSaid = clusterName(cfg), cfg.Format >= format.Six
 	for _, ref := range b.Routes {
 		r, route := cfg.Route(ref.ID), extension.Route{From: ref.From}
 		for _, w := range r.Consulted(r.Last().Num) {

@@ -132,6 +132,9 @@ type Routes struct {
 	Format  int     `json:"format"`
 	Version uint64  `json:"version"`
 	Routes  []Route `json:"routes"` // in order of From, starting at 0
+	// Cluster is the value for ClusterHeader. AlwaysSaid means that every server answers with that header.
+	Cluster    string `json:"cluster,omitempty"`
+	AlwaysSaid bool   `json:"always_said,omitempty"`
 }
 
 // Route serves the key hashes from From up to the next route's.

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+)
+
+// An address outlives its server, and may pass to another cluster, even one that has the same keys. So a client keeps to
+// the cluster of its first routes, and names it in every request. To the client, any other's server is one that has failed.
+// It changes clusters only when most of its endpoints have, and no server of the old one serves clients.
+
+// reconsiderEvery spaces out the questions that failed calls put to the endpoints.
+const reconsiderEvery = time.Second
+
+var errForeign = errors.New("baton: the server belongs to another cluster")
+
+// cluster is the one that a client keeps to. It is immutable. A nil one is not known yet.
+type cluster struct {
+	name       string
+	alwaysSaid bool // see extension.Routes
+}
+
+// address names the cluster in a request.
+func (c *cluster) address(h http.Header) {
+	if c != nil {
+		h[extension.ClusterHeader] = []string{c.name}
+	}
+}
+
+// disowns reports whether a response is certainly not this cluster's.
+func (c *cluster) disowns(response *http.Response) bool {
+	if c == nil {
+		return false
+	}
+	if said := response.Header.Get(extension.ClusterHeader); said != "" {
+		return said != c.name
+	}
+	switch response.StatusCode {
+	case http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusRequestURITooLong,
+		http.StatusExpectationFailed, http.StatusTooManyRequests, http.StatusRequestHeaderFieldsTooLarge:
+		return false // net/http or a proxy may give these on a server's behalf
+	}
+	return c.alwaysSaid && response.StatusCode < http.StatusInternalServerError
+}
+
+// adopt takes the cluster from routes that were asked for under another, which must still be the pool's.
+func (p *pool) adopt(asked *cluster, routes extension.Routes) error {
+	given := cluster{routes.Cluster, routes.AlwaysSaid}
+	known := asked != nil && (given.name != asked.name || asked.alwaysSaid || !given.alwaysSaid)
+	if given.name != "" && !known {
+		p.cluster.CompareAndSwap(asked, &given)
+	}
+	if now := p.cluster.Load(); now != asked && (now == nil || now.name != given.name) {
+		return errForeign
+	}
+	return nil
+}
+
+// review is the search for a reason to change clusters. One runs at a time.
+type review struct {
+	mu    sync.Mutex
+	began time.Time
+	done  chan struct{} // nil unless one is running
+}
+
+// movedOn follows a call that no server has served. It reports whether the client has left the call's cluster since.
+// It waits to find out only if the call has met another.
+func (k *call) movedOn() bool {
+	if k.cluster == nil || k.request.Context().Err() != nil {
+		return false
+	}
+	metAnother := slices.ContainsFunc(k.attempts, (*attempt).misdirected)
+	done := k.client.reconsider(metAnother)
+	if !metAnother {
+		return false
+	}
+	select {
+	case <-done:
+	case <-k.request.Context().Done():
+	}
+	return k.client.servers.cluster.Load() != k.cluster
+}
+
+// reconsider starts a review, if it is urgent or due, and returns a channel that is closed at its end.
+func (c *Client) reconsider(urgent bool) <-chan struct{} {
+	r := &c.review
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.done != nil || !urgent && time.Since(r.began) < reconsiderEvery {
+		return r.done
+	}
+	r.began, r.done = time.Now(), make(chan struct{})
+	go func() {
+		if next, moved := c.servers.successor(); moved {
+			c.routes.clearAfter(func() { c.servers.startOver(next) })
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		close(r.done)
+		r.done = nil
+	}()
+	return r.done
+}
+
+// successor returns the cluster that most of the endpoints now belong to, if the pool's own serves nobody.
+// That is nil if its servers are too old to name it.
+func (p *pool) successor() (_ *cluster, moved bool) {
+	p.mu.RLock()
+	all := p.all
+	p.mu.RUnlock()
+	own := p.cluster.Load()
+	votes, stays := poll(own, all[:p.seeds])
+	for name, count := range votes {
+		if stays || count <= p.seeds/2 {
+			continue
+		}
+		_, stays = poll(own, all[p.seeds:])
+		if name == "" {
+			return nil, !stays
+		}
+		return &cluster{name: name}, !stays
+	}
+	return nil, false
+}
+
+// poll counts the servers of each other cluster, and reports whether any is of the given one. Standbys do not count.
+func poll(own *cluster, servers []*server) (others map[string]int, found bool) {
+	answers := make(chan *http.Response, len(servers))
+	for _, s := range servers {
+		go func() {
+			response, _ := s.askReady(own) //nolint:bodyclose // it is closed already
+			answers <- response
+		}()
+	}
+	others = map[string]int{}
+	for range servers {
+		switch r := <-answers; {
+		case r == nil || r.Header[extension.TimeHeader] == nil || r.Header[extension.StandbyHeader] != nil:
+		case own.disowns(r):
+			others[r.Header.Get(extension.ClusterHeader)]++
+		default:
+			found = true
+		}
+	}
+	return others, found
+}
+
+// startOver forgets all that the pool has learned of its last cluster.
+func (p *pool) startOver(next *cluster) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	seeds := p.all[:p.seeds]
+	p.all, p.byHost = nil, map[string]*server{}
+	for _, s := range seeds {
+		p.enter(s.url)
+	}
+	p.cluster.Store(next)
+}

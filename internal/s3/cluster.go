@@ -1,0 +1,45 @@
+package s3
+
+import (
+	"strconv"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/config"
+)
+
+// clusterName is empty until the cluster has an id.
+func clusterName(cfg *config.Config) string {
+	if cfg.Cluster.IsZero() {
+		return ""
+	}
+	return strconv.FormatUint(cfg.Cluster.Random, 16)
+}
+
+// refuseMisdirected tells a routing client which cluster this is. The client may know this address from another
+// cluster's routes, and that one may have the same keys.
+func (q *request) refuseMisdirected() error {
+	meant := q.header(extension.ClusterHeader)
+	if meant == "" {
+		return nil
+	}
+	own := clusterName(q.Backend.Config())
+	if own == "" {
+		return nil
+	}
+	q.set(extension.ClusterHeader, own)
+	if meant != own {
+		return &apiError{extension.StatusMisdirected, "MisdirectedRequest", "This server belongs to another cluster. Nothing has changed."}
+	}
+	return nil
+}
+
+// tellCluster is for a probe, which any cluster answers.
+func (q *request) tellCluster(cfg *config.Config) {
+	if q.r.Header[extension.ClusterHeader] == nil || cfg.Cluster.IsZero() {
+		return
+	}
+	q.set(extension.ClusterHeader, clusterName(cfg))
+	if cfg.Site.Standby {
+		q.set(extension.StandbyHeader, "true")
+	}
+}
