@@ -146,7 +146,15 @@ func goOnFromAnotherServer(t *testing.T, size int) {
 func TestADeadServerHidesNoOtherServersRefusal(t *testing.T) {
 	c := startWithoutHedges(t)
 	_, url := c.stock(0)
-	c.inject(func(id int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	var first atomic.Bool
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if r.URL.Path == extension.ReadyPath {
+			front.ServeHTTP(w, r)
+			return
+		}
+		if !first.CompareAndSwap(false, true) {
+			panic(http.ErrAbortHandler) // two handlers would each wait for the other's server to close
+		}
 		for i, s := range c.servers {
 			if i != id-1 {
 				s.Close()
