@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -21,6 +22,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/api"
 )
 
 const (
@@ -40,6 +42,9 @@ type fake struct {
 	buckets map[string]map[string]*fakeFile
 	uploads []*fakeFile
 	writes  int
+	// log has the key of each write. The feed no longer has the first trimmed of those.
+	log     []string
+	trimmed int
 }
 
 type fakeFile struct {
@@ -91,7 +96,7 @@ func (s *fake) save(key string, f *fakeFile) {
 
 // commit deletes the key if f is nil.
 func (s *fake) commit(files map[string]*fakeFile, key string, f *fakeFile) {
-	s.writes++
+	s.writes, s.log = s.writes+1, append(s.log, key)
 	files[key] = f
 	if f == nil {
 		delete(files, key)
@@ -149,6 +154,8 @@ func (s *fake) serve(w http.ResponseWriter, r *http.Request) (status int, code s
 		w.Header().Set(extension.RestoringHeader, "false")
 	}
 	switch {
+	case r.URL.Query().Has(extension.ChangesParam):
+		s.pass(w, r.Body)
 	case name == "":
 		fmt.Fprint(w, "<ListAllMyBucketsResult><Buckets>")
 		for name := range s.buckets {
@@ -171,6 +178,20 @@ func (s *fake) serve(w http.ResponseWriter, r *http.Request) (status int, code s
 		return s.write(w, r, files, key)
 	}
 	return 0, ""
+}
+
+func (s *fake) pass(w io.Writer, body io.Reader) {
+	var pass api.Pass
+	_ = json.NewDecoder(body).Decode(&pass)
+	passed := api.Passed{Checkpoint: []byte(strconv.Itoa(len(s.log))), Resolved: pass.Sent}
+	if from, err := strconv.Atoi(string(pass.Checkpoint)); err == nil && from < s.trimmed {
+		passed.Resync = []api.KeyRange{{To: 1<<64 - 1}}
+	} else if err == nil {
+		for _, key := range s.log[from:] {
+			passed.Changes = append(passed.Changes, api.FileChange{Key: key, Sequencer: "1"})
+		}
+	}
+	_ = json.NewEncoder(w).Encode(passed)
 }
 
 func (s *fake) list(w io.Writer, query url.Values, files map[string]*fakeFile) {

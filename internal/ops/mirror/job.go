@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
 )
 
 // errVanished is final only for a file that a second listing still has.
@@ -27,14 +28,18 @@ type job struct {
 	// idle is set if there is nothing to do.
 	idle bool
 
-	tags tagRight
+	tags    tagRight
+	place   feedPlace
+	locking sync.Mutex // for noteLock
 
 	pending             sync.WaitGroup // its files
 	failed, anyVanished atomic.Bool
 }
 
 func (j *job) run(ctx context.Context) error {
-	steps := []func(context.Context) error{j.listDestination, j.copyListed, j.recheck, j.copyUnlisted, j.sweep}
+	steps := []func(context.Context) error{
+		j.carryVersioning, j.settleDoubts, j.listDestination, j.copyListed, j.recheck, j.copyUnlisted, j.sweep, j.checkLocks,
+	}
 	for _, step := range steps {
 		err := step(ctx)
 		j.pending.Wait()
@@ -130,9 +135,9 @@ func (j *job) copyUnlisted(ctx context.Context) error {
 	if j.gone || j.fromBaton {
 		return nil
 	}
-	if may, err := j.From.MayHaveVersions(ctx, j.bucket); err != nil {
+	if mode, hidden, err := j.From.VersioningOfAny(ctx, j.bucket); err != nil {
 		return fmt.Errorf("reading the source's versioning: %w", err)
-	} else if !may {
+	} else if mode == record.Unversioned && !hidden {
 		return nil
 	}
 	begun := false

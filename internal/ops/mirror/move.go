@@ -18,7 +18,7 @@ var (
 	errOvertaken = kept("somebody else has changed the destination's file during this run")
 )
 
-func (j *job) rights() rights { return rights{j.AcceptLoss, j.fromBaton} }
+func (j *job) rights() rights { return rights{j.AcceptLoss, j.fromBaton, j.state.cluster != ""} }
 
 // update makes the destination's file equal to the source's.
 func (j *job) update(ctx context.Context, file api.File, p pair) (outcome, error) {
@@ -74,7 +74,7 @@ func (j *job) write(
 ) (outcome, error) {
 	entries, path := j.entries(), pathOf(file)
 	before := fileEntry{Copy: stampOf(present), Own: known.owns(present)}
-	if err := j.rights().toWrite(known, present); err != nil && known.Copy.Exists() {
+	if err := j.rights().toWrite(known, present); err != nil && (known.Copy.Exists() || !present.Exists()) {
 		return uncounted, err
 	} else if err != nil { // so that its owner's delete is known later
 		return uncounted, cmp.Or(entries.set(path, before), err)
@@ -85,13 +85,25 @@ func (j *job) write(
 			if err := j.checkHeeded(ctx, condition{by, present.Exists()}); err != nil {
 				return err
 			}
-			return entries.set(path, fileEntry{Copy: before.Copy, Own: before.Own, Sending: sending})
+			intent := fileEntry{Copy: before.Copy, Own: before.Own, Sending: sending}
+			if intent.isInDoubt() {
+				if err := j.noteDoubt(ctx, file.Key); err != nil {
+					return err
+				}
+			}
+			return entries.set(path, intent)
 		},
 	}
 	after, err := t.run(ctx)
+	if err := j.noteLock(t.original); err != nil {
+		return uncounted, err
+	}
 	switch {
 	case err == nil:
-		return copied, entries.set(path, j.entryOf(t.original, after, t.hasMade(after)))
+		if err := entries.set(path, j.entryOf(t.original, after, t.hasMade(after))); err != nil {
+			return uncounted, err
+		}
+		return copied, j.state.doubts(j.bucket).delete(file.Key)
 	case errors.Is(err, errUnread) && t.taken:
 		taken := fileEntry{Copy: stamp{Look: t.sent.Look}, Sending: t.sent, Made: t.made}
 		return uncounted, cmp.Or(entries.set(path, taken), err)

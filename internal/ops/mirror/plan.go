@@ -143,7 +143,11 @@ func (j *job) prepare(ctx context.Context) error {
 		return errors.New("this restore has not created the bucket, so it could bring back files that were " +
 			"deleted from it: begin the restore before baton import, or add --accept-revival")
 	}
-	entry := bucketEntry{Source: j.Source, Met: true, Created: known.Created || absent, Restored: j.Restore}
+	entry := known
+	if known.Source != j.Source {
+		entry = bucketEntry{Source: j.Source}
+	}
+	entry.Met, entry.Created, entry.Restored = true, known.Created || absent, j.Restore
 	if entry == known {
 		return nil
 	}

@@ -17,6 +17,8 @@ var (
 		"to replace or delete it add --accept-loss")
 	errDeletedThere = kept("the destination has deleted this file since an earlier run: " +
 		"to bring it back add --accept-loss")
+	errInDoubt = kept("an earlier run may have copied this file, and somebody may have deleted it since: " +
+		"to copy it add --accept-loss")
 	errOutOfBaton = kept("out of Baton the mirror replaces and deletes nothing, since the copy may be all that is " +
 		"left of a lost file: back up with baton backup, or add --accept-loss if you are moving out")
 	errUnfinished = kept("the source's bucket is being restored: finish that restore")
@@ -44,7 +46,7 @@ func (e fileEntry) owns(present remote.File) bool {
 }
 
 // rights are those of one run in one bucket.
-type rights struct{ acceptLoss, fromBaton bool }
+type rights struct{ acceptLoss, fromBaton, toBaton bool }
 
 // toWrite returns nil if a copy may take the place of the destination's file, or of its absence.
 func (r rights) toWrite(known fileEntry, present remote.File) error {
@@ -53,6 +55,8 @@ func (r rights) toWrite(known fileEntry, present remote.File) error {
 		return r.toDestroy(known.owns(present))
 	case known.Copy.Exists() && !known.Deleting && !r.acceptLoss:
 		return errDeletedThere
+	case known.isInDoubt() && r.toBaton && !r.acceptLoss:
+		return errInDoubt
 	}
 	return nil
 }

@@ -48,6 +48,8 @@ type bucketEntry struct {
 	Source string
 	// Created is set if a run has created the bucket, and Restored if a restore has begun on it.
 	Met, Created, Restored bool
+	// Locked is set once a run has read a file with an object lock. The other two are losses that a run has accepted.
+	Locked, WithoutLocks, WithoutVersions bool `json:",omitempty"`
 }
 
 func openState(dir string) (*state, error) {
@@ -101,7 +103,7 @@ func (m *Mirror) entries() sourceEntries {
 func (e sourceEntries) get(path string) (fileEntry, error) {
 	entry, err := e.table.get(path)
 	if entry.Source != e.source {
-		entry.Own, entry.Sending = false, content{}
+		entry.Own, entry.Made = false, ""
 	}
 	return entry, err
 }

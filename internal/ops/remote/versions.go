@@ -166,20 +166,35 @@ func (s *Store) Versioning(ctx context.Context, bucket string) (record.Versionin
 	return answer.Status, nil
 }
 
-// MayHaveVersions asks any store. One that has no versioning refuses the call, or takes it for another.
-func (s *Store) MayHaveVersions(ctx context.Context, bucket string) (may bool, _ error) {
-	c := Call{Method: http.MethodGet, Bucket: bucket, Query: url.Values{"versioning": {""}}}
+// VersioningOfAny is Versioning for any store. hidden is set if the key may not ask.
+func (s *Store) VersioningOfAny(ctx context.Context, bucket string) (_ record.Versioning, hidden bool, _ error) {
+	mode, hidden, err := settingOf[versioning](ctx, s, bucket, "versioning")
+	return mode.Status, hidden, err
+}
+
+// HasObjectLock reports whether any store shows that a bucket's files can be locked.
+func (s *Store) HasObjectLock(ctx context.Context, bucket string) (bool, error) {
+	type objectLock struct{ ObjectLockEnabled string }
+	lock, _, err := settingOf[objectLock](ctx, s, bucket, "object-lock")
+	return lock.ObjectLockEnabled == "Enabled", err
+}
+
+// settingOf returns the zero setting for a store that lacks it, which refuses the call or takes it for another.
+func settingOf[Setting any](ctx context.Context, s *Store, bucket, param string) (setting Setting, hidden bool, _ error) {
+	c := Call{Method: http.MethodGet, Bucket: bucket, Query: url.Values{param: {""}}}
 	err := s.retry(ctx, c, func(answer *http.Response) error {
 		defer answer.Body.Close()
 		text, err := io.ReadAll(io.LimitReader(answer.Body, largestDocument))
-		var mode versioning
-		may = xml.Unmarshal(text, &mode) == nil && mode.Status != record.Unversioned
+		var found Setting
+		if err == nil && xml.Unmarshal(text, &found) == nil {
+			setting = found
+		}
 		return err
 	})
 	if IsDeclined(err) {
-		return StatusOf(err) == http.StatusForbidden, nil
+		return setting, StatusOf(err) == http.StatusForbidden, nil
 	}
-	return may, err
+	return setting, false, err
 }
 
 // CheckKeepsOlder fails if a write with extension.KeepOlder could destroy an older version all the same.
