@@ -1,13 +1,13 @@
 package mirror
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"baton.example/baton/internal/sys/pebblefs"
 )
 
 // databaseOptions are those of both databases in a state's directory.
@@ -38,17 +38,10 @@ type orderedFiles struct{ vfs.FS }
 
 func (f orderedFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	if err != nil || !strings.Contains(f.PathBase(name), "MANIFEST-") {
-		return file, err
-	}
-	dir, err := f.OpenDir(f.PathDir(name))
-	if err == nil {
-		err = errors.Join(dir.Sync(), dir.Close())
-	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, err
 	}
-	return file, nil
+	return pebblefs.Created(f.FS, name, file)
 }
 
 func (f orderedFiles) Unwrap() vfs.FS { return f.FS }

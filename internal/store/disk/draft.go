@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"baton.example/baton/internal/sys/pebblefs"
 )
 
 // OpenDraft opens an index without taking any room on its device. Changes stay in memory, and Flush fails.
@@ -39,7 +41,7 @@ func syncManifest(files vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(manifest.Sync(), manifest.Close(), syncIndexDir(files, dir))
+	return errors.Join(manifest.Sync(), manifest.Close(), pebblefs.SyncDir(files, dir))
 }
 
 // draft is an index whose transactions are all one, which never ends.

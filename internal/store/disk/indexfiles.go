@@ -3,11 +3,12 @@ package disk
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"baton.example/baton/internal/sys/pebblefs"
 )
 
 // indexFiles is the file system as Pebble sees it. It waits for descriptors, and puts off deletions.
@@ -50,26 +51,12 @@ func (f *indexFiles) allowRemovals() (err error) {
 	return err
 }
 
-// Create orders the steps by which Pebble changes its manifest. Pebble creates that, creates a marker that names it,
-// and removes the old marker, all before it syncs the directory.
 func (f *indexFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := withDescriptor(func() (vfs.File, error) { return f.FS.Create(name, category) })
-	if err != nil || !strings.Contains(f.PathBase(name), "MANIFEST-") {
-		return file, err
-	}
-	dir, _ := filepath.Split(name)
-	if err := syncIndexDir(f, dir); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-func syncIndexDir(files vfs.FS, path string) error {
-	dir, err := files.OpenDir(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return pebblefs.Created(f, name, file)
 }
 
 func (f *indexFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

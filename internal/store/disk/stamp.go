@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/sys/pebblefs"
 )
 
 // A stamp is an empty file in the index's directory. Its name gives the newest format of a program that has opened the store.
@@ -56,7 +57,7 @@ func writeStamp(files vfs.FS, dir string) error {
 	if err := errors.Join(stamp.Sync(), stamp.Close()); err != nil {
 		return err
 	}
-	return syncIndexDir(files, dir)
+	return pebblefs.SyncDir(files, dir)
 }
 
 // withoutStamps hides the stamps from this program's Pebble.
