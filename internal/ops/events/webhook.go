@@ -35,6 +35,10 @@ func NewWebhook(address, token string) (*Webhook, error) {
 	}
 	// A redirect would turn the post into a GET, whose success says nothing.
 	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	// A post that times out closes its connection only under HTTP/1. Under HTTP/2 the next would take the same dead one.
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, Protocols: new(http.Protocols), IdleConnTimeout: postTimeout}
+	transport.Protocols.SetHTTP1(true)
+	client.Transport = transport
 	return &Webhook{Client: client, url: u.String(), token: strings.TrimSpace(token)}, nil
 }
 
