@@ -616,6 +616,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Lifecycle rules deleted after their removal, after a jump of the clocks, and too late](rules-that-outlived-their-removal.md)
 - [The mirror brought back a copy in doubt, and dropped protections](a-copy-in-doubt-that-was-deleted.md)
 - [Events stalled on a dead HTTP/2 connection](events-on-a-dead-connection.md)
+- [A backup gave up at its vault's rate limit](a-backup-at-a-rate-limit.md)
 
 ## Past runs
 

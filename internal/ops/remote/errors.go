@@ -58,6 +58,11 @@ func IsDeclined(err error) bool {
 	return status == http.StatusNotImplemented || status/100 == 4 && !mayPass(err)
 }
 
+// isOverRate reports whether a store has refused a call because it gets too many.
+func isOverRate(err error) bool {
+	return HasCode(err, "SlowDown") || StatusOf(err) == http.StatusTooManyRequests
+}
+
 // mayPass reports whether another attempt could succeed.
 func mayPass(err error) bool {
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {

@@ -30,6 +30,8 @@ const (
 	attempts     = 10
 	firstPause   = 100 * time.Millisecond
 	longestPause = 5 * time.Second
+	// mostHeldBack bounds the further attempts of a call that a store's rate limit holds back, at about ten minutes.
+	mostHeldBack = 150
 )
 
 // Store is an S3 store, and the key with which it is used.
@@ -44,6 +46,8 @@ type Store struct {
 	region    string
 	endpoints []*endpoint
 	turn      atomic.Uint64
+	// reads and writes count the calls that have succeeded. Stores limit their rates separately.
+	reads, writes atomic.Uint64
 }
 
 type endpoint struct {
@@ -128,14 +132,30 @@ func (s *Store) Ask(ctx context.Context, c Call) (http.Header, error) {
 }
 
 // retry gives take each successful answer, whose body take must close. An error of take fails that attempt.
+//
+// A refusal for the rate is no failure while the store takes other such calls. The refused ones wait ever longer, which
+// brings the command down to that rate. A worker has its own debts, and waits for no call.
 func (s *Store) retry(ctx context.Context, c Call, take func(*http.Response) error) error {
-	first := s.leastBusy()
+	first, taken := s.leastBusy(), &s.writes
+	if c.Method == http.MethodGet || c.Method == http.MethodHead {
+		taken = &s.reads
+	}
+	takenBefore, failures := taken.Load(), 0
 	for attempt := 0; ; attempt++ {
 		err := s.attempt(ctx, s.endpoints[(first+attempt)%len(s.endpoints)], c, take)
-		if err == nil || attempt == attempts-1 || !mayPass(err) || isSpent(c.Body) || ctx.Err() != nil {
+		if err == nil {
+			taken.Add(1)
+			return nil
+		}
+		takenNow := taken.Load()
+		if isHeldBack := isOverRate(err) && takenNow > takenBefore; !isHeldBack || s.Worker || attempt >= mostHeldBack {
+			failures++
+		}
+		if failures == attempts || !mayPass(err) || isSpent(c.Body) || ctx.Err() != nil {
 			return err
 		}
-		s.backOff(ctx, attempt)
+		takenBefore = takenNow
+		s.backOff(ctx, min(attempt, attempts))
 	}
 }
 
