@@ -617,6 +617,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The mirror brought back a copy in doubt, and dropped protections](a-copy-in-doubt-that-was-deleted.md)
 - [Events stalled on a dead HTTP/2 connection](events-on-a-dead-connection.md)
 - [A backup gave up at its vault's rate limit](a-backup-at-a-rate-limit.md)
+- [The manual gave the standby's commands to the role operate](the-standbys-commands-need-the-secret.md)
 
 ## Past runs
 
