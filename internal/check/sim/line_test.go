@@ -22,12 +22,12 @@ func (s *sim) syncEverywhereIn(d time.Duration) {
 	}
 }
 
-// A versioned save takes two syncs, and those of one key take them in turn.
+// The saves of a versioned key take their syncs in turn.
 func TestAVersionedKeyKeepsUpOnSlowDisks(t *testing.T) {
 	fiveASecond := func(s *versionScene) (refusal error) {
 		const saves = 40
 		s.save("first")
-		s.syncEverywhereIn(250 * ms)
+		s.syncEverywhereIn(500 * ms)
 		ended := 0
 		for i := range saves {
 			n := s.nodes[i%len(s.nodes)]

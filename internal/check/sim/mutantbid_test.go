@@ -10,6 +10,12 @@ func bidMutants() []scriptedMutant {
 		lost  = "TestALostBidRefusesNoCommitAndLeavesNoPromise"
 	)
 	return []scriptedMutant{
+		{"v17-promise-apart", "check/sim", "TestASaveInLineTakesOneSync", "saves in the time",
+			one("server/owner/line.go", "next == nil || !next.isWaiting()", "true")},
+		{"v17-lose-place-at-boundary", "check/sim", "TestALineOutlastsItsWindow", "lost their places",
+			one("server/coord/line.go", "q.bid.Insists && announced", "q.bid.Insists && !announced")},
+		{"v4-hide-any-promise", "check/sim", "TestNoRemovalIsFinishedThatMayYetLose", "the versions are",
+			one("server/owner/bid.go", "o.hasAccepted(q, &e.Record)", "true")},
 		{"bid-granted-on-any-record", sim, trips, "a swap that fails",
 			one("server/owner/bid.go", " && q.Bid.Expects(&e.Record)", "")},
 		{"bid-won-by-one-promise", sim, "TestABidNeedsThePromisesOfAQuorum", "a commit follows",

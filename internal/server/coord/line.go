@@ -2,11 +2,13 @@ package coord
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // takeTicket announces the ballot of a bid that may have to wait in line (rule V17). If that ends in time, every write
@@ -27,12 +29,55 @@ func (w *writer) takeTicket(ballot record.Ballot) error {
 }
 
 // bidInLine gives a write's place up once its client has gone. A reservation's place belongs to its other attempts too.
+// A place outlasts its window if the call has announced itself there.
 func (w *writer) bidInLine(q question) (t *findings, won bool, err error) {
-	if q.bid.Insists && cmp.Or(w.Reserved, w.Since) == nil {
+	r := cmp.Or(w.Reserved, w.Since)
+	if q.bid.Insists && r == nil {
 		w.leavesLine = w.Abandoned
 		defer func() { w.leavesLine = nil }()
 	}
-	return w.bid(q)
+	assert.True(q.ballot.Window >= w.floor, "no round begins under a ballot whose promises may be forgotten (rule V17)")
+	t, won, err = w.bid(q)
+	announced := q.ballot.Window == w.Sight.ticket.Window || r != nil && !r.Swap && q.ballot.Window == r.Ballot.Window
+	switch {
+	case errors.Is(err, errAgain) && q.bid.Insists && announced:
+		w.placeKept = q.ballot
+	case !won && len(t.promisers)+t.unheard > 0: // an owner that turns a bid down ends its turn
+		w.withdraw(q.ballot)
+	}
+	return t, won, err
+}
+
+// mayBidUnder reports whether a ballot that was announced in some window will do for a round in the present one.
+// Owners forget the promises from before a floor (rule 7), and new owners would not know the line.
+func (w *writer) mayBidUnder(ballot record.Ballot) bool {
+	if ballot.Window < max(w.floor, w.versionedFrom()) || ballot.Window > w.window.Num {
+		return false
+	}
+	announcedIn := w.chain.Window(ballot.Window)
+	return announcedIn != nil && announcedIn.Owners == w.window.Owners
+}
+
+// leavePlace gives up a turn that a write has kept, unless its pass ends with another.
+func (w *writer) leavePlace(end error) {
+	if !w.placeKept.IsZero() && !errors.Is(end, errAgain) && !errors.Is(end, errBelowPromise) {
+		w.withdraw(w.placeKept)
+		w.placeKept = record.Ballot{}
+	}
+}
+
+// takePlace returns the ballot that has been kept for this bid, or zero if that is of no use any more.
+func (w *writer) takePlace() (none record.Ballot) {
+	kept := w.placeKept
+	w.placeKept = none
+	switch {
+	case kept.IsZero(), w.Reserved == nil && w.Sight.key != w.key:
+		return none
+	case !w.mayBidUnder(kept) || kept.Attempt&nullMark != w.markedAttempt()&nullMark:
+		w.withdraw(kept)
+		return none
+	}
+	return kept
 }
 
 // goBeforeTwins gives a later attempt under a reservation a lower ballot, and so the call's turn. Its client has found

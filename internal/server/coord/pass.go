@@ -10,7 +10,8 @@ import (
 )
 
 // pass makes one query, and does what decide makes of the answer.
-func (w *writer) pass() error {
+func (w *writer) pass() (err error) {
+	defer func() { w.leavePlace(err) }()
 	if w.outlived() || w.leftItsWindow() {
 		return ErrReservationExpired
 	}

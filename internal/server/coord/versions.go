@@ -85,16 +85,13 @@ func (w *writer) versionBid(q *question) {
 		q.bid.Before, q.bid.Insists = r.Ballot, true
 		// Reserved writes take their turns in the order of their reservations. Under a new ballot, one would expire
 		// the rest.
-		if r.Ballot.Window == w.window.Num && !w.bidReserved {
+		if w.mayBidUnder(r.Ballot) && !w.bidReserved {
 			w.goBeforeTwins(r)
 			q.ballot = r.Ballot
 			q.ballot.Attempt = w.markedAttempt()
 		}
 	}
-	if w.placeKept.Window == w.window.Num && w.Sight.key == w.key {
-		q.ballot = w.placeKept
-	}
-	w.bidReserved, w.placeKept = true, record.Ballot{}
+	w.bidReserved, q.ballot = true, cmp.Or(w.takePlace(), q.ballot)
 	if w.heard && (w.lostBids >= choosyBids || w.exposure == inDoubt || !w.stray.IsZero()) {
 		q.bid = &wire.Bid{NeedsRoom: q.room, Insists: true}
 	}

@@ -19,6 +19,22 @@ func (o *Owner) answerBid(q *wire.Query, look *wire.Reply) *wire.Reply {
 		o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Ballot})
 		return look
 	}
+	reply := o.promise(q, look)
+	if reply.Status != wire.OK {
+		return reply
+	}
+	if e := &reply.Entries[0]; !e.Promise.Above(q.Ballot) && o.hasAccepted(q, &e.Record) {
+		e.Promise = record.Ballot{} // as it was then. Or the write would spend a round on deciding that head.
+	}
+	reply.Promised = true
+	return reply
+}
+
+// promise syncs a bid's promise, unless the commit ahead of it has.
+func (o *Owner) promise(q *wire.Query, look *wire.Reply) *wire.Reply {
+	if look.Entries[0].Promise == q.Ballot {
+		return look
+	}
 	promise := *q
 	promise.Intent, promise.Bid = wire.Promise, nil
 	reply := o.query(&promise)
@@ -27,9 +43,8 @@ func (o *Owner) answerBid(q *wire.Query, look *wire.Reply) *wire.Reply {
 	}
 	// The look says the same, and also shows whether the record was contested before this promise.
 	if now := &reply.Entries[0]; now.Promise == q.Ballot && now.Record.Ballot == look.Entries[0].Record.Ballot {
-		reply = look
+		return look
 	}
-	reply.Promised = true
 	return reply
 }
 

@@ -55,10 +55,23 @@ func (o *Owner) standInLine(q *wire.Query, a *admission, held *env.Latch) (*env.
 	}
 	p, now := &a.held.proposals, o.Runtime.Elapsed()
 	if own := p.find(q.Ballot); own != nil {
-		own.held = held
+		own.held, own.waiter = held, q
 	}
 	ahead, wait := p.moveUp(subjectOf(q.Key), q.Ballot, now, o.turn())
 	return ahead, now + wait
+}
+
+// turnAway ends a query's wait in line. A redirected bid has a turn's time to come again under the new window.
+func (o *Owner) turnAway(q *wire.Query, status wire.Status) {
+	if status != wire.Redirect || q.Bid == nil {
+		o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Ballot})
+		return
+	}
+	o.withProposals(q.Under.Route, func(p *proposals) {
+		if own := p.find(q.Ballot); own != nil {
+			own.heard = o.Runtime.Elapsed()
+		}
+	})
 }
 
 // moveUp ends the turns that have run out ahead of a ballot. It returns what the ballot must wait for, or nil, and how
@@ -100,4 +113,55 @@ func (p *proposals) endsAhead(subject uint64, ballot record.Ballot) (first, last
 		}
 	}
 	return first, last
+}
+
+// heirOf returns the ballot of a bid that waits just behind a commit and will be granted, or else zero. Its promise
+// shares the commit's sync, which doubles what a line can take. The caller holds the lock.
+func (o *Owner) heirOf(c *wire.Commit, p *proposals) (none record.Ballot) {
+	if c.Record.History == nil {
+		return none
+	}
+	subject, committed := subjectOf(c.Key), c.Record.Ballot
+	var next *proposal
+	for i := range p.open {
+		q := &p.open[i]
+		behind := q.subject == subject && q.ballot.Above(committed) && endOf(q.ballot) != endOf(committed)
+		if behind && !q.over.IsOpen() && (next == nil || next.ballot.Above(q.ballot)) {
+			next = q
+		}
+	}
+	if next == nil || !next.isWaiting() {
+		return none
+	}
+	q := next.waiter
+	look := wire.Reply{Entries: []record.Entry{{Record: c.Record}}, NoRoom: o.Store.Full()}
+	if q.Bid == nil || !q.Bid.Insists || q.Key != c.Key || q.Under.Window != c.Under.Window || !grants(q, &look) {
+		return none
+	}
+	return q.Ballot
+}
+
+// tellLine notes in a key's line that this owner has synced a commit, with no higher promise.
+func (o *Owner) tellLine(c *wire.Commit) {
+	if c.Record.History == nil {
+		return
+	}
+	subject := subjectOf(c.Key)
+	o.withProposals(c.Under.Route, func(p *proposals) {
+		for i := range p.open {
+			if q := &p.open[i]; q.subject == subject && !q.behind.ballot.Above(c.Record.Ballot) {
+				q.behind = acceptance{c.Record.Ballot, c.Under.Window}
+			}
+		}
+	})
+}
+
+// hasAccepted reports whether this owner has accepted a head under a bid's window while the bid stood in line.
+// No promise that has come since can make that head less decided (rule V4).
+func (o *Owner) hasAccepted(q *wire.Query, head *record.Record) (has bool) {
+	o.withProposals(q.Under.Route, func(p *proposals) {
+		own := p.find(q.Ballot)
+		has = own != nil && own.behind == acceptance{head.Ballot, q.Under.Window}
+	})
+	return has
 }

@@ -49,6 +49,10 @@ type proposal struct {
 	// inLine says that its key is versioned. held, if it is set, opens once its query has waited for the lower ones.
 	inLine bool
 	held   *env.Latch
+	// waiter is that query.
+	waiter *wire.Query
+	// behind is the key's highest commit that this owner has accepted since the proposal came.
+	behind acceptance
 }
 
 // isAheadOf reports whether a round must wait for the proposal.
@@ -257,7 +261,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 
 // keptIn returns a query's window if the query announces a ballot from an earlier one, and otherwise zero.
 func keptIn(q *wire.Query) record.WindowNum {
-	if q.Intent == wire.Propose && q.Ballot.Window < q.Under.Window {
+	if (q.Intent == wire.Propose || q.Bid != nil) && q.Ballot.Window < q.Under.Window {
 		return q.Under.Window
 	}
 	return 0
@@ -299,7 +303,7 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			return &records.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Ballot}}}
 		})
 		if held != nil && (err != nil || a.Status != wire.OK) {
-			o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Ballot})
+			o.turnAway(q, a.Status)
 		}
 		if ahead == nil || err != nil {
 			return a, proposed, err

@@ -74,13 +74,17 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
 		o.noteChange(c.Key)
-		return &records.Batch{Commit: &record.Entry{Key: c.Key, Record: c.Record}, Essential: isEssential(c)}
+		entry := record.Entry{Key: c.Key, Record: c.Record, Promise: o.heirOf(c, &a.held.proposals)}
+		return &records.Batch{Commit: &entry, Essential: isEssential(c)}
 	})
 	if err != nil {
 		return Failure(err)
 	}
 	if a.Status != wire.OK || !a.counts {
 		return a.reply()
+	}
+	if !a.synced.Refused() {
+		o.tellLine(c)
 	}
 	o.committed(c.Under.Route, c.Key, c.Record.Ballot, c.Under.Window)
 	if !o.accepted(c, a.synced.Refused()) {
