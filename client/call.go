@@ -33,6 +33,7 @@ type call struct {
 	request     *http.Request // signed; its URL's host is a placeholder
 	signed      time.Time     // about when that was, by the client's clock
 	query       sigv4.Query
+	malformed   bool // the query is, so every server refuses the request
 	bucket, key string
 	sender      Sender   // nil unless the request is somebody else's, which the client must never sign
 	cluster     *cluster // the client's, when the call was run
@@ -80,6 +81,8 @@ func (k *call) run() (*http.Response, error) {
 	body := &responseBody{ReadCloser: response.Body, call: k}
 	if held, ok := response.Body.(*heldBody); ok {
 		response.Body = heldResponseBody{body, held}
+	} else if k.bringsDocument(response) {
+		response.Body = k.watched(body)
 	} else {
 		response.Body = body
 	}

@@ -147,10 +147,11 @@ func (k *call) read() (*http.Response, error) {
 // so one signature serves every attempt.
 func (c *Client) newCall(r *http.Request, sender Sender) (*call, error) {
 	query, err := sigv4.ParseQuery(r.URL.RawQuery)
-	if err != nil {
+	if err != nil && sender == nil {
 		return nil, err
 	}
-	k := &call{client: c, request: r.Clone(r.Context()), signed: c.options.Now(), query: query, sender: sender}
+	// A proxy leaves the refusal to a server, which logs it.
+	k := &call{client: c, request: r.Clone(r.Context()), signed: c.options.Now(), query: query, malformed: err != nil, sender: sender}
 	if r.Host == "" {
 		k.request.Host = r.URL.Host
 	}
@@ -187,9 +188,10 @@ func (c *Client) ownCall(ctx context.Context, method, path, query string, header
 	return k, err
 }
 
-// changes reports whether the call can change anything. A preflight cannot, nor can a Go client's reservation.
+// changes reports whether the call can change anything. A preflight cannot, nor can a Go client's reservation
+// or a malformed request.
 func (k *call) changes() bool {
-	return isWrite(k.request) && k.request.Method != http.MethodOptions && !k.query.Has(extension.ReserveParam)
+	return isWrite(k.request) && k.request.Method != http.MethodOptions && !k.query.Has(extension.ReserveParam) && !k.malformed
 }
 
 func isWrite(r *http.Request) bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }

@@ -25,8 +25,8 @@
 //   - A call makes no progress for 50 ms: It probes /-/ready. If the probe takes 50 ms and then four times as long as another
 //     server's, it hedges that server's uploads and downloads, whatever their size. If it fails or takes 1 s, they all
 //     move.
-//   - A download of over 1 MiB breaks off: It asks another server for the rest, up to three times. If the file has been replaced
-//     meanwhile, the read fails.
+//   - A download of over 1 MiB breaks off: It asks another server for the rest, up to three times. If its version is gone
+//     by then, the read fails.
 //
 // # When a reservation expires
 //

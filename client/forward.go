@@ -28,7 +28,7 @@ type Sender interface {
 	Lead() ([]byte, error)
 	// KeepBody is called once a server has accepted the signature. It returns a GetBody, or nil if there is no room.
 	KeepBody() func() (io.ReadCloser, error)
-	// Hold is asked before a small download is read into memory. If it says no, the download is streamed.
+	// Hold is asked before a small download or a document is read into memory. If it says no, that is streamed.
 	Hold(bytes int64) bool
 	// KeepWaiting is called, from any goroutine, whenever a server shows by an early 200 that a long copy goes on.
 	KeepWaiting(header http.Header)
@@ -54,19 +54,19 @@ var ErrKeyRefused = errors.New("the key is wrong, or may not read every bucket's
 var ErrKeyTooStrong = errors.New("the key may read every bucket's files, and a gateway's must read none")
 
 // CheckGatewayKey asks a server whether the client's key is fit for Forward, and for nothing more.
+// Any error but ErrKeyRefused and ErrKeyTooStrong leaves open whether the key can read files.
 func (c *Client) CheckGatewayKey(ctx context.Context) error {
-	readsRoutes, err := c.mayGetAnyBucket(ctx, extension.RoutesParam)
+	lists, err := c.mayGetAnyBucket(ctx, "")
 	if err != nil {
 		return err
-	}
-	if !readsRoutes {
-		return ErrKeyRefused
-	}
-	lists, err := c.mayGetAnyBucket(ctx, "")
-	if lists {
+	} else if lists {
 		return ErrKeyTooStrong
 	}
-	return err
+	// This answer takes the control plane, without which a gateway must still start.
+	if readsRoutes, err := c.mayGetAnyBucket(ctx, extension.RoutesParam); err == nil && !readsRoutes {
+		return ErrKeyRefused
+	}
+	return nil
 }
 
 // mayGetAnyBucket asks for a bucket that cannot exist. Only a key with a right to every bucket is told so.

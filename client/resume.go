@@ -29,9 +29,10 @@ var errReplaced = errors.New("the file has been replaced or deleted")
 // download is a file's body that goes on from another server if its own dies or falls silent.
 type download struct {
 	origin    *call
-	etag      string
-	ticket    []string // by which a gateway may fetch the rest
-	next, end int64    // the offsets in the file of the next byte, and past the last
+	etag      string // empty for a document, which can only be given up
+	save      save
+	ticket    atomic.Pointer[[]string] // the latest by which a gateway may fetch the rest
+	next, end int64                    // the offsets in the file of the next byte, and past the last
 	// resumes counts those since the download last made good progress, at the offset progressed.
 	resumes    int
 	progressed int64
@@ -50,10 +51,39 @@ type download struct {
 	replaced  bool // no other server has this content
 }
 
+// save names the write that has made a file. Two saves can be made to share an ETag.
+type save struct{ version, id string }
+
+func saveOf(response *http.Response) save {
+	s := save{response.Header.Get(extension.VersionHeader), response.Header.Get("X-Amz-Version-Id")}
+	if s.id == "null" {
+		s.id = ""
+	}
+	return s
+}
+
+// is allows for a version that has become current again, which keeps only its id.
+func (s save) is(other save) bool {
+	return s.version == other.version || s.id != "" && s.id == other.id
+}
+
+// watched returns the body of a document that is not held. It fails once its server has been gone for maxSilence.
+func (k *call) watched(body *responseBody) *download {
+	d := &download{origin: k, replaced: true}
+	d.source.Store(body)
+	return d
+}
+
+func (d *download) keepTicket(response *http.Response) {
+	if ticket := response.Header[extension.TicketHeader]; ticket != nil {
+		d.ticket.Store(&ticket)
+	}
+}
+
 // makeResumable leaves alone a response whose body cannot be resumed.
 func (k *call) makeResumable(response *http.Response) {
-	d := &download{origin: k, etag: response.Header.Get("Etag"), ticket: response.Header[extension.TicketHeader]}
-	if d.etag == "" || response.ContentLength <= 0 {
+	d := &download{origin: k, etag: response.Header.Get("Etag"), save: saveOf(response)}
+	if !k.bringsFile(response) || response.ContentLength <= 0 {
 		return
 	}
 	if response.StatusCode == http.StatusPartialContent {
@@ -64,6 +94,7 @@ func (k *call) makeResumable(response *http.Response) {
 		return
 	}
 	d.end, d.progressed = d.next+response.ContentLength, d.next
+	d.keepTicket(response)
 	d.source.Store(response.Body.(*responseBody))
 	response.Body = d
 }
@@ -74,7 +105,7 @@ func (d *download) Read(p []byte) (int, error) {
 		n, err := d.source.Load().Read(p)
 		d.watch(false)
 		d.next += int64(n)
-		if err == nil || d.next == d.end {
+		if err == nil || d.etag == "" || d.next == d.end {
 			return n, err
 		}
 		if resumeErr := d.resume(); resumeErr != nil {
@@ -189,19 +220,30 @@ func (d *download) resume() (err error) {
 	return nil
 }
 
-// askForRest asks any server but one for the same content from an offset on. If-Match keeps it from splicing two versions.
+// askForRest asks any server but one for the same save from an offset on. A version outlasts later saves, but asking
+// by its id takes a right that the caller may lack.
 func (d *download) askForRest(excluded *server, offset int64) (*responseBody, error) {
+	asked := d.origin.query.Get(versionParam)
+	rest, err := d.askForVersion(excluded, offset, asked)
+	if errors.Is(err, errReplaced) && asked == "" && d.save.id != "" {
+		return d.askForVersion(excluded, offset, d.save.id)
+	}
+	return rest, err
+}
+
+// askForVersion takes an empty version for the current one.
+func (d *download) askForVersion(excluded *server, offset int64, version string) (*responseBody, error) {
 	first, query := d.origin, ""
 	header := http.Header{
 		"Range": {fmt.Sprintf("bytes=%d-%d", offset, d.end-1)}, "If-Match": {d.etag},
 	}
-	if d.ticket != nil {
-		header[extension.TicketHeader] = d.ticket
+	if ticket := d.ticket.Load(); ticket != nil {
+		header[extension.TicketHeader] = *ticket
 	}
 	if via := first.request.Header[extension.ViaHeader]; via != nil {
 		header[extension.ViaHeader] = via
 	}
-	if version, ok := first.query.Lookup(versionParam); ok {
+	if version != "" {
 		query = url.Values{versionParam: {version}}.Encode()
 	}
 	k, err := first.client.ownCall(first.request.Context(), http.MethodGet, "/"+first.bucket+"/"+first.key, query, header)
@@ -213,11 +255,14 @@ func (d *download) askForRest(excluded *server, offset int64) (*responseBody, er
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode == http.StatusPartialContent && response.ContentLength == d.end-offset {
+	partial := response.StatusCode == http.StatusPartialContent && k.bringsFile(response)
+	same := partial && d.save.is(saveOf(response))
+	if same && response.ContentLength == d.end-offset {
+		d.keepTicket(response)
 		return response.Body.(*responseBody), nil
 	}
 	_ = response.Body.Close()
-	if response.StatusCode == http.StatusPreconditionFailed || response.StatusCode == http.StatusNotFound {
+	if partial && !same || response.StatusCode == http.StatusPreconditionFailed || response.StatusCode == http.StatusNotFound {
 		return nil, errReplaced
 	}
 	return nil, fmt.Errorf("asking for the rest got %s", response.Status)

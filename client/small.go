@@ -16,6 +16,8 @@ import (
 const (
 	smallDownloadBits = 20
 	smallDownload     = 1 << smallDownloadBits
+	// largestDocument is the same for any other answer, such as a listing.
+	largestDocument = 64 << 20
 )
 
 // get runs a GET of a file.
@@ -31,10 +33,27 @@ func (k *call) get() (*http.Response, error) {
 	return response, err
 }
 
+// bringsFile reports whether a response's body is some of a file, and not a document.
+func (k *call) bringsFile(response *http.Response) bool {
+	return k.request.Method == http.MethodGet && response.StatusCode < 300 && response.Header.Get("Etag") != ""
+}
+
+// bringsDocument reports whether a response has a body that is no file's.
+func (k *call) bringsDocument(response *http.Response) bool {
+	return k.request.Method != http.MethodHead && response.ContentLength != 0 && response.Body != http.NoBody && !k.bringsFile(response)
+}
+
 // mayHold reports whether an attempt is to read a response's body into memory. Any goroutine may call it.
 func (k *call) mayHold(response *http.Response) bool {
-	small := 0 < response.ContentLength && response.ContentLength <= smallDownload
-	return k.downloads && small && response.StatusCode < 300 && (k.sender == nil || k.sender.Hold(response.ContentLength))
+	size, document := response.ContentLength, k.bringsDocument(response)
+	switch {
+	case size <= 0:
+		return false
+	case document && size <= extension.LeadBytes: // a proxy would take as much to pass it on
+		return true
+	}
+	fits := document && size <= largestDocument || k.downloads && k.bringsFile(response) && size <= smallDownload
+	return fits && (k.sender == nil || k.sender.Hold(size))
 }
 
 // bufferPools has a pool of *[]byte for each power of two.
@@ -43,12 +62,15 @@ type bufferPools [smallDownloadBits + 1]sync.Pool
 // hold reads a body into memory, and closes it.
 func (p *bufferPools) hold(body io.ReadCloser, size int) (io.ReadCloser, error) {
 	defer func() { _ = body.Close() }()
-	power := bits.Len(uint(size - 1))
-	buffer, _ := p[power].Get().(*[]byte)
-	if buffer == nil {
-		buffer = new(make([]byte, 1<<power))
+	held, capacity := new(heldBody), size
+	if power := bits.Len(uint(size - 1)); power < len(p) {
+		held.pool, capacity = &p[power], 1<<power
+		held.buffer, _ = held.pool.Get().(*[]byte)
 	}
-	held, content := &heldBody{pool: &p[power], buffer: buffer}, (*buffer)[:size]
+	if held.buffer == nil {
+		held.buffer = new(make([]byte, capacity))
+	}
+	content := (*held.buffer)[:size]
 	if _, err := io.ReadFull(body, content); err != nil {
 		return nil, errors.Join(err, held.Close())
 	}
@@ -56,9 +78,9 @@ func (p *bufferPools) hold(body io.ReadCloser, size int) (io.ReadCloser, error) 
 	return held, nil
 }
 
-// heldBody is a body in a pooled buffer.
+// heldBody is a body in memory.
 type heldBody struct {
-	pool *sync.Pool
+	pool *sync.Pool // nil for a large one
 
 	mu     sync.Mutex // a body may be closed while it is read
 	buffer *[]byte    // nil once closed
@@ -87,9 +109,9 @@ func (b *heldBody) WriteTo(w io.Writer) (int64, error) {
 func (b *heldBody) Close() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.buffer != nil {
+	if b.buffer != nil && b.pool != nil {
 		b.pool.Put(b.buffer)
-		b.buffer = nil
 	}
+	b.buffer = nil
 	return nil
 }

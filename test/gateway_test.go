@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/base64"
 	"fmt"
 	"hash/crc32"
@@ -275,5 +276,26 @@ func TestALargePutThroughAGatewayOutlastsAnAutosave(t *testing.T) {
 	save()
 	if status, answer := send(reserve); status != http.StatusNotImplemented {
 		t.Errorf("a reservation that the next save would end got %d: %s", status, answer)
+	}
+}
+
+func TestAGatewayThatStartsFirstStillHasItsKeyJudged(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	file := c.gatewayFile(ask[keyPair](c, "key", "create", "chief", "--admin"))
+	c.kill("s1", "s2", "s3")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	gateway := exec.CommandContext(ctx, binary, "gateway", "--listen", "127.0.0.1:0", "--cluster", file)
+	stderr, err := gateway.StderrPipe()
+	must(t, err)
+	must(t, gateway.Start())
+	log := bufio.NewReader(stderr)
+	_, err = log.ReadString('\n') // it has found no server
+	must(t, err)
+	c.restart("s1", "s2", "s3")
+	rest, _ := io.ReadAll(log)
+	if err := gateway.Wait(); err == nil || !strings.Contains(string(rest), "NAME --gateway") {
+		t.Errorf("the gateway ends with %v: %s", err, rest)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"runtime"
 	"time"
@@ -20,8 +19,13 @@ import (
 	"baton.example/baton/internal/sys/connlimit"
 )
 
-// keyCheckTimeout is how long a gateway that starts waits for a server to judge its key.
-const keyCheckTimeout = 2 * time.Second
+const (
+	// keyCheckTimeout is how long a gateway waits at a time for a server to judge its key.
+	keyCheckTimeout = 2 * time.Second
+	keyCheckRest    = 100 * time.Millisecond
+)
+
+var errKeyUnjudged = errors.New("no server has judged the gateway's key")
 
 type gatewayFlags struct {
 	daemonFlags
@@ -53,8 +57,8 @@ func gatewayCommand() *cobra.Command {
 	return cmd
 }
 
-// routingClient returns a client with the key in a file. It fails if a server refuses that key, but not if none answers.
-func routingClient(ctx context.Context, file string, log *slog.Logger) (*client.Client, error) {
+// routingClient returns a client with the key in a file.
+func routingClient(file string) (*client.Client, error) {
 	if file == "" {
 		return nil, errNoCluster
 	}
@@ -73,27 +77,37 @@ func routingClient(ctx context.Context, file string, log *slog.Logger) (*client.
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
+	return routing, nil
+}
+
+// checkKey asks once whether the key from a file is a gateway's.
+func checkKey(ctx context.Context, routing *client.Client, file string) error {
 	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
 	defer cancel()
-	err = routing.CheckGatewayKey(ctx)
-	if errors.Is(err, client.ErrKeyRefused) || errors.Is(err, client.ErrKeyTooStrong) {
-		routing.Close()
-		return nil, fmt.Errorf("%s: %w; make one with baton key create NAME --gateway", file, err)
-	} else if err != nil {
-		log.Warn("no server has confirmed the gateway's key", "error", err)
+	switch err := routing.CheckGatewayKey(ctx); {
+	case errors.Is(err, client.ErrKeyRefused), errors.Is(err, client.ErrKeyTooStrong):
+		return fmt.Errorf("%s: %w; make one with baton key create NAME --gateway", file, err)
+	case err != nil:
+		return fmt.Errorf("%w: %w", errKeyUnjudged, err)
 	}
-	return routing, nil
+	return nil
 }
 
 func (f *gatewayFlags) run(ctx context.Context, file string) error {
 	if err := errors.Join(f.leave.check(), f.proxies.parse()); err != nil {
 		return err
 	}
-	routing, err := routingClient(ctx, file, f.logTo(os.Stderr))
+	routing, err := routingClient(file)
 	if err != nil {
 		return err
 	}
 	defer routing.Close()
+	verdict := checkKey(ctx, routing, file)
+	if errors.Is(verdict, errKeyUnjudged) {
+		f.logTo(os.Stderr).Warn("refusing requests until a server answers", "error", verdict)
+	} else if verdict != nil {
+		return verdict
+	}
 	listener, err := congestion.Listen(f.listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -110,14 +124,30 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 	if os.Getenv("GOGC") == "" {
 		defer runtime.KeepAlive(make([]byte, f.plan.GatewayBodies/32)) // a small heap would be collected very often
 	}
+	confirmed := make(chan struct{})
 	g := gateway.New(gateway.Options{
 		Client: routing, Domains: f.domains, Proxies: f.proxies.trusted, Memory: f.plan.GatewayBodies, Log: log,
+		Confirmed: confirmed,
 	})
 	watch.Register(g.Metrics()...)
 	front, failed := g.Server(), make(chan error, 1)
 	limited := connlimit.Listener(front, listener, int(f.plan.GatewayConnections))
 	go func() { failed <- front.Serve(f.tls.secure(arrival.Listener(limited))) }()
 	log.Info("serving", "endpoint", scheme+"://"+listener.Addr().String())
+	for errors.Is(verdict, errKeyUnjudged) {
+		select {
+		case err := <-failed:
+			return errors.Join(err, front.Close())
+		case <-ctx.Done():
+			return front.Close()
+		case <-time.After(keyCheckRest):
+			verdict = checkKey(ctx, routing, file)
+		}
+	}
+	if verdict != nil {
+		return errors.Join(verdict, front.Close())
+	}
+	close(confirmed)
 	watch.Ready.Store(true)
 	select {
 	case err := <-failed:

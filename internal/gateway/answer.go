@@ -12,7 +12,6 @@ import (
 
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/cork"
 )
@@ -132,8 +131,7 @@ func (x *exchange) hangUp() {
 
 // fail answers as a server would: 500 says that something may have changed, and any other status that nothing has.
 func (x *exchange) fail(err error) {
-	malformed, isMalformed := errors.AsType[*sigv4.Error](err)
-	if x.r.Context().Err() == nil && !isMalformed && !x.bodyBroke() {
+	if x.r.Context().Err() == nil && !x.bodyBroke() {
 		x.options.Log.Warn("no server answered", "method", x.r.Method, "error", err)
 	}
 	switch {
@@ -141,8 +139,6 @@ func (x *exchange) fail(err error) {
 		x.hangUp()
 	case errors.Is(err, client.ErrIndeterminate):
 		x.refuse(http.StatusInternalServerError, "InternalError", "The write may or may not have taken effect.")
-	case isMalformed:
-		x.refuse(http.StatusBadRequest, malformed.Code, malformed.Message)
 	case x.bodyBroke():
 		x.refuse(http.StatusBadRequest, "IncompleteBody", "The request's body broke off. Nothing has changed.")
 	default:

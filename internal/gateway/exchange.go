@@ -87,6 +87,10 @@ func (x *exchange) forward() {
 		out.Body, _ = x.body.open() // nothing has been read yet
 		defer x.dropRest()
 	}
+	if !x.awaitConfirmation() {
+		x.refuse(http.StatusServiceUnavailable, "ServiceUnavailable", "No server has confirmed the gateway's key yet. Nothing has changed.")
+		return
+	}
 	response, err := x.options.Client.Forward(out, x)
 	x.stopWaiting()
 	if err != nil {
@@ -95,6 +99,23 @@ func (x *exchange) forward() {
 	}
 	defer func() { _ = response.Body.Close() }()
 	x.relay(response)
+}
+
+func (g *Gateway) awaitConfirmation() bool {
+	if g.options.Confirmed == nil {
+		return true
+	}
+	select {
+	case <-g.options.Confirmed:
+		return true
+	default: // which spares every later request a timer
+	}
+	select {
+	case <-g.options.Confirmed:
+		return true
+	case <-time.After(confirmWait):
+		return false
+	}
 }
 
 // bodyUnread reports whether the client may still be sending.

@@ -28,13 +28,16 @@ const (
 	keepAlive      = 2 * time.Minute  // longer than clients keep idle connections, so that they close first
 	lingerFor      = 30 * time.Second // for the rest of a body that has been refused
 	strangersWait  = 2 * time.Second  // takes the place of idleWait and lingerFor in the answer to a stranger
+	confirmWait    = time.Second      // for Options.Confirmed, since the servers may just have come up
 	maxHeaderBytes = 32 << 10
 )
 
-// Options configure a Gateway. All but Domains and Proxies are required.
+// Options configure a Gateway. All but Domains, Proxies and Confirmed are required.
 type Options struct {
 	// Client must have a Transport of this package.
 	Client *client.Client
+	// Confirmed, if set, is closed once the Client's key is known to read no files. No request is passed on before.
+	Confirmed <-chan struct{}
 	// Proxies are believed when they name a request's client.
 	Proxies proxies.Trusted
 	// Domains are those under which a host names a bucket.

@@ -32,7 +32,7 @@ func claimsKey(r *http.Request) bool {
 	if r.Header["Authorization"] != nil {
 		return true
 	}
-	query, _ := sigv4.ParseQuery(r.URL.RawQuery) // Forward reports a bad query
+	query, _ := sigv4.ParseQuery(r.URL.RawQuery) // a server refuses a bad query
 	return slices.ContainsFunc(query, func(p sigv4.Param) bool { return sigv4.IsAuthParam(p.Name) })
 }
 
@@ -40,7 +40,7 @@ func claimsKey(r *http.Request) bool {
 func outgoing(r *http.Request) *http.Request {
 	out := r.WithContext(r.Context())
 	if r.Close {
-		// That is between the client and the gateway. Forward reports a bad query.
+		// That is between the client and the gateway. A server refuses a bad query.
 		if query, _ := sigv4.ParseQuery(r.URL.RawQuery); !sigv4.Covers(r.Header, query, "connection") {
 			out.Header.Del("Connection")
 		}
@@ -55,7 +55,7 @@ func outgoing(r *http.Request) *http.Request {
 func (g *Gateway) vouch(r *http.Request) {
 	via := extension.Via{Call: rand.Uint64(), Client: g.options.Proxies.Client(r)}
 	if r.Method == http.MethodPost {
-		query, _ := sigv4.ParseQuery(r.URL.RawQuery) // Forward reports a bad query
+		query, _ := sigv4.ParseQuery(r.URL.RawQuery) // a server refuses a bad query
 		via.Reserves = query.Has(extension.ReserveParam)
 	}
 	r.Header[extension.ViaHeader] = []string{g.voucher.Vouch(via)}

@@ -147,9 +147,11 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 	d.set("Accept-Ranges", "bytes")
 	d.set("Content-Length", strconv.FormatInt(length, 10))
 	d.set("Content-Type", defaultContentType)
-	d.setStored(file.Meta.Headers)
-	d.setStored(overrides)
-	d.setTags(file.Meta.Tags())
+	if d.resumes == nil { // a ticket is for bytes alone
+		d.setStored(file.Meta.Headers)
+		d.setStored(overrides)
+		d.setTags(file.Meta.Tags())
+	}
 	if d.header(checksumModeHeader) == "ENABLED" {
 		d.setChecksum(d.checksum(&file.Record, status), file.Meta)
 	}

@@ -156,7 +156,9 @@ func (q *request) serve() (err error) {
 	if err := q.admitToSite(q.op); err != nil {
 		return err
 	}
-	q.redeemTicket(q.op)
+	if err := q.redeemTicket(q.op); err != nil {
+		return err
+	}
 	if err := q.authorize(q.op); err != nil {
 		return err
 	}

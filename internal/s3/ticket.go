@@ -9,10 +9,12 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 )
 
 // A gateway has no right to any file, and a client's signature may expire while its download runs. So a download comes
-// with a ticket. With that, a key that reads routes can fetch those same bytes from another server, and no others.
+// with a ticket. With that, a key that reads routes can fetch those same bytes from another server, and nothing else,
+// for as long as the client could.
 
 // ticketLife is that of the longest presigned URL.
 const ticketLife = 7 * 24 * time.Hour
@@ -34,33 +36,59 @@ func (t terms) covers(span byteRange, now time.Time) bool {
 	return !span.suffix && t.First <= span.first && span.last <= t.Last && now.Unix() <= t.Until
 }
 
-// giveTicket adds a ticket to a download that has asked for one.
+// giveTicket adds a ticket to a download that has asked for one. The rest of a download gets its own sealed afresh,
+// so that it outlasts a rotation of the cluster's secret.
 func (q *request) giveTicket(etag string, offset, length int64) {
-	if q.header(extension.TicketHeader) != extension.TicketWanted || q.r.Method != http.MethodGet || q.found == nil {
+	t := ticket{terms{offset, offset + length - 1, q.Now().Add(ticketLife).Unix()}, q.claimed}
+	if q.resumes != nil {
+		t.Until, t.accessKey = q.resumes.Until, q.resumes.accessKey
+	} else if q.header(extension.TicketHeader) != extension.TicketWanted || q.r.Method != http.MethodGet || q.found == nil {
 		return
 	}
-	t := terms{offset, offset + length - 1, q.Now().Add(ticketLife).Unix()}
-	content, _ := binary.Append(nil, binary.BigEndian, t) // it has a fixed size
-	content = append(content, q.claimed...)
+	content, _ := binary.Append(nil, binary.BigEndian, t.terms) // it has a fixed size
+	content = append(content, t.accessKey...)
 	q.set(extension.TicketHeader, q.seal(forTicket, ticketScope(q.found.ID, quoted(etag)), content))
 }
 
-// redeemTicket lets a request read its bucket, if it asks for nothing but bytes that its ticket covers.
-func (q *request) redeemTicket(op *operation) {
+// redeemTicket has a request judged as its ticket's holder would be now, if it asks for nothing but bytes that the ticket covers.
+func (q *request) redeemTicket(op *operation) error {
 	downloads := op.target == onKey && op.method == http.MethodGet && op.selector == ""
 	if !q.access.ReadsRoutes || !downloads || q.found == nil || q.r.Header["If-Range"] != nil {
-		return
+		return nil
 	}
 	content, ok := q.unseal(forTicket, ticketScope(q.found.ID, q.header("If-Match")), q.header(extension.TicketHeader))
 	var t terms
-	n, err := binary.Decode(content, binary.BigEndian, &t)
-	if err != nil || !ok {
-		return
+	n, decodeErr := binary.Decode(content, binary.BigEndian, &t)
+	span, rangeErr := parseRange(q.header("Range"))
+	if covered := ok && decodeErr == nil && rangeErr == nil && t.covers(span, q.Now()); !covered {
+		return nil
 	}
-	if span, err := parseRange(q.header("Range")); err == nil && t.covers(span, q.Now()) {
-		q.resumes = &ticket{t, string(content[n:])}
-		q.access = new(*q.access)
-		q.access.Grants = []config.Grant{{Bucket: q.found.ID, Right: config.Read}}
-		q.caller.Key = q.access
+	q.resumes = &ticket{t, string(content[n:])}
+	holder, err := q.holderOf(q.resumes)
+	if err == nil {
+		q.access, q.caller.Key = holder, holder
 	}
+	return err
+}
+
+// holderOf returns the present rights of whoever began a download.
+func (q *request) holderOf(t *ticket) (_ *config.Key, err error) {
+	id, named := config.ParseKeyID(t.accessKey)
+	switch {
+	case t.accessKey == "":
+		return new(config.Key), nil // a stranger's
+	case !named: // the root, which is never revoked
+		return &config.Key{Grants: []config.Grant{{Bucket: q.found.ID, Right: config.Read}}}, nil
+	}
+	cfg := q.config
+	if cfg.Version < id.Born && cfg.Key(id) == nil {
+		if cfg, err = q.Backend.Latest(); err != nil {
+			return nil, err
+		}
+	}
+	key := cfg.Key(id)
+	if key == nil || q.SecretOf[key.Secret] == nil {
+		return nil, access.ErrRevoked
+	}
+	return key, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -76,5 +77,69 @@ func TestATicketGivesAGatewayTheBytesOfOneDownloadAndNoOthers(t *testing.T) {
 	refused("a later save", gateway.do(http.MethodGet, "/files/a", "", given, newer, rest))
 	if (terms{Last: 9, Until: 100}).covers(byteRange{last: 9}, time.Unix(101, 0)) {
 		t.Error("a ticket never expires")
+	}
+}
+
+// beginDownload returns the header lines with which a gateway asks for the rest.
+func (f *fixture) beginDownload(path string) []string {
+	return restOf(f.do(http.MethodGet, path, "", extension.TicketHeader+": "+extension.TicketWanted))
+}
+
+func restOf(r reply) []string {
+	return []string{extension.TicketHeader + ": " + r.header.Get(extension.TicketHeader), "If-Match: " + r.header.Get("Etag"), "Range: bytes=2-3"}
+}
+
+func TestATicketShowsNoTagsOrMetadata(t *testing.T) {
+	f := start(t)
+	f.put("a", "text", "X-Amz-Tagging: hidden=1", "X-Amz-Meta-Owner: somebody")
+	gateway := f.as(f.addKey(config.Key{ID: config.KeyID{Token: 1}, ReadsRoutes: true}))
+	r := gateway.do(http.MethodGet, "/files/a", "", f.beginDownload("/files/a")...)
+	if r.body != "xt" || r.header["X-Amz-Tagging-Count"] != nil || r.header["X-Amz-Meta-Owner"] != nil {
+		t.Errorf("got %d %v %s", r.status, r.header, r.body)
+	}
+}
+
+func TestATicketEndsWithItsHoldersRight(t *testing.T) {
+	f := start(t)
+	f.put("pub/a", "text")
+	f.do(http.MethodPut, "/files?policy", publicPolicy)
+	gateway := f.as(f.addKey(config.Key{ID: config.KeyID{Token: 1}, ReadsRoutes: true}))
+	team := f.addKey(config.Key{ID: config.KeyID{Token: 2}, ReadsAll: true})
+	unsigned, err := http.NewRequest(http.MethodGet, f.server.URL+"/files/pub/a", nil)
+	f.must(err)
+	unsigned.Header.Set(extension.TicketHeader, extension.TicketWanted)
+	tickets := map[string][]string{
+		"a team's": f.as(team).beginDownload("/files/pub/a"), "a stranger's": restOf(f.reply(f.server.Client().Do(unsigned))),
+	}
+	expect := func(status int) {
+		t.Helper()
+		for whose, rest := range tickets {
+			if r := gateway.do(http.MethodGet, "/files/pub/a", "", rest...); r.status != status {
+				t.Errorf("%s ticket got %d %s", whose, r.status, r.body)
+			}
+		}
+	}
+	expect(http.StatusPartialContent)
+	f.do(http.MethodDelete, "/files?policy", "")
+	f.backend.Change(func(*config.Config) config.Delta { return config.Delta{RevokeKeys: []config.KeyID{team}} })
+	expect(http.StatusForbidden)
+}
+
+func TestADownloadPassesThroughTheStagesOfARotation(t *testing.T) {
+	next := &NextSecret{sigv4.Credentials{AccessKey: "NEXT", SecretKey: "its secret"}, []byte("next key")}
+	var rest []string
+	for i, f := range []*fixture{
+		start(t), start(t, func(f *fixture) { f.next = next }), start(t, func(f *fixture) { f.reservationKey = next.ReservationKey }),
+	} {
+		f.put("a", "text")
+		if i == 0 {
+			rest = f.beginDownload("/files/a")
+			continue
+		}
+		r := f.as(f.addKey(config.Key{ID: config.KeyID{Token: 1}, ReadsRoutes: true})).do(http.MethodGet, "/files/a", "", rest...)
+		if r.body != "xt" {
+			t.Fatalf("at stage %d: %d %s", i, r.status, r.body)
+		}
+		rest = restOf(r)
 	}
 }
