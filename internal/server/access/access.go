@@ -176,6 +176,26 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 // MayDestroy reports whether the caller may remove a version, or write where that replaces one.
 func (p *Pass) MayDestroy() bool { return p.Caller.Key == nil || !p.Caller.Key.NoDestroy }
 
+// CheckKeepsVersions refuses a caller that may not destroy, unless a bucket's versioning is enabled. It is for uploads
+// and parts, whose records are in no mode. The write of their file goes by its own window.
+func (p *Pass) CheckKeepsVersions(bucket string) error {
+	if p.MayDestroy() {
+		return nil
+	}
+	_, b, err := p.Records.FindBucket(bucket)
+	if err != nil || b.Versioning == record.Enabled {
+		return err
+	}
+	cfg, err := p.gate.records.Latest() // it may just have been enabled
+	if err != nil {
+		return err
+	}
+	if b = cfg.Bucket(b.ID); b == nil {
+		return coord.ErrNoSuchBucket
+	}
+	return requireVersions(b.Versioning)
+}
+
 func requireVersions(mode record.Versioning) error {
 	if mode != record.Enabled {
 		return ErrNoDestroy

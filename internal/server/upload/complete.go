@@ -46,7 +46,10 @@ var (
 func (s *Service) Complete(c access.Caller, req Completion) (file record.Record, err error) {
 	pass := s.files.Gate.PassTo(c, access.Write, req.File)
 	waited := pass.Waited()
-	m, _, err := s.findUpload(pass, req.Bucket, req.Upload)
+	m, found, err := s.findUpload(pass, req.Bucket, req.Upload)
+	if err == nil {
+		err = m.checkComplete(&found)
+	}
 	var sight *coord.Sight
 	reserved, seen := cmp.Or(req.Reserved, req.Since) != nil, 0
 	if err == nil {
@@ -222,7 +225,7 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 		return file, held, m.awaitClaim(&state)
 	}
 	file = record.Record{Live: true, Manifest: &record.Manifest{Upload: m.ID}}
-	if file.Manifest.Parts, file.Meta, err = req.Assemble(held.Headers, stored); err != nil {
+	if file.Manifest.Parts, file.Meta, err = req.Assemble(usersHeaders(held.Headers), stored); err != nil {
 		return file, held, err
 	}
 	for _, p := range file.Manifest.Parts {
@@ -282,7 +285,10 @@ func (m *multipart) refuse(req *Completion, present *record.Record) error {
 func (s *Service) Abort(c access.Caller, bucket string, u record.Upload) error {
 	pass := s.files.Gate.PassTo(c, access.Write, u.File)
 	waited := pass.Waited()
-	m, _, err := s.findUpload(pass, bucket, u)
+	m, found, err := s.findUpload(pass, bucket, u)
+	if err == nil {
+		err = m.checkAbort(&found)
+	}
 	if err != nil {
 		return err
 	}

@@ -99,6 +99,9 @@ func (m *multipart) swap(from record.Ballot, w coord.Write) (record.Ballot, erro
 // CreateUpload begins a multipart upload, and keeps the headers for its Complete.
 // Attempts that share a reservation all create the same upload. It may be nil.
 func (s *Service) CreateUpload(c access.Caller, bucket, key string, headers []record.Header, r *coord.Reservation) (record.UploadID, error) {
+	if err := s.files.Gate.PassTo(c, access.Write, key).CheckKeepsVersions(bucket); err != nil {
+		return record.UploadID{}, err
+	}
 	u := record.Upload{File: key}
 	if r != nil {
 		u.ID = record.NewUploadID(r.At.Std(), uint64(r.Ballot.Write))
@@ -107,7 +110,7 @@ func (s *Service) CreateUpload(c access.Caller, bucket, key string, headers []re
 	}
 	staged, err := s.files.Stage(c, object.Write{Bucket: bucket, Key: u.Name(), Body: blob.From(strings.NewReader("")), Reserved: r})
 	if err == nil {
-		_, err = staged.Commit(record.Meta{Headers: headers})
+		_, err = staged.Commit(record.Meta{Headers: s.withInitiator(headers, c)})
 	}
 	return u.ID, err
 }
@@ -124,6 +127,9 @@ type InProgress interface {
 // Resume finds an open upload. It waits for the outcome of a Complete that has claimed it.
 func (s *Service) Resume(c access.Caller, bucket string, u record.Upload) (InProgress, error) {
 	m, state, err := s.findUpload(s.files.Gate.PassTo(c, access.Write, u.File), bucket, u)
+	if err == nil {
+		err = m.CheckKeepsVersions(bucket)
+	}
 	if err == nil && claimOf(&state).Claimed() {
 		state, err = m.awaitOpen()
 	}
@@ -146,7 +152,7 @@ type resumed struct {
 	found record.Record // the upload's
 }
 
-func (u *resumed) Headers() []record.Header { return u.found.Meta.Headers }
+func (u *resumed) Headers() []record.Header { return usersHeaders(u.found.Meta.Headers) }
 
 func (u *resumed) Stage(number uint16, req object.Write) (object.Staged, error) {
 	p := &stagedPart{of: u.multipart, part: record.Part{Number: number, Attempt: u.rt.Uint64()}}
@@ -313,14 +319,14 @@ func (s *Service) Parts(c access.Caller, bucket string, u record.Upload, from ui
 		return nil, nil, err
 	}
 	parts, state, err := m.parts(from, limit, nil)
-	return parts, record.UploadStateOf(&state).Headers, err
+	return parts, usersHeaders(record.UploadStateOf(&state).Headers), err
 }
 
 // Uploads returns the first uploads, up to a limit above 0, whose files have a prefix, in order of file and then of id from one on.
 func (s *Service) Uploads(c access.Caller, bucket, prefix string, from record.Upload, limit int) (uploads []Open, err error) {
 	records := s.files.Gate.PassTo(c, access.List, prefix).Records
 	err = records.Each(coord.Named(bucket, ""), record.UploadsPrefix(prefix), from.Name(), max(limit, 128), func(f coord.Listed) bool {
-		uploads = append(uploads, Open{record.ParseName(f.Name).Upload, record.UploadStateOf(&f.Record).Headers})
+		uploads = append(uploads, Open{record.ParseName(f.Name).Upload, usersHeaders(record.UploadStateOf(&f.Record).Headers)})
 		return len(uploads) < limit
 	})
 	return uploads, err
