@@ -622,6 +622,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Events stalled on a dead HTTP/2 connection](events-on-a-dead-connection.md)
 - [A backup gave up at its vault's rate limit](a-backup-at-a-rate-limit.md)
 - [The manual gave the standby's commands to the role operate](the-standbys-commands-need-the-secret.md)
+- [A key that may not destroy could end others' uploads](an-upload-that-any-key-could-end.md)
+- [Deletions were in no log, and one key pushed others out of the access log](deletions-in-no-log.md)
 
 ## Past runs
 

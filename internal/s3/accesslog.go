@@ -28,8 +28,16 @@ type Access struct {
 	Prefix     string   `json:"prefix,omitempty"`
 	Deleted    []string `json:"deleted,omitempty"`
 	Failed     []string `json:"failed,omitempty"`
+	Omitted    int      `json:"omitted_keys,omitempty"`
 	Gateway    string   `json:"gateway,omitempty"`
 	Resumed    bool     `json:"resumed,omitempty"`
+}
+
+// Abridged implements linelog.Abridger. The keys of a DeleteObjects can take megabytes.
+func (a *Access) Abridged() any {
+	short := *a
+	short.Deleted, short.Failed, short.Omitted = nil, nil, len(a.Deleted)+len(a.Failed)
+	return &short
 }
 
 func (q *request) logAccess() {

@@ -128,7 +128,7 @@ func (q *request) deleteBucket() error {
 	if err := q.refuseWhileRestoring(); err != nil {
 		return err
 	}
-	if err := q.deleting("", func() error { return q.Backend.DeleteBucket(q.caller, q.bucket) }); err != nil {
+	if err := q.deleting("", record.VersionRef{}, func() error { return q.Backend.DeleteBucket(q.caller, q.bucket) }); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)

@@ -44,7 +44,7 @@ func (q *request) removeTogether(
 				left = append(left, i)
 				continue
 			}
-			q.logDeletion(key, err)
+			q.logDeletion(key, record.VersionRef{ID: id}, err)
 			failures[i] = doubtIfShared(err, reserved)
 			if wasMarker {
 				done[i].marker.ID = id

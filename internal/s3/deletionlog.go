@@ -1,44 +1,60 @@
 package s3
 
 import (
-	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"log/slog"
 	"net/http"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/sys/deletionlog"
 )
 
 // deleting runs and logs a deletion. It refuses one whose line might be dropped.
-func (q *request) deleting(file string, deletion func() error) error {
+func (q *request) deleting(file string, version record.VersionRef, deletion func() error) error {
 	if err := q.refuseUnlogged(); err != nil {
 		return err
 	}
 	err := deletion()
-	q.logDeletion(file, err)
+	q.logDeletion(file, version, err)
 	return err
 }
 
-// logDeletion records who has deleted a file, or the request's bucket if file is empty. These lines have no limit on their rate.
-// A file is named by a hash, because a log outlives the erasing of its name.
-func (q *request) logDeletion(file string, outcome error) {
-	message := "deleted"
-	if outcome != nil {
-		if q.explain(outcome).status < http.StatusInternalServerError {
-			return
-		}
-		message = "perhaps deleted"
+// logDeletion records who has deleted a file or a version of it, or the request's bucket if file is empty.
+func (q *request) logDeletion(file string, version record.VersionRef, outcome error) {
+	if q.mayHaveTakenEffect(outcome) {
+		d := deletionlog.Deletion{Bucket: q.bucket, File: file, Version: version.String(), InDoubt: outcome != nil}
+		deletionlog.Write(q.Log, d, q.who()...)
 	}
+}
+
+// setLifecycle logs who has replaced a bucket's rules, since their deletions name only a rule.
+func (q *request) setLifecycle(rules []config.LifecycleRule) error {
+	if len(rules) > 0 { // nothing may keep a rule from being removed
+		if err := q.refuseUnlogged(); err != nil {
+			return err
+		}
+	}
+	err := q.Backend.SetLifecycle(q.caller, q.bucket, rules)
+	if q.mayHaveTakenEffect(err) {
+		facts := []slog.Attr{slog.String("bucket", q.bucket), slog.Int("rules", len(rules)), slog.Bool("sure", err == nil)}
+		deletionlog.Always(q.Log, "lifecycle rules set", append(facts, q.who()...)...)
+	}
+	return err
+}
+
+func (q *request) mayHaveTakenEffect(outcome error) bool {
+	return outcome == nil || q.explain(outcome).status >= http.StatusInternalServerError
+}
+
+func (q *request) who() []slog.Attr {
 	accessKey := "root"
 	if q.access != q.root.access {
 		accessKey = q.access.ID.String()
 	}
-	facts := []slog.Attr{slog.String("bucket", q.bucket)}
-	if file != "" {
-		sum := sha256.Sum256([]byte(file))
-		facts = append(facts, slog.String("file_sha256", hex.EncodeToString(sum[:8])))
+	return []slog.Attr{
+		slog.String("access_key", accessKey), slog.String("key_name", q.access.Name),
+		slog.String("client", q.sender.Client.String()), slog.String("request_id", q.trace.id()),
 	}
-	q.Log.LogAttrs(context.Background(), slog.LevelInfo, message, append(facts, slog.String("access_key", accessKey),
-		slog.String("key_name", q.access.Name), slog.String("client", q.sender.Client.String()), slog.String("request_id", q.trace.id()))...)
 }
 
 func (q *request) refuseUnlogged() error {

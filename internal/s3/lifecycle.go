@@ -163,7 +163,7 @@ func (q *request) putBucketLifecycle() error {
 		}
 		rules = append(rules, rule)
 	}
-	if err := q.Backend.SetLifecycle(q.caller, q.bucket, rules); err != nil {
+	if err := q.setLifecycle(rules); err != nil {
 		return err
 	}
 	return q.respond(http.StatusOK)
@@ -185,7 +185,7 @@ func (q *request) getBucketLifecycle() error {
 }
 
 func (q *request) deleteBucketLifecycle() error {
-	if err := q.Backend.SetLifecycle(q.caller, q.bucket, nil); err != nil {
+	if err := q.setLifecycle(nil); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)

@@ -40,6 +40,8 @@ type Options struct {
 	Store   *records.Store
 	Pieces  *pieces.Store
 	Log     *slog.Logger
+	// LogCrowded, if set, keeps lifecycle rules from deleting while it reports true.
+	LogCrowded func() bool
 	// Tip may be nil. The disk is then in doubt after every restart.
 	Tip Tip
 
@@ -210,7 +212,7 @@ func (s *Server) Boot() error {
 	r.reclaim.Start()
 	lifecycle.Start(lifecycle.Options{
 		Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Owner: r.owner, Files: r.objects, Abort: r.uploads.Abort,
-		Log: s.Log, Expired: &s.Expired,
+		Log: s.Log, LogCrowded: s.LogCrowded, Expired: &s.Expired,
 	})
 	r.audit.Start()
 	s.tasks.Go(s.keepLabelled)

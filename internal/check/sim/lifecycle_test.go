@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,4 +127,24 @@ func TestAnOldVersionGoesOnceItIsNoLongerAmongTheNewest(t *testing.T) {
 	s.save("3")
 	s.Run(day / 2)
 	s.expect("3 2")
+}
+
+func TestARulesDeletionsAreLogged(t *testing.T) {
+	var log strings.Builder
+	s := newVersionScene(t)
+	s.Trace = &log
+	for _, n := range s.nodes { // a process takes its log as it starts
+		s.kill(n)
+		s.boot(n)
+		s.Run(aWhile)
+	}
+	made := s.save("1")
+	s.setRules(config.LifecycleRule{ID: "files", Days: 1}, config.LifecycleRule{ID: "versions", NoncurrentDays: 1})
+	s.Run(3 * s.config.Settings.DayLength())
+	const deleted = "msg=deleted bucket=b file_sha256=8254c329a92850f6 "
+	for _, want := range []string{"lifecycle_rule=files", "version_id=" + made[0].String() + " lifecycle_rule=versions"} {
+		if !strings.Contains(log.String(), deleted+want) {
+			t.Errorf("no line has %q", deleted+want)
+		}
+	}
 }

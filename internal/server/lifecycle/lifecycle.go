@@ -22,8 +22,10 @@ import (
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/owner"
+	"baton.example/baton/internal/sys/deletionlog"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -46,6 +48,8 @@ type Options struct {
 	// Abort is upload.Service's.
 	Abort func(c access.Caller, bucket string, u record.Upload) error
 	Log   *slog.Logger
+	// LogCrowded, if set, has nothing expire while it reports true.
+	LogCrowded func() bool
 
 	Expired *Totals
 }
@@ -289,14 +293,22 @@ func (e *expirer) expire(k record.Key, gap record.Gap) error {
 		if err := e.Files.ReadHistory(k, gap, v.see); err != nil || !v.end() {
 			return err
 		}
+		if e.LogCrowded != nil && e.LogCrowded() {
+			return errLogCrowded
+		}
 		if len(v.remove) == 0 {
 			err := e.Files.DeleteExpired(callerUnder(cfg, k.Bucket), k, v.head)
+			e.logExpiry(cfg, k, record.VersionRef{}, v.because[v.head], err)
 			if err == nil {
 				e.Expired.Files.Add(1)
 			}
 			return err
 		}
-		if err := e.Files.RemoveExpired(callerUnder(cfg, k.Bucket), k, v.head, v.remove); err != nil {
+		err := e.Files.RemoveExpired(callerUnder(cfg, k.Bucket), k, v.head, v.remove)
+		for _, version := range v.remove {
+			e.logExpiry(cfg, k, v.head.Head().RefOf(version), v.because[version], err)
+		}
+		if err != nil {
 			return err
 		}
 		for _, version := range v.remove {
@@ -308,6 +320,15 @@ func (e *expirer) expire(k record.Key, gap record.Gap) error {
 		}
 	}
 	return nil
+}
+
+var errLogCrowded = errors.New("the log is not being read, and every deletion must be logged")
+
+func (e *expirer) logExpiry(cfg *config.Config, k record.Key, v record.VersionRef, rule *config.LifecycleRule, err error) {
+	if err == nil || errors.Is(err, coord.ErrIndeterminate) {
+		d := deletionlog.Deletion{Bucket: cfg.Bucket(k.Bucket).Name, File: k.Name, Version: v.String(), InDoubt: err != nil}
+		deletionlog.Write(e.Log, d, slog.String("lifecycle_rule", rule.ID))
+	}
 }
 
 // mostAborted bounds the uploads that one pass ends in a bucket.

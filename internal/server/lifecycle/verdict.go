@@ -72,6 +72,8 @@ type verdict struct {
 
 	remove     []*record.Record
 	deleteFile bool
+	// because has a rule under which each of those has expired. The file's is under the head.
+	because map[*record.Record]*config.LifecycleRule
 	// wait is how long it will be until anything else expires.
 	wait time.Duration
 }
@@ -95,8 +97,8 @@ func (v *verdict) see(r *record.Record) bool {
 	for _, rule := range v.on {
 		removes := rule.NoncurrentDays+rule.KeepNewer > 0
 		matters = matters || removes
-		if removes && v.noncurrent >= rule.KeepNewer {
-			until = min(until, v.untilOld(v.newer, rule.NoncurrentDays))
+		if removes && v.head != nil && v.noncurrent >= rule.KeepNewer {
+			until = min(until, v.note(r, rule, v.untilOld(v.newer, rule.NoncurrentDays)))
 		}
 	}
 	v.newer = r.Meta.Modified
@@ -117,9 +119,9 @@ func (v *verdict) end() bool {
 	until := env.Forever
 	for _, rule := range v.on {
 		if lone && rule.LoneMarkers {
-			until = 0
+			until = v.note(v.head, rule, 0)
 		} else if lone || v.head.Live {
-			until = min(until, v.untilExpiry(rule, v.head.Meta.Modified))
+			until = min(until, v.note(v.head, rule, v.untilExpiry(rule, v.head.Meta.Modified)))
 		}
 	}
 	if due := v.isDue(until); due && lone {
@@ -128,6 +130,17 @@ func (v *verdict) end() bool {
 		v.deleteFile = due
 	}
 	return v.deleteFile || len(v.remove) > 0
+}
+
+// note returns how long it is until a rule expires a version, and remembers the rule if it has.
+func (v *verdict) note(version *record.Record, rule *config.LifecycleRule, until time.Duration) time.Duration {
+	if until <= 0 {
+		if v.because == nil {
+			v.because = map[*record.Record]*config.LifecycleRule{}
+		}
+		v.because[version] = rule
+	}
+	return until
 }
 
 func (v *verdict) isDue(until time.Duration) bool {

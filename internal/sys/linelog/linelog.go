@@ -19,6 +19,8 @@ const (
 	batchEvery = 100 * time.Millisecond
 	// mostWaiting is how many bytes are kept while the file takes none. Later lines are only counted.
 	mostWaiting = 8 << 20
+	// A batch that has reached fullBatch is written at once.
+	fullBatch = mostWaiting / 16
 	// lastWait is how long the file has to catch up at Close.
 	lastWait = time.Second
 )
@@ -29,6 +31,7 @@ type Log struct {
 	trouble  *slog.Logger
 	encoders sync.Pool
 	wake     chan struct{}
+	full     chan struct{} // has an element once a fullBatch waits
 	done     chan struct{}
 
 	reopen, closing atomic.Bool
@@ -93,7 +96,8 @@ func start(open func() (io.WriteCloser, error), trouble *slog.Logger) (*Log, err
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{open: open, trouble: trouble, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	l := &Log{open: open, trouble: trouble, done: make(chan struct{})}
+	l.wake, l.full = make(chan struct{}, 1), make(chan struct{}, 1)
 	l.encoders.New = func() any {
 		e := new(encoder)
 		e.Encoder = json.NewEncoder(&e.text)
@@ -104,29 +108,52 @@ func start(open func() (io.WriteCloser, error), trouble *slog.Logger) (*Log, err
 	return l, nil
 }
 
+// Abridger is a value whose line may be very long. Such lines get only half of the room, so that they push out no others.
+type Abridger interface {
+	// Abridged returns the value that stands in for it beyond that.
+	Abridged() any
+}
+
 // Add queues a value that encoding/json can marshal, as one line.
 func (l *Log) Add(value any) {
+	long, mayAbridge := value.(Abridger)
+	if !l.add(value, mayAbridge) {
+		l.add(long.Abridged(), false)
+	}
+}
+
+// add reports false if the value must be abridged.
+func (l *Log) add(value any, mayAbridge bool) bool {
 	e := l.encoders.Get().(*encoder)
 	defer l.encoders.Put(e)
 	e.text.Reset()
 	err := e.Encode(value)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if mayAbridge && len(l.waiting) > 0 && len(l.waiting)+e.text.Len() > mostWaiting/2 {
+		return false
+	}
 	if len(l.waiting) == 0 {
 		l.nudge()
 	}
 	if err != nil || l.gap > 0 || len(l.waiting) > mostWaiting {
 		l.gap++
 		l.lost.Add(1)
-		return
+		return true
 	}
 	l.waiting = append(l.waiting, e.text.Bytes()...)
 	l.unwritten.Add(1)
+	if len(l.waiting) >= fullBatch {
+		signal(l.full)
+	}
+	return true
 }
 
-func (l *Log) nudge() {
+func (l *Log) nudge() { signal(l.wake) }
+
+func signal(c chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -159,7 +186,10 @@ func (l *Log) run(file io.WriteCloser) {
 	var batch []byte
 	for last := false; !last; {
 		<-l.wake
-		time.Sleep(batchEvery)
+		select {
+		case <-l.full:
+		case <-time.After(batchEvery):
+		}
 		last = l.closing.Load()
 		var lines int64
 		batch, lines = l.take(batch[:0])

@@ -110,3 +110,39 @@ func TestReopenTakesTheNewFileAndEndsItsTornLine(t *testing.T) {
 		}
 	})
 }
+
+type longLine struct{ Text string }
+
+func (longLine) Abridged() any { return "abridged" }
+
+func TestLongLinesPushOutNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stuck := new(disk)
+		l, err := start(func() (io.WriteCloser, error) { return stuck, nil }, slog.New(slog.DiscardHandler))
+		must(t, err)
+		for range 20 {
+			l.Add(longLine{strings.Repeat("x", mostWaiting/5)})
+			l.Add("short")
+		}
+		stuck.free()
+		must(t, l.Close())
+		if n := bytes.Count(stuck.text.Bytes(), []byte("\n")); n != 40 || l.Lost() > 0 {
+			t.Errorf("%d lines of 40 are written, and %d are lost", n, l.Lost())
+		}
+	})
+}
+
+func TestAFullBatchIsWrittenAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, err := start(func() (io.WriteCloser, error) { return &disk{room: 1 << 30}, nil }, slog.New(slog.DiscardHandler))
+		must(t, err)
+		for range 200 {
+			l.Add(strings.Repeat("x", mostWaiting/100))
+			synctest.Wait()
+		}
+		must(t, l.Close())
+		if l.Lost() > 0 {
+			t.Errorf("%d lines are lost", l.Lost())
+		}
+	})
+}
