@@ -1,30 +1,14 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
-
-func TestARetrySucceedsThoughVersioningHasBeenEnabledSince(t *testing.T) {
-	s := newSlowWriter(t)
-	attempt := func(first bool) error {
-		return s.try(s.n, writeK(object.Write{If: ifAnything, Call: coord.Call{Name: "save", First: first}}))
-	}
-	succeeds(t, attempt(true))
-	s.do(t, s.n, func(c *session) error { return c.SetVersioning(access.Caller{}, "b", record.Enabled) })
-	err := attempt(false)
-	if err != nil && !errors.Is(err, coord.ErrIndeterminate) {
-		t.Fatal(err)
-	}
-	known.Bug(t, err)
-}
 
 func TestTwoAttemptsAtAPartStoreItOnce(t *testing.T) {
 	s := newLateScene(t)

@@ -53,7 +53,7 @@ func versionMutants() []scriptedMutant {
 		{"v2-resend-plain", sim, straddles, wrong, []edit{unasserted,
 			{"server/coord/pass.go", "return w.nextVersionedStep()",
 				"if w.exposure != inDoubt { return w.nextVersionedStep() }"}}},
-		{"v2-ack-late-plain", coord, decisions, "won after all", one(decide, "s.straddles(succession[ours])", "false")},
+		{"v2-ack-late-plain", coord, decisions, "won after all", one(decide, "s.mayHaveDestroyed(succession[ours])", "false")},
 		{"v2-retry-released", coord, decisions, "V2: its blobs", one(decide, " && !s.straddles(s.first):", ":")},
 		{"v3-plain-put", sim, sixteen, wrong, []edit{
 			{"server/owner/proposals.go", "Promise: q.Ballot}}}", "Promise: record.Ballot{}}}}"},

@@ -179,6 +179,12 @@ func (s *situation) versioned() bool { return s.versionedFrom != 0 }
 // straddles reports whether a ballot is from before versioning, though the write is not (rule V2).
 func (s *situation) straddles(b record.Ballot) bool { return b.Window < s.versionedFrom }
 
+// mayHaveDestroyed reports whether a write that has won under an origin may have replaced a file that was read after
+// versioning was enabled (rule V2). A round cannot: such a read would have met its promise, and settled it.
+func (s *situation) mayHaveDestroyed(origin record.Ballot) bool {
+	return s.straddles(origin) && !s.conditional
+}
+
 // byDecidedLineage is for a write in doubt on a busy key, where it may never see a confirmed winner.
 // A versioned head replaces only a decided one (rule V4), so any such head's lineage is proof.
 func (s *situation) byDecidedLineage() (_ decision, known bool) {
@@ -188,7 +194,7 @@ func (s *situation) byDecidedLineage() (_ decision, known bool) {
 	}
 	line := s.winner.Lineage
 	if ours := slices.IndexFunc(line, s.isOurs); ours >= 0 {
-		return decision{origin: line[ours], basis: decidedLineage}, !s.straddles(line[ours])
+		return decision{origin: line[ours], basis: decidedLineage}, !s.mayHaveDestroyed(line[ours])
 	}
 	if s.exposure != inDoubt || s.straddles(s.doubted) || !line[0].Above(s.ballot) || line[len(line)-1].Above(s.doubted) {
 		return decision{}, false
@@ -288,14 +294,13 @@ func (s *situation) isOurs(b record.Ballot) bool { return s.chose(b) || b.Write 
 
 // judge decides as if the winner were the key's value.
 func (s *situation) judge() decision {
-	if id := s.winner.VersionID(); !s.removal && !id.IsZero() && s.isOurs(id) && !s.straddles(id) {
+	if id := s.winner.VersionID(); !s.removal && !id.IsZero() && s.isOurs(id) && !s.mayHaveDestroyed(id) {
 		return decision{origin: id} // heads that keep the version may have pushed it out of the lineage
 	}
 	succession := successionOf(s.winner)
 	ours := slices.IndexFunc(succession, s.isOurs)
 	switch {
-	case ours >= 0 && s.straddles(succession[ours]):
-		// It may have destroyed the value before it after versioning was enabled (rule V2).
+	case ours >= 0 && s.mayHaveDestroyed(succession[ours]):
 		return decision{outcome: errStraddled}
 	case ours >= 0:
 		return decision{origin: succession[ours]}
