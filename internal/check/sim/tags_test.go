@@ -280,3 +280,26 @@ func TestTagsThatAReaderHasSeenDoNotGoBack(t *testing.T) {
 	succeeds(t, end())
 	s.expectTags(v[0], "first", "a=1")
 }
+
+// Each call's head reaches one owner. The abandoned one has the higher ballot, and loses.
+func TestAHeadThatHasLostUndoesNoTagsByItsRow(t *testing.T) {
+	s := newVersionScene(t)
+	old, abandoned := s.save("old", "new")[0], s.nonOwners()[2]
+	s.block(roundsBeginning().from(abandoned))
+	s.on(abandoned, func(c *session) { _ = tagging(old, "state=draft")(c) })
+	s.Run(2 * coord.Prompt)
+
+	lone := commits().from(s.n).notTo(s.a)
+	s.block(scans(), lone, roundsBeginning().from(abandoned))
+	end := s.begin(tagging(old, "state=final"))
+	s.block(scans(), lone, queries().from(s.n), queries().to(s.a), commits().from(abandoned).notTo(s.c))
+	s.awaitOrFail(t, "the abandoned tags", func() bool {
+		return new(s.recordOf(s.c.store, s.key().Row(old.ID))).Meta.Tags() == "state=draft"
+	})
+	s.kill(abandoned)
+	s.block(scans(), queries().to(s.c), commits().to(s.c))
+	s.Run(aWhile)
+	succeeds(t, end())
+	s.Run(aWhile)
+	s.expectTags(old, "old", "state=final")
+}

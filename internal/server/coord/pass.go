@@ -233,7 +233,7 @@ func (w *writer) startRound(asked step, t *findings) {
 // commitPlain commits the value under the ballot that the last query has named.
 func (w *writer) commitPlain() error {
 	w.placedIn = w.key.Bucket
-	err := w.commit()
+	err := w.noteCommit(w.commit())
 	if errors.Is(err, errBelowPromise) {
 		w.needRound()
 	}
@@ -259,7 +259,7 @@ func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool)
 		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
 		w.Value.Blind = w.Blind && !late || w.If == nil && w.versioned()
 	}
-	err := w.commit()
+	err := w.noteCommit(w.commit())
 	if errors.Is(err, errAgain) && w.exposure == inDoubt {
 		// The window has changed, and the ballot still stands. A new round would let a plain write hide the outcome.
 		w.next = keeping

@@ -21,6 +21,8 @@ type Retag struct {
 	Follows func(winner *record.Record) bool
 	// sent has the counters under which the tags have been sent.
 	sent []uint64
+	// RowStands says that the last head to carry the row has won under its own ballot (rule T3).
+	RowStands bool
 	// Copy, when set, makes it a standby's. It has the only window under which the tags may be sent, and the counter of
 	// the source's change.
 	Copy record.Ballot
@@ -53,6 +55,15 @@ func (r *Retag) rowUnder(ballot record.Ballot) *record.Record {
 	r.apply(&row, ballot)
 	row.Ballot = ballot
 	return &row
+}
+
+// noteCommit takes the outcome of the commit of a write's own value. A head that has lost may have left its row on some
+// owner. That is lower than the ballot under which a head has won, but it may be above the ballot that made that head.
+func (w *writer) noteCommit(outcome error) error {
+	if r := w.Removal; r != nil && r.Retag != nil {
+		r.Retag.RowStands = outcome == nil
+	}
+	return outcome
 }
 
 // markLate notes a late write's place in its version. Every version has a lineage, so that cannot show it.

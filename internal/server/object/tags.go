@@ -134,7 +134,7 @@ func (t *tagging) tagRow(k record.Key) error {
 			return t.Allowed()
 		},
 	})
-	if errors.Is(err, coord.ErrIndeterminate) {
+	if errors.Is(err, coord.ErrIndeterminate) || err == nil && !t.RowStands {
 		return errHistoryChanged
 	}
 	return err

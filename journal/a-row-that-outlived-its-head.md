@@ -1,0 +1,17 @@
+# A lost head's row undid acknowledged tags
+
+**Found by** a tester (a model). `record/01` still showed now and then after [its first fix](tags-that-no-guard-saw.md), only on noncurrent versions.
+
+**How it showed.** A change of tags that was abandoned at a paused server undid a later one that had got 200.
+
+**Cause.** A head carries the row with the new tags, under the head's own ballot. The later call's head reached one owner. The abandoned call then got a higher promise from the other two, and its head reached one of them. A third round made the first head win, with its row as it was. Repair then spread the loser's higher row.
+
+**Fix** (rule T3). A call succeeds only by a head that wins under its own ballot. Every rival that did not see that head has a lower one. After any other win, the call reads the row and carries it again. If it finds other tags there, it gets 500.
+
+**Not used.** One ballot for the row, announced in time. That would refuse every late call whose version is replaced under it.
+
+**Left.** A lost head's row can still show for a while. Hiding it needs a head that holds the tags until the next one stores them, as with removals, and so a second carried row.
+
+**Cost.** One more round for a change that has met a rival.
+
+**Test.** `TestAHeadThatHasLostUndoesNoTagsByItsRow`, and the mutant `t3-trust-any-win`.
