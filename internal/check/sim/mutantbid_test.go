@@ -14,6 +14,8 @@ func bidMutants() []scriptedMutant {
 			one("server/owner/line.go", "next == nil || !next.isWaiting()", "true")},
 		{"v17-lose-place-at-boundary", "check/sim", "TestALineOutlastsItsWindow", "lost their places",
 			one("server/coord/line.go", "q.bid.Insists && announced", "q.bid.Insists && !announced")},
+		{"v9-list-out-of-turn", "check/sim", "TestVersionsAreListedPastKeysThatKeepLosingSome", "keep changing",
+			one("server/object/listversions.go", `busy.Name != ""`, "false")},
 		{"v4-hide-any-promise", "check/sim", "TestNoRemovalIsFinishedThatMayYetLose", "the versions are",
 			one("server/owner/bid.go", "o.hasAccepted(q, &e.Record)", "true")},
 		{"bid-granted-on-any-record", sim, trips, "a swap that fails",

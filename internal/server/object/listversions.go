@@ -35,7 +35,11 @@ func (s *Service) ListVersions(c access.Caller, bucket string, q VersionSelectio
 	q.Markers = true
 	var l versionLister
 	err := untilSteady(records, func() error {
-		l = versionLister{records: records, VersionSelection: q}
+		busy := l.busy
+		l = versionLister{records: records, VersionSelection: q, oneKey: busy.Name != ""}
+		if l.oneKey {
+			return records.InTurn(busy, func() error { return l.list(bucket) })
+		}
 		return l.list(bucket)
 	})
 	return l.page, err
@@ -52,15 +56,28 @@ type versionLister struct {
 	rows coord.Page
 	// relied are the heads under which it has read rows.
 	relied []coord.Listed
+	// busy is set if the page's first key has lost a version under it. The next try is of oneKey, in that key's turn.
+	busy   record.Key
+	oneKey bool
 }
 
 func (l *versionLister) list(bucket string) error {
 	q := l.Selection
+	if l.oneKey {
+		q.Limit = 1
+	}
 	q.Limit += 2 // the first may have no version left to show, and the last tells whether there are more
 	heads, err := l.records.List(bucket, q)
 	l.bucket = heads.Bucket
 	for i := 0; err == nil && i < len(heads.Files) && !l.page.More; i++ {
+		if l.oneKey && len(l.page.Versions) > 0 {
+			l.page.More = true
+			break
+		}
 		err = l.addKey(heads.Files[i])
+		if len(l.page.Versions) == 0 {
+			l.relied = nil // no removal can give the key a version below the marker
+		}
 	}
 	if err != nil {
 		return err
@@ -164,6 +181,7 @@ func (l *versionLister) endBefore(name string) error {
 	l.page.Versions = slices.DeleteFunc(l.page.Versions, func(v Version) bool { return v.Name >= name })
 	l.page.More = true
 	if len(l.page.Versions) == 0 {
+		l.busy = record.Key{Bucket: l.bucket, Name: name}
 		return errHistoryChanged
 	}
 	return nil
