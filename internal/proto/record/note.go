@@ -8,7 +8,7 @@ type Note struct {
 	State NoteState
 	Key   Key
 	Blobs []BlobID // never empty
-	// Origin is that of the record which named the blobs. Only a Displaced note has one.
+	// Origin is that of the version which named the blobs. Only a Displaced note has one.
 	Origin Ballot
 	// Bytes is the size of one copy of the blobs, or zero if that is not known. Nothing is dropped by it.
 	Bytes int64

@@ -178,6 +178,9 @@ func (r *Record) handOver(next *History, origin Ballot) *History {
 // burial is the ballot of a row's tombstone. No id is used twice, so nothing ever needs to pass it.
 func burial() Ballot { return Ballot{Window: math.MaxUint32} }
 
+// IsBurial reports whether the record is a row's tombstone.
+func (r *Record) IsBurial() bool { return r.Ballot == burial() }
+
 // Carry yields the rows that must be stored with a key's head. They take its stamp.
 func (r *Record) Carry(k Key) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {

@@ -20,7 +20,7 @@ func (r *Reclaimer) examine(notes []owner.Note) (all []*inquiry) {
 	cfg, now := r.Feed.Current(), r.Peers.Now()
 	var asked, tested []*inquiry
 	for _, n := range notes {
-		q := &inquiry{Note: n}
+		q := &inquiry{Note: n, buried: r.isBuried(&n)}
 		if route := cfg.RouteOf(n.Key); route != nil && n.State != record.Dead {
 			q.windows, asked = route.Consulted(route.Current(now, 0).Num), append(asked, q)
 		}
@@ -41,6 +41,16 @@ func (r *Reclaimer) examine(notes []owner.Note) (all []*inquiry) {
 		q.verdict, q.unread = sweepVerdict(&q.windows[0], q.answers), unread(q.answers)
 	}
 	return all
+}
+
+// isBuried reports whether a version that was displaced while it was current has been removed for good (rule V10).
+// It has had no row, so its tombstone has left no note.
+func (r *Reclaimer) isBuried(n *owner.Note) bool {
+	if n.State != record.Displaced || record.Internal(n.Key.Name) {
+		return false
+	}
+	row, err := r.Owner.LocalEntry(n.Key.Row(n.Origin), false)
+	return err == nil && row.Record.IsBurial()
 }
 
 // ask fills in the answers of the owners of each inquiry's windows, with one message to each server.

@@ -31,6 +31,8 @@ type inquiry struct {
 	windows   []config.Window
 	answers   []answer
 	confirmed *wire.Finding
+	// buried says that this server has a tombstone in the place of the row of the note's version.
+	buried bool
 
 	verdict verdict
 	// unread says that no download is reading the blobs.
@@ -45,7 +47,7 @@ func (q *inquiry) judge(cfg *config.Config, unreadInDeletedBucket func(record.Ke
 		q.verdict, q.unread = dead, true
 	case bucketDeleted(cfg, q.Key.Bucket):
 		q.verdict, q.unread = dead, unreadInDeletedBucket(q.Key)
-	case q.State == record.Swept:
+	case q.State == record.Swept, q.buried:
 		q.verdict = dead
 	case q.confirmed != nil && q.confirmed.Names, rowNames(q.answers):
 		q.verdict = live

@@ -63,7 +63,7 @@ func (t *txn) noteDisplaced(k record.Key, loser, winner *record.Record) {
 	if row := winner.Carried(); row != nil && slices.Equal(loser.Blobs, row.Blobs) {
 		return
 	}
-	n := record.Note{State: record.Displaced, Key: k, Origin: loser.Origin, Bytes: loser.Size, Blobs: make([]record.BlobID, len(loser.Blobs))}
+	n := record.Note{State: record.Displaced, Key: k, Origin: loser.VersionID(), Bytes: loser.Size, Blobs: make([]record.BlobID, len(loser.Blobs))}
 	for i, b := range loser.Blobs {
 		n.Blobs[i] = b.ID
 	}
