@@ -8,6 +8,8 @@
 
 **Not used.** Showing the time of the removal as `Last-Modified`. S3 does not, and listings would disagree.
 
-**Left.** A version that shares its second with the one before it, and is removed while noncurrent, leaves no mark. If the older one becomes current, that date passes.
+**A second bug.** A version that shared its second with the one before it, and was removed while noncurrent, left no mark. If the older one became current, that date passed. A save now marks the row that it carries. A read by a version's id goes by no mark, since its file is always the same.
 
-**Tests.** `TestARemovedVersionIsNotRevalidated`, `TestARemovedVersionOfItsHeirsSecondIsNotRevalidated`.
+**Left.** Rows of 0.5.0 have no mark. Nor has a file that was deleted and saved again within its second, if both the marker and that save go while noncurrent. To mark it at the delete would bring the first bug back.
+
+**Tests.** `TestARemovedVersionIsNotRevalidated`, `TestARemovedVersionOfItsHeirsSecondIsNotRevalidated`, `TestAVersionThatIsCurrentAgainKnowsThatItSharedItsSecond`.

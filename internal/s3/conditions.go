@@ -21,7 +21,7 @@ func modified(r *record.Record) time.Time {
 // changedSince reports whether a client that has a file of some date may have another one. Where the date cannot tell, it may.
 func (c *readConditions) changedSince(r *record.Record, date time.Time) bool {
 	if modified(r).Equal(date) {
-		return r.Meta.SharedSecond
+		return r.Meta.SharedSecond && !c.ofID
 	}
 	if since := r.CurrentSince(); !c.ofVersion && since != r.VersionID() && !date.After(time.Unix(0, since.Date())) {
 		return true // a newer version was current until then
@@ -64,8 +64,8 @@ func etagListed(list, etag string, allowWeak bool) bool {
 type readConditions struct {
 	match, noneMatch, ifRange      string
 	modifiedSince, unmodifiedSince time.Time
-	// ofVersion says that the read names a version.
-	ofVersion bool
+	// ofVersion says that the read names a version, and ofID that this is not null, so that it never was another file.
+	ofVersion, ofID bool
 }
 
 // conditionHeaders names the headers that give a read's conditions.
@@ -87,6 +87,7 @@ func (n conditionHeaders) all() []string {
 func (q *request) parseReadConditions(n conditionHeaders) (c readConditions, err error) {
 	c = readConditions{match: q.header(n.match), noneMatch: q.header(n.noneMatch), ifRange: q.header("If-Range")}
 	c.ofVersion = q.query.Has(versionParam) || q.source != nil && !q.source.version.IsZero()
+	c.ofID = c.ofVersion && q.query.Get(versionParam) != "null" && (q.source == nil || !q.source.version.Null)
 	if c.modifiedSince, err = q.dateHeader(n.modifiedSince); err != nil {
 		return c, err
 	}

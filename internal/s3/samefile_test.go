@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
@@ -64,10 +63,27 @@ func TestARemovedVersionOfItsHeirsSecondIsNotRevalidated(t *testing.T) {
 	if err := revalidates(twin.Removing([]record.Ballot{twin.Origin}, twin.Carried(), ballotAt(30)), twin); err != nil {
 		t.Error(err)
 	}
-	t.Run("though it was removed from beneath another", func(t *testing.T) {
-		top := savedAt(20, twin).Removing([]record.Ballot{twin.Origin}, nil, ballotAt(25))
-		known.Bug(t, revalidates(top.Removing([]record.Ballot{ballotAt(20)}, twin.Carried(), ballotAt(30)), twin))
+	twin.MarkCarriedSecond()
+	top := savedAt(20, twin).Removing([]record.Ballot{twin.Origin}, nil, ballotAt(25))
+	if err := revalidates(top.Removing([]record.Ballot{ballotAt(20)}, twin.Carried(), ballotAt(30)), twin); err != nil {
+		t.Errorf("after a removal from beneath another: %v", err)
+	}
+}
+
+func TestAVersionsIDTellsItFromOthersOfItsSecond(t *testing.T) {
+	shared := savedAt(10, new(record.Record))
+	shared.Meta.SharedSecond = true
+	f := start(t, func(f *fixture) {
+		f.backend.read = func(object.Read) (*object.File, error) { return fileOf(*shared, nil), nil }
 	})
+	for query, want := range map[string]int{
+		"": http.StatusOK, "?versionId=null": http.StatusOK, "?versionId=" + shared.Version().String(): http.StatusNotModified,
+	} {
+		got := f.do(http.MethodHead, "/files/k"+query, "", "If-Modified-Since: "+modified(shared).Format(http.TimeFormat))
+		if got.status != want {
+			t.Errorf("%q: got %d, want %d", query, got.status, want)
+		}
+	}
 }
 
 func TestPruningLeavesACopysSourceTheSameAndTagsDoNot(t *testing.T) {

@@ -144,13 +144,21 @@ func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
 		value, next.Restored = Record{}, Ballot{}
 		if heir != nil {
 			value, next.Restored = *heir, origin
-			value.Meta.SharedSecond = heir.Meta.SharedSecond || heir.Live && r.Live && r.second() == heir.second()
+			value.Meta.SharedSecond = heir.Meta.SharedSecond || heir.Live && (r.Live || r.Meta.SharedSecond) && r.second() == heir.second()
 		}
 		next.ID = value.VersionID()
 	}
 	value.Ballot, value.Origin, value.History = origin, origin, r.handOver(next, origin)
 	next.Edited = origin.Date()
 	return value
+}
+
+// MarkCarriedSecond notes in the row that a new head carries whether the head's file has the same date. The row may
+// become current again, and that file may have gone by then without a trace.
+func (r *Record) MarkCarriedSecond() {
+	if row := r.Carried(); row != nil && r.Live && r.second() == row.second() {
+		row.Meta.SharedSecond = true
+	}
 }
 
 // second returns the version's date as clients see it.

@@ -146,6 +146,7 @@ func (w *writer) succeed(winner *record.Record) {
 	} else {
 		w.Value.Meta.Modified = origin.Date()
 	}
+	w.Value.MarkCarriedSecond()
 	w.version = w.Value.History.Ref(origin)
 	assert.True(w.version.Null == (origin.Attempt&nullMark != 0), "an origin's mark is not that of its window")
 }
