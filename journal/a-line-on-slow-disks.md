@@ -10,11 +10,12 @@
 |---|---|
 | Each save took two syncs in turn, for its promise and its commit. | The commit ahead of it carries its promise. |
 | A client that left after its promise made the head look contested. The next save spent two more syncs on deciding it. | An owner that has accepted the head says so, by leaving later promises out. |
+| A turn is measured by past syncs, so it ran out when a disk suddenly slowed. | It begins anew once its promise is synced. |
 | A renewal, every 3 s in that test, sent the whole line to the new window in random order. Those that were late were then refused. | They keep their ballots, if the owners are the same. |
 
 The simulator has that key's load in `slowline_test.go`. These are the failed calls among about 440 saves, in ten runs of 15 s:
 
-| Slowest sync | 0.5.0 | With [the line](a-place-in-line.md) | And the first two fixes | And the third |
+| Slowest sync | 0.5.0 | With [the line](a-place-in-line.md) | And the first two fixes | And the last |
 |---|---|---|---|---|
 | 200 ms | 29 | 0 | 0 | 0 |
 | 300 ms | 189 | 68 | 12 | 2 |

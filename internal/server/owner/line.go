@@ -67,6 +67,22 @@ func (o *Owner) turnAway(q *wire.Query, status wire.Status) {
 		o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Ballot})
 		return
 	}
+	o.renewTurn(q)
+}
+
+// stopClock keeps a turn in a line from running out until the latch opens. It returns nil for any other turn.
+// A disk that has just become slow would otherwise cost each write its place while it syncs that write's promise.
+func (p *proposals) stopClock(q *wire.Query) *env.Latch {
+	own := p.find(q.Ballot)
+	if own == nil || !own.inLine {
+		return nil
+	}
+	own.held, own.waiter = new(env.Latch), q
+	return own.held
+}
+
+// renewTurn has a query's turn begin anew.
+func (o *Owner) renewTurn(q *wire.Query) {
 	o.withProposals(q.Under.Route, func(p *proposals) {
 		if own := p.find(q.Ballot); own != nil {
 			own.heard = o.Runtime.Elapsed()

@@ -282,7 +282,7 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 		}
 	}()
 	for waited := false; ; waited = true {
-		var ahead *env.Latch
+		var ahead, syncing *env.Latch
 		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
 			highest := o.hearProposal(q, a)
 			var heard time.Duration
@@ -300,8 +300,13 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			if ahead != nil || !a.counts || q.Intent == wire.Turn {
 				return nil
 			}
+			syncing = a.held.proposals.stopClock(q)
 			return &records.Batch{Merge: []record.Entry{{Key: q.Key, Promise: q.Ballot}}}
 		})
+		if syncing != nil {
+			o.renewTurn(q)
+			syncing.Open()
+		}
 		if held != nil && (err != nil || a.Status != wire.OK) {
 			o.turnAway(q, a.Status)
 		}
