@@ -94,13 +94,20 @@ func (k *call) run() (*http.Response, error) {
 func (k *call) runAgain() (*http.Response, error) {
 	k.winner.discard()
 	k.finish()
-	again := *k
-	again.request = k.request.Clone(k.request.Context())
+	again := k.afresh()
 	again.request.Header.Del(extension.ClusterHeader)
-	again.owners, again.first, again.attempts, again.pending = nil, nil, nil, 0
+	again.owners = nil
 	response, err := again.run()
 	k.winner = again.winner
 	return response, err
+}
+
+// afresh returns a copy of a call that has run, with no attempts. The first's may still be reading it.
+func (k *call) afresh() *call {
+	again := *k
+	again.request = k.request.Clone(k.request.Context())
+	again.first, again.attempts, again.pending, again.winner = nil, nil, 0, nil
+	return &again
 }
 
 func (k *call) race() *attempt {

@@ -126,7 +126,12 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 		return response, err
 	}
 	_ = response.Body.Close()
+	if admitted := response.Header[extension.AdmittedHeader]; admitted != nil {
+		k.request.Header[extension.AdmittedHeader], reserving.header[extension.AdmittedHeader] = admitted, admitted
+	}
 	switch {
+	case response.StatusCode == http.StatusNotImplemented:
+		return nil, k.awaitDocument()
 	case response.StatusCode/100 == 4 && hasBody(k.request) && k.request.Header["Expect"] == nil:
 		k.request.Header.Set("Expect", "100-continue") // so that a stranger's body is not even passed on
 	case response.StatusCode != http.StatusOK:
@@ -135,17 +140,43 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 			k.request.Header.Set(extension.CallHeader, response.Header.Get(extension.RepeatableHeader))
 			k.repeatable = replayable(k.request)
 		}
+		if hasBody(k.request) {
+			return nil, k.awaitDocument()
+		}
 		k.adoptDate(response, server)
 	case response.Header[extension.ReservationHeader] == nil:
 	case !state.sendersOwn && !replayable(k.request) && !k.mayHaveTail(response):
 		// Any conditional write during the upload would end its reservation. With a date it outlasts those.
-	case state.sendersOwn || extension.InTime(k.sender.Waited()):
+	case state.sendersOwn || k.removesByID() || extension.InTime(k.sender.Waited()):
 		k.adoptReservation(state, reserving, response, server)
 		if k.query.Has(extension.DeleteParam) && !state.sendersOwn { // for the keys whose reservations are passed
 			k.request.Header.Set(extension.TimeHeader, backdated(response.Header.Get(extension.TimeHeader), k.sender.Waited()))
 		}
 	}
 	return nil, nil
+}
+
+// removesByID reports whether a write names the one version that it can affect, so that it undoes nothing however late it is.
+func (k *call) removesByID() bool {
+	version := k.query.Get(versionParam)
+	return k.request.Method == http.MethodDelete && k.reservable() && version != "" && version != "null"
+}
+
+// awaitDocument waits for the body of a write that is no upload, so that the write dates from its last byte.
+func (k *call) awaitDocument() error {
+	if !hasBody(k.request) || k.isForm() || k.reservable() && k.request.Method == http.MethodPut {
+		return nil // its tail has that date
+	}
+	if k.request.GetBody == nil {
+		_, err := k.sender.Lead()
+		return err
+	}
+	body, err := k.request.GetBody()
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, body)
+	return errors.Join(err, body.Close())
 }
 
 // reservingByHead asks for a reservation under the write's signature. By its method and query the request is a

@@ -32,7 +32,7 @@ func (k *call) mayHaveTail(response *http.Response) bool {
 // mayHaveDatedTail is for a write that has got a date in a response.
 func (k *call) mayHaveDatedTail(response *http.Response) bool {
 	uploads := k.request.Method == http.MethodPut || k.isForm()
-	long := k.size() < 0 || k.size() > hugeUpload
+	long := k.size() < 0 || k.size() > hugeUpload || k.reservable() && k.size() > 0
 	return k.sender != nil && uploads && long && response.Header[extension.TailHeader] != nil
 }
 
@@ -160,6 +160,8 @@ func (r reserving) newerToken(ctx context.Context) string {
 	if r.senderMayHaveLeft() {
 		return "" // other writes would wait for a ballot that is never used
 	}
+	r.header = r.header.Clone()
+	r.header.Set(extension.PlacedHeader, "true")
 	response, _, err := r.run(ctx)
 	if err != nil {
 		return ""

@@ -445,6 +445,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A resumed download: spliced, cut off, and open to a revoked key](a-ticket-said-too-much-and-too-little.md)
 - [A listing hung or broke with its server](a-listing-hung-with-its-server.md)
 - [A gateway ran with an admin's key, and kept bad calls from the log](a-gateway-that-started-first.md)
+- [An upload went beneath a write from its last moments in the network](the-last-moments-of-an-upload.md)
+- [Calls that a server took, and a gateway did not](calls-that-only-a-gateway-refused.md)
 
 ### Keys, secrets and signatures
 

@@ -43,6 +43,7 @@ func TestEveryDoorGivesAServersAnswers(t *testing.T) {
 	} {
 		for name, check := range map[string]func(door, *testing.T, string){
 			"last-byte":   door.storesTheUploadThatEndsLast,
+			"slow-tags":   door.takesTagsThatFollowTheirHeaderLate,
 			"one-key":     door.makesEachDeleteOfOneKey,
 			"old-version": door.removesAVersionOnItsOwnCondition,
 		} {
@@ -79,6 +80,23 @@ func (d door) storesTheUploadThatEndsLast(t *testing.T, bucket string) {
 		must(t, meanwhile())
 		if err := d.rival.expect(bucket, key, body); err != nil || response.StatusCode != http.StatusOK {
 			t.Errorf("the upload of %s got %s, and a read %v", key, response.Status, err)
+		}
+	}
+}
+
+func (d door) takesTagsThatFollowTheirHeaderLate(t *testing.T, bucket string) {
+	if d.name == "client" {
+		return // its caller's bytes are no sign that the call is still wanted
+	}
+	must(t, d.rival.put(bucket, "k", nil))
+	const tags = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
+	for _, path := range []string{bucket, bucket + "/k"} {
+		var sent time.Time
+		slow := interlude(func() { time.Sleep(coord.Prompt); sent = time.Now() })
+		r := d.signed(d.process, http.MethodPut, path+"?tagging", io.MultiReader(slow, strings.NewReader(tags)))
+		r.ContentLength = int64(len(tags))
+		if status, answer := send(r); status/100 != 2 && time.Since(sent) < coord.Prompt/2 { // a busy machine can make it late
+			t.Errorf("the tags of %s got %d %s", path, status, answer)
 		}
 	}
 }
@@ -161,5 +179,31 @@ func TestASlowUploadWithAnOldReservationIsNotPutBeneathADelete(t *testing.T) {
 	r.Header.Set(extension.ReservationHeader, reserved.Header.Get(extension.ReservationHeader))
 	if status, answer := send(r); status != extension.StatusExpired {
 		t.Errorf("got %d %s", status, answer)
+	}
+}
+
+// The network has held the body back, which the client cannot send again. Until it is late, a server reserves anew for it.
+func TestAStreamGoesOnTopOfWhatCameBeforeItArrived(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	rival := c.user("s2")
+	must(t, rival.createBucket("inbox"))
+	for key, held := range map[string]time.Duration{"prompt": 0, "late": coord.Prompt} {
+		began := time.Now()
+		reserved, err := http.DefaultTransport.RoundTrip(c.signed("s1", http.MethodPost, "inbox/"+key+"?"+extension.ReserveParam, nil))
+		must(t, err)
+		must(t, reserved.Body.Close())
+		time.Sleep(held)
+		must(t, rival.put("inbox", key, []byte("rival")))
+		r := c.signed("s1", http.MethodPut, "inbox/"+key, strings.NewReader("stream"))
+		r.Header.Set(extension.ReservationHeader, reserved.Header.Get(extension.ReservationHeader))
+		r.Header.Set(extension.OnceHeader, "true")
+		r.Header.Set(extension.SoleHeader, "true")
+		send(r)
+		if held > 0 {
+			must(t, rival.expect("inbox", key, []byte("rival")))
+		} else if time.Since(began) < coord.Prompt*9/10 { // a busy machine can make it late
+			must(t, rival.expect("inbox", key, []byte("stream")))
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -74,5 +75,16 @@ func TestOnlyAnEncryptedClusterClaimsSSE(t *testing.T) {
 	rules := shown.ServerSideEncryptionConfiguration.Rules
 	if len(rules) != 1 || rules[0].ApplyServerSideEncryptionByDefault.SSEAlgorithm != encryptionAlgorithm {
 		t.Errorf("the SDK reads the rules %+v", rules)
+	}
+}
+
+func TestACopyOntoItselfMayAskOnlyForEncryption(t *testing.T) {
+	f := start(t)
+	f.put("k", "text", "X-Amz-Meta-Owner: ink", "X-Amz-Tagging: a=b")
+	f.backend.Change(encryptEveryServer)
+	copied := f.do(http.MethodPut, "/files/k", "", copySourceHeader+": files/k", encryptionHeader+": AES256")
+	r := f.do(http.MethodGet, "/files/k", "")
+	if copied.code != "" || r.body != "text" || r.header.Get("X-Amz-Meta-Owner") != "ink" || r.header.Get("X-Amz-Tagging-Count") != "1" {
+		t.Errorf("the copy got %s, and a read %v %s", copied.body, r.header, r.body)
 	}
 }

@@ -103,7 +103,7 @@ func (q *request) adoptForm() (err error) {
 	if f.policy, err = parsePolicy(f.fields.Get("Policy")); err != nil {
 		return err
 	}
-	if err := f.policy.check(f.fields, q.Now()); err != nil {
+	if err := f.policy.check(f.fields, q.signatureTime()); err != nil {
 		return err
 	}
 	headers := http.Header{}
@@ -124,6 +124,7 @@ func (q *request) adoptForm() (err error) {
 	}
 	for _, name := range [...]string{
 		forwardedProtoHeader, extension.ReservationHeader, extension.OnceHeader, extension.CallHeader, extension.TimeHeader,
+		extension.AdmittedHeader, extension.PlacedHeader,
 	} {
 		delete(headers, name) // these are the proxy's, and not the form's
 		if values := q.r.Header[name]; values != nil {

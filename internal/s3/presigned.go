@@ -23,10 +23,10 @@ func (q *request) verifyAsItIs(keyring *sigv4.Keyring) (err error) {
 		}
 	case q.key != "" && sigv4.IsLegacyURL(q.r.Header, q.query):
 		// A legacy URL does not sign a listing's prefix, so its holder could remove the prefix and list everything.
-		q.query, err = keyring.VerifyLegacyURL(q.r, q.query, q.host.bucket, q.Now())
+		q.query, err = keyring.VerifyLegacyURL(q.r, q.query, q.host.bucket, q.signatureTime())
 		return err
 	default:
-		q.payload, err = keyring.Verify(q.r, q.query, q.Now())
+		q.payload, err = keyring.Verify(q.r, q.query, q.signatureTime())
 		q.dropBlindChecksum()
 	}
 	if err == nil && !q.takesRegion(q.payload.Region) {

@@ -13,6 +13,7 @@ const (
 	forDeletion purpose = 0x80 + iota
 	forTicket
 	forCopy
+	forAdmission
 )
 
 func (p purpose) digest(content []byte) []byte {

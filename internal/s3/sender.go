@@ -8,7 +8,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-// sender says where a request comes from. Only the logs go by it.
+// sender says where a request comes from. Only the logs and admissions go by it.
 type sender struct {
 	extension.Via
 	gateway string // the access key of the gateway that has vouched for the Via, if any

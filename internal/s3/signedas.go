@@ -20,7 +20,12 @@ import (
 
 // verify checks the request's signature. A gateway cannot sign, so it asks for a reservation under the signature of the
 // write. Only this function sees that write: to the rest of the front end the request is a reservation.
-func (q *request) verify(keyring *sigv4.Keyring) error {
+func (q *request) verify(keyring *sigv4.Keyring) (err error) {
+	defer func() {
+		if err == nil {
+			q.giveAdmission()
+		}
+	}()
 	if q.r.Header[extension.SignedAsHeader] == nil {
 		return q.verifyAsItIs(keyring)
 	}
@@ -36,7 +41,7 @@ func (q *request) verify(keyring *sigv4.Keyring) error {
 	isReserve := func(p sigv4.Param) bool { return p.Name == extension.ReserveParam }
 
 	q.r, q.query = write, slices.DeleteFunc(slices.Clone(q.query), isReserve)
-	err := q.verifyAsItIs(keyring)
+	err = q.verifyAsItIs(keyring)
 	q.r, q.query = asked, append(q.query, sigv4.Param{Name: extension.ReserveParam})
 	return err
 }
@@ -65,8 +70,12 @@ func (q *request) clientsBytes() int64 {
 const autosaveEvery = time.Minute
 
 // wouldStarve reports whether a gateway's write is large, and its key is being saved with conditions. Each such save
-// would end the reservation. With none, the write has a pulse, and outlasts them (rule L5).
+// would end the reservation. With none, the write has a pulse, and outlasts them (rule L5). A reservation from after the last
+// byte has nothing to outlast.
 func (q *request) wouldStarve(size int64) bool {
+	if q.r.Header[extension.PlacedHeader] != nil {
+		return false
+	}
 	if size <= record.MaxBlobSize || q.r.Header[extension.SignedAsHeader] == nil || q.query.Has(uploadIDParam) {
 		return false
 	}

@@ -16,6 +16,9 @@ import (
 // see how long its bytes stay in the network, and one of an earlier release renews no shared reservation.
 const slowBody = 250 * time.Millisecond
 
+// slowSoleBody is slowBody for a write with extension.SoleHeader. No rival begins and ends in less.
+const slowSoleBody = time.Millisecond
+
 // offerTail tells the client of a reservation what tail its write may have.
 func (q *request) offerTail(scope string) {
 	offer := "true"
@@ -105,17 +108,47 @@ func (q *request) placeAtLastByte(reserved *coord.Reservation) error {
 			return err
 		}
 	}
-	if reserved == nil || q.r.Header[extension.PlacedHeader] != nil {
+	if reserved == nil {
 		return nil
 	}
-	sincePlaced := min(time.Since(q.trace.began), q.Now().Sub(reserved.At.Std()))
-	if sincePlaced < slowBody {
+	sole, once := q.r.Header[extension.SoleHeader] != nil, q.r.Header[extension.OnceHeader] != nil
+	if sole && once {
+		if renewed, err := q.reserveAnew(reserved); renewed || err != nil {
+			return err
+		}
+	}
+	sinceBegan, sinceReserved := time.Since(q.trace.began), q.Now().Sub(reserved.At.Std())
+	sincePlaced, slow := min(sinceBegan, sinceReserved), slowBody
+	if sole && !once {
+		sincePlaced, slow = max(sinceBegan, sinceReserved), slowSoleBody
+	}
+	if sincePlaced < slow || q.r.Header[extension.PlacedHeader] != nil {
 		return nil
 	}
-	if ended := q.arrival.Waited(); sincePlaced-ended >= slowBody {
-		return q.expireIfPassed(reserved, ended)
+	ended := q.arrival.Waited()
+	if sincePlaced-ended < slow {
+		return nil
 	}
-	return nil
+	err = q.expireIfPassed(reserved, ended)
+	if err != nil && sole {
+		q.set(extension.SoleHeader, "true")
+	}
+	return err
+}
+
+// reserveAnew gives an upload that is sent once a ballot from after its last byte. Its token shows when its client was
+// still sending, as a date would. So the new ballot counts only if it is announced in time after that (rule L7).
+func (q *request) reserveAnew(reserved *coord.Reservation) (renewed bool, _ error) {
+	late := func() bool { return coord.Late(q.Now().Sub(reserved.At.Std())) }
+	if reserved.Swap || q.query.Has(uploadIDParam) || late() {
+		return false, nil
+	}
+	newer, err := q.Backend.Reserve(q.caller, q.bucket, q.key)
+	if err != nil || late() || newer.Bucket != reserved.Bucket {
+		return false, err
+	}
+	*reserved = newer
+	return true, nil
 }
 
 func (q *request) renewReservation(reserved *coord.Reservation, token string) error {

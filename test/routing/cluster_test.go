@@ -113,6 +113,7 @@ func startOn(t *testing.T, options client.Options, listen func() net.Listener) *
 		s.Config = frontend.NewServer(frontend.Options{
 			Backend: c.backend, Credentials: sigv4.Credentials{AccessKey: "access", SecretKey: "secret"},
 			ReservationKey: []byte("key"), Now: c.now, Log: slog.New(slog.DiscardHandler), Spool: spooled,
+			SecretOf: map[uint64]func(string) string{0: secretOf},
 		})
 		s.Config.Handler = c.intercept(i+1, s.Config.Handler)
 		s.Start()
@@ -134,6 +135,8 @@ func startOn(t *testing.T, options client.Options, listen func() net.Listener) *
 	c.eventually("routes are fetched", func() bool { return c.client.Stats().Fetches > 0 })
 	return c
 }
+
+func secretOf(accessKey string) string { return "the secret of " + accessKey }
 
 // now is the servers' clock.
 func (c *cluster) now() time.Time {

@@ -40,11 +40,15 @@ func (c *cluster) newGateway(memory int64) *gateway.Gateway {
 
 func (c *cluster) startGateway(memory int64) (_ *gateway.Gateway, url string) {
 	g := c.newGateway(memory)
+	return g, c.serve(g)
+}
+
+func (c *cluster) serve(g *gateway.Gateway) (url string) {
 	server := httptest.NewUnstartedServer(nil)
 	server.Config, server.Listener = g.Server(), frontend.Corkable(server.Listener)
 	server.Start()
 	c.Cleanup(server.Close)
-	return g, server.URL
+	return server.URL
 }
 
 // stock returns an SDK that never retries, behind a new gateway.

@@ -3,12 +3,14 @@ package routing
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"baton.example/baton/client"
 	"baton.example/baton/internal/gateway"
 )
 
@@ -89,4 +91,30 @@ func TestAnUploadOverASlowLinkOutlastsPlainSaves(t *testing.T) {
 			c.must(put(c))
 		})
 	}
+}
+
+func TestAnUploadGoesBeneathNoWriteFromBeforeItArrived(t *testing.T) {
+	c := startWithoutHedges(t)
+	c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		whole, err := io.ReadAll(r.Body)
+		if err := errors.Join(err, c.put("k", strings.NewReader("rival"))); err != nil {
+			t.Error(err)
+		}
+		r.Body = io.NopCloser(bytes.NewReader(whole))
+		front.ServeHTTP(w, r)
+	})
+	c.must(c.put("k", strings.NewReader("new")))
+	c.holds("k", "new")
+}
+
+// A server may give such an upload a new ballot for a second after its tail.
+func TestAStreamThatIsLeftInDoubtOutwaitsItsTail(t *testing.T) {
+	inFakeTime(t, func(c *cluster) {
+		c.injectFirst(1, http.MethodPut, loseTheAnswer)
+		began := time.Now()
+		err := c.putStream(io.MultiReader(strings.NewReader("new")), 3)
+		if took := time.Since(began); !errors.Is(err, client.ErrIndeterminate) || took <= time.Second {
+			c.Errorf("got %v after %v", err, took)
+		}
+	})
 }

@@ -5,5 +5,12 @@ package extension
 const SharedTail = "shared"
 
 // PlacedHeader says that an upload's reservation, or else its tail, accounts for its last byte, however long this sending
-// takes. That byte has reached a gateway, or a server in an earlier sending. Older servers ignore this name.
+// takes. That byte has reached a gateway, or a server in an earlier sending. It also comes with the request
+// for a tail's token. Older servers ignore this name.
 const PlacedHeader = "Baton-Placed"
+
+// SoleHeader marks the write of a client that weighs the answer against its other attempts, and sends the write again
+// without this header if any of those is in doubt. So the server may answer as if there were none, and then
+// sends this header back. Beside OnceHeader it says that a client which is left in doubt waits as after a write
+// with TimeHeader, from its tail on. Older servers ignore this name.
+const SoleHeader = "Baton-Sole"

@@ -178,8 +178,10 @@ func TestALongCopyOutlastsSwapsAtFormat4(t *testing.T) {
 }
 
 func TestASwapWaitsForALongReservedCopy(t *testing.T) {
-	for _, s := range []slowWriter{newSlowWriter(t), newVersionScene(t).slowWriter} {
-		s.do(t, s.n, saveK("first", ifAnything))
+	for i, s := range []slowWriter{newSlowWriter(t), newSlowWriter(t), newVersionScene(t).slowWriter} {
+		if i > 0 { // without versions, the key's first swap waits too
+			s.do(t, s.n, saveK("first", ifAnything))
+		}
 		s.do(t, s.n, func(c *session) error {
 			const size = record.MaxBlobSize + 1
 			r, err := c.Reserve("b", "k")

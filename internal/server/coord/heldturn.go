@@ -51,14 +51,15 @@ func (p *Pulse) holdTurn(c *Coordinator) {
 	}
 }
 
-// HoldReserved is Pulse for a long call that has a reservation. It only keeps that ballot's turn.
+// HoldReserved is Pulse for a long call that has a reservation. It only keeps that ballot's turn. The first conditional
+// write would end the reservation, so it does not wait for the key to be contested, unless plain saves take turns too.
 func (c *Coordinator) HoldReserved(name string, r Reservation, works func() bool) *Pulse {
 	p, o := new(Pulse), c.newOp(ByID(record.Key{Bucket: r.Bucket, Name: name})).within(longestHold)
 	o.asksAll = true
 	needed := !r.Swap
 	renew := func() error {
 		t, err := o.query(question{intent: wire.Propose, ballot: r.Ballot})
-		needed = err == nil && isContested(&t.winner) && !t.passes(r.Ballot)
+		needed = err == nil && (isContested(&t.winner) || !o.versioned()) && !t.passes(r.Ballot)
 		return err
 	}
 	c.Runtime.Go(func() {

@@ -1,20 +1,18 @@
 package routing
 
 import (
-	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/gateway"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 )
 
-// A write whose reservation comes late goes to one server only (rule L7). A removal by id could go to any number.
+// A write whose reservation comes late goes to one server only (rule L7). A removal by id may go to any number.
 func TestARemovalWithALateReservationOutlastsItsServer(t *testing.T) {
 	c := startWithoutHedges(t)
 	_, url := c.stock(gateway.MaxKept)
@@ -31,12 +29,7 @@ func TestARemovalWithALateReservationOutlastsItsServer(t *testing.T) {
 			front.ServeHTTP(w, r)
 		}
 	})
-	switch status, body := send(c.signed(http.MethodDelete, url+"/k?versionId="+version.String(), nil)); status {
-	case http.StatusNoContent:
-		known.Bug(t, nil)
-	case http.StatusInternalServerError:
-		known.Bug(t, errors.New(body))
-	default:
-		t.Fatalf("got %d %s", status, body)
+	if status, body := send(c.signed(http.MethodDelete, url+"/k?versionId="+version.String(), nil)); status != http.StatusNoContent {
+		t.Errorf("got %d %s", status, body)
 	}
 }

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+)
+
+// A server cannot know whether another attempt of a write has taken effect. So it would rather let an upload go beneath
+// a rival than expire it. The client does know, and asks for the exact answer, which it uses only if that is safe.
+
+// mayBeSole reports whether the client can keep the promises of extension.SoleHeader for a write that has a reservation.
+func (k *call) mayBeSole(state *writeState) bool {
+	uploads := k.sender == nil && k.request.Method == http.MethodPut && hasBody(k.request)
+	return uploads && (state.once && state.tail != nil || k.repeatable && !state.placed && !state.uncertain)
+}
+
+// runSole is run for a write, which may have extension.SoleHeader.
+func (k *call) runSole() (*http.Response, error) {
+	response, err := k.run()
+	sole := k.request.Header[extension.SoleHeader] != nil && k.repeatable && hasBody(k.request)
+	if err != nil || !sole || !k.winner.speaksForItself() || !slices.ContainsFunc(k.attempts, k.isRivalOfWinner) {
+		return response, err
+	}
+	_ = response.Body.Close()
+	body, err := k.request.GetBody()
+	if err != nil {
+		return nil, err
+	}
+	again := k.afresh()
+	again.request.Body = body
+	again.request.Header.Del(extension.SoleHeader)
+	response, err = again.run()
+	k.attempts = append(k.attempts, again.attempts...)
+	if again.winner != nil {
+		k.winner = again.winner
+	}
+	return response, err
+}
+
+// speaksForItself reports whether a collected attempt's answer holds only if no other attempt has taken effect.
+func (a *attempt) speaksForItself() bool { return a.response.Header[extension.SoleHeader] != nil }
+
+// isRivalOfWinner reports whether an attempt may have done what the winner has not.
+func (k *call) isRivalOfWinner(a *attempt) bool {
+	return a != k.winner && (a.uncertain() || a.collected && a.succeeded())
+}
+
+// outwaitTail is outwaitDate for an upload that is sent once, and that a server may have reserved anew.
+func (k *call) outwaitTail() {
+	for _, a := range k.attempts {
+		if a.uncertain() {
+			time.Sleep(datedDoubt - a.upload.idle())
+		}
+	}
+}
