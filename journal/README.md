@@ -630,6 +630,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The manual gave the standby's commands to the role operate](the-standbys-commands-need-the-secret.md)
 - [A key that may not destroy could end others' uploads](an-upload-that-any-key-could-end.md)
 - [Deletions were in no log, and one key pushed others out of the access log](deletions-in-no-log.md)
+- [A backup trusted its vault to have what it had stored](a-backup-that-trusted-its-vault.md)
 
 ## Past runs
 

@@ -211,6 +211,11 @@ func (c *creation) end(ctx context.Context, r *receipt) error {
 	if c.Name == "" && !slices.Contains(h.Receipts, saved.Name) {
 		return errOvertaken
 	}
+	if h.Complete {
+		if err := c.vault.checkListed(ctx, h.Name); err != nil {
+			return err
+		}
+	}
 	c.result.Complete, c.result.MissingShards, c.result.Break = h.Complete, h.MissingShards, h.Break
 	return nil
 }

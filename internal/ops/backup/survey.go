@@ -96,6 +96,23 @@ func (v *Vault) surveyOnce(ctx context.Context) (_ *survey, err error) {
 	return s, nil
 }
 
+// checkListed fails for a snapshot that no survey would find. It could be restored only by one who knows its name.
+func (v *Vault) checkListed(ctx context.Context, snapshot string) error {
+	removed, err := v.names(ctx, removedFolder)
+	if err != nil || slices.Contains(removed, snapshot) {
+		return err
+	}
+	for _, folder := range []string{snapshotsFolder, runsFolder} {
+		if names, err := v.namesPast(ctx, folder, removed); err != nil || slices.Contains(names, snapshot) {
+			return err
+		}
+	}
+	if isRemoved, err := v.has(ctx, removedFolder+snapshot); err != nil || isRemoved {
+		return err
+	}
+	return fmt.Errorf("the vault does not list the snapshot %s, which it has just stored", snapshot)
+}
+
 func byAge(a, b *head) int { return cmp.Or(a.Number-b.Number, a.Time.Compare(b.Time)) }
 
 func checkFormat(run string, format int) error {

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 )
@@ -122,7 +120,7 @@ func (s *sweep) sweepBucket(ctx context.Context, folder string) error {
 }
 
 func (s *sweep) liveIn(ctx context.Context, folder string) (*liveSet, error) {
-	live := &liveSet{lists: map[string]bool{}, chunks: map[writer][]uint64{}}
+	live := &liveSet{lists: map[string]bool{}, chunks: chunkSet{}}
 	for index, named := range s.roots[folder] {
 		err := live.addIndex(ctx, s.vault, index)
 		if errors.Is(err, errDamaged) {
@@ -158,10 +156,10 @@ func (s *sweep) deleteIn(ctx context.Context, prefix string, garbage func(name s
 	})
 }
 
-// liveSet is what the kept runs name of one bucket. It takes one bit for each chunk.
+// liveSet is what the kept runs name of one bucket.
 type liveSet struct {
 	lists  map[string]bool
-	chunks map[writer][]uint64
+	chunks chunkSet
 }
 
 func (l *liveSet) addIndex(ctx context.Context, v *Vault, index object) error {
@@ -181,18 +179,11 @@ func (l *liveSet) addIndex(ctx context.Context, v *Vault, index object) error {
 		l.lists[segment.Name] = true
 		for _, e := range entries {
 			for c := range e.allChunks() {
-				l.addChunk(c)
+				l.chunks.add(c)
 			}
 		}
 	}
 	return nil
-}
-
-func (l *liveSet) addChunk(c chunk) {
-	bits := l.chunks[c.Writer]
-	bits = append(bits, make([]uint64, max(c.Number/64+1-len(bits), 0))...)
-	bits[c.Number/64] |= 1 << (c.Number % 64)
-	l.chunks[c.Writer] = bits
 }
 
 // isGarbage spares a name that no run can have written.
@@ -200,11 +191,6 @@ func (l *liveSet) isGarbage(name string) bool {
 	if strings.HasPrefix(name, listsFolder) {
 		return !l.lists[name]
 	}
-	steps := strings.Split(name, "/")
-	number, err := strconv.Atoi(path.Base(name))
-	if len(steps) != 6 || err != nil || number < 0 {
-		return false
-	}
-	bits := l.chunks[writer(steps[2]+"/"+steps[3])]
-	return number/64 >= len(bits) || bits[number/64]&(1<<(number%64)) == 0
+	c, isChunk := chunkNamed(name)
+	return isChunk && !l.chunks.has(c)
 }

@@ -23,12 +23,15 @@ type walk struct {
 	ofBase, ofRun []*cursor
 	list          *listWriter
 	chunks        atomic.Int64
+	// inVault has the bucket's chunks that the vault lists. hasLacked is set once one that an entry names is lost.
+	inVault   chunkSet
+	hasLacked bool
 }
 
 // run returns the zero stripe if the bucket has been deleted.
 func (w *walk) run(ctx context.Context, open chan struct{}) (stripe, error) {
 	w.list = &listWriter{job: w.job, prefix: w.listsPrefix() + string(w.writer) + "/", open: open}
-	if err := errors.Join(w.openBaseLists(ctx), w.openOwnLists(ctx)); err != nil {
+	if err := errors.Join(w.openBaseLists(ctx), w.openOwnLists(ctx), w.listChunks(ctx)); err != nil {
 		return stripe{}, err
 	}
 	err := w.visitAll(ctx)
@@ -146,7 +149,10 @@ func (w *walk) visit(ctx context.Context, file listed) error {
 	if err != nil {
 		return err
 	}
-	reusable := w.suspects.sound(w.bucket, earlier)
+	reusable, err := w.stillStored(ctx, w.suspects.sound(w.bucket, earlier))
+	if err != nil {
+		return err
+	}
 	if w.Again[api.File{Bucket: w.bucket, Key: file.Key}] {
 		reusable = nil
 		w.suspects.add(w.bucket, earlier)
