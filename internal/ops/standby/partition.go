@@ -238,7 +238,9 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 	var keptIn string
 	v := p.view.Load()
 	b, err := v.copyOf(f.Bucket, tried)
-	if b != nil {
+	if b != nil && v.inTheClear != nil {
+		err = v.inTheClear
+	} else if b != nil {
 		j := p.jobOf(v, b, f.Key)
 		j.HasLost, j.Resolved, j.Inherited = hasLost, resolved, inherited
 		j.Reopen = func() error { return p.reopenAndSave(ctx, f) }

@@ -59,6 +59,8 @@ type view struct {
 	sight
 	trust    api.Trust
 	released time.Time // the pairing's
+	// inTheClear stops all copies while the source is encrypted and the standby is not.
+	inTheClear error
 }
 
 func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
@@ -159,7 +161,7 @@ func (w *worker) look(ctx context.Context) error {
 	}
 	// Break covers the history up to this config, so the source's answers need tell only of what comes after it.
 	next.trust = api.Trust{Point: next.Source.Point(), Accepted: next.Source.Version}
-	next.keptBuckets = next.Kept
+	next.keptBuckets, next.inTheClear = next.Kept, w.checkEncryption(next.Source, next.Standby)
 	next.breaks, next.hasTeams, next.demoted = breaksOf(next.teams), next.Whole && len(next.Gone) == 0, 0
 	if next.hasTeams {
 		next.teamsUntil = began

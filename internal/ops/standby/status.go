@@ -14,6 +14,8 @@ type Status struct {
 	Reach
 	// LagSeconds is the age of Resolved.
 	LagSeconds *float64 `json:"lag_seconds"`
+	// LostFiles counts those whose bytes the standby knows that it has lost. Resolved is nil while there are any.
+	LostFiles int64 `json:"lost_files"`
 	// Kept names, as BUCKET/KEY, up to maxKept of each partition's KeptFiles. BUCKET/ is a whole bucket, which counts as one.
 	Kept       []string          `json:"kept"`
 	Partitions []PartitionStatus `json:"partitions"`
@@ -85,9 +87,16 @@ func (s *Site) statusUnder(ctx context.Context, own *config.Config) (*Status, er
 	if err != nil {
 		return nil, err
 	}
+	whole, statusErr := s.Admin.Status() // a promotion must not depend on this
 	status := &Status{Kept: []string{}}
+	if statusErr == nil {
+		status.LostFiles = whole.Lost
+	}
 	var summaries [partitions]summary
 	for part, p := range all {
+		if statusErr != nil || status.LostFiles > 0 {
+			p.Resolved = time.Time{}
+		}
 		summaries[part] = p.summary
 		status.Partitions = append(status.Partitions, PartitionStatus{part, p.under(own).reach(), p.Worker})
 		for _, name := range p.KeptBuckets {
