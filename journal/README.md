@@ -632,6 +632,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Deletions were in no log, and one key pushed others out of the access log](deletions-in-no-log.md)
 - [A backup trusted its vault to have what it had stored](a-backup-that-trusted-its-vault.md)
 - [A standby copied in the clear, and its lag hid lost bytes](a-standby-that-claimed-too-much.md)
+- [Three gaps in the mirror](three-gaps-in-the-mirror.md)
 
 ## Past runs
 

@@ -27,6 +27,9 @@ func (q *request) markHistory() error {
 func (q *request) tellHistory(latest *config.Config) {
 	q.set(extension.HistoryHeader, latest.Point().String())
 	q.set(extension.LastingHeader, "true")
+	if other := latest.Site.Source.Cluster; other != 0 {
+		q.set(extension.TwinHeader, strconv.FormatUint(other, 10))
+	}
 	since, ok := config.ParsePoint(q.query.Get(extension.SinceParam))
 	if !ok || since.Cluster != latest.Cluster.Random {
 		return

@@ -39,5 +39,5 @@ const (
 )
 
 // TwinHeader answers RestoreAsk at a site that has been a standby. It has two decimal numbers: the other site's
-// cluster, and when the bucket was first created at either site, in milliseconds since 1970.
+// cluster, and when the bucket was first created at either site, in milliseconds since 1970. With ListBuckets it has only the first.
 const TwinHeader = "X-Baton-Twin"

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +16,9 @@ import (
 
 // errVanished is final only for a file that a second listing still has.
 var errVanished = errors.New("the source lists this key, and has no file under it")
+
+var errMayHideFiles = errors.New("SeaweedFS may leave files of a versioned bucket out of its listing, and the " +
+	"source's key may not list versions: give it that right, or add --accept-loss")
 
 // job mirrors one bucket.
 type job struct {
@@ -144,7 +149,7 @@ func (j *job) copyUnlisted(ctx context.Context) error {
 	for v, err := range j.From.Versions(ctx, remote.Listing{Bucket: j.bucket}) {
 		switch {
 		case remote.IsDeclined(err) && !begun:
-			return nil
+			return j.checkListsAll(ctx)
 		case err == nil && v.IsLatest && v.IsFile():
 			err = j.bringUnlisted(ctx, v.Key, v.Look())
 		}
@@ -152,6 +157,18 @@ func (j *job) copyUnlisted(ctx context.Context) error {
 			return fmt.Errorf("listing the source's versions: %w", err)
 		}
 		begun = true
+	}
+	return nil
+}
+
+// checkListsAll is for a bucket that may have versions, which the key may not list.
+func (j *job) checkListsAll(ctx context.Context) error {
+	header, err := j.From.Ask(ctx, remote.Call{Method: http.MethodHead, Bucket: j.bucket})
+	switch {
+	case err != nil && !remote.IsDeclined(err):
+		return fmt.Errorf("reading the source's bucket: %w", err)
+	case strings.HasPrefix(header.Get("Server"), "SeaweedFS") && !j.AcceptLoss:
+		return j.nameAndGoOn(ctx, errMayHideFiles)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
@@ -41,6 +42,16 @@ func (m *Mirror) restoreLost(ctx context.Context, file api.File) (outcome, error
 	w := rights{}.confine(writeOf(file), lost)
 	w.Header, w.Query = storedHeaders(lost), remote.ReplacingLost()
 	t := transfer{Mirror: m, write: w, replaces: stampOf(lost), expected: lost.Look, onlyExpected: true}
+	withChecksum := http.Header{"X-Amz-Checksum-Mode": {"ENABLED"}}
+	t.checksum, err = m.To.Ask(ctx, remote.Call{Method: http.MethodHead, Bucket: file.Bucket, Key: file.Key, Header: withChecksum})
+	switch {
+	case remote.StatusOf(err) == http.StatusNotFound:
+		return unchanged, nil
+	case err != nil:
+		return uncounted, fmt.Errorf("reading the destination: %w", err)
+	case t.checksum.Get("Etag") != lost.Header.Get("Etag"): // a user has saved it again
+		return unchanged, nil
+	}
 	after, err := t.run(ctx)
 	switch {
 	case errors.Is(err, errVanished):

@@ -20,11 +20,14 @@ type catalog struct {
 	born map[string]int64
 	// cluster is empty unless the store is Baton.
 	cluster, salvaged string
+	// twin is the other site's cluster, if this one has been a standby.
+	twin string
 }
 
 func catalogOf(ctx context.Context, store *remote.Store) (catalog, error) {
 	buckets, header, err := store.Buckets(ctx, nil)
 	c := catalog{born: map[string]int64{}, salvaged: header.Get(extension.SalvagedHeader)}
+	c.twin = header.Get(extension.TwinHeader)
 	c.cluster, _, _ = strings.Cut(header.Get(extension.HistoryHeader), "-")
 	for _, b := range buckets {
 		c.born[b.Name] = b.Born
@@ -84,13 +87,14 @@ func (m *Mirror) plan(ctx context.Context) ([]*job, error) {
 var errOtherCluster = errors.New("this --state was used with another cluster, such as this one's other site, so a " +
 	"run could bring back what has been deleted since: to copy all that this cluster lacks, give a new --state")
 
-// checkSameCluster lets a state go on to another cluster only if that is empty.
+// checkSameCluster lets a state go on to another cluster only if that is new: empty, and not the other site.
 func (m *Mirror) checkSameCluster(to catalog) error {
-	if to.cluster == "" || len(to.born) == 0 || m.Restore || m.AcceptLoss {
+	if to.cluster == "" || m.Restore || m.AcceptLoss {
 		return nil
 	}
 	met, err := m.state.clusters()
-	if err == nil && len(met) > 0 && !met[to.cluster] {
+	isNew := len(to.born) == 0 && !met[to.twin]
+	if err == nil && len(met) > 0 && !met[to.cluster] && !isNew {
 		return errOtherCluster
 	}
 	return err

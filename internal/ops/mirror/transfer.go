@@ -39,6 +39,8 @@ type transfer struct {
 	// expected is how the source has last shown the file. If onlyExpected is set, no other version will do.
 	expected     remote.Look
 	onlyExpected bool
+	// checksum, unless it is nil, takes the place of the source's.
+	checksum http.Header
 	// beforeCommit, when set, is called before the call that makes the file appear.
 	beforeCommit func(content, commit) error
 
@@ -182,8 +184,11 @@ func (t *transfer) putWhole(ctx context.Context, w remote.Write, body io.Reader,
 		return err
 	}
 	digests := p.digests()
-	if name, sum := wholeChecksum(t.original); name != "" {
-		digests.Set(name, sum)
+	for _, f := range []remote.File{{Header: t.checksum}, t.original} {
+		if name, sum := wholeChecksum(f); name != "" {
+			digests.Set(name, sum)
+			break
+		}
 	}
 	return t.committed(t.To.Put(ctx, w, p.body, digests))
 }
