@@ -633,6 +633,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A backup trusted its vault to have what it had stored](a-backup-that-trusted-its-vault.md)
 - [A standby copied in the clear, and its lag hid lost bytes](a-standby-that-claimed-too-much.md)
 - [Three gaps in the mirror](three-gaps-in-the-mirror.md)
+- [Two sites' clocks and windows were compared](two-sites-clocks-and-windows.md)
 
 ## Past runs
 

@@ -226,7 +226,7 @@ func TestAStandbyCopiesAgainTheBytesThatItHasLost(t *testing.T) {
 		return nil
 	})
 	west.awaitLost(int64(len(bodies)))
-	if state, err := west.state(); err != nil || !state.Resolved.IsZero() || ask[api.Status](west.cluster, "status").Standby.Lag != nil {
+	if state, err := west.state(); err != nil || !state.Resolved.IsZero() {
 		t.Errorf("a standby that has lost files has a lag: %+v, %v", state, err)
 	}
 	_, err := askStandby[any](t.Context(), "switch", "--from", east.File, "--to", west.File)

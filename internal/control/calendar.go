@@ -13,6 +13,10 @@ func (t *controller) stepCalendar(d *core.Draft) {
 	if !d.Timed || d.Config.Format < format.Five {
 		return
 	}
+	if d.Config.KeepsSourcesCalendar() {
+		t.stepped = d.Elapsed
+		return
+	}
 	calendar, tick := d.Config.Calendar, d.Config.Settings.CalendarTick()
 	step := config.CalendarStep{Passed: d.Elapsed - max(t.stepped, t.Began), Now: d.Now}
 	if calendar == nil && hasBuckets(d) || calendar != nil && step.Passed >= tick || calendar.WentBack(step, tick) {

@@ -38,10 +38,11 @@ func (q *request) answerDate() time.Time {
 }
 
 // setLastModified shows no date after the answer's own (RFC 9110, 8.8.2.1). A file has one if the clocks were ahead.
+// Only just after a promotion may it show one, which the other site may have shown already.
 func (q *request) setLastModified(r *record.Record) {
 	shown := modified(r)
-	if shown.After(q.answerDate()) {
-		shown = q.answerDate()
+	if latest := q.Backend.Config().Site.LatestDate(q.answerDate()); shown.After(latest) {
+		shown = latest
 	}
 	q.set("Last-Modified", shown.Format(http.TimeFormat))
 }

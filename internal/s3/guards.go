@@ -27,7 +27,7 @@ func sourceOf(r *record.Record) string {
 
 // isVersion reports whether a key's head is the one that IfVersionHeader names.
 func isVersion(head *record.Record, version string) bool {
-	return version == sourceOf(head) || head.Live && version == head.CurrentSince().String()
+	return version == sourceOf(head) || head.Live && record.WithoutReign(version) == head.CurrentSince().String()
 }
 
 // appendSource lists a version's exact name and date, and when it was last retagged or made current.

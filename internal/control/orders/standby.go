@@ -23,12 +23,26 @@ func (d *Draft) Demote(order *api.RoleOrder) (*struct{}, error) {
 	case !site.Standby && order.IfEmpty && d.Config.HasTeamBuckets():
 		return nil, errors.New("the cluster has been given a bucket meanwhile, so it is not new")
 	}
-	return &struct{}{}, d.setRole(order.RoleAt, config.SiteChange{Standby: true, Following: order.Following})
+	following := order.Following
+	following.SourceReign = d.sourceReign(following.SourceReign)
+	return &struct{}{}, d.setRole(order.RoleAt, config.SiteChange{Standby: true, Following: following})
+}
+
+// sourceReign returns what the site is to know of its source's reign, once it has been told of one (rule S10).
+func (d *Draft) sourceReign(told uint32) uint32 {
+	if d.Config.Format < format.Six {
+		return 0
+	}
+	return max(d.Config.Site.SourceReign, told)
 }
 
 // Promote makes the cluster a primary.
 func (d *Draft) Promote(order *api.RoleOrder) (*struct{}, error) {
-	return &struct{}{}, d.setRole(order.RoleAt, config.SiteChange{Following: d.Config.Site.Following})
+	change := config.SiteChange{Following: d.Config.Site.Following}
+	if d.Config.Format >= format.Six {
+		change.Now = d.Now
+	}
+	return &struct{}{}, d.setRole(order.RoleAt, change)
 }
 
 // setRole is rule S1: every route gets a window in the new role, in the same change of the config.
@@ -67,6 +81,7 @@ func (d *Draft) AcceptBreak(order *api.RoleOrder) (*struct{}, error) {
 		return nil, core.ErrUnmeasured
 	}
 	following.AcceptedAt, following.SourceLed = d.Config.Version+1, site.SourceLed
+	following.SourceReign = d.sourceReign(following.SourceReign)
 	d.Delta.Site = &config.SiteChange{Standby: true, Following: following}
 	return &struct{}{}, nil
 }
@@ -101,7 +116,11 @@ func (d *Draft) CarryTeams(order *api.CarriedTeams) (*struct{}, error) {
 	} else {
 		site.Source, site.SourceLed, site.Accepted = order.Source, true, max(site.Accepted, order.Cleared)
 	}
+	site.SourceReign = d.sourceReign(order.Reign)
 	d.Delta.Site = &config.SiteChange{Standby: true, Following: site.Following}
+	if c := order.Calendar; c != nil && len(c.Stretches) > 0 && d.Config.KeepsSourcesCalendar() {
+		d.Delta.Site.Calendar = c
+	}
 	for _, id := range order.Drop {
 		if k := d.Config.Key(id); k != nil && k.Role == config.NoRole && d.Config.Format >= format.Six {
 			d.Delta.DropKeys = append(d.Delta.DropKeys, id)

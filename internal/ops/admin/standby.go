@@ -87,6 +87,10 @@ func (c *Client) Demote(own, source *config.Config) error {
 		return errors.New("a standby needs format 5: finish the upgrade first")
 	}
 	following := config.Following{Source: source.Point(), Accepted: source.Version, SourceLed: !source.Site.Standby}
+	following.SourceReign = source.Site.Reign
+	if source.Site.Standby {
+		following.SourceReign = max(source.Site.NextReign(), own.Site.Reign+1)
+	}
 	// A former primary may have the only good copy of what the source has lost since it took over.
 	if own.HasTeamBuckets() && following.SourceLed {
 		following.Accepted = source.Site.RoleAt
@@ -103,6 +107,7 @@ func (c *Client) Promote(own *config.Config) error {
 // AcceptBreak has a standby trust its source's history up to the given config.
 func (c *Client) AcceptBreak(own, source *config.Config) error {
 	following := config.Following{Source: source.Point(), Accepted: source.Version, AcceptedAt: own.Site.AcceptedAt}
+	following.SourceReign = source.Site.Reign
 	return give(c, api.CommandAcceptBreak, api.RoleOrder{RoleAt: own.Site.RoleAt, Following: following})
 }
 

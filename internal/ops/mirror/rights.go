@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/record"
 )
 
 // This file decides what a run may change at the destination. It sends nothing.
@@ -36,7 +37,7 @@ func stampOf(f remote.File) stamp {
 	if !f.Exists() {
 		return stamp{}
 	}
-	return stamp{f.Look, f.Header.Get(extension.VersionHeader)}
+	return stamp{f.Look, record.WithoutReign(f.Header.Get(extension.VersionHeader))}
 }
 
 // owns reports whether the mirror has written the destination's file.

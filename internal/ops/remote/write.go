@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/record"
 )
 
 // abortWait bounds the attempt to take back an upload.
@@ -44,7 +45,7 @@ func (w Write) noteAnswer(header http.Header) {
 		*w.Made = header.Get(versionHeader)
 	}
 	if w.Stamped != nil {
-		*w.Stamped = header.Get(extension.VersionHeader)
+		*w.Stamped = record.WithoutReign(header.Get(extension.VersionHeader))
 	}
 }
 

@@ -88,7 +88,7 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 		if err := r.run(ctx, places, from); err != nil {
 			return nil, err
 		}
-		if err := p.To.release(ctx, to, from); err != nil {
+		if err := p.release(ctx, to, from); err != nil {
 			return nil, err
 		}
 	}

@@ -64,9 +64,9 @@ type view struct {
 }
 
 func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
-	isReleased := func(present *record.Record) bool { return time.Unix(0, present.Origin.Date()).Before(v.released) }
+	release := func(present *record.Record) bool { return isReleased(present, v.released) }
 	return job{
-		Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: isReleased, Break: v.lastBreak(), OfSource: v.Break,
+		Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: release, Break: v.lastBreak(), OfSource: v.Break,
 		CanMend: v.Standby.Format >= format.Six,
 	}
 }

@@ -1,5 +1,5 @@
 // Package standby keeps a second cluster current from the change feed of a first, and hands the work from one to the
-// other. docs/internals/standby.md has its rules, S1 to S9.
+// other. docs/internals/standby.md has its rules, S1 to S10.
 package standby
 
 import (

@@ -2,6 +2,7 @@ package standby
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 )
 
 const (
@@ -30,7 +32,7 @@ const (
 type pairing struct {
 	Term   config.Version `json:"term"`
 	Source uint64         `json:"source"`
-	// Released is by the standby's clock. An older file of the source may replace one that was stored before it.
+	// Released is by the later of the sites' clocks. An older file of the source may replace one that is dated before it.
 	Released time.Time `json:"released"`
 }
 
@@ -95,19 +97,32 @@ func (s *Site) pair(ctx context.Context, want pairing) error {
 	}
 }
 
-// release pairs the site, and lets go of all the files that it has now (rule S4).
-func (s *Site) release(ctx context.Context, own, source *config.Config) error {
-	file, err := s.Store.Head(remote.Impatient(ctx), config.StandbyBucket, pairingFile)
-	if err != nil {
-		return s.failure(err)
-	}
-	date, err := http.ParseTime(file.Header.Get("Date"))
-	if err != nil {
-		return s.failure(err)
+// release pairs To, and lets go of all the files that it has now (rule S4). Either site's clocks may have dated those.
+func (p Pair) release(ctx context.Context, own, source *config.Config) error {
+	ofSource, sourceErr := p.From.clusterTime(ctx)
+	ofOwn, err := p.To.clusterTime(ctx)
+	if err := cmp.Or(sourceErr, err); err != nil {
+		return err
 	}
 	want := pairingOf(own, source)
-	want.Released = date.Add(remote.RipeAge)
-	return s.pair(ctx, want)
+	want.Released = later(ofSource, ofOwn).Add(remote.RipeAge)
+	return p.To.pair(ctx, want)
+}
+
+func (s *Site) clusterTime(ctx context.Context) (time.Time, error) {
+	file, err := s.Store.Head(remote.Impatient(ctx), config.StandbyBucket, pairingFile)
+	if err != nil {
+		return time.Time{}, s.failure(err)
+	}
+	date, err := http.ParseTime(file.Header.Get("Date"))
+	return date, s.failure(err)
+}
+
+// isReleased reports whether an older record of the source may replace one of the standby's. What a client has written
+// there is from before the pairing, whatever its date.
+func isReleased(present *record.Record, before time.Time) bool {
+	isClients := present.From == nil || present.From.Origin == present.Origin
+	return !before.IsZero() && (isClients || time.Unix(0, present.Origin.Date()).Before(before))
 }
 
 // encode counts a save, so that no two have the same ETag.

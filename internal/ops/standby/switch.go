@@ -149,7 +149,7 @@ func (p Pair) Switch(ctx context.Context, say func(string)) error {
 	say("promoting " + p.To.Name)
 	if err = p.To.promote(ctx, to); err == nil {
 		// A write that was in doubt at the demotion may yet show at From, with a later date than To's file.
-		err = p.From.release(ctx, from, to)
+		err = Pair{From: p.To, To: p.From}.release(ctx, from, to)
 	}
 	if err != nil {
 		return fmt.Errorf("%w. Run this again to finish the switch", err)
@@ -273,7 +273,7 @@ func (p Pair) Accept(ctx context.Context) error {
 	} else if !paired {
 		return fmt.Errorf("%s is not a standby that follows %s", p.To.Name, p.From.Name)
 	}
-	if err := p.To.release(ctx, to, from); err != nil { // first, since workers look at it once the break is accepted
+	if err := p.release(ctx, to, from); err != nil { // first, since workers look at it once the break is accepted
 		return err
 	}
 	return p.To.failure(p.To.Admin.AcceptBreak(to, from))

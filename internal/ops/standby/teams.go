@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (p Pair) carryTeams(ctx context.Context, last *teams) (*teams, error) {
 			return nil, fmt.Errorf("%s has not been promoted yet", p.From.Name)
 		}
 		t, page := last.next(source, own, p.From.Secret.All()[0].Digest())
-		pointIsDue := own.Site.Source.Version < source.Site.TeamsAt || !own.Site.SourceLed ||
+		pointIsDue := own.Site.Source.Version < source.Site.TeamsAt || !own.Site.SourceLed || page.Reign != 0 ||
 			own.Site.Source.Version < source.Version && time.Since(t.noted) >= pointEvery
 		if wentBack := !source.Continues(own.Site.Source); wentBack || t.Break == config.Broken && !own.Site.SawBreak {
 			return t, p.To.carryBreak(source, own)
@@ -84,15 +85,28 @@ func (p Pair) carryTeams(ctx context.Context, last *teams) (*teams, error) {
 
 // carryBreak records a break. Of a config that may have gone back, it carries only what has taken rights away.
 func (s *Site) carryBreak(source, own *config.Config) error {
-	d := &differences{CarriedTeams: api.CarriedTeams{Base: own.Site, Source: source.Point(), Broken: true}}
+	d := &differences{CarriedTeams: orderFor(source, own)}
+	d.Broken = true
 	if own.Format >= format.Six { // an older controller would pass over them
 		d.findRevocations(source, own)
 		d.findEndedPolicies(source, own)
 	}
-	if own.Site.SawBreak && d.bytes == 0 {
+	if own.Site.SawBreak && d.bytes == 0 && d.Reign == 0 {
 		return nil
 	}
 	return s.failure(s.Admin.CarryTeams(&d.CarriedTeams))
+}
+
+// orderFor begins an order with what the standby lacks of its source's reign and calendar (rule S10).
+func orderFor(source, own *config.Config) api.CarriedTeams {
+	order := api.CarriedTeams{Base: own.Site, Source: source.Point()}
+	if own.Format >= format.Six && own.Site.SourceReign < source.Site.Reign {
+		order.Reign = source.Site.Reign
+	}
+	if own.KeepsSourcesCalendar() && !reflect.DeepEqual(own.Calendar, source.Calendar) {
+		order.Calendar = source.Calendar
+	}
+	return order
 }
 
 // differences is the first page of what a standby lacks.
@@ -114,7 +128,7 @@ func (d *differences) fits(bytes int) bool {
 
 // next compares two configs, unless t has found the same teams to be equal.
 func (t *teams) next(source, own *config.Config, oldestSecret uint64) (*teams, *differences) {
-	d := &differences{CarriedTeams: api.CarriedTeams{Base: own.Site, Source: source.Point()}, oldestSecret: oldestSecret}
+	d := &differences{CarriedTeams: orderFor(source, own), oldestSecret: oldestSecret}
 	n := &teams{Source: source, Standby: own, Copies: t.Copies, Break: t.nextBreak(source, own), noted: t.noted}
 	isBroken := n.Break == config.Broken
 	// Until the standby has noted a point after the source's last change, a paused worker could still undo that.

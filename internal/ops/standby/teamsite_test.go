@@ -59,6 +59,8 @@ type controlSite struct {
 	ledger *soleLedger
 	member atomic.Pointer[control.Member]
 	idle   atomic.Bool // its servers pull for no window
+	// ahead is how many nanoseconds its servers' clocks are.
+	ahead atomic.Int64
 }
 
 func newControlSite(t *testing.T, name string) *controlSite {
@@ -127,7 +129,8 @@ func (s *controlSite) boot(id config.ServerID, inDoubt bool) {
 func (s *controlSite) report() {
 	m := s.member.Load()
 	c := m.Config()
-	report := &wire.Report{Term: 1, Usage: wire.Usage{Free: 1 << 40}, Clock: config.TimeOf(time.Now())}
+	clock := config.TimeOf(time.Now()) + config.Time(s.ahead.Load())
+	report := &wire.Report{Term: 1, Usage: wire.Usage{Free: 1 << 40}, Clock: clock}
 	for r := range c.Routes() {
 		if !s.idle.Load() {
 			progress := wire.RouteProgress{Route: r.ID, Pulled: r.Last().Num, Finished: r.AllPulled}

@@ -67,7 +67,7 @@ type FileChange struct {
 	Bucket record.BucketID `json:"bucket"`
 	Key    string          `json:"key"`
 	State  FileState       `json:"state"`
-	// Sequencer is hexadecimal, of one length, and rises with each change of the key.
+	// Sequencer is hexadecimal, and rises as text with each change of the key. It is longer once a site has been promoted.
 	// It is empty for a key that has no file, if the pass has seen no sign that it ever had one.
 	Sequencer string    `json:"sequencer,omitempty"`
 	Size      int64     `json:"size,omitempty"`

@@ -46,6 +46,9 @@ type CarriedTeams struct {
 	Broken bool `json:"broken,omitempty"`
 	// Cleared is a version of the source's config up to which its doubts have turned out to be no loss.
 	Cleared config.Version `json:"cleared,omitempty"`
+	// Reign is the source's, and so is Calendar unless the standby has that already (rule S10).
+	Reign    uint32           `json:"reign,omitempty"`
+	Calendar *config.Calendar `json:"calendar,omitempty"`
 
 	// Revoke has the tokens of keys, which the standby need not have.
 	Revoke  []uint64        `json:"revoke,omitempty"`

@@ -1022,15 +1022,9 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Site == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "Standby"
-				o = append(o, 0x82, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
-				o = msgp.AppendBool(o, z.Site.Standby)
-				// string "Following"
-				o = append(o, 0xa9, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x69, 0x6e, 0x67)
-				o, err = z.Site.Following.MarshalMsg(o)
+				o, err = z.Site.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Site", "Following")
+					err = msgp.WrapError(err, "Site")
 					return
 				}
 			}
@@ -2732,60 +2726,27 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Site == nil {
 					z.Site = new(SiteChange)
 				}
-				var zb0081 uint32
-				zb0081, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Site.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Site")
 					return
 				}
-				if zb0081 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0081 > 0 {
-					zb0081--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Site")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Standby":
-						z.Site.Standby, bts, err = msgp.ReadBoolBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Site", "Standby")
-							return
-						}
-					case "Following":
-						bts, err = z.Site.Following.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Site", "Following")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Site")
-							return
-						}
-					}
-				}
 			}
 		case "RevokeTokens":
-			var zb0082 uint32
-			zb0082, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0081 uint32
+			zb0081, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevokeTokens")
 				return
 			}
-			if zb0082 > zf88ce922limitArrays {
+			if zb0081 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.RevokeTokens) >= int(zb0082) {
-				z.RevokeTokens = (z.RevokeTokens)[:zb0082]
+			if cap(z.RevokeTokens) >= int(zb0081) {
+				z.RevokeTokens = (z.RevokeTokens)[:zb0081]
 			} else {
-				z.RevokeTokens = make([]uint64, zb0082)
+				z.RevokeTokens = make([]uint64, zb0081)
 			}
 			for za0040 := range z.RevokeTokens {
 				z.RevokeTokens[za0040], bts, err = msgp.ReadUint64Bytes(bts)
@@ -2795,20 +2756,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Regrant":
-			var zb0083 uint32
-			zb0083, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0082 uint32
+			zb0082, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Regrant")
 				return
 			}
-			if zb0083 > zf88ce922limitArrays {
+			if zb0082 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Regrant) >= int(zb0083) {
-				z.Regrant = (z.Regrant)[:zb0083]
+			if cap(z.Regrant) >= int(zb0082) {
+				z.Regrant = (z.Regrant)[:zb0082]
 			} else {
-				z.Regrant = make([]Key, zb0083)
+				z.Regrant = make([]Key, zb0082)
 			}
 			for za0041 := range z.Regrant {
 				bts, err = z.Regrant[za0041].UnmarshalMsg(bts)
@@ -2818,20 +2779,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Quotas":
-			var zb0084 uint32
-			zb0084, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0083 uint32
+			zb0083, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Quotas")
 				return
 			}
-			if zb0084 > zf88ce922limitArrays {
+			if zb0083 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Quotas) >= int(zb0084) {
-				z.Quotas = (z.Quotas)[:zb0084]
+			if cap(z.Quotas) >= int(zb0083) {
+				z.Quotas = (z.Quotas)[:zb0083]
 			} else {
-				z.Quotas = make([]QuotaChange, zb0084)
+				z.Quotas = make([]QuotaChange, zb0083)
 			}
 			for za0042 := range z.Quotas {
 				bts, err = z.Quotas[za0042].UnmarshalMsg(bts)
@@ -2841,51 +2802,51 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CORS":
-			var zb0085 uint32
-			zb0085, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0084 uint32
+			zb0084, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CORS")
 				return
 			}
-			if zb0085 > zf88ce922limitArrays {
+			if zb0084 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.CORS) >= int(zb0085) {
-				z.CORS = (z.CORS)[:zb0085]
+			if cap(z.CORS) >= int(zb0084) {
+				z.CORS = (z.CORS)[:zb0084]
 			} else {
-				z.CORS = make([]CORSChange, zb0085)
+				z.CORS = make([]CORSChange, zb0084)
 			}
 			for za0043 := range z.CORS {
-				var zb0086 uint32
-				zb0086, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0085 uint32
+				zb0085, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CORS", za0043)
 					return
 				}
-				for zb0086 > 0 {
+				for zb0085 > 0 {
 					bts, err = z.CORS[za0043].Bucket.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", za0043, "Bucket")
 						return
 					}
-					if zb0086--; zb0086 == 0 {
+					if zb0085--; zb0085 == 0 {
 						break
 					}
-					var zb0087 uint32
-					zb0087, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0086 uint32
+					zb0086, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CORS", za0043, "Rules")
 						return
 					}
-					if zb0087 > zf88ce922limitArrays {
+					if zb0086 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.CORS[za0043].Rules) >= int(zb0087) {
-						z.CORS[za0043].Rules = (z.CORS[za0043].Rules)[:zb0087]
+					if cap(z.CORS[za0043].Rules) >= int(zb0086) {
+						z.CORS[za0043].Rules = (z.CORS[za0043].Rules)[:zb0086]
 					} else {
-						z.CORS[za0043].Rules = make([]CORSRule, zb0087)
+						z.CORS[za0043].Rules = make([]CORSRule, zb0086)
 					}
 					for za0044 := range z.CORS[za0043].Rules {
 						bts, err = z.CORS[za0043].Rules[za0044].UnmarshalMsg(bts)
@@ -2894,10 +2855,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
-					if zb0086--; zb0086 == 0 {
+					if zb0085--; zb0085 == 0 {
 						break
 					}
-					for ; zb0086 > 0; zb0086-- {
+					for ; zb0085 > 0; zb0085-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2907,20 +2868,20 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "EndRestores":
-			var zb0088 uint32
-			zb0088, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0087 uint32
+			zb0087, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "EndRestores")
 				return
 			}
-			if zb0088 > zf88ce922limitArrays {
+			if zb0087 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.EndRestores) >= int(zb0088) {
-				z.EndRestores = (z.EndRestores)[:zb0088]
+			if cap(z.EndRestores) >= int(zb0087) {
+				z.EndRestores = (z.EndRestores)[:zb0087]
 			} else {
-				z.EndRestores = make([]record.BucketID, zb0088)
+				z.EndRestores = make([]record.BucketID, zb0087)
 			}
 			for za0045 := range z.EndRestores {
 				bts, err = z.EndRestores[za0045].UnmarshalMsg(bts)
@@ -2930,39 +2891,39 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "DropKeys":
-			var zb0089 uint32
-			zb0089, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0088 uint32
+			zb0088, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DropKeys")
 				return
 			}
-			if zb0089 > zf88ce922limitArrays {
+			if zb0088 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.DropKeys) >= int(zb0089) {
-				z.DropKeys = (z.DropKeys)[:zb0089]
+			if cap(z.DropKeys) >= int(zb0088) {
+				z.DropKeys = (z.DropKeys)[:zb0088]
 			} else {
-				z.DropKeys = make([]KeyID, zb0089)
+				z.DropKeys = make([]KeyID, zb0088)
 			}
 			for za0046 := range z.DropKeys {
-				var zb0090 uint32
-				zb0090, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0089 uint32
+				zb0089, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropKeys", za0046)
 					return
 				}
-				for zb0090 > 0 {
+				for zb0089 > 0 {
 					{
-						var zb0091 uint64
-						zb0091, bts, err = msgp.ReadUint64Bytes(bts)
+						var zb0090 uint64
+						zb0090, bts, err = msgp.ReadUint64Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "DropKeys", za0046, "Born")
 							return
 						}
-						z.DropKeys[za0046].Born = Version(zb0091)
+						z.DropKeys[za0046].Born = Version(zb0090)
 					}
-					if zb0090--; zb0090 == 0 {
+					if zb0089--; zb0089 == 0 {
 						break
 					}
 					z.DropKeys[za0046].Token, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2970,10 +2931,10 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "DropKeys", za0046, "Token")
 						return
 					}
-					if zb0090--; zb0090 == 0 {
+					if zb0089--; zb0089 == 0 {
 						break
 					}
-					for ; zb0090 > 0; zb0090-- {
+					for ; zb0089 > 0; zb0089-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3142,7 +3103,7 @@ func (z *Delta) Msgsize() (s int) {
 	if z.Site == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 8 + msgp.BoolSize + 10 + z.Site.Following.Msgsize()
+		s += z.Site.Msgsize()
 	}
 	s += 13 + msgp.ArrayHeaderSize + (len(z.RevokeTokens) * (msgp.Uint64Size)) + 8 + msgp.ArrayHeaderSize
 	for za0041 := range z.Regrant {

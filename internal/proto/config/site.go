@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
 )
 
 // StandbyBucket holds the checkpoints and leases of a standby's workers. Each site has its own, which is never copied.
@@ -26,6 +28,27 @@ type Site struct {
 
 	// LostAt is the last BrokenAt that was more than a doubt. It is zero before format 6.
 	LostAt Version `msg:",omitempty"`
+	// Reign and PromotedAt are those of the site's last promotion (rule S10). They are zero before format 6.
+	Reign      uint32 `msg:",omitempty"`
+	PromotedAt Time   `msg:",omitempty"`
+}
+
+// mostSkew bounds how far apart two sites' times are. Each site refuses a worker's signature that is 15 minutes off.
+const mostSkew = 30 * time.Minute
+
+// ShownReign is what goes ahead of the versions and sequencers that clients see.
+func (s Site) ShownReign() record.Reign { return record.Reign(s.Reign) }
+
+// NextReign is the one that a promotion of this site would begin.
+func (s Site) NextReign() uint32 { return max(s.Reign, s.SourceReign) + 1 }
+
+// LatestDate returns the latest date that an answer may show. The other site's clocks may have been ahead, and a date
+// that it has shown must not go back.
+func (s Site) LatestDate(now time.Time) time.Time {
+	if ofSource := s.PromotedAt.Std().Add(mostSkew); s.PromotedAt != 0 && ofSource.After(now) {
+		return ofSource.UTC()
+	}
+	return now
 }
 
 // IsZero keeps the site out of a snapshot before format 5.
@@ -43,6 +66,8 @@ type Following struct {
 	SourceLed bool `msg:",omitempty"`
 	// SawBreak is set from when a worker finds a break until that is accepted. The source's hashes show one only for a while.
 	SawBreak bool `msg:",omitempty"`
+	// SourceReign is the latest reign that the source has had, or is about to begin. It is zero before format 6.
+	SourceReign uint32 `msg:",omitempty"`
 }
 
 // BreakOf returns the worst in the source's history that has been neither accepted nor cleared (rule S4).
@@ -60,7 +85,13 @@ func (f Following) Trusts(source *Config) bool { return f.BreakOf(source) == Unb
 type SiteChange struct {
 	Standby   bool
 	Following Following
+	// These are from format 6. Now is the cluster's time at a promotion. Calendar, unless it is nil, is the source's.
+	Now      Time      `msg:",omitempty"`
+	Calendar *Calendar `msg:",omitempty"`
 }
+
+// KeepsSourcesCalendar reports whether the site's files are dated by another site's clocks, which its own do not age.
+func (c *Config) KeepsSourcesCalendar() bool { return c.Site.Standby && c.Format >= format.Six }
 
 // RoleHasSettled reports whether no request can be answered any more in the cluster's former role.
 func (c *Config) RoleHasSettled() bool {
@@ -91,11 +122,17 @@ func (e *editor) setSite(change *SiteChange) error {
 	if e.Format < format.Five {
 		return errors.New("an older process would skip the change of role")
 	}
+	if change.Now != 0 && e.Site.Standby && !change.Standby {
+		e.Site.Reign, e.Site.PromotedAt = e.Site.NextReign(), change.Now
+	}
 	if change.Standby != e.Site.Standby {
 		e.Site.Standby, e.Site.RoleAt = change.Standby, e.Version
 	}
-	e.Site.Following = change.Following
-	return nil
+	e.Site.Following, e.Calendar = change.Following, cmp.Or(change.Calendar, e.Calendar)
+	isOfSix := change.Now != 0 || change.Calendar != nil || change.Following.SourceReign != 0
+	return cmp.Or(
+		require(!isOfSix || e.Format >= format.Six, "reigns and carried calendars need format 6"),
+		require(change.Calendar == nil || len(change.Calendar.Stretches) > 0, "a calendar has a stretch"))
 }
 
 // ChangesTeams reports whether the delta changes a bucket's settings, the set of buckets, or a key.

@@ -10,8 +10,8 @@ import (
 func (z *Following) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Accepted == 0 {
 		zb0001Len--
@@ -28,6 +28,10 @@ func (z *Following) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.SawBreak == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.SourceReign == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -60,6 +64,11 @@ func (z *Following) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "SawBreak"
 			o = append(o, 0xa8, 0x53, 0x61, 0x77, 0x42, 0x72, 0x65, 0x61, 0x6b)
 			o = msgp.AppendBool(o, z.SawBreak)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "SourceReign"
+			o = append(o, 0xab, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x52, 0x65, 0x69, 0x67, 0x6e)
+			o = msgp.AppendUint32(o, z.SourceReign)
 		}
 	}
 	return
@@ -125,6 +134,12 @@ func (z *Following) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SawBreak")
 				return
 			}
+		case "SourceReign":
+			z.SourceReign, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceReign")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -139,7 +154,7 @@ func (z *Following) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Following) Msgsize() (s int) {
-	s = 1 + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize
+	s = 1 + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint32Size
 	return
 }
 
@@ -147,8 +162,8 @@ func (z *Following) Msgsize() (s int) {
 func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Standby == false {
 		zb0001Len--
@@ -182,9 +197,21 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.LostAt == 0 {
+	if z.SourceReign == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.LostAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
+	}
+	if z.Reign == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.PromotedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -239,9 +266,24 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.SawBreak)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "SourceReign"
+			o = append(o, 0xab, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65, 0x52, 0x65, 0x69, 0x67, 0x6e)
+			o = msgp.AppendUint32(o, z.SourceReign)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "LostAt"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x74, 0x41, 0x74)
 			o = msgp.AppendUint64(o, uint64(z.LostAt))
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Reign"
+			o = append(o, 0xa5, 0x52, 0x65, 0x69, 0x67, 0x6e)
+			o = msgp.AppendUint32(o, z.Reign)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "PromotedAt"
+			o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x6d, 0x6f, 0x74, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendInt64(o, int64(z.PromotedAt))
 		}
 	}
 	return
@@ -343,6 +385,12 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SawBreak")
 				return
 			}
+		case "SourceReign":
+			z.SourceReign, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceReign")
+				return
+			}
 		case "LostAt":
 			{
 				var zb0007 uint64
@@ -352,6 +400,22 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 				z.LostAt = Version(zb0007)
+			}
+		case "Reign":
+			z.Reign, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reign")
+				return
+			}
+		case "PromotedAt":
+			{
+				var zb0008 int64
+				zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PromotedAt")
+					return
+				}
+				z.PromotedAt = Time(zb0008)
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -367,23 +431,63 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Site) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BoolSize + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 7 + msgp.Uint64Size
+	s = 1 + 8 + msgp.BoolSize + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 11 + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SiteChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Standby"
-	o = append(o, 0x82, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
-	o = msgp.AppendBool(o, z.Standby)
-	// string "Following"
-	o = append(o, 0xa9, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x69, 0x6e, 0x67)
-	o, err = z.Following.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Following")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Now == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Calendar == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Standby"
+		o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
+		o = msgp.AppendBool(o, z.Standby)
+		// string "Following"
+		o = append(o, 0xa9, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x69, 0x6e, 0x67)
+		o, err = z.Following.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Following")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Now"
+			o = append(o, 0xa3, 0x4e, 0x6f, 0x77)
+			o = msgp.AppendInt64(o, int64(z.Now))
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Calendar"
+			o = append(o, 0xa8, 0x43, 0x61, 0x6c, 0x65, 0x6e, 0x64, 0x61, 0x72)
+			if z.Calendar == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendDuration(o, z.Calendar.Counted)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Calendar.Stretches)))
+				for za0001 := range z.Calendar.Stretches {
+					// array header, size 2
+					o = append(o, 0x92)
+					o = msgp.AppendDuration(o, z.Calendar.Stretches[za0001].From)
+					o = msgp.AppendInt64(o, int64(z.Calendar.Stretches[za0001].Offset))
+				}
+			}
+		}
 	}
 	return
 }
@@ -422,6 +526,106 @@ func (z *SiteChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Following")
 				return
 			}
+		case "Now":
+			{
+				var zb0002 int64
+				zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Now")
+					return
+				}
+				z.Now = Time(zb0002)
+			}
+		case "Calendar":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Calendar = nil
+			} else {
+				if z.Calendar == nil {
+					z.Calendar = new(Calendar)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Calendar")
+					return
+				}
+				for zb0003 > 0 {
+					z.Calendar.Counted, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Calendar", "Counted")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Calendar", "Stretches")
+						return
+					}
+					if zb0004 > zf88ce922limitArrays {
+						err = msgp.ErrLimitExceeded
+						return
+					}
+					if cap(z.Calendar.Stretches) >= int(zb0004) {
+						z.Calendar.Stretches = (z.Calendar.Stretches)[:zb0004]
+					} else {
+						z.Calendar.Stretches = make([]Stretch, zb0004)
+					}
+					for za0001 := range z.Calendar.Stretches {
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Calendar", "Stretches", za0001)
+							return
+						}
+						for zb0005 > 0 {
+							z.Calendar.Stretches[za0001].From, bts, err = msgp.ReadDurationBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Calendar", "Stretches", za0001, "From")
+								return
+							}
+							if zb0005--; zb0005 == 0 {
+								break
+							}
+							{
+								var zb0006 int64
+								zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "Calendar", "Stretches", za0001, "Offset")
+									return
+								}
+								z.Calendar.Stretches[za0001].Offset = Time(zb0006)
+							}
+							if zb0005--; zb0005 == 0 {
+								break
+							}
+							for ; zb0005 > 0; zb0005-- {
+								bts, err = msgp.Skip(bts)
+								if err != nil {
+									err = msgp.WrapError(err)
+									return
+								}
+							}
+						}
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -436,6 +640,11 @@ func (z *SiteChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SiteChange) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BoolSize + 10 + z.Following.Msgsize()
+	s = 1 + 8 + msgp.BoolSize + 10 + z.Following.Msgsize() + 4 + msgp.Int64Size + 9
+	if z.Calendar == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Calendar.Stretches) * (13 + msgp.DurationSize + msgp.Int64Size))
+	}
 	return
 }

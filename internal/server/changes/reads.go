@@ -45,7 +45,7 @@ func (p *pass) readKeys() (unread map[config.RouteID]bool) {
 		switch {
 		case p.hides(p.config.Bucket(r.hints[0].Key.Bucket)):
 		case r.done:
-			p.answer.Changes = append(p.answer.Changes, withSource(p.forWorker, r.change(), &r.found))
+			p.answer.Changes = append(p.answer.Changes, shown(p.records.Config(), p.forWorker, r.change(), &r.found))
 			p.Open = append(p.Open, r.stillOpen()...)
 		case r.tried:
 			failed = append(failed, r.hints...)
@@ -143,8 +143,9 @@ func changeOf(k record.Key, r *record.Record) api.FileChange {
 	return c
 }
 
-// withSource tells a standby's worker what the record is a copy of.
-func withSource(forWorker bool, c api.FileChange, r *record.Record) api.FileChange {
+// shown takes a config from after the read. It tells a standby's worker what the record is a copy of.
+func shown(cfg *config.Config, forWorker bool, c api.FileChange, r *record.Record) api.FileChange {
+	c.Sequencer = cfg.Site.ShownReign().Sequencer(c.Sequencer)
 	if forWorker {
 		c.Source = r.State().String()
 	}

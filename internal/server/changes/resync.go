@@ -47,7 +47,7 @@ func (s *Service) Resync(c access.Caller, req api.Resync) (*api.Resynced, error)
 	answer := &api.Resynced{Files: make([]api.FileChange, 0, len(page.Files))}
 	for _, f := range page.Files {
 		if key := (record.Key{Bucket: span.Bucket, Name: f.Name}); span.Has(key) && scope.Has(key) {
-			answer.Files = append(answer.Files, withSource(c.Worker, changeOf(key, &f.Record), &f.Record))
+			answer.Files = append(answer.Files, shown(s.records.Config(), c.Worker, changeOf(key, &f.Record), &f.Record))
 		}
 	}
 	if !page.Last {
