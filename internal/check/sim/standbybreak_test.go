@@ -10,6 +10,9 @@ import (
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -104,6 +107,21 @@ func TestADoubtTakesNoRemovalForAnother(t *testing.T) {
 		other := s.put()
 		s.put()
 		s.must(s.removeVersion(s.from, other))
+		s.mustFindLoss()
+	})
+}
+
+func TestADoubtTakesNoDeleteOfAnOlderFile(t *testing.T) {
+	scriptTwoSites(t, false, func(s twoSites) {
+		s.put()
+		s.must(s.copyNow())
+		s.put()
+		s.turnRound()                  // so the source lacks that save
+		_, err := at(s.from, func(n *node) (record.Ballot, error) { // with a condition, as a lifecycle rule does
+			expiry := object.Write{Bucket: filesBucket, Key: copiedKey, If: object.AnyValue}
+			return store(n.coord, access.Caller{}, expiry, record.Meta{})
+		})
+		s.must(err)
 		s.mustFindLoss()
 	})
 }

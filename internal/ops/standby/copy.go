@@ -99,6 +99,9 @@ func (a Attempt) Copy() error {
 	if original.Record.History != nil {
 		return errVersioned
 	}
+	if a.showsLoss(&slot.Present, &original.Record) {
+		return errKept
+	}
 	released := a.Release != nil && a.Release(&slot.Present)
 	switch record.JudgeCopy(&slot.Present, &original.Record, original.Intact, released) {
 	case record.CopyIsCurrent:

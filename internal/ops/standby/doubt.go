@@ -19,7 +19,7 @@ func (s *Site) settleDoubt(v *view, all [partitions]summary) error {
 		return nil
 	case slices.ContainsFunc(all[:], foundLoss):
 		order.Broken = true
-	case slices.ContainsFunc(all[:], isBusy):
+	case slices.ContainsFunc(all[:], isBusy), len(v.Gone) > 0:
 		return nil
 	default:
 		order.Cleared = v.breaks.Source

@@ -1,9 +1,14 @@
 package standby
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -140,4 +145,43 @@ func TestANullVersionAccountsOnlyForAnEarlierOne(t *testing.T) {
 			t.Errorf("the source lacks %s, and that passes for a removal: %v", name, got)
 		}
 	}
+}
+
+// listsOneFile is a site whose every bucket has a file, and that refuses all else.
+type listsOneFile struct{}
+
+func (listsOneFile) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	if !r.URL.Query().Has(extension.ResyncParam) {
+		w.WriteHeader(http.StatusForbidden)
+	}
+	_, _ = w.WriteString(`{"files": [{"key": "only copy"}]}`)
+	return w.Result(), nil
+}
+
+func TestABucketWithFilesThatGoesDuringADoubtIsKept(t *testing.T) {
+	withControlPair(t, func(p *controlPair) {
+		p.a.create("x", "y")
+		p.expectEqual()
+		p.a.idle.Store(true)
+		p.a.boot(1, true)
+		p.a.boot(2, true)
+		own, source := p.b.config(), p.a.config()
+		v := &view{teams: &teams{Source: source, Standby: own, Break: own.Site.BreakOf(source), Gone: []*config.Bucket{own.BucketNamed("x")}}}
+		v.breaks = breaksOf(v.teams)
+		var all [partitions]summary
+		for part := range all {
+			all[part] = summary{Breaks: v.breaks, Compared: true}
+		}
+		p.b.check(p.b.settleDoubt(v, all))
+		p.expect(p.b.config().Site.BreakOf(source) == config.Doubted, "the doubt ends before the bucket has been looked at")
+
+		store, err := remote.New(&local.Cluster{Servers: []local.Process{{Endpoint: "http://fake.test"}}})
+		p.b.check(err)
+		store.Transport, p.b.Store = listsOneFile{}, store
+		w := &worker{Pair: p.pair(), copySlots: make(chan struct{}, 1)}
+		w.view.Store(v)
+		p.b.check(w.dropBucket(p.Context(), v, v.Gone[0]))
+		p.expect(p.b.config().Site.BreakOf(source) == config.Broken, "the bucket's files do not make the doubt a break")
+	})
 }

@@ -80,6 +80,13 @@ func (g *gate) Edit(slot *remote.Slot, edit api.VersionEdit) (record.Ballot, err
 	return g.Sites.Edit(slot, edit)
 }
 
+// showsLoss reports whether, during a doubt, the source has replaced something older than the standby's copy. It had
+// then lost that copy's original. A lifecycle rule's delete always says what it has replaced.
+func (a Attempt) showsLoss(present, source *record.Record) bool {
+	return a.OfSource == config.Doubted && present.HasVersion() && len(source.Lineage) > 0 &&
+		source.Source().Origin != present.Source().Origin && source.Lineage[0].Date() < present.Source().Origin.Date()
+}
+
 // revives reports whether the standby lacks a version because that was deleted. Once the tombstone has been forgotten,
 // only the resolved time shows it.
 func revives(slot *remote.Slot, source *record.Record, resolved time.Time) bool {

@@ -148,9 +148,10 @@ func (w *worker) dropBuckets(ctx context.Context) {
 	for pause(ctx, teamsEvery) {
 		var group errgroup.Group
 		group.SetLimit(listingsAtOnce)
-		for _, b := range w.view.Load().Gone {
+		v := w.view.Load()
+		for _, b := range v.Gone {
 			group.Go(func() error {
-				if err := w.dropBucket(ctx, b); err != nil && !remote.HasCode(err, "NoSuchBucket") {
+				if err := w.dropBucket(ctx, v, b); err != nil && !remote.HasCode(err, "NoSuchBucket") {
 					return fmt.Errorf("%s: %w", b.Name, err)
 				}
 				return nil
@@ -162,11 +163,15 @@ func (w *worker) dropBuckets(ctx context.Context) {
 	}
 }
 
-func (w *worker) dropBucket(ctx context.Context, b *config.Bucket) error {
+// dropBucket makes a doubt a break if the bucket has any file, since the source may only have taken it for empty (rule S4).
+func (w *worker) dropBucket(ctx context.Context, v *view, b *config.Bucket) error {
 	for rest := (api.Resync{Range: api.KeyRange{Bucket: b.ID, To: math.MaxUint64}}); ; {
 		page, err := w.To.Store.Resync(ctx, rest)
 		if err != nil {
 			return err
+		}
+		if v.Break != config.Unbroken && len(page.Files) > 0 {
+			return w.To.carryBreak(v.Source, v.Standby)
 		}
 		var group errgroup.Group
 		for _, f := range page.Files {

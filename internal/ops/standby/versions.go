@@ -53,6 +53,9 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	}
 	defer head.Close()
 	c.head = head
+	if head.Record.State() != slot.Present.State() && a.showsLoss(&slot.Present, &head.Record) {
+		return errKept
+	}
 	c.State, c.Intact, c.Released = head.Record.State(), head.Intact, c.isReleased
 	if c.State != (record.Source{}) && c.State == slot.Present.State() && c.isUndamaged() {
 		return nil

@@ -1,0 +1,13 @@
+# A doubt let the standby delete its last copies
+
+**Found by** a tester (a model).
+
+**How it showed.** The primary's servers went back, which showed only as a doubt. A bucket then looked empty and was deleted, or a lifecycle rule expired the old bytes that were back. The standby followed, destroyed the only copies, and ended its doubt.
+
+**Cause.** Only a break held back the deletion of a bucket. And during a doubt any newer record flowed, whatever it had replaced.
+
+**Fix.** A deleted bucket in which the standby has files makes a doubt a break, and no doubt ends while one is left. A write with a condition names what it has replaced. If that is older than the standby's copy, the source had lost the copy's original, and that is a break too.
+
+**Cost.** A bucket that is emptied and deleted just before a power cut needs `accept`. A plain save or delete still replaces the copy during a doubt, as it would have replaced the lost file.
+
+**Test.** `TestABucketWithFilesThatGoesDuringADoubtIsKept`, and `TestADoubtTakesNoDeleteOfAnOlderFile` with a mutant.
