@@ -635,6 +635,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Three gaps in the mirror](three-gaps-in-the-mirror.md)
 - [Two sites' clocks and windows were compared](two-sites-clocks-and-windows.md)
 - [A doubt let the standby delete its last copies](a-doubt-that-cost-the-last-copies.md)
+- [A restored bucket's removals did not reach the standby](removals-that-stayed-behind.md)
 
 ## Past runs
 

@@ -61,6 +61,9 @@ func (d *Draft) CarryBucket(from api.CarriedBucket) error {
 		}
 	}
 	d.Delta.ReplaceOptions(b, options)
+	if from.Removed != nil && d.Config.TakesRemovals() {
+		d.Delta.TakeRemovals = append(d.Delta.TakeRemovals, config.Removals{Bucket: b.Name, What: from.Removed})
+	}
 	return nil
 }
 

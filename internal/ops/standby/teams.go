@@ -193,6 +193,15 @@ func carriedOptions(b *config.Bucket) []byte {
 	return encoded
 }
 
+// removalsToCarry returns nil unless a restore has created the bucket. Its snapshot's settings can then be imported
+// at either site, which must know the same removals.
+func (t *teams) removalsToCarry(b *config.Bucket) []config.Removable {
+	if b.Snapshot == "" || !t.Standby.TakesRemovals() {
+		return nil
+	}
+	return t.Source.RemovalsOf(b.Name)
+}
+
 // matchBuckets fills in Copies and Gone, and reports whether each of the source's buckets is among Copies.
 func (t *teams) matchBuckets(d *differences) bool {
 	all := true
@@ -203,9 +212,12 @@ func (t *teams) matchBuckets(d *differences) bool {
 		}
 		copied, options := t.Standby.BucketNamed(b.Name), carriedOptions(b)
 		matches := isCopy(copied, b)
-		differs := copied == nil || matches && !bytes.Equal(carriedOptions(copied), options)
+		removed := t.removalsToCarry(b)
+		lacksRemovals := removed != nil && !slices.Equal(removed, t.Standby.RemovalsOf(b.Name))
+		differs := copied == nil || matches && (lacksRemovals || !bytes.Equal(carriedOptions(copied), options))
 		if differs && d.fits(len(options)) {
-			d.Buckets = append(d.Buckets, api.CarriedBucket{Name: b.Name, Identity: b.Identity(), Options: options})
+			carried := api.CarriedBucket{Name: b.Name, Identity: b.Identity(), Options: options, Removed: removed}
+			d.Buckets = append(d.Buckets, carried)
 		}
 		if matches && copied.Versioning == b.Versioning && t.Standby.ModeHasSettled(copied, t.Standby.Version) {
 			t.Copies[b.ID] = copied

@@ -68,6 +68,8 @@ type CarriedBucket struct {
 	Identity config.Time `json:"identity"`
 	// Options are encoded as in a config, since JSON would alter a policy that is not UTF-8.
 	Options []byte `json:"options"`
+	// Removed, unless it is nil, is all that an import must not give the bucket.
+	Removed []config.Removable `json:"removed,omitzero"`
 }
 
 // StandbyReport is what a worker says of the whole standby.

@@ -67,6 +67,8 @@ type Delta struct {
 
 	// DropKeys are those of a standby that its source lacks, and has not revoked. They need format 6.
 	DropKeys []KeyID `msg:",omitempty"`
+	// TakeRemovals gives a standby's buckets those of their source. They need format 6.
+	TakeRemovals []Removals `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

@@ -229,8 +229,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(54)
-	var zb0001Mask uint64 /* 54 bits */
+	zb0001Len := uint32(55)
+	var zb0001Mask uint64 /* 55 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -439,6 +439,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DropKeys == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000000
+	}
+	if z.TakeRemovals == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1104,6 +1108,23 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x92)
 				o = msgp.AppendUint64(o, uint64(z.DropKeys[za0046].Born))
 				o = msgp.AppendUint64(o, z.DropKeys[za0046].Token)
+			}
+		}
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
+			// string "TakeRemovals"
+			o = append(o, 0xac, 0x54, 0x61, 0x6b, 0x65, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x61, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.TakeRemovals)))
+			for za0047 := range z.TakeRemovals {
+				// map header, size 2
+				// string "Bucket"
+				o = append(o, 0x82, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+				o = msgp.AppendString(o, z.TakeRemovals[za0047].Bucket)
+				// string "What"
+				o = append(o, 0xa4, 0x57, 0x68, 0x61, 0x74)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.TakeRemovals[za0047].What)))
+				for za0048 := range z.TakeRemovals[za0047].What {
+					o = msgp.AppendString(o, string(z.TakeRemovals[za0047].What[za0048]))
+				}
 			}
 		}
 	}
@@ -2943,6 +2964,83 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "TakeRemovals":
+			var zb0091 uint32
+			zb0091, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TakeRemovals")
+				return
+			}
+			if zb0091 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.TakeRemovals) >= int(zb0091) {
+				z.TakeRemovals = (z.TakeRemovals)[:zb0091]
+			} else {
+				z.TakeRemovals = make([]Removals, zb0091)
+			}
+			for za0047 := range z.TakeRemovals {
+				var zb0092 uint32
+				zb0092, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TakeRemovals", za0047)
+					return
+				}
+				if zb0092 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0092 > 0 {
+					zb0092--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "TakeRemovals", za0047)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Bucket":
+						z.TakeRemovals[za0047].Bucket, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "TakeRemovals", za0047, "Bucket")
+							return
+						}
+					case "What":
+						var zb0093 uint32
+						zb0093, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "TakeRemovals", za0047, "What")
+							return
+						}
+						if zb0093 > zf88ce922limitArrays {
+							err = msgp.ErrLimitExceeded
+							return
+						}
+						if cap(z.TakeRemovals[za0047].What) >= int(zb0093) {
+							z.TakeRemovals[za0047].What = (z.TakeRemovals[za0047].What)[:zb0093]
+						} else {
+							z.TakeRemovals[za0047].What = make([]Removable, zb0093)
+						}
+						for za0048 := range z.TakeRemovals[za0047].What {
+							{
+								var zb0094 string
+								zb0094, bts, err = msgp.ReadStringBytes(bts)
+								if err != nil {
+									err = msgp.WrapError(err, "TakeRemovals", za0047, "What", za0048)
+									return
+								}
+								z.TakeRemovals[za0047].What[za0048] = Removable(zb0094)
+							}
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "TakeRemovals", za0047)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3124,7 +3222,13 @@ func (z *Delta) Msgsize() (s int) {
 	for za0045 := range z.EndRestores {
 		s += z.EndRestores[za0045].Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize + (len(z.DropKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	s += 9 + msgp.ArrayHeaderSize + (len(z.DropKeys) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize
+	for za0047 := range z.TakeRemovals {
+		s += 1 + 7 + msgp.StringPrefixSize + len(z.TakeRemovals[za0047].Bucket) + 5 + msgp.ArrayHeaderSize
+		for za0048 := range z.TakeRemovals[za0047].What {
+			s += msgp.StringPrefixSize + len(string(z.TakeRemovals[za0047].What[za0048]))
+		}
+	}
 	return
 }
 

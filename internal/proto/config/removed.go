@@ -1,6 +1,8 @@
 package config
 
 import (
+	"slices"
+
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
@@ -22,6 +24,38 @@ const (
 	ItsPolicy      Removable = "policy"
 	ItsPublicBlock Removable = "public access block"
 )
+
+// everyRemovable returns all but NotExported.
+func everyRemovable() []Removable {
+	return []Removable{WholeBucket, ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock}
+}
+
+// Removals is all that has been removed under one bucket's name.
+type Removals struct {
+	Bucket string
+	What   []Removable
+}
+
+// RemovalsOf returns what an import must not give a bucket. That is every setting if the cluster has lost count.
+func (c *Config) RemovalsOf(bucket string) []Removable {
+	return slices.DeleteFunc(everyRemovable(), func(what Removable) bool {
+		return !c.HasRemoved(what, bucket) && (c.RecordsRemovals() || what == WholeBucket)
+	})
+}
+
+// TakesRemovals reports whether a standby can replace a bucket's removals by its source's.
+func (c *Config) TakesRemovals() bool { return c.Format >= format.Six && c.RecordsRemovals() }
+
+func (e *editor) takeRemovals(r Removals) error {
+	for _, what := range everyRemovable() {
+		if slices.Contains(r.What, what) {
+			e.rememberRemoved(what, r.Bucket)
+		} else if e.RecordsRemovals() { // a full set must stay full
+			e.removed.edit(e.Config).Delete(removal(what, r.Bucket))
+		}
+	}
+	return require(e.Format >= format.Six && e.BucketNamed(r.Bucket) != nil, "removals are taken for a bucket, from format 6")
+}
 
 func removal(what Removable, bucket string) uint64 { return record.Hash(string(what) + "/" + bucket) }
 
