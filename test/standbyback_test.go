@@ -60,6 +60,7 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 
 	_, err = askStandby[any](t.Context(), "promote", "--to", west.File, "--accept-loss")
 	must(t, err)
+	must(t, west.user("s1").put("closed", "new", []byte("saved after the promotion")))
 	refused("baton standby rejoin", "run", west, east)
 	must(t, west.user("s1").createBucket(standby.StrandedBucket))
 	team := ask[keyPair](west.cluster, "key", "create", "team", "--write", standby.StrandedBucket)
@@ -76,6 +77,9 @@ func TestTheWayBackKeepsEachKindOfStrandedChange(t *testing.T) {
 	} {
 		must(t, west.user("s1").expect(saved.Bucket, saved.Prefix+name, want))
 	}
+	note, err := west.inside.Head(t.Context(), saved.Bucket, saved.Prefix+"closed/new?deleted")
+	must(t, err)
+	same(t, "whether a new save is named as deleted", note.Exists(), false)
 	east.startWorker(west)
 	east.awaitCurrent()
 	for file, want := range map[string]bool{"plain/gone": true, "versioned/draft": false, "late/file": false} {

@@ -116,7 +116,7 @@ func TestADoubtTakesNoDeleteOfAnOlderFile(t *testing.T) {
 		s.put()
 		s.must(s.copyNow())
 		s.put()
-		s.turnRound()                  // so the source lacks that save
+		s.turnRound()                                               // so the source lacks that save
 		_, err := at(s.from, func(n *node) (record.Ballot, error) { // with a condition, as a lifecycle rule does
 			expiry := object.Write{Bucket: filesBucket, Key: copiedKey, If: object.AnyValue}
 			return store(n.coord, access.Caller{}, expiry, record.Meta{})

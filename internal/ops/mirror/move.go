@@ -137,8 +137,6 @@ func (j *job) remove(ctx context.Context, file api.File) (outcome, error) {
 	case !j.Delete:
 		known.Original = remote.Look{} // so that later runs need not ask
 		return uncounted, entries.set(path, known)
-	case j.unfinished:
-		return uncounted, errUnfinished
 	}
 	before := fileEntry{Copy: stampOf(present), Own: known.owns(present)}
 	if err := j.rights().toDestroy(before.Own); err != nil {

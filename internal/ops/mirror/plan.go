@@ -139,6 +139,8 @@ func (j *job) prepare(ctx context.Context) error {
 	case j.gone:
 		j.idle = absent || !j.Delete
 		return nil
+	case j.unfinished: // it lacks files, and may show old versions as current
+		return errUnfinished
 	case absent:
 		if err := j.createBucket(ctx, known); err != nil {
 			return err

@@ -116,7 +116,10 @@ func TestOutOfBatonTheMirrorOnlyAdds(t *testing.T) {
 		answer.Header.Set(extension.RestoringHeader, "true")
 		return answer
 	}
-	v.run("0 copied, 0 unchanged, 0 deleted, not lost, not new, not older", acceptingLoss)
+	v.from.save("draft", plain("an old version"))
+	v.run("0 copied, 0 unchanged, 0 deleted, not ", acceptingLoss)
+	v.expect(map[string]string{"lost": "lost", "new": "new", "older": "older"})
+	v.from.save("draft", nil)
 	v.from.meddle = nil
 	v.run("0 copied, 0 unchanged, 3 deleted", acceptingLoss)
 }

@@ -112,6 +112,7 @@ type rescue struct {
 	old, promoted *Site
 	demoted       *config.Config // the old site's
 	intact        bool           // the old site's history has no break
+	promotedAt    config.Time    // zero before format 6
 	prefix        string
 	// lost has the files and versions whose bytes the promoted site has lost.
 	lost         map[api.File]bool
@@ -119,7 +120,7 @@ type rescue struct {
 }
 
 func (r *rescue) run(ctx context.Context, places [partitions]saved, promoted *config.Config) error {
-	r.intact = promoted.Site.Trusts(r.demoted)
+	r.intact, r.promotedAt = promoted.Site.Trusts(r.demoted), promoted.Site.PromotedAt
 	r.createBucket = sync.OnceValue(func() error { return r.promoted.Store.CreateBucket(ctx, StrandedBucket) })
 	if err := r.rescueLost(ctx, promoted); err != nil {
 		return err
@@ -327,12 +328,28 @@ func (r *rescue) save(ctx context.Context, read remote.Read, suffix string) erro
 	return r.write(ctx, r.nameOf(read.Bucket, read.Key, suffix), file.Headers(remote.IsStored), file, file.Size)
 }
 
-// noteDelete keeps to rule S4: a site whose history has a break may have lost the file that it lacks.
+// noteDelete passes over a file that a client has saved since the promotion, which the old site has never had.
+// It keeps to rule S4: after a break, only a tombstone or a delete marker that is later than the file shows a delete.
 func (r *rescue) noteDelete(ctx context.Context, bucket, key string) error {
+	has, err := r.promoted.recordOf(ctx, bucket, key)
+	if err != nil || has.Live && has.From == nil && config.Time(has.Source().Origin.Date()) >= r.promotedAt {
+		return err
+	}
 	if !r.intact {
-		return nil
+		old, err := r.old.recordOf(ctx, bucket, key)
+		if err != nil || old.Live || !has.Source().Before(old.Source()) {
+			return err
+		}
 	}
 	return r.write(ctx, r.nameOf(bucket, key, "?deleted"), nil, http.NoBody, 0)
+}
+
+func (s *Site) recordOf(ctx context.Context, bucket, key string) (*record.Record, error) {
+	original, err := s.Store.Original(ctx, remote.OriginalOf{Bucket: bucket, Key: key, NoBody: true})
+	if err != nil {
+		return nil, s.failure(err)
+	}
+	return &original.Record, original.Close()
 }
 
 func (r *rescue) write(ctx context.Context, name string, header http.Header, file io.Reader, left int64) error {
