@@ -11,13 +11,21 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 const (
-	maxLifecycleBytes = 512 << 10
+	maxLifecycleBytes = 1 << 20
+	maxLifecycleBulk  = 512 << 10 // of the rules as they are stored
 	maxLifecycleRules = 1000
 	maxRuleID         = 255
 	maxKeptVersions   = 1_000_000
+)
+
+// transitionSizeHeader changes nothing where there are no transitions, but reads back as it was put.
+const (
+	transitionSizeHeader   = "X-Amz-Transition-Default-Minimum-Object-Size"
+	sizeOfAll, sizeByClass = "all_storage_classes_128K", "varies_by_storage_class"
 )
 
 type lifecycleDocument struct {
@@ -46,8 +54,8 @@ type lifecycleFilter struct {
 
 type expiration struct {
 	Days                      *int32
-	Date                      string    `xml:",omitempty"`
-	ExpiredObjectDeleteMarker bool      `xml:",omitempty"`
+	Date                      string `xml:",omitempty"`
+	ExpiredObjectDeleteMarker *bool
 	Unknown                   *xml.Name `xml:",any"`
 }
 
@@ -82,7 +90,7 @@ func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 		return rule, notImplemented("the element " + unknown.Local + " in a lifecycle rule")
 	}
 	rule = config.LifecycleRule{
-		Days: orZero(current.Days), LoneMarkers: current.ExpiredObjectDeleteMarker,
+		Days: orZero(current.Days), LoneMarkers: orZero(current.ExpiredObjectDeleteMarker),
 		NoncurrentDays: orZero(noncurrent.NoncurrentDays), KeepNewer: orZero(noncurrent.NewerNoncurrentVersions),
 		AbortDays: orZero(uploads.DaysAfterInitiation),
 	}
@@ -121,8 +129,28 @@ func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	return rule, nil
 }
 
+func (r *lifecycleRule) spelling() (s config.Spelling) {
+	filter, current := orZero(r.Filter), orZero(r.Expiration)
+	switch {
+	case filter.And != nil:
+		s |= config.PrefixInAnd
+	case r.Filter != nil && filter.Prefix == nil:
+		s |= config.EmptyFilter
+	}
+	switch marker := current.ExpiredObjectDeleteMarker; {
+	case marker != nil && !*marker:
+		s |= config.FalseMarker
+	case r.Expiration != nil && current == expiration{}:
+		s |= config.EmptyExpiration
+	}
+	return s
+}
+
 func showRule(r *config.LifecycleRule) lifecycleRule {
-	current := expiration{Days: orNil(r.Days), ExpiredObjectDeleteMarker: r.LoneMarkers}
+	current := expiration{Days: orNil(r.Days), ExpiredObjectDeleteMarker: orNil(r.LoneMarkers)}
+	if r.Spelling.Has(config.FalseMarker) {
+		current.ExpiredObjectDeleteMarker = new(false)
+	}
 	if r.Date != 0 {
 		current.Date = xmlTime(r.Date.Std())
 	}
@@ -136,8 +164,17 @@ func showRule(r *config.LifecycleRule) lifecycleRule {
 	if r.Disabled {
 		shown.Status = "Disabled"
 	}
-	if r.BarePrefix {
+	// A rule with no action at all could not be put back.
+	if r.Spelling.Has(config.EmptyExpiration) || shown.NoncurrentVersionExpiration == nil && r.AbortDays == 0 {
+		shown.Expiration = &current
+	}
+	switch {
+	case r.BarePrefix:
 		shown.Prefix, shown.Filter = &r.Prefix, nil
+	case r.Spelling.Has(config.EmptyFilter):
+		shown.Filter.Prefix = nil
+	case r.Spelling.Has(config.PrefixInAnd):
+		shown.Filter = &lifecycleFilter{And: shown.Filter}
 	}
 	return shown
 }
@@ -151,11 +188,21 @@ func (q *request) putBucketLifecycle() error {
 		return badRequest("MalformedXML",
 			"LifecycleConfiguration must hold from 1 to 1,000 Rule elements, and nothing else.")
 	}
+	size := cmp.Or(q.header(transitionSizeHeader), sizeOfAll)
+	if size != sizeOfAll && size != sizeByClass {
+		return invalidArgument(fmt.Sprintf("%s must be %s or %s.", transitionSizeHeader, sizeOfAll, sizeByClass))
+	}
 	var rules []config.LifecycleRule
 	for i := range document.Rules {
 		rule, err := document.Rules[i].parse()
 		if err != nil {
 			return err
+		}
+		if q.config.Format >= format.Six {
+			rule.Spelling = document.Rules[i].spelling()
+			if size == sizeByClass {
+				rule.Spelling |= config.SizeByClass
+			}
 		}
 		rule.ID = cmp.Or(rule.ID, fmt.Sprintf("%s-%d", q.trace.id(), i+1))
 		if slices.ContainsFunc(rules, func(other config.LifecycleRule) bool { return other.ID == rule.ID }) {
@@ -163,10 +210,22 @@ func (q *request) putBucketLifecycle() error {
 		}
 		rules = append(rules, rule)
 	}
+	if config.BulkOfLifecycle(rules) > maxLifecycleBulk {
+		return badRequest("EntityTooLarge", "A bucket's lifecycle rules are at most 512 KiB, without their XML.")
+	}
 	if err := q.setLifecycle(rules); err != nil {
 		return err
 	}
+	q.setTransitionSize(rules[0].Spelling)
 	return q.respond(http.StatusOK)
+}
+
+func (q *request) setTransitionSize(s config.Spelling) {
+	if s.Has(config.SizeByClass) {
+		q.set(transitionSizeHeader, sizeByClass)
+	} else {
+		q.set(transitionSizeHeader, sizeOfAll)
+	}
 }
 
 func (q *request) getBucketLifecycle() error {
@@ -177,6 +236,7 @@ func (q *request) getBucketLifecycle() error {
 	if len(b.Lifecycle) == 0 {
 		return &apiError{http.StatusNotFound, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle rules."}
 	}
+	q.setTransitionSize(b.Lifecycle[0].Spelling)
 	document := lifecycleDocument{Namespace: s3Namespace}
 	for i := range b.Lifecycle {
 		document.Rules = append(document.Rules, showRule(&b.Lifecycle[i]))

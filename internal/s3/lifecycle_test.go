@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -50,6 +51,30 @@ func TestALifecycleRuleIsTakenWholeOrRefused(t *testing.T) {
 		}
 		if !strings.Contains(got, want) {
 			t.Errorf("%s: got %s, want %s", content, got, want)
+		}
+	}
+}
+
+func TestLifecycleRulesReadBackAsTheyWerePut(t *testing.T) {
+	const (
+		old    = "<NoncurrentVersionExpiration><NoncurrentDays>30</NoncurrentDays><NewerNoncurrentVersions>10</NewerNoncurrentVersions></NoncurrentVersionExpiration>"
+		abort  = "<AbortIncompleteMultipartUpload><DaysAfterInitiation>7</DaysAfterInitiation></AbortIncompleteMultipartUpload>"
+		marker = "<Expiration><ExpiredObjectDeleteMarker>false</ExpiredObjectDeleteMarker></Expiration>"
+	)
+	filters := []string{"<Prefix>a/</Prefix>", "<Filter></Filter>", "<Filter><Prefix></Prefix></Filter>",
+		"<Filter><And><Prefix>" + strings.Repeat("folder/", 50) + "</Prefix></And></Filter>"}
+	actions := []string{marker, marker + old, "<Expiration></Expiration>" + abort, old, "<Expiration><Days>3</Days></Expiration>" + old + abort}
+	var rules strings.Builder
+	for i := range maxLifecycleRules {
+		fmt.Fprintf(&rules, "<Rule><ID>%0200d</ID>%s<Status>Enabled</Status>%s</Rule>", i, filters[i%len(filters)], actions[i%len(actions)])
+	}
+	f := start(t)
+	for _, size := range []string{sizeOfAll, sizeByClass} {
+		put := f.do(http.MethodPut, "/files?lifecycle", "<LifecycleConfiguration>"+rules.String()+"</LifecycleConfiguration>",
+			transitionSizeHeader+": "+size)
+		got := f.do(http.MethodGet, "/files?lifecycle", "")
+		if !strings.Contains(got.body, rules.String()) || got.header.Get(transitionSizeHeader) != size {
+			t.Errorf("put: %d %s, read back with %q: %.2000s", put.status, put.body, got.header.Get(transitionSizeHeader), got.body)
 		}
 	}
 }

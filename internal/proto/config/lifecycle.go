@@ -22,7 +22,25 @@ type LifecycleRule struct {
 	NoncurrentDays, KeepNewer int32
 	// AbortDays ends a multipart upload.
 	AbortDays int32
+
+	// Spelling is zero before format 6.
+	Spelling Spelling `json:",omitempty"`
 }
+
+// Spelling is how a rule was put, where that means nothing. Tools compare what they read with what they have put.
+type Spelling uint8
+
+// The flags of a Spelling.
+const (
+	EmptyFilter     Spelling = 1 << iota // its Filter has no Prefix
+	PrefixInAnd                          // its Prefix is within an And
+	EmptyExpiration                      // it has an Expiration that expires nothing
+	FalseMarker                          // its ExpiredObjectDeleteMarker is false
+	SizeByClass                          // the least size for a transition was to vary by storage class
+)
+
+// Has reports whether a flag is set.
+func (s Spelling) Has(flag Spelling) bool { return s&flag != 0 }
 
 // BulkOfLifecycle returns what lifecycle rules add to a config's.
 func BulkOfLifecycle(rules []LifecycleRule) (n int) {

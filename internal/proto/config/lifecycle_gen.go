@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *LifecycleRule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.ID)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendBool(o, z.Disabled)
@@ -21,6 +21,7 @@ func (z *LifecycleRule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt32(o, z.NoncurrentDays)
 	o = msgp.AppendInt32(o, z.KeepNewer)
 	o = msgp.AppendInt32(o, z.AbortDays)
+	o = msgp.AppendUint8(o, uint8(z.Spelling))
 	return
 }
 
@@ -117,6 +118,18 @@ func (z *LifecycleRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spelling")
+				return
+			}
+			z.Spelling = Spelling(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -131,6 +144,34 @@ func (z *LifecycleRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LifecycleRule) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.BoolSize + msgp.BoolSize + msgp.Int32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int32Size + msgp.Int32Size + msgp.Int32Size
+	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.Prefix) + msgp.BoolSize + msgp.BoolSize + msgp.Int32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int32Size + msgp.Int32Size + msgp.Int32Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Spelling) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Spelling) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Spelling(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Spelling) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
