@@ -638,6 +638,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A restored bucket's removals did not reach the standby](removals-that-stayed-behind.md)
 - [Rejoin named the wrong deletes, and the mirror copied a half-restored bucket](what-rejoin-and-the-mirror-misread.md)
 - [Lifecycle rules did not read back as they were put](rules-that-read-back-otherwise.md)
+- [A panic under a lock could hang its process](a-panic-under-a-lock.md)
 
 ## Past runs
 

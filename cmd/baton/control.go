@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/panicwatch"
 )
 
 type controlFlags struct {
@@ -72,6 +73,7 @@ func (f *controlFlags) run(ctx context.Context) error {
 		return err
 	}
 	defer watch.Close()
+	go new(panicwatch.Watch).Run(exitWith(log))
 	context.AfterFunc(ctx, func() { exitSoon(log) })
 
 	var serving atomic.Pointer[control.Member]

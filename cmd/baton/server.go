@@ -28,6 +28,7 @@ import (
 	"baton.example/baton/internal/sys/connlimit"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
+	"baton.example/baton/internal/sys/panicwatch"
 	"baton.example/baton/internal/sys/secret"
 )
 
@@ -50,6 +51,7 @@ type serverFlags struct {
 	watchdog                      *disk.Watchdog
 	synced                        map[string]func(took time.Duration) // by directory
 	cacheGiven                    bool
+	panics                        panicwatch.Watch
 }
 
 func serverCommand() *cobra.Command {
@@ -163,6 +165,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer watch.Close()
+	go f.panics.Run(exitWith(log))
 	if err := f.accessLog.open(log, watch); err != nil {
 		return err
 	}
@@ -279,6 +282,7 @@ func (f *serverFlags) serveS3(
 		Unfit:             func() bool { return starting.Load() || f.watchdog.Stalled() || node.Deposed() != nil },
 		Aside:             node.Objects().Records.Peers.Aside,
 	})
+	front.Handler = f.panics.Handler(front.Handler)
 	listener = connlimit.Listener(front, listener, min(f.connections.Clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)
 	go func() { failed <- front.Serve(f.tls.secure(s3.Corkable(listener))) }()
