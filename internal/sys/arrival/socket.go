@@ -63,7 +63,7 @@ type datedConn struct {
 	raw    syscall.RawConn
 	stalls *stalls
 
-	// Only one read runs at a time. read is when the last one ended, and segments how many had come when it last asked.
+	// Only one read runs at a time. read is when the last one found bytes, and segments how many had come when it last asked.
 	read     time.Time
 	segments uint32
 	// backlog is set while the bytes that are read may be part of what had to wait.
@@ -84,10 +84,10 @@ func (c *datedConn) Read(p []byte) (int, error) {
 			return false
 		}
 		c.date(fd, empty)
+		c.read = now // a pause after the bytes are read must show as a lull
 		return true
 	})
 	n, err := c.tcpConn.Read(p)
-	c.read = time.Now()
 	c.timedOut.Store(errors.Is(err, os.ErrDeadlineExceeded))
 	return n, err
 }
