@@ -31,7 +31,7 @@ type Manifest struct {
 // Part is one upload of one part. Its record is written once, so sending a part again never replaces bytes.
 type Part struct {
 	Number   uint16
-	Attempt  uint64 // random
+	Attempt  uint64 // random, or from the reservation
 	Blob     Blob   // only its Size counts: the part's own record names its blobs
 	Checksum string // means nothing below the S3 layer
 }

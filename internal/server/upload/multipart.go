@@ -156,6 +156,9 @@ func (u *resumed) Headers() []record.Header { return usersHeaders(u.found.Meta.H
 
 func (u *resumed) Stage(number uint16, req object.Write) (object.Staged, error) {
 	p := &stagedPart{of: u.multipart, part: record.Part{Number: number, Attempt: u.rt.Uint64()}}
+	if r := req.Reserved; r != nil {
+		p.part.Attempt = r.Ballot.Counter ^ uint64(r.Ballot.Write) // so that its attempts store one record between them
+	}
 	var err error
 	p.stopRenewing = u.keepAlive(u.found)
 	if p.Content, err = u.files.StagePart(u.Pass, u.key(u.PartName(p.part)), req); err != nil {
@@ -182,6 +185,9 @@ func (p *stagedPart) Commit(meta record.Meta) (origin record.Ballot, err error) 
 	if err == nil && stored.Origin.IsZero() {
 		stored.Part = p.part
 		stored.Origin, err = p.Content.Commit(meta)
+	}
+	if errors.Is(err, object.ErrPartStored) {
+		stored, err = p.twin(meta.ETag)
 	}
 	if err != nil {
 		return origin, err

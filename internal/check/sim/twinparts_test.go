@@ -1,10 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -27,9 +25,7 @@ func TestTwoAttemptsAtAPartStoreItOnce(t *testing.T) {
 		count := func(coord.Listed) bool { stored++; return true }
 		return c.Records.Each(coord.Named(filesBucket, s.u.Name()), s.u.NumberPrefix(99), "", object.PartsPage, count)
 	})
-	var err error
 	if stored != 1 {
-		err = fmt.Errorf("the part is stored %d times", stored)
+		t.Errorf("the part is stored %d times", stored)
 	}
-	known.Bug(t, err)
 }
