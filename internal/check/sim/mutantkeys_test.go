@@ -26,7 +26,7 @@ func keyMutants() []scriptedMutant {
 			one("server/coord/pass.go", "w.markLate()", "")},
 		{"t1-follow-late", sim, undoes, wrong, one(call, "isNamed && !coord.Late(t.waited())", "isNamed")},
 		{"t1-succeed-unseen", sim, "TestAnAbandonedRetagSwallowsNoLaterOne", wrong, []edit{
-			{round, "r.Follows != nil &&", "false &&"}, {call, "t.IsIn(&t.head)", "true"}}},
+			{round, "r.Follows != nil &&", "false &&"}, {call, "!t.IsIn(&head)", "!(true)"}}},
 		{"t2-tag-late", sim, "TestARetagThatReadsLateIsRefused", wrong,
 			one(call, "case coord.Late(t.waited()):", "case false:")},
 		{"t3-carry-no-row", sim, removal, wrong, one("server/coord/versions.go", "r.Retag != nil", "false")},

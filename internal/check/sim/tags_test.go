@@ -303,3 +303,19 @@ func TestAHeadThatHasLostUndoesNoTagsByItsRow(t *testing.T) {
 	s.Run(aWhile)
 	s.expectTags(old, "old", "state=final")
 }
+
+func TestARetagOfANullVersionThatASaveOvertakesNamesNull(t *testing.T) {
+	s := newVersionScene(t)
+	s.setMode(record.Suspended)
+	s.save("first")
+	s.block(roundsBeginning().from(s.n))
+	var named record.VersionRef
+	end := s.begin(func(c *session) (err error) {
+		named, err = c.SetTags(access.Caller{}, object.Read{Bucket: "b", Key: "k"}, "scan=clean")
+		return err
+	})
+	s.save("second")
+	if err := end(); err != nil || !named.Null {
+		t.Errorf("the call names the version %v, and ends with %v", named, err)
+	}
+}

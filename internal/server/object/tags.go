@@ -25,10 +25,10 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 	switch {
 	case err != nil && t.Sent():
 		return none, fmt.Errorf("%w: %s", coord.ErrIndeterminate, err.Error())
-	case err != nil || t.head.History == nil:
+	case err != nil:
 		return none, err
 	}
-	return t.head.History.RefOf(t.Seen), nil
+	return t.named, nil
 }
 
 // tagging is one call of SetTags.
@@ -37,7 +37,8 @@ type tagging struct {
 	pass   *access.Pass
 	file   Read
 	waited func() time.Duration
-	head   record.Record // the last that it has seen
+	// named is Seen, as the head under which it was read names it. A later head's null version may be another.
+	named record.VersionRef
 	// sight is from the call's arrival. It is nil if the call names a version's id.
 	sight *coord.Sight
 	// overtaken says that the call has its place just before a save that has been stored.
@@ -102,17 +103,25 @@ func (t *tagging) try() (err error) {
 	if t.isOvertakenBy(&v.Record) {
 		return t.stayBehind(&v)
 	}
-	t.Key, t.head = v.head.Key, v.head.Record
+	t.Key = v.head.Key
 	if err := t.see(&v.Record); err != nil {
 		return err
+	}
+	if v.head.Record.History != nil {
+		t.named = v.ref()
 	}
 	if v.Key != v.head.Key {
 		return t.tagRow(v.Key) // even if it has the tags: their head may have lost
 	}
-	if t.head, err = records.RetagHead(&t.Retag); err != nil || t.IsIn(&t.head) {
+	head, err := records.RetagHead(&t.Retag)
+	if err != nil {
 		return err
 	}
-	return errHistoryChanged
+	if !t.IsIn(&head) {
+		return errHistoryChanged
+	}
+	t.named = head.Version()
+	return nil
 }
 
 // tagRow is rule T3. It reads the row in its own turn, so that no other change of the key comes between.
