@@ -232,7 +232,6 @@ func (s *sequence) switchMode(string) error {
 	}
 	s.mode = oneOf(s, versionsEnabled, versionsEnabled, versionsSuspended)
 	s.logf("  set versioning to %s", s.mode)
-	clear(s.repeatable) // a retry across the switch is a known issue
 	if s.mode == versionsSuspended {
 		return s.suspendVersions(s.bucket)
 	}
