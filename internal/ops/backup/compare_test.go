@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/ops/remote"
 )
@@ -26,5 +28,33 @@ func TestASaveOnAWholeHistoryLeavesNothingToRestore(t *testing.T) {
 		}
 		l.Look = l.versions[0].Look()
 		same(t, has+" lacks some", l.lacksSomeOf(e), lacks)
+	}
+}
+
+func TestAComparisonNamesAnOldVersionThatHasLostItsTags(t *testing.T) {
+	s, etag := newSite(t), strings.Repeat("a", 32)
+	e := entryOf([]entry{
+		{Key: "k", Version: "old", ETag: etag, Modified: 1, Tags: "hold", Changed: 5},
+		{Key: "k", Version: "new", ETag: etag, Modified: 2, Changed: 2},
+	})
+	for name, test := range map[string]struct {
+		tags    string
+		changed int64
+		named   int
+	}{"lost": {"", 1, 1}, "kept": {"hold", 5, 0}, "removed since": {"", 6, 0}} {
+		present := listed{versions: []remote.Version{
+			{ID: "new", ETag: etag, LastModified: time.Unix(2, 0), BatonChanged: 2},
+			{ID: "old", ETag: etag, LastModified: time.Unix(1, 0), BatonTags: test.tags, BatonChanged: test.changed},
+		}}
+		for i := range present.versions {
+			present.versions[i].XMLName.Local = "Version"
+		}
+		present.Look = present.versions[0].Look()
+		tally, err := s.vault(nil).run(t.Context(), s.options(Shard{}), func(ctx context.Context, j *job) error {
+			(&filling{restoration: &restoration{job: j}}).compare(ctx, e, present)
+			return nil
+		})
+		must(t, err)
+		same(t, "the failures if the tags were "+name, len(tally.Failed), test.named)
 	}
 }

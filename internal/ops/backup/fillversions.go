@@ -250,3 +250,25 @@ func (f *filling) nameLacked(ctx context.Context, versions []entry) {
 			"unless that was removed or has expired, restore the bucket into another cluster to get it", file.Version))
 	}
 }
+
+// hasLostTags reports whether a listed version is the entry's, and lacks a change of tags that the entry has.
+func (e *entry) hasLostTags(v remote.Version) bool {
+	has, want := v.Look(), e.look()
+	isIt := v.ID == cmp.Or(e.Version, remote.NullVersion) && has.HasBytesOf(want) && has.Modified == want.Modified
+	return isIt && has.Tags != want.Tags && 0 < v.BatonChanged && v.BatonChanged <= e.Changed
+}
+
+// nameOlderTags is for the versions that are not current at the cluster.
+func (f *filling) nameOlderTags(ctx context.Context, e *entry, present listed) {
+	if len(present.versions) < 2 {
+		return
+	}
+	saved := byVersion([]*entry{e})
+	saved[remote.NullVersion] = saved[""]
+	for _, v := range present.versions[1:] {
+		if slices.ContainsFunc(saved[v.ID], func(want *entry) bool { return want.hasLostTags(v) }) {
+			f.failFile(ctx, api.File{Bucket: f.bucket.Name, Key: e.Key, Version: v.ID},
+				fmt.Errorf("its version %s has older tags than the snapshot's: put them again", v.ID))
+		}
+	}
+}

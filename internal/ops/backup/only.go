@@ -124,8 +124,7 @@ func (f *filling) restoreKey(ctx context.Context, w remote.Write, e *entry, buff
 		maps.Copy(w.Header, remote.File{Header: saved}.Headers(remote.IsChecksum))
 		w.IfETag, w.IfVersion = lost.ETag, lost.Header.Get(extension.VersionHeader)
 	case present.Exists():
-		f.leave(ctx, e, remote.Listed{Look: present.Look})
-		return nil
+		return f.leaveSelected(ctx, e, present.Look)
 	default:
 		w.IfAbsent = true
 	}
@@ -134,5 +133,23 @@ func (f *filling) restoreKey(ctx context.Context, w remote.Write, e *entry, buff
 		w.Query = f.bucket.Filling()
 	}
 	f.write(ctx, w, e, buffer)
+	return nil
+}
+
+// leaveSelected judges a file as a comparison does. Only a listing has the date of a change of tags.
+func (f *filling) leaveSelected(ctx context.Context, e *entry, look remote.Look) error {
+	present := remote.Listed{Look: look}
+	if look != e.look() && e.Changed != 0 {
+		for page, err := range f.Cluster.Pages(ctx, remote.Listing{Bucket: f.bucket.Name, Prefix: e.Key}) {
+			if err != nil {
+				return fmt.Errorf("listing it: %w", err)
+			}
+			if len(page) > 0 && page[0].Key == e.Key {
+				present = page[0]
+			}
+			break
+		}
+	}
+	f.leave(ctx, e, present)
 	return nil
 }

@@ -244,4 +244,7 @@ func TestAComparisonNamesEveryFileThatHasGoneBack(t *testing.T) {
 	s.cluster.edit("a/00002", func(f *fakeFile) { f.etag, f.modified = "newer", f.modified.Add(time.Millisecond) })
 	compared := s.restore(s.cluster, Restore{Snapshot: "s1"}, Shard{})
 	same(t, "what it names", named(compared.Failed), []string{"a/00000", "a/00001"})
+
+	selected := s.restore(s.cluster, Restore{Snapshot: "s1", Only: selection(t, "a/00000\na/00002")}, Shard{})
+	same(t, "what --only names", named(selected.Failed), []string{"a/00000"})
 }
