@@ -67,10 +67,11 @@ func (s *Service) readIntact(file Read, trust api.Trust, read func() (bool, erro
 	return intact && (foundAll || !isFilling(before, file) && !isFilling(after, file)), nil
 }
 
-// isFilling reports whether a file may be missing only because a restore or a salvage has yet to bring it.
+// isFilling reports whether a file may be missing only because a salvage has yet to bring it.
+// One that a restore has yet to bring was never in the bucket, and a standby has it only from a history that was let go.
 func isFilling(cfg *config.Config, file Read) bool {
 	b := cfg.BucketNamed(file.Bucket)
-	return b != nil && (b.Restoring || cfg.RouteOf(record.Key{Bucket: b.ID, Name: file.Key}).IsRestoring())
+	return b != nil && cfg.RouteOf(record.Key{Bucket: b.ID, Name: file.Key}).IsRestoring()
 }
 
 // AnyValue is the condition of a copy, whose reservation alone says what it replaces.
