@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -16,6 +17,8 @@ const (
 	FreeRenewals = 16
 	// CrashLoopGap is the longest time between two restarts that are taken for a crash loop.
 	CrashLoopGap = 10 * time.Minute
+	// urgentProbation bounds the wait of a route whose last window two owners have restarted since. After a power cut it serves nothing.
+	urgentProbation = 8 * time.Second
 )
 
 // BootedSince reports whether the server's present boot is too late for it to count for w by itself.
@@ -30,8 +33,13 @@ func (d *Draft) renewAfterRestart(r *config.Route) bool {
 	if d.Health.CountUp(last.Owners) < config.Quorum {
 		return false
 	}
+	hasRestarted := func(id config.ServerID) bool { return d.isUp(id) && BootedSince(d.Config, id, last) }
+	wait := probation(r)
+	if core.CountFunc(last.Owners[:], hasRestarted) >= config.Quorum {
+		wait = min(wait, urgentProbation)
+	}
 	for _, id := range last.Owners {
-		if d.Health[id] == place.Up && BootedSince(d.Config, id, last) && d.passed(r, d.Term.Servers[id].Seen+probation(r)) {
+		if hasRestarted(id) && d.passed(r, d.Term.Servers[id].Seen+wait) {
 			d.renewNow(r, false)
 			return true
 		}

@@ -36,15 +36,15 @@ func CountStopped(stopped *api.Stopped, c *config.Config, r *config.Route, alive
 	if canServe(c, r, alive) {
 		return false
 	}
+	if !needsResume(c, r, alive) {
+		stopped.ForSalvage.Add(awaitedBySalvage(c, r, alive, alive), nil)
+		return true
+	}
 	var down, rebooted []string
 	for _, id := range config.OwnersOf(r.Consulted(r.Last().Num)) {
 		if !alive(id) {
 			down = append(down, c.Server(id).Name)
 		}
-	}
-	if !needsResume(c, r, alive) {
-		stopped.ForSalvage.Add(down, nil)
-		return true
 	}
 	for _, id := range inDoubt(c, r, alive) {
 		rebooted = append(rebooted, c.Server(id).Name)

@@ -63,37 +63,48 @@ func (d *Draft) reserveIncoming(p *place.Placer) {
 		return
 	}
 	d.reservedIn = p
-	committed := make([]float64, len(p.Room))
+	committed, uncopied := make([]float64, len(p.Room)), make([]float64, len(p.Room))
 	for r := range d.Config.Routes() {
 		bytes := d.tracker.loads.of(r).Records
 		for _, id := range keepersOf(r) {
 			committed[id] += bytes
 		}
+		if r.IsLent() && r.Keepers(r.Last()) >= r.Last().Quorum() {
+			for _, id := range r.StandIns() {
+				uncopied[id] += bytes
+			}
+		}
 	}
 	for id, disk := range d.disks() {
 		if disk.Known() {
-			p.Room[id] = min(p.Room[id], float64(disk.Used+disk.Room())/headroom-committed[id])
+			p.Room[id] = min(p.Room[id]-uncopied[id], float64(disk.Used+disk.Room())/headroom-committed[id])
 		}
 	}
 }
 
-// keepersOf returns the servers that hold all of a route, or will. Only the borrowers in a redeploy copy no old records.
+// keepersOf returns the servers that hold all of a route, or may come to.
 func keepersOf(r *config.Route) []config.ServerID {
-	keepers := slices.Clone(r.Windows[0].Owners[:])
-	add := func(owners config.Owners, loan bool, plan config.PlanID) {
-		for _, id := range owners {
-			if (!loan || plan != 0 && plan != config.StandInPlan) && !slices.Contains(keepers, id) {
+	keepers := config.OwnersOf(r.Windows)
+	for _, p := range r.Planned {
+		for _, id := range p.Owners {
+			if !slices.Contains(keepers, id) {
 				keepers = append(keepers, id)
 			}
 		}
 	}
-	for _, w := range r.Windows[1:] {
-		add(w.Owners, w.Loan, w.Plan)
-	}
-	for _, p := range r.Planned {
-		add(p.Owners, p.Loan, p.Plan)
-	}
 	return keepers
+}
+
+// keptFromStandIns returns the room that stand-ins must leave on each server. On one that is nearly full it is half of
+// what is left, so that small routes are covered there too.
+func (d *Draft) keptFromStandIns() place.Rooms {
+	if d.spared == nil {
+		d.spared = d.keptForWrites()
+		for id, disk := range d.disks() {
+			d.spared[id] = min(d.spared[id], float64(disk.Room())/2)
+		}
+	}
+	return d.spared
 }
 
 func (d *Draft) needOf(r *config.Route) place.Need {

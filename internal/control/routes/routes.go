@@ -27,6 +27,7 @@ type Tracker struct {
 
 	// These are as noticePresences last saw them.
 	presence       []core.Presence
+	fullStandIns   []int
 	serversChanged time.Duration
 }
 
@@ -96,6 +97,7 @@ type Draft struct {
 	reservedIn *place.Placer                     // the placer whose rooms allow for the moves that are planned or under way
 	reported   core.Usages                       // nil until needed
 	presence   []core.Presence                   // nil until needed
+	spared     place.Rooms                       // nil until needed
 	standIns   *place.Reserves                   // nil until needed
 	copying    map[config.ServerID]core.RouteSet // of the lenders that have been asked about
 }

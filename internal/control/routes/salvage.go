@@ -141,9 +141,31 @@ func (d *Draft) LeftBySalvage(givenUp []config.ServerID) (left api.Stopped) {
 	for r := range d.Config.Routes() {
 		// Disks in doubt need the word of no server that is given up.
 		freed := serves(d.Config, r, d.notDown) && canServe(d.Config, r, func(id config.ServerID) bool { return d.notDown(id) || !kept(id) })
-		if serves(d.Config, r, kept) && !freed {
+		if !serves(d.Config, r, kept) {
+			answers := func(id config.ServerID) bool { return d.notDown(id) && kept(id) }
+			if down := awaitedBySalvage(d.Config, r, answers, func(id config.ServerID) bool { return d.notDown(id) || !kept(id) }); len(down) > 0 {
+				left.ForSalvage.Add(down, nil)
+			}
+		} else if !freed {
 			CountStopped(&left, d.Config, r, d.notDown)
 		}
 	}
 	return left
+}
+
+// awaitedBySalvage names the owners that a route would still wait for once it is salvaged, but for those that are excused.
+// Like writeOff it goes back to the last window that all three pulled, where it may find a server that has a stand-in.
+func awaitedBySalvage(c *config.Config, r *config.Route, answers, excused func(config.ServerID) bool) (names []string) {
+	for n := r.AllPulled; n <= r.Last().Num; n++ {
+		w := r.Window(n)
+		if w.Votes(votersOf(c, w.Owners[:], answers)) >= w.Quorum() {
+			continue
+		}
+		for _, id := range w.Owners {
+			if name := c.Server(id).Name; !excused(id) && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }

@@ -26,12 +26,19 @@ func (d *Draft) presences() []core.Presence {
 	return d.presence
 }
 
-// noticePresences has every route with a vacancy or a stand-in reviewed, if any server's presence has changed.
+// noticePresences has every route with a vacancy or a stand-in reviewed, if a presence has changed or a stand-in has filled up.
 func (d *Draft) noticePresences() {
-	if slices.Equal(d.presences(), d.tracker.presence) && d.Term.ServersChanged == d.tracker.serversChanged {
+	var full []int
+	for id := range d.presences() {
+		if d.Term.Servers[id].Borrowed > 0 && d.disks()[id].Full() {
+			full = append(full, id)
+		}
+	}
+	t := d.tracker
+	if slices.Equal(d.presences(), t.presence) && slices.Equal(full, t.fullStandIns) && d.Term.ServersChanged == t.serversChanged {
 		return
 	}
-	d.tracker.presence, d.tracker.serversChanged = d.presences(), d.Term.ServersChanged
+	t.presence, t.fullStandIns, t.serversChanged = d.presences(), full, d.Term.ServersChanged
 	for id, presence := range d.presences() {
 		if s := &d.Term.Servers[id]; presence.Absent() || s.Lent > 0 {
 			maps.Copy(d.Term.Dirty, s.Routes)
@@ -94,8 +101,10 @@ func (d *Draft) staff(r *config.Route, home config.Owners) config.Owners {
 			v.Restarted = append(v.Restarted, id)
 		}
 	}
-	if staying < r.Last().Quorum() {
-		v.Need = d.needOf(r) // the owners that stay cannot settle the window alone, so the stand-ins copy the route
+	// After a second fault a stand-in gets the whole route, by its pull or by reads. A redeploy's one borrower is brief.
+	if staying < r.Last().Quorum() || !slices.ContainsFunc(home[:], d.Resting) {
+		v.Need = d.needOf(r)
+		v.Need.Leave = d.keptFromStandIns()
 	}
 	// No stand-in changes its slot, so each is kept out of the others' vacancies from the start.
 	for slot, id := range r.Last().Owners {
@@ -147,6 +156,7 @@ func (d *Draft) reserves() *place.Reserves {
 		return d.standIns
 	}
 	p := d.Placement()
+	d.reserveIncoming(p)
 	d.standIns = &place.Reserves{
 		Placer: p, Borrowed: make([]int, len(d.Health)), Limit: max(1, slices.Max(p.Count)),
 		Triples: d.Term.Triples, TriplePenalty: core.FullerForTriple,

@@ -28,12 +28,21 @@ func (c *Config) RenewalsHaveSettled(b *Bucket, at Version) bool {
 	})
 }
 
-// InCharge picks one of the floor's owners for each key, so that they do not repeat each other's chores.
+// InCharge picks one of the settled window's owners for each key, so that they do not repeat each other's chores.
+// A stand-in may lack the old records, so the others share its keys.
 func (c *Config) InCharge(k record.Key) ServerID {
 	route := c.RouteOf(k)
 	if route == nil {
 		return 0
 	}
-	owners := route.Windows[0].Owners
-	return owners[record.Hash(k.Name)%uint64(len(owners))]
+	all, hash := route.Window(route.Settled).Owners, record.Hash(k.Name)
+	picked := all[hash%uint64(len(all))]
+	if !route.Borrows(picked) {
+		return picked
+	}
+	keepers := slices.DeleteFunc(all[:], route.Borrows)
+	if len(keepers) < Quorum {
+		return picked // they have all copied the route
+	}
+	return keepers[hash/uint64(len(all))%uint64(len(keepers))]
 }
