@@ -88,6 +88,8 @@ func TestASalvageNamesTheServerThatHadAStandIn(t *testing.T) {
 func TestAStandInThatFillsUpIsReplaced(t *testing.T) {
 	withFleet(t, 9, 1, func(f *fleet) {
 		f.kill(f.route().Last().Owners[0])
+		f.awaitStandIns()
+		f.work(false)
 		time.Sleep(20 * time.Second) // until nothing else has the route reviewed
 		first := f.route().StandIns()[0]
 		f.leaveRoom(0, first)
