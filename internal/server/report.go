@@ -51,7 +51,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.Standing, report.HasStrays = standing, r.holder.HasStrays()
 		report.Changed = s.Store.Changed()
 		report.OldestEra = r.blobs.OldestEra()
-		report.Heard = r.peers.TakeHeard()
+		report.Heard, report.Unreached = r.peers.TakeHeard(), r.peers.Unreached()
 		allLoads = allLoads || all
 		if now := s.Runtime.Elapsed(); now-measured >= measureEvery && len(unsent.loads) == 0 {
 			unsent.loads = r.owner.Loads(now-measured, allLoads, s.Busy)

@@ -38,6 +38,8 @@ func standInMutants() []scriptedMutant {
 			one(staffing, "\treturn copying\n", "return copying && false\n")},
 		{"stand-in-for-a-server-that-serves", "check/sim", "TestNobodyStandsInForAServerThatOnlyTheControllerCannotHear", "was lent out",
 			one(presence, " t.Heartbeats.overheardAt(s.ID),", "")},
+		{"no-stand-in-for-an-unreached-server", "check/sim", "TestAServerThatItsPeersDoNotReachGetsAStandIn", "standing in took",
+			one("control/core/unreached.go", "credible >= leastAccusers", "credible >= 100*leastAccusers")},
 
 		{"stand-in-by-a-deaf-controller", "control", "TestAControllerThatHearsTooFewServersLendsNothing", "loans: got",
 			one(presence, "isUp) <= 0", "isUp) < 0")},

@@ -1,11 +1,13 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -24,7 +26,7 @@ type Presence uint8
 const (
 	Unsteady Presence = iota // it keeps the routes that it serves, and gets none back and borrows none
 	Present                  // it is up, and has stayed up for its hold-down
-	Silent                   // nobody has heard it for stand-in-after
+	Silent                   // nobody has heard it, or its peers have not reached it, for stand-in-after
 	Rested                   // a redeploy is about to stop it, or has stopped it
 )
 
@@ -56,9 +58,20 @@ func (t *Term) checkPresence(health place.Healths, now time.Duration) {
 	if t.isDeaf(health) {
 		t.deafAt = now
 	}
+	unreached := t.findUnreached(health, now)
+	t.unreached.Store(&unreached)
 	for s := range t.Config.Servers() {
 		state := &t.Servers[s.ID]
 		state.presence = Unsteady
+		switch {
+		case !slices.Contains(unreached, s.ID):
+			state.reachedAt = now
+		case t.Config.Format >= format.Five && now-state.reachedAt+wire.UnreachedAfter >= t.Config.Settings.StandInWait():
+			state.presence = Silent
+			continue
+		default:
+			continue
+		}
 		switch {
 		case health[s.ID] == place.Up && now-state.flaps.upSince >= state.flaps.holdDown:
 			state.presence = Present

@@ -40,6 +40,7 @@ type Term struct {
 	Time       *timekeeper
 	Health     atomic.Pointer[place.Healths] // as of the last round
 	Frozen     atomic.Pointer[string]        // why the config cannot change; nil while it can
+	unreached  atomic.Pointer[[]config.ServerID]
 	rolls      rollCalls
 
 	Config   *config.Config
@@ -64,6 +65,7 @@ type serverState struct {
 	DownSince  time.Duration
 	inOutageAt time.Duration  // when an outage last explained that it is down
 	vacancyAt  config.Version // the config by which it was last found vacant, or not
+	reachedAt  time.Duration  // when its peers were last not found to miss it
 	presence   Presence
 	flaps      flaps
 	loop       crashLoop

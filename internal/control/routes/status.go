@@ -74,10 +74,10 @@ func CountAwaited(s *api.Status, c *config.Config, r *config.Route, unpulled []c
 	}
 }
 
-// CountRisks needs what CountAwaited does.
-func CountRisks(s *api.Status, c *config.Config, r *config.Route, unpulled []config.ServerID) {
+// CountRisks needs s.Servers in order of id. mute are servers that are up, and answer no request for the route.
+func CountRisks(s *api.Status, c *config.Config, r *config.Route, mute []config.ServerID) {
 	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
-	answers := func(id config.ServerID) bool { return alive(id) && !slices.Contains(unpulled, id) }
+	answers := func(id config.ServerID) bool { return alive(id) && !slices.Contains(mute, id) }
 	whole := func(id config.ServerID) bool { return answers(id) && !s.Servers[id-1].MissesFiles() }
 	if copies(c, r, whole) < len(config.Owners{}) {
 		s.Routes.Short++

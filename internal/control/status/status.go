@@ -79,10 +79,11 @@ func (v *View) Status(c *config.Config) *api.Status {
 	needed := make([]bool, c.ServerCount()+1)
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
+	unreached := v.Unreached()
 	for server := range c.Servers() {
 		needed[server.ID] = server.Leaves != 0 && v.Leftovers(c, server).Any()
 		sound[server.ID] = server.Boot
-		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() {
+		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() || slices.Contains(unreached, server.ID) {
 			sound[server.ID] = c.Version
 		}
 	}
@@ -107,7 +108,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 				}
 			}
 			routes.CountAwaited(s, c, r, unpulled)
-			routes.CountRisks(s, c, r, unpulled)
+			routes.CountRisks(s, c, r, slices.Concat(unpulled, unreached))
 			recordMargin = min(recordMargin, routes.Margin(s, c, r, unpulled))
 		}
 		for i := range r.Windows {

@@ -72,7 +72,12 @@ type Report struct {
 	HasStrays bool `msg:",omitempty"`
 	// Heard are the servers that have answered it since its last report, and have said that they cannot reach the controller.
 	Heard []config.ServerID `msg:",omitempty"`
+	// Unreached are the servers that have owed it an answer for UnreachedAfter, though the controller does not call them down.
+	Unreached []config.ServerID `msg:",omitempty"`
 }
+
+// UnreachedAfter outlasts a stall of two owners, in which no other server could serve their routes either.
+const UnreachedAfter = 3 * time.Second
 
 // RoomWait is a blob that no group has had room for since a time.
 type RoomWait struct {

@@ -654,8 +654,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -692,6 +692,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Heard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Unreached == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -949,6 +953,18 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Heard[za0009].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Heard", za0009)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Unreached"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unreached)))
+			for za0010 := range z.Unreached {
+				o, err = z.Unreached[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreached", za0010)
 					return
 				}
 			}
@@ -1481,6 +1497,29 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unreached":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreached")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Unreached) >= int(zb0017) {
+				z.Unreached = (z.Unreached)[:zb0017]
+			} else {
+				z.Unreached = make([]config.ServerID, zb0017)
+			}
+			for za0010 := range z.Unreached {
+				bts, err = z.Unreached[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreached", za0010)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1538,6 +1577,10 @@ func (z *Report) Msgsize() (s int) {
 	s += 8 + z.Changed.Msgsize() + 9 + z.Standing.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
 	for za0009 := range z.Heard {
 		s += z.Heard[za0009].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0010 := range z.Unreached {
+		s += z.Unreached[za0010].Msgsize()
 	}
 	return
 }

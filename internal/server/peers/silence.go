@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -15,8 +16,7 @@ const (
 	// pingTimeout is long, so that a server behind a very slow link is heard in the end.
 	pingTimeout = 10 * time.Second
 
-	// unreachedAfter outlasts a stall of two owners, in which no other server could serve their routes either.
-	unreachedAfter = 3 * time.Second
+	unreachedAfter = wire.UnreachedAfter
 	// isolatedAfter takes its place while no process at all answers this server, since the fault is then here.
 	isolatedAfter = 500 * time.Millisecond
 	// leastHeld gives each request's own calls the time to show that a link is back.
@@ -51,6 +51,20 @@ func (p *Peers) watch() {
 	for _, id := range doubted {
 		p.ping(id, pingTimeout)
 	}
+}
+
+// Unreached returns the servers that have long been pinged in vain. It does not block.
+func (p *Peers) Unreached() (ids []config.ServerID) {
+	p.watch()
+	down, cfg := p.Fleet().Down, p.Newest.Current()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for s := range cfg.Servers() {
+		if k := p.known[s.ID]; k != nil && k.silence >= unreachedAfter && s.Leaves == 0 && !slices.Contains(down, s.ID) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
 }
 
 // OutOfReach reports whether a request that has been held for some time should be refused, because fewer than need of

@@ -1,0 +1,56 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/control/place"
+	"baton.example/baton/internal/proto/config"
+)
+
+// A firewall can cut a server off from its peers while it goes on reporting. It then serves none of its routes.
+
+const (
+	// leastAccusers keeps one bad link from counting against either of its ends.
+	leastAccusers = 2
+	// reachedWithin is how long the peers take to call a server that has come back.
+	reachedWithin = 2 * time.Second
+)
+
+// accusers returns, for each server that is up, the others that are up and get no answer from it.
+func (r *Heartbeats) accusers(health place.Healths) map[config.ServerID][]config.ServerID {
+	isUp := func(id config.ServerID) bool { return int(id) < len(health) && health[id] == place.Up }
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := map[config.ServerID][]config.ServerID{}
+	for from, b := range r.latest {
+		for _, id := range b.Unreached {
+			if isUp(from) && isUp(id) {
+				all[id] = append(all[id], from)
+			}
+		}
+	}
+	return all
+}
+
+// findUnreached returns the servers that report, and that their peers do not reach. Both sides of a cut blame each other,
+// so only the word of a server with fewer accusers counts.
+func (t *Term) findUnreached(health place.Healths, now time.Duration) (ids []config.ServerID) {
+	accusers := t.Heartbeats.accusers(health)
+	for id, by := range accusers {
+		credible := CountFunc(by, func(accuser config.ServerID) bool { return len(accusers[accuser]) < len(by) })
+		if credible >= leastAccusers && now-t.Servers[id].flaps.upSince >= reachedWithin {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// Unreached returns the servers that were up at the last round, and that their peers do not reach. Any task may call it.
+func (t *Term) Unreached() []config.ServerID {
+	if ids := t.unreached.Load(); ids != nil {
+		return *ids
+	}
+	return nil
+}
