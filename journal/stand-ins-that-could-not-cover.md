@@ -1,0 +1,29 @@
+# Stand-ins that could not cover
+
+**Found by** testers (models). Each bug let `status` show no risk, or name the wrong servers, before a second fault.
+
+| Script | Cause | Fix | Test |
+|---|---|---|---|
+| `standins/05`, `07` | A first stand-in needed no room, but a second fault copies the route to it, by a pull or by reads. | It is charged for the whole route, and later drafts count that promise. | `TestAStandInIsChargedForTheWholeRoute` |
+| `standins/06` | Nothing reviewed a route when its stand-in filled up. | That counts as a change of presence. | `TestAStandInThatFillsUpIsReplaced` |
+| `standins/02`, `leads/11` | Presence went by reports alone. | Reports name the peers that have not answered for 3 s. A server that two credible peers name is absent, and counts for no route in `status`. | `TestAServerThatItsPeersDoNotReachGetsAStandIn`, and its mutant |
+| `standins/08` | A loan never completes, so sound restarts earned a crash loop's probation. | With two owners restarted, the wait is 8 s at most. | `TestAPowerCutEndsTheProbationOfARouteOnLoan` |
+| `standins/10` | Chores were dealt among the floor's owners, dead or not. | They are dealt among the settled window's, but for a lone stand-in. | `TestNoChoreIsLeftToAServerThatHasAStandIn` |
+| `leads/18` | The status named only the owners of the consulted windows, and a salvage goes further back. | Both name every server that the salvaged route would wait for. | `TestASalvageNamesTheServerThatHadAStandIn` |
+
+The tests in `internal/control` were seen to fail without their fixes.
+
+## Cost
+
+- **Fewer stand-ins on disks that are crowded with small files.** `standins/05` and `07` pass because their routes stay exposed: no server there has room. The first fault is served as before.
+- A draft that picks stand-ins walks all routes once.
+- Each report counts silences, so an idle server now pings a peer that owes it an answer. A report has one more optional field, which older controllers pass over.
+- Two owners that crash every 10 s or so now add a window at each round, where the wait used to double.
+
+## Turned down
+
+- **Leaving a tenth of every disk,** as replacement does. Above 90% no route would get a stand-in, however small. On such a disk stand-ins may promise half of what is free.
+- **Starting the probation afresh once all three have pulled.** A crash loop that pulls each time would grow a loan's chain for good.
+- **A majority of all servers as accusers.** In a large, quiet cluster only a server's fellow owners call it.
+
+The first test of the full stand-in passed without the fix: the fake servers' progress had the route reviewed anyway.
