@@ -44,7 +44,8 @@ func TestAPowerCutEndsTheProbationOfARouteOnLoan(t *testing.T) {
 		counts := func(id config.ServerID) bool { return c.route().Last().Counts(id, c.config().Server(id).Boot) }
 		for restart := range routes.FreeRenewals + 7 {
 			id := owners[restart%len(owners)]
-			for c.boot(id, true); !counts(id); {
+			c.boot(id, true)
+			for !counts(id) {
 				time.Sleep(time.Second)
 			}
 		}
