@@ -153,7 +153,7 @@ func (t *teams) nextBreak(source, own *config.Config) config.Break {
 	found := own.Site.BreakOf(source)
 	wentBack := t.Source != nil && t.Standby.Site.AcceptedAt == own.Site.AcceptedAt &&
 		t.Source.Version > own.Site.Source.Version && !source.Continues(t.Source.Point())
-	if wentBack || found == config.Doubted && own.Format < format.Six { // an older controller cannot end a doubt
+	if wentBack {
 		return config.Broken
 	}
 	return found
