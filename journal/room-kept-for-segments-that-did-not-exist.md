@@ -10,4 +10,6 @@ Below that, markers, write-backs and handovers were refused, and each group of t
 
 **Left open.** A store that does have segments of 128 to 256 MiB keeps that much. If another program takes it, write-backs and handovers are refused along with markers, and the journal slows. 0.5.0 went on down to 8 MiB.
 
+**Cost.** None beyond that room.
+
 **Test.** `TestCompactionKeepsOnlyTheRoomThatItsSegmentsNeed`.
