@@ -7,6 +7,7 @@
 | `standins/05`, `07` | A first stand-in needed no room, but a second fault copies the route to it, by a pull or by reads. | It is charged for the whole route, and later drafts count that promise. | `TestAStandInIsChargedForTheWholeRoute` |
 | `standins/06` | Nothing reviewed a route when its stand-in filled up. | That counts as a change of presence. | `TestAStandInThatFillsUpIsReplaced` |
 | `standins/02`, `leads/11` | Presence went by reports alone. | Reports name the peers that have not answered for 3 s. A server that two credible peers name is absent, and counts for no route in `status`. | `TestAServerThatItsPeersDoNotReachGetsAStandIn`, and its mutant |
+| `standins/03` | Only memory knew that a boot had pulled a route, so an interim owner refused one that had not completed since. | The route's state names that boot. | `TestAnInterimOwnerServesWhatItsBootHadPulled`, and its mutant |
 | `standins/08` | A loan never completes, so sound restarts earned a crash loop's probation. | With two owners restarted, the wait is 8 s at most. | `TestAPowerCutEndsTheProbationOfARouteOnLoan` |
 | `standins/10` | Chores were dealt among the floor's owners, dead or not. | They are dealt among the settled window's, but for a lone stand-in. | `TestNoChoreIsLeftToAServerThatHasAStandIn` |
 | `leads/18` | The status named only the owners of the consulted windows, and a salvage goes further back. | Both name every server that the salvaged route would wait for. | `TestASalvageNamesTheServerThatHadAStandIn` |
@@ -16,6 +17,7 @@ The tests in `internal/control` were seen to fail without their fixes.
 ## Cost
 
 - **Fewer stand-ins on disks that are crowded with small files.** `standins/05` and `07` pass because their routes stay exposed: no server there has room. The first fault is served as before.
+- A restarted server writes each route's state once more.
 - A draft that picks stand-ins walks all routes once.
 - Each report counts silences, so an idle server now pings a peer that owes it an answer. A report has one more optional field, which older controllers pass over.
 - Two owners that crash every 10 s or so now add a window at each round, where the wait used to double.

@@ -205,3 +205,19 @@ func TestAServerIsReadyOnlyOnceEveryRouteServes(t *testing.T) {
 		}
 	}
 }
+
+// A route with a stand-in never completes, so its chain keeps the windows from before its owners' boots.
+func TestAnInterimOwnerServesWhatItsBootHadPulled(t *testing.T) {
+	s, put, standIn, b, c := newStandInScript(t)
+	s.net.Meddle = func(*world.Packet) {}
+	for _, n := range []*node{b, c} {
+		s.restartProcesses(n)
+		s.wait(10 * time.Second)
+	}
+	for _, m := range s.members {
+		s.killMember(m)
+	}
+	s.wait(2 * time.Second)
+	s.restartProcesses(b, c)
+	s.mustServe(put, standIn)
+}

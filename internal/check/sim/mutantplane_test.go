@@ -34,6 +34,8 @@ func planeMutants() []scriptedMutant {
 
 		{"interim-on-any-disk", "check/sim", "TestADiskThatWentBackAnswersNothingWithoutTheControlPlane", "(value|restart|history): ",
 			one("server/interim.go", "s.Store.Continues(shown)", "shown.Run != 0")},
+		{"interim-forgets-its-pull", "check/sim", "TestAnInterimOwnerServesWhatItsBootHadPulled", "stuck: ",
+			one("server/owner/admit.go", " && v.PulledIn != o.Boot", "")},
 		{"interim-forgets-proposals", "check/sim", "TestAnInterimOwnerCountsPastTheProposalsThatItHasForgotten", "value: ",
 			one("server/owner/proposals.go", "return max(highest, o.Forgotten)", "return highest")},
 		{"interim-drops-the-ceiling", "check/sim", "TestAnInterimOwnerCountsPastTheProposalsThatItHasForgotten", "value: ",

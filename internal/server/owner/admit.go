@@ -116,7 +116,11 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 
 // catchingUp reports whether this server owned the route before it booted and has not pulled since (rule 8).
 func (o *Owner) catchingUp(v view) bool {
-	return v.pulled == 0 && v.route.OwnedBefore(o.Self, o.Boot)
+	return v.pulled == 0 && v.PulledIn != o.Boot && o.ownedBeforeBoot(v.route)
+}
+
+func (o *Owner) ownedBeforeBoot(r *config.Route) bool {
+	return r != nil && r.OwnedBefore(o.Self, o.Boot)
 }
 
 // enter admits a request and, in the same step, queues the batch that write returns, if any. write may still refuse it.

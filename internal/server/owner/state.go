@@ -32,6 +32,8 @@ type state struct {
 	Floor, Mark record.WindowNum
 	// Finished is the last window for which this server has done its part of completing.
 	Finished record.WindowNum
+	// PulledIn is the last boot that had to pull the route before it served it, and did. An interim owner goes by it.
+	PulledIn config.Version `msg:",omitempty"`
 	// Cursors only ever trail the merges that they stand for, so an old copy of them is safe.
 	Cursors []sourceCursor
 }

@@ -76,64 +76,80 @@ func (z *sourceCursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
-	// string "Route"
-	o = append(o, 0x87, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
-	o, err = z.Route.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Route")
-		return
-	}
-	// string "Span"
-	o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
-	o, err = z.Span.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Span")
-		return
-	}
-	// string "Fence"
-	o = append(o, 0xa5, 0x46, 0x65, 0x6e, 0x63, 0x65)
-	o, err = z.Fence.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	// string "Floor"
-	o = append(o, 0xa5, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
-	o, err = z.Floor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	// string "Mark"
-	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
-	o, err = z.Mark.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Mark")
-		return
-	}
-	// string "Finished"
-	o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
-	o, err = z.Finished.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Finished")
-		return
-	}
-	// string "Cursors"
-	o = append(o, 0xa7, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
-	for za0001 := range z.Cursors {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Cursors[za0001].Source.MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Route"
+		o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x74, 0x65)
+		o, err = z.Route.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Cursors", za0001, "Source")
+			err = msgp.WrapError(err, "Route")
 			return
 		}
-		o, err = z.Cursors[za0001].Cursor.MarshalMsg(o)
+		// string "Span"
+		o = append(o, 0xa4, 0x53, 0x70, 0x61, 0x6e)
+		o, err = z.Span.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Cursors", za0001, "Cursor")
+			err = msgp.WrapError(err, "Span")
 			return
+		}
+		// string "Fence"
+		o = append(o, 0xa5, 0x46, 0x65, 0x6e, 0x63, 0x65)
+		o, err = z.Fence.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		// string "Floor"
+		o = append(o, 0xa5, 0x46, 0x6c, 0x6f, 0x6f, 0x72)
+		o, err = z.Floor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		// string "Mark"
+		o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
+		o, err = z.Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+		// string "Finished"
+		o = append(o, 0xa8, 0x46, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+		o, err = z.Finished.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished")
+			return
+		}
+		// string "PulledIn"
+		o = append(o, 0xa8, 0x50, 0x75, 0x6c, 0x6c, 0x65, 0x64, 0x49, 0x6e)
+		o, err = z.PulledIn.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PulledIn")
+			return
+		}
+		// string "Cursors"
+		o = append(o, 0xa7, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
+		for za0001 := range z.Cursors {
+			// array header, size 2
+			o = append(o, 0x92)
+			o, err = z.Cursors[za0001].Source.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors", za0001, "Source")
+				return
+			}
+			o, err = z.Cursors[za0001].Cursor.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors", za0001, "Cursor")
+				return
+			}
 		}
 	}
 	return
@@ -195,6 +211,12 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Finished.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Finished")
+				return
+			}
+		case "PulledIn":
+			bts, err = z.PulledIn.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PulledIn")
 				return
 			}
 		case "Cursors":
@@ -260,7 +282,7 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
-	s = 1 + 6 + z.Route.Msgsize() + 5 + z.Span.Msgsize() + 6 + z.Fence.Msgsize() + 6 + z.Floor.Msgsize() + 5 + z.Mark.Msgsize() + 9 + z.Finished.Msgsize() + 8 + msgp.ArrayHeaderSize
+	s = 1 + 6 + z.Route.Msgsize() + 5 + z.Span.Msgsize() + 6 + z.Fence.Msgsize() + 6 + z.Floor.Msgsize() + 5 + z.Mark.Msgsize() + 9 + z.Finished.Msgsize() + 9 + z.PulledIn.Msgsize() + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Cursors {
 		s += 1 + z.Cursors[za0001].Source.Msgsize() + z.Cursors[za0001].Cursor.Msgsize()
 	}
