@@ -645,6 +645,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Lifecycle rules did not read back as they were put](rules-that-read-back-otherwise.md)
 - [A panic under a lock could hang its process](a-panic-under-a-lock.md)
 - [The documented upgrade stopped the standby](an-upgrade-that-stopped-the-standby.md)
+- [Listings, headers, copies and connections were charged to nobody](memory-that-nobody-was-charged-for.md)
 
 ## Past runs
 

@@ -51,7 +51,7 @@ func (x *exchange) closeAfter(wait time.Duration) *time.Timer {
 
 func (x *exchange) KeepBody() func() (io.ReadCloser, error) {
 	x.known = true
-	connlimit.Keep(x.r)
+	connlimit.KeepFor(x.r, x.bucket)
 	if x.body == nil {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (x *exchange) forward() {
 	case x.r.ContentLength == 0 && !claimsKey(x.r):
 		defer connlimit.KeepStranger(x.r)() // it may download a public file, as slowly as it likes
 	case x.r.ContentLength == 0:
-		connlimit.Keep(x.r) // it waits for a server, and not for its client
+		connlimit.KeepFor(x.r, x.bucket) // it waits for a server, and not for its client
 	default:
 		x.body = &body{from: x, pool: x.buffers, share: &x.share, length: x.r.ContentLength}
 		out.Body, _ = x.body.open() // nothing has been read yet

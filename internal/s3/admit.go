@@ -53,7 +53,27 @@ func (q *request) serveInTurn(op *operation) error {
 	q.trace.enter(stepRecord)
 	q.turn.q = q
 	defer q.turn.end()
+	switch {
+	case op.lists():
+		return q.serveListing(op)
+	case op.name == "BatonExport":
+		return q.withDocument("", heavyBytes, func() error { return op.serve(q) })
+	}
 	return op.serve(q)
+}
+
+// awaitShare takes a part of a budget, in any unit. It fails with SlowDown.
+func (q *request) awaitShare(b *budget, group string, amount int64, patience time.Duration) (share, error) {
+	s := b.emptyShare(group)
+	if s.tryGrow(amount) {
+		return s, nil
+	}
+	q.limits.gate.Yield(&q.seat) // or waiting calls would take every seat
+	ctx, cancel := context.WithTimeout(q.r.Context(), patience)
+	defer cancel()
+	q.trace.enter(stepQueue)
+	defer q.trace.enter(stepRecord)
+	return b.await(ctx, group, amount)
 }
 
 func (q *request) shed() {

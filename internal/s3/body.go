@@ -29,7 +29,6 @@ type body struct {
 	chunks     *sigv4.ChunkReader // the source, if the body is aws-chunked
 	trailer    func() error       // reads and checks the end of those chunks, once
 	pipe       *io.PipeReader     // the source, if the body is that of a copy
-	reading    share              // what a copy's source holds
 	size, left int64
 
 	// Whoever reads the body feeds md5, which is so slow that it needs a core to itself. It is nil if etag is known.
@@ -103,7 +102,6 @@ func (b *body) digest() hash.Hash {
 // close gives back all that the body holds.
 func (b *body) close() {
 	b.intake.close()
-	b.reading.release()
 	if b.pipe != nil {
 		_ = b.pipe.Close()
 	}

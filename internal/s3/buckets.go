@@ -180,6 +180,8 @@ func (q *request) listBuckets() error {
 	}
 	q.tellSalvages()
 	q.tellHistory(cfg)
+	d := document{q: q, group: q.claimed}
+	defer d.release()
 	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
 	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
 	for b := range q.visibleBuckets(cfg, from) {
@@ -192,6 +194,9 @@ func (q *request) listBuckets() error {
 		if paged && len(list.Buckets.Bucket) == limit {
 			list.ContinuationToken = pageToken(b.Name)
 			break
+		}
+		if err := d.grow(len(b.Name) + entryBytes); err != nil {
+			return err
 		}
 		list.Buckets.Bucket = append(list.Buckets.Bucket, listedBucket{b.Name, b.Created.Std().Format(xmlTimeFormat), q.region()})
 	}

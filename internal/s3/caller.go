@@ -2,12 +2,14 @@ package s3
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/sys/connlimit"
 )
 
 // caller is whoever signed a request.
@@ -67,7 +69,17 @@ func (q *request) authenticate() (err error) {
 	q.access = key
 	q.useConfig(cfg)
 	q.identify(key)
-	return nil
+	return q.keepConnection()
+}
+
+// keepConnection counts the request among its key's.
+func (q *request) keepConnection() error {
+	if connlimit.KeepFor(q.r, q.claimed) {
+		return nil
+	}
+	q.set("Connection", "close")
+	return &apiError{http.StatusServiceUnavailable, "SlowDown",
+		"This access key has nearly all of the server's connections, or of its room for large headers. Nothing has changed; try again."}
 }
 
 func (q *request) authenticateRoot() error {
@@ -75,12 +87,12 @@ func (q *request) authenticateRoot() error {
 	if q.Next != nil && q.claimed == q.Next.Credentials.AccessKey {
 		keyring = q.nextRoot
 	}
-	err := q.verify(keyring)
-	if err == nil {
-		q.access = q.root.access
-		q.identify(nil)
+	if err := q.verify(keyring); err != nil {
+		return err
 	}
-	return err
+	q.access = q.root.access
+	q.identify(nil)
+	return q.keepConnection()
 }
 
 // secretOf returns false for what is no access key, and for one whose cluster's secret has been removed from the file.

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"time"
 
@@ -47,17 +46,12 @@ type fanOut struct {
 
 // awaitFanOut waits for a turn, which must then be run. It fails with SlowDown.
 func (q *request) awaitFanOut(pool keyPool, keys [][]int, patience time.Duration) (*fanOut, error) {
-	f := &fanOut{q: q, keys: keys, width: min(len(keys), pool.perCall), share: pool.keys.emptyShare(q.bucket)}
-	if f.width <= fewKeys || f.share.tryGrow(int64(f.width)) {
+	f := &fanOut{q: q, keys: keys, width: min(len(keys), pool.perCall)}
+	if f.width <= fewKeys {
 		return f, nil
 	}
-	q.limits.gate.Yield(&q.seat) // or waiting calls would take every seat
-	ctx, cancel := context.WithTimeout(q.r.Context(), patience)
-	defer cancel()
-	q.trace.enter(stepQueue)
-	defer q.trace.enter(stepRecord)
 	var err error
-	if f.share, err = pool.keys.await(ctx, q.bucket, int64(f.width)); err != nil {
+	if f.share, err = q.awaitShare(pool.keys, q.bucket, int64(f.width), patience); err != nil {
 		return nil, cmp.Or[error](q.ended(), &apiError{http.StatusServiceUnavailable, "SlowDown",
 			"This server has too many DeleteObjects under way. Nothing has changed; reduce the request rate."})
 	}

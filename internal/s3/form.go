@@ -17,6 +17,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/sys/connlimit"
 )
 
 // maxFormBytes bounds what comes before a form's file. It is read before the caller is known, like a request's header.
@@ -31,6 +32,21 @@ type form struct {
 }
 
 func (f *form) Read(p []byte) (int, error) { return f.from.Read(p) }
+
+// formLead reads what comes before a form's file, and charges it as the header that it is parsed into.
+type formLead struct {
+	r       *http.Request
+	refused bool
+}
+
+func (l *formLead) Read(p []byte) (int, error) {
+	n, err := l.r.Body.Read(p)
+	if !connlimit.ChargeLines(l.r, p[:n]) {
+		l.refused = true
+		return 0, errNoMemory()
+	}
+	return n, err
+}
 
 func malformedForm(why string) error { return badRequest("MalformedPOSTRequest", "The form "+why+".") }
 
@@ -51,7 +67,8 @@ func (q *request) readForm() (*form, error) {
 		return nil, nil
 	}
 	// Unlike q.Read, this does not put off the connection's deadline.
-	start := &io.LimitedReader{R: q.r.Body, N: maxFormBytes}
+	lead := &formLead{r: q.r}
+	start := &io.LimitedReader{R: lead, N: maxFormBytes}
 	f := &form{fields: http.Header{}, from: start}
 	defer func() { q.trace.Received = maxFormBytes - start.N }()
 	parts := multipart.NewReader(f, params["boundary"])
@@ -66,6 +83,8 @@ func (q *request) readForm() (*form, error) {
 			value, err = io.ReadAll(part)
 		}
 		switch {
+		case lead.refused:
+			return nil, errNoMemory()
 		case err != nil && start.N == 0:
 			return nil, errLongFields()
 		case err != nil:

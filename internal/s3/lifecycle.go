@@ -237,11 +237,13 @@ func (q *request) getBucketLifecycle() error {
 		return &apiError{http.StatusNotFound, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle rules."}
 	}
 	q.setTransitionSize(b.Lifecycle[0].Spelling)
-	document := lifecycleDocument{Namespace: s3Namespace}
-	for i := range b.Lifecycle {
-		document.Rules = append(document.Rules, showRule(&b.Lifecycle[i]))
-	}
-	return q.respondXML(http.StatusOK, document)
+	return q.withDocument(q.bucket, config.BulkOfLifecycle(b.Lifecycle), func() error {
+		document := lifecycleDocument{Namespace: s3Namespace}
+		for i := range b.Lifecycle {
+			document.Rules = append(document.Rules, showRule(&b.Lifecycle[i]))
+		}
+		return q.respondXML(http.StatusOK, document)
+	})
 }
 
 func (q *request) deleteBucketLifecycle() error {

@@ -18,7 +18,12 @@ type List struct {
 	// Markers has a key whose current version is a delete marker count as a live entry. A row that holds one always
 	// does.
 	Markers bool `msg:",omitempty"`
+	// Bytes ends the answer once its names and headers have so many. Zero, as before format 6, is ListBytes.
+	Bytes int `msg:",omitempty"`
 }
+
+// ListBytes is the most that a List may ask for. A file's headers can take 20 KB.
+const ListBytes = 1 << 20
 
 // Shows reports whether a record is a live entry of the listing.
 func (l *List) Shows(name string, r *record.Record) bool {

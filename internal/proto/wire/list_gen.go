@@ -10,8 +10,8 @@ import (
 func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Delimiter == "" {
 		zb0001Len--
@@ -28,6 +28,10 @@ func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Markers == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Bytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -75,6 +79,11 @@ func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Markers"
 			o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.Markers)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Bytes"
+			o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendInt(o, z.Bytes)
 		}
 	}
 	return
@@ -173,6 +182,12 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Markers")
 				return
 			}
+		case "Bytes":
+			z.Bytes, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -191,7 +206,7 @@ func (z *List) Msgsize() (s int) {
 	for za0001 := range z.Routes {
 		s += z.Routes[za0001].Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Prefix) + 5 + msgp.StringPrefixSize + len(z.From) + 10 + msgp.StringPrefixSize + len(z.Delimiter) + 6 + msgp.IntSize + 6 + msgp.IntSize + 11 + msgp.BoolSize + 6 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 7 + msgp.StringPrefixSize + len(z.Prefix) + 5 + msgp.StringPrefixSize + len(z.From) + 10 + msgp.StringPrefixSize + len(z.Delimiter) + 6 + msgp.IntSize + 6 + msgp.IntSize + 11 + msgp.BoolSize + 6 + msgp.BoolSize + 8 + msgp.BoolSize + 6 + msgp.IntSize
 	return
 }
 

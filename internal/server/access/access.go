@@ -54,6 +54,8 @@ type Caller struct {
 	Abandoned func() bool
 	// Call, when set, is the same in all requests that reserve one write.
 	Call string
+	// Listing, when set, charges the caller for the pages that it lists.
+	Listing coord.Listing
 	// Warrant, when set, must accept each config under which the request goes on. It is for the work of lifecycle rules.
 	Warrant func(*config.Config) error
 }
@@ -88,7 +90,7 @@ func (g *Gate) Pass(c Caller) *Pass { return g.PassTo(c, Find, "") }
 func (g *Gate) PassTo(c Caller, action Action, name string) *Pass {
 	p := &Pass{Caller: c, gate: g, name: record.ParseName(name).File}
 	guard := func(cfg *config.Config, b *config.Bucket) error { return p.check(cfg, b, action) }
-	p.Records = g.records.Guarded(guard, !c.Worker)
+	p.Records = g.records.Guarded(guard, !c.Worker).Metered(c.Listing)
 	return p
 }
 

@@ -37,7 +37,7 @@ func (s *Service) Resync(c access.Caller, req api.Resync) (*api.Resynced, error)
 		later := sort.Search(len(b.Routes), func(i int) bool { return b.Routes[i].From > span.From })
 		routes.From = b.Routes[later-1].From
 	}
-	page, err := s.records.ListByID(span.Bucket, coord.Selection{
+	page, err := s.records.Metered(c.Listing).ListByID(span.Bucket, coord.Selection{
 		Prefix: scope.Prefix, From: max(string(req.From), scope.Prefix), Limit: resyncPage,
 		Spans: []record.Span{routes}, Markers: true,
 	})

@@ -119,7 +119,9 @@ func (l *lister) collect(s *survey) error {
 			return err
 		}
 		if s.list.Shows(c.Name, &c.Record) {
-			l.page.Files = append(l.page.Files, c.Listed)
+			if err := l.add(c.Listed); err != nil {
+				return err
+			}
 			if folder := record.Folder(c.Name, l.Prefix, l.Delimiter); folder != "" {
 				l.From = record.PastFolder(folder)
 			}
@@ -130,6 +132,14 @@ func (l *lister) collect(s *survey) error {
 	}
 	l.From, l.page.Last = max(l.From, next), last
 	return nil
+}
+
+func (l *lister) add(f Listed) error {
+	l.page.Files = append(l.page.Files, f)
+	if l.listing == nil {
+		return nil
+	}
+	return l.listing(&l.page.Files[len(l.page.Files)-1])
 }
 
 func (l *lister) confirm(c *candidate) (err error) {

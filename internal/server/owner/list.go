@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -71,7 +72,7 @@ type listing struct {
 	spans       []record.Span // in order
 	reply       *wire.Reply
 	live, files int // in the reply
-	blobs       int // likewise
+	blobs, text int // likewise
 
 	from  string // entries below it are in a folder that has shown a live one
 	steps int    // over such entries
@@ -123,6 +124,8 @@ func (l *listing) take(e *record.Entry) bool {
 		return true
 	case l.live >= max(l.Limit, 1), l.files >= max(l.Files, 1), len(l.reply.Entries) == maxListed, l.blobs >= maxListedBlobs:
 		return false
+	case l.text >= cmp.Or(l.Bytes, wire.ListBytes):
+		return false
 	}
 	e.Record.Abridge()
 	if m := e.Record.Manifest; m != nil {
@@ -132,6 +135,7 @@ func (l *listing) take(e *record.Entry) bool {
 		e.Record.Blobs = nil // only parts are read from a listing
 	}
 	l.blobs += len(e.Record.Blobs)
+	l.text += len(e.Key.Name) + e.Record.Meta.Msgsize()
 	if len(l.reply.Entries) == 64 {
 		l.reply.Entries = slices.Grow(l.reply.Entries, max(min(l.Files, maxListed)-64, 0)) // it is probably a full page
 	}

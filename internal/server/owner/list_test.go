@@ -3,6 +3,7 @@ package owner
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"baton.example/baton/internal/proto/record"
@@ -69,5 +70,16 @@ func TestAListOfTheLargestFilesOrPartsIsSmall(t *testing.T) {
 	parts := list(func(i int) string { return record.Upload{File: "k"}.PartName(record.Part{Number: uint16(i + 1)}) })
 	if len(parts.Entries) == 0 || len(parts.Entries[0].Record.Blobs) != len(largest.Blobs) {
 		t.Error("a file of parts cannot be read from the answer")
+	}
+}
+
+func TestAListEndsAtSoManyBytes(t *testing.T) {
+	run := listing{List: &wire.List{Limit: 1000, Files: 1000}, spans: []record.Span{{Bucket: 1, To: 1<<64 - 1}}, reply: &wire.Reply{}}
+	heavy := record.Record{Live: true, Meta: record.Meta{Headers: []record.Header{{Name: "a", Value: strings.Repeat("x", 10_000)}}}}
+	for i := 0; run.take(&record.Entry{Key: record.Key{Bucket: 1, Name: fmt.Sprintf("%04d", i)}, Record: heavy}); {
+		i++
+	}
+	if n := len(run.reply.Entries); n < 100 || n > 110 {
+		t.Errorf("the answer has %d files of 10 KB", n)
 	}
 }

@@ -2,6 +2,7 @@
 package connlimit
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"net"
@@ -24,10 +25,10 @@ const (
 // Listener returns a listener for server that keeps at most limit connections open, and never over 16,384.
 // Further clients wait in the kernel's backlog, which takes no descriptors. So that they do not wait long, a full server
 // closes each connection that is idle or whose request nobody has vouched for with Keep, and the others after their next response.
-// It also bounds the memory that unfinished headers take between them. l must be a TCP listener.
+// It also bounds the memory that headers take between them. l must be a TCP listener.
 func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	limit = min(limit, maxConnections)
-	c := &connections{limit: int64(limit), strangers: make(chan struct{}, limit/2)}
+	c := &connections{limit: int64(limit), strangers: make(chan struct{}, limit/2), seats: newSeats(limit)}
 	handler := server.Handler
 	server.ConnState, server.ErrorLog = c.track, spare(server.ErrorLog)
 	inner := server.ConnContext
@@ -35,9 +36,19 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 		if inner != nil {
 			ctx = inner(ctx, conn)
 		}
-		return context.WithValue(ctx, keeperKey{}, keeper{c, conn})
+		t := &meterOf(conn).seat
+		t.conn = conn
+		ctx, t.cancel = context.WithCancel(ctx)
+		return context.WithValue(ctx, keeperKey{}, keeper{c, t})
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !charge(r, parsedSize(r)) {
+			clear(r.Header)
+			w.Header().Set("Connection", "close")
+			http.Error(w, "This server holds too many large headers. Try again.", http.StatusServiceUnavailable)
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now())
+			return
+		}
 		if c.full() {
 			w.Header().Set("Connection", "close")
 		}
@@ -52,14 +63,34 @@ type keeperKey struct{}
 // keeper is a request's connection, among its server's.
 type keeper struct {
 	*connections
-	conn net.Conn
+	*seat
 }
 
 // Keep protects a request's connection until its response has been sent. It is for requests whose caller is known.
-func Keep(r *http.Request) {
-	if k, limited := r.Context().Value(keeperKey{}).(keeper); limited {
+func Keep(r *http.Request) { KeepFor(r, "") }
+
+// KeepFor is Keep where callers must be told apart. It protects nothing, and reports false, if the caller has nearly all
+// the connections or large headers that there may be. Once it has succeeded, a later Keep changes nothing.
+func KeepFor(r *http.Request, caller string) bool {
+	k, limited := r.Context().Value(keeperKey{}).(keeper)
+	if !limited {
+		return true
+	}
+	kept := k.seats.keep(k.seat, caller)
+	if kept {
 		k.idleSince.Delete(k.conn)
 	}
+	return kept
+}
+
+// ChargeLines is for a part of a body that is parsed like a header, before Keep. It reports false if there is no room for it.
+func ChargeLines(r *http.Request, text []byte) bool {
+	return charge(r, len(text)+lineBytes*bytes.Count(text, []byte("\n")))
+}
+
+func charge(r *http.Request, parsed int) bool {
+	k, limited := r.Context().Value(keeperKey{}).(keeper)
+	return !limited || k.seats.charge(k.seat, parsed)
 }
 
 // KeepStranger is Keep for a request with no key. It protects at most half of the connections so.
@@ -83,15 +114,24 @@ type connections struct {
 	open      atomic.Int64
 	idleSince sync.Map // net.Conn to time.Time, for those that have no request which is kept
 	evicting  atomic.Bool
+	seats     *seats
 	strangers chan struct{} // has an element for each connection that KeepStranger protects
 }
 
 func (c *connections) full() bool { return c.open.Load() >= c.limit }
 
+// meterOf takes a connection of a limitedListener, under any layers.
+func meterOf(conn net.Conn) *meter {
+	raw, _ := socketOf(conn).(syscall.Conn).SyscallConn() // that of a limitedConn never fails
+	return raw.(*meter)
+}
+
 func (c *connections) track(conn net.Conn, state http.ConnState) {
-	if raw, err := socketOf(conn).(syscall.Conn).SyscallConn(); err == nil {
-		_, secure := conn.(*tls.Conn)
-		raw.(*meter).set(state == http.StateNew || state == http.StateIdle, secure)
+	m := meterOf(conn)
+	_, secure := conn.(*tls.Conn)
+	m.set(state == http.StateNew || state == http.StateIdle, secure)
+	if state != http.StateActive {
+		c.seats.leave(&m.seat)
 	}
 	switch state {
 	case http.StateNew:

@@ -24,6 +24,7 @@ type meter struct {
 	socket net.Conn
 	store  chan struct{} // has an element for each step that is taken
 	closed chan struct{}
+	seat   seat // for the header once it is parsed
 
 	mu      sync.Mutex
 	reading bool // a header

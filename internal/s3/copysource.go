@@ -1,0 +1,48 @@
+package s3
+
+import (
+	"context"
+	"io"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// sourceSink passes a copy's source on to its write. It is a blob.Sink.
+//
+// A copy lasts as long as its write, so sources have a budget of their own, apart from downloads. While others wait
+// for that budget, a copy takes its memory blob by blob, and in turn with them.
+type sourceSink struct {
+	to     io.Writer
+	ctx    context.Context
+	bucket string
+	budget *budget
+	memory share // zero if the source is too small to count
+	left   int64 // the bytes not yet written
+}
+
+// admitSource waits for the memory of a source's first blob.
+func (q *request) admitSource(length int64) (_ *sourceSink, err error) {
+	s := &sourceSink{ctx: q.r.Context(), bucket: q.bucket, budget: q.sources, left: length}
+	if length > freeBytes {
+		s.memory, err = q.awaitShare(s.budget, s.bucket, min(length, record.MaxBlobSize), q.limits.admission)
+	}
+	return s, err
+}
+
+func (s *sourceSink) Write(p []byte) (int, error) {
+	n, err := s.to.Write(p)
+	s.left -= int64(n)
+	return n, err
+}
+
+func (s *sourceSink) KeepingUp() bool {
+	return s.memory.bytes == 0 || s.budget.waiters.Load() == 0 && s.memory.tryReadAhead(s.left-s.memory.bytes)
+}
+
+func (s *sourceSink) CatchUp() (err error) {
+	if s.memory.bytes > 0 && s.budget.waiters.Load() > 0 {
+		s.memory.release()
+		s.memory, err = s.budget.await(s.ctx, s.bucket, record.MaxBlobSize)
+	}
+	return err
+}

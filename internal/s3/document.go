@@ -1,0 +1,97 @@
+package s3
+
+import (
+	"slices"
+
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/coord"
+)
+
+// Admission control counts a call with no body as a small one, but a listing or an export is built in memory.
+
+const (
+	// A document of up to lightText bytes of names and headers takes about lightBytes, with all that it is made from.
+	// Any other counts as heavyBytes.
+	lightText              = 256 << 10
+	lightBytes, heavyBytes = 2 << 20, 32 << 20
+	// A listing of up to fewFiles is charged only once it turns out large.
+	fewFiles = 16
+	// entryBytes is about what a blob or a part takes in a record, and a bucket or a route in a document.
+	entryBytes = 64
+)
+
+// documentBudgets count documents. A heavy one holds a place in both, and takes the light one first.
+type documentBudgets struct{ light, heavy *budget }
+
+func newDocumentBudgets(l limits) documentBudgets {
+	return documentBudgets{budgetOf(max(l.bodyBytes/lightBytes, 16)), budgetOf(max(l.bodyBytes/heavyBytes, 2))}
+}
+
+// document is an answer that is being built. Its maker must release it.
+type document struct {
+	q            *request
+	group        string // which gets half of each budget
+	text         int
+	light, heavy share
+}
+
+// grow waits for the memory for more text. It fails with SlowDown.
+func (d *document) grow(text int) (err error) {
+	q := d.q
+	d.text += text
+	if d.text > freeBytes && d.light.bytes == 0 {
+		d.light, err = q.awaitShare(q.documents.light, d.group, 1, q.limits.admission)
+	}
+	if err == nil && d.text > lightText && d.heavy.bytes == 0 {
+		d.heavy, err = q.awaitShare(q.documents.heavy, d.group, 1, q.limits.admission)
+	}
+	return err
+}
+
+func (d *document) release() {
+	d.heavy.release()
+	d.light.release()
+}
+
+// withDocument runs serve with the memory for a document of a known size.
+func (q *request) withDocument(group string, text int, serve func() error) error {
+	d := document{q: q, group: group}
+	defer d.release()
+	if err := d.grow(text); err != nil {
+		return err
+	}
+	return serve()
+}
+
+func (op *operation) lists() bool {
+	return op.need == access.List || op.name == "ListParts" || op.name == "BatonResync" || op.name == "BatonListCopies"
+}
+
+// serveListing charges a call for its pages as they grow. The owners' answers come before any of that.
+func (q *request) serveListing(op *operation) error {
+	d := document{q: q, group: q.bucket}
+	defer d.release()
+	if limit, _ := q.count("max-keys", maxPageKeys); limit > fewFiles { // the operation refuses a bad one
+		if err := d.grow(freeBytes + 1); err != nil {
+			return err
+		}
+	}
+	ofFiles, tags := op.need == access.List && op.selector != uploadsParam, q.wantsTags()
+	unshown := func(h record.Header) bool { return ofFiles && !isChecksum(h) && (!tags || !h.IsOfTags()) }
+	q.caller.Listing = func(f *coord.Listed) error {
+		r := &f.Record
+		if slices.ContainsFunc(r.Meta.Headers, unshown) {
+			r.Meta.Headers = slices.DeleteFunc(slices.Clone(r.Meta.Headers), unshown)
+		}
+		text := len(f.Name) + entryBytes*len(r.Blobs)
+		if r.Manifest != nil {
+			text += entryBytes * len(r.Manifest.Parts)
+		}
+		for _, h := range r.Meta.Headers {
+			text += len(h.Name) + len(h.Value)
+		}
+		return d.grow(text)
+	}
+	return op.serve(q)
+}
