@@ -350,6 +350,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### Disks, pieces and repair
 
 - [M holders were away, and one bit had flipped (K1)](m-holders-away-and-a-flipped-bit.md)
+- [A power cut made a server forget its mounts](a-torn-list-of-mounts.md)
 - [A holder was healed for a slot that had left it (K2)](healed-for-a-slot-that-had-left.md)
 - [One fault beside a batch stopped coded files (K3)](a-fault-of-two-slots.md)
 - [A small file with three damaged copies (K6)](a-lost-small-file.md)
@@ -406,6 +407,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### Drains, redeploys, loans and upgrades
 
 - [A drained server took files again once it was wiped (K5)](a-wiped-drained-server.md)
+- [A redeploy rolled out a program that died, and trusted any restart](a-redeploy-of-a-dying-program.md)
+- [Going back emptied servers that had the last copies](going-back-emptied-last-copies.md)
 - [A redeploy restarted nothing beside a rebalance, drain or repair (K19)](a-redeploy-beside-repair.md)
 - [An old program that could drop a record's fields (K40)](an-old-program-that-dropped-fields.md)
 - [A late command stopped a server whose routes were back (K49)](a-late-restart-command.md)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 )
+
+// redeployTrial keeps a program that dies soon after its start from reaching a second batch.
+const redeployTrial = 10 * time.Second
 
 func redeployCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -25,7 +29,7 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 		Example: `  baton redeploy --exec 'ssh "$BATON_HOST" sudo systemctl restart baton-server'`,
 		Args:    cobra.NoArgs,
 	}
-	var order admin.Redeploy
+	order := admin.Redeploy{Trial: redeployTrial}
 	flags := cmd.Flags()
 	script := flags.String("exec", "", "the shell command `CMD` that restarts one server")
 	abort := flags.Bool("abort", false, "end an interrupted redeploy, and hand its loans back")
@@ -55,6 +59,10 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 			return nil, err
 		}
 		shell := admin.RestartShell{Script: *script, LockFile: cmp.Or(cluster.SecretFile, clusterFile(cmd))}
+		if cache, err := os.UserCacheDir(); err == nil {
+			shell.Receipts = filepath.Join(cache, "baton", "restarts")
+		}
+		order.Succeeded = shell.Succeeded
 		order.Restart, order.Orphans, order.Operator = shell.Restart, shell.Running, fmt.Sprintf("process %d on %s", os.Getpid(), host)
 		order.Machine, order.Progress = host, redeployProgress()
 		return client.Redeploy(cmd.Context(), order)

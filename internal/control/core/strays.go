@@ -14,6 +14,13 @@ func (t *Term) hasStrays(c *config.Config, s *config.Server) bool {
 	return s.HasStrays || b.showsStrays() && (DescribeHealth(*t.Health.Load(), s.ID) != api.Down || c.LeavesAfterSalvage(s))
 }
 
+// HasLastStrays is the part of hasStrays that no move explains: what a server has brought back from before a salvage or a restore.
+// No proof about its routes and groups covers that, so it holds up a redeploy and `baton wait` as it does a drain. Any task may call it.
+func (t *Term) HasLastStrays(c *config.Config, s *config.Server) bool {
+	b, _ := t.Heartbeats.Last(s)
+	return t.hasStrays(c, s) && (len(b.Backups) > 0 || c.MayBeSalvaged(s))
+}
+
 // NoteStrays keeps in the config what salvaged servers report of theirs, since only the config outlasts a crash and this controller.
 func (d *Draft) NoteStrays() {
 	for s := range d.Config.Servers() {

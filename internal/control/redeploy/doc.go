@@ -8,7 +8,7 @@
 //  1. Lend. The batch is resting, so package routes gives it stand-ins, as it does a silent server.
 //  2. Excuse. Writers choose groups without the batch. It keeps its slots, and still serves reads.
 //  3. Prove. Redeploy waits until no request asks the batch, two other servers have each of its records and pieces, and
-//     earlier batches have caught up. Meanwhile it says what is lacking.
+//     earlier batches have caught up. Nor may it have what are perhaps the last strays, or bytes in format 1. Meanwhile it says what is lacking.
 //  4. Restart. The command runs, and redeploy waits for a new boot.
 //  5. Hand back. Each server copies what changed while it was away.
 //

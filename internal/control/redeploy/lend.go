@@ -49,7 +49,7 @@ func (r *rollout) chooseBatch(size int) (batch []config.ServerID) {
 		}
 	}
 	for _, id := range r.readyFirst() {
-		if busy[id] || r.isDown(id) || len(batch) == size {
+		if busy[id] || r.isDown(id) || len(batch) == size || r.keepsLastCopies(id) {
 			continue
 		}
 		// Nothing repairs bytes in format 1, and a file may be on only two of its old holders.
@@ -99,6 +99,10 @@ func (r *rollout) readyFirst() []config.ServerID {
 // prepare clears the batch, whose routes are lent out because it is resting, to stop once every route can do without it:
 // no request consults it, all three owners serve, and two of them have proven that they hold every record and blob.
 func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
+	if slices.ContainsFunc(batch, r.keepsLastCopies) {
+		r.set(batch, config.Waiting) // others may go first
+		return
+	}
 	proven := make(map[config.RouteID]record.WindowNum, len(proofs))
 	for _, p := range proofs {
 		proven[p.Route] = p.Window

@@ -201,7 +201,7 @@ func (r *rollout) describe() *api.RedeployState {
 		s := r.Config.Server(t.Server)
 		r.state.Turns = append(r.state.Turns, api.Turn{
 			ID: s.ID, Name: s.Name, Zone: s.Zone, Address: s.Address, Endpoint: s.Endpoint, Build: s.Build, Stage: t.Stage, Back: r.isBack(t),
-			Down: r.isDown(t.Server), Machine: t.Machine,
+			Down: r.isDown(t.Server), Machine: t.Machine, Boot: s.Boot, Stopped: t.Stopped,
 		})
 	}
 	if stopping := r.at(config.Stopping); len(stopping) > 0 {

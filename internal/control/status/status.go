@@ -37,6 +37,9 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 	}
 	s := v.Status(c)
 	for _, server := range s.Servers {
+		if query.RollCall != 0 && v.HasLastStrays(c, c.Server(server.ID)) {
+			s.Unanswered.HandingBack = append(s.Unanswered.HandingBack, server.Name)
+		}
 		switch {
 		case query.RollCall == 0 || server.Routes+server.Lent+server.Slots == 0:
 		case !heard[server.ID] || server.Health == api.Down:

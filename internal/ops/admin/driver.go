@@ -26,6 +26,9 @@ type Redeploy struct {
 	Restart func(api.Turn) error
 	// Orphans, which may be nil, reports whether restarts that an earlier driver began are still running.
 	Orphans func() bool
+	// Succeeded, which may be nil, reports whether a restart that an earlier driver began is known to have ended well.
+	// Any other is repeated: its server may have booted again for another reason, and with the old program.
+	Succeeded func(api.Turn) bool
 	// Progress, which may be nil, sees every state on the way.
 	Progress func(*api.RedeployState)
 
@@ -35,6 +38,7 @@ type Redeploy struct {
 	Operator string        // tells a second redeploy where this one runs
 	Batch    int           // the most servers in a batch; 0 for a tenth of them
 	Timeout  time.Duration // the longest wait for a batch to be safe to stop, and for a server to be back
+	Trial    time.Duration // how long the first batch must stay up before any other is stopped
 }
 
 // Redeployed is the result of a redeploy, or of aborting one.
@@ -60,14 +64,19 @@ type driver struct {
 	prover   *prover
 	restarts map[config.ServerID]*restart // of the turns that are Stopping
 	ended    *env.Mailbox[outcome]
-	failure  error // of the first restart that failed
+	failure  error // of the first restart that failed, or whose server did not stay up
+
+	boots map[config.ServerID]config.Version // with which the turns that are over have ended
+	// tried is set once a restart has ended well. No server is then stopped before trialEnds.
+	tried     bool
+	trialEnds time.Duration
 }
 
 type restart struct {
 	running bool
 	err     error
-	// orphan marks a restart that an earlier driver began. We cannot see how its command ends, so only the server's boot shows
-	// success. quiet is the last time at which such a command was known to be running.
+	// orphan marks a restart that an earlier driver began. We cannot see how its command ends, so the server's boot and
+	// Succeeded must show success. quiet is the last time at which such a command was known to be running.
 	orphan bool
 	quiet  time.Duration
 }
@@ -115,7 +124,7 @@ func (c *Client) AbortRedeploy(ctx context.Context) (*Redeployed, error) {
 func (c *Client) newDriver(r Redeploy) *driver {
 	return &driver{
 		Client: c, Redeploy: r, token: c.rt.Uint64() | 1, prover: c.newProver(),
-		restarts: map[config.ServerID]*restart{}, ended: env.NewMailbox[outcome](c.rt),
+		restarts: map[config.ServerID]*restart{}, ended: env.NewMailbox[outcome](c.rt), boots: map[config.ServerID]config.Version{},
 	}
 }
 
@@ -161,7 +170,7 @@ func (d *driver) drive(ctx context.Context, state *api.RedeployState) (*api.Rede
 		}
 		switch {
 		case state.Ended:
-			return state, nil
+			return state, d.failure
 		case d.failure != nil && len(d.restarts) == 0:
 			return nil, d.failure
 		case d.rt.Elapsed()-moved >= d.Timeout:
@@ -184,7 +193,7 @@ func (d *driver) drive(ctx context.Context, state *api.RedeployState) (*api.Rede
 		if !slices.EqualFunc(state.Turns, after.Turns, func(a, b api.Turn) bool { return a.Stage == b.Stage }) {
 			d.prover = d.newProver() // a proof holds for the batch that it was asked for
 		}
-		if after.Count(config.Stopping) != state.Count(config.Stopping) {
+		if after.Count(config.Stopping) != state.Count(config.Stopping) || d.rt.Elapsed() < d.trialEnds {
 			moved = d.rt.Elapsed()
 		}
 		state = after
@@ -203,6 +212,7 @@ func (d *driver) await(timeout time.Duration) {
 func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
 	next := api.RedeployStep{Action: api.StepAdvance}
 	for _, t := range state.Turns {
+		d.watch(t)
 		r := d.restarts[t.ID]
 		switch {
 		case t.Stage != config.Stopping:
@@ -212,6 +222,8 @@ func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
 		case r.running:
 		case r.orphan && d.Orphans != nil && d.Orphans():
 			r.quiet, state.Waiting = d.rt.Elapsed(), "the commands of the interrupted redeploy to end"
+		case r.orphan && t.Back && d.Succeeded != nil && !d.Succeeded(t):
+			next.Failed = append(next.Failed, t.ID)
 		case r.err == nil && t.Back:
 			next.Restarted = append(next.Restarted, t.ID)
 		case r.orphan && t.Machine != "" && t.Machine != d.Machine && !t.Down:
@@ -222,11 +234,29 @@ func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
 			next.Failed = append(next.Failed, t.ID)
 		}
 	}
+	if len(next.Restarted) > 0 && !d.tried {
+		d.tried, d.trialEnds = true, d.rt.Elapsed()+d.Trial
+	}
+	onTrial := d.rt.Elapsed() < d.trialEnds
+	if onTrial && len(d.restarts) == 0 {
+		state.Waiting = fmt.Sprintf("the first batch to stay up for %v", d.Trial)
+	}
 	// A step that reports a failure must not also clear that server again, or its second restart would go unnoticed.
-	if d.failure != nil || len(next.Failed) > 0 {
+	if d.failure != nil || len(next.Failed) > 0 || onTrial {
 		next.Action = api.StepHold
 	}
 	return next
+}
+
+// watch fails the redeploy if a server starts again after its turn. Its supervisor would otherwise hide that the new program dies.
+func (d *driver) watch(t api.Turn) {
+	if t.Stage != config.Restarted {
+		return
+	}
+	d.boots[t.ID] = cmp.Or(d.boots[t.ID], t.Boot)
+	if d.failure == nil && t.Boot != d.boots[t.ID] {
+		d.failure = fmt.Errorf("%s has started again since its restart, so the new program or flags may have ended it: see its log", t.Name)
+	}
 }
 
 func (d *driver) start(t api.Turn) {

@@ -2,9 +2,12 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"net"
+	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 
 	"baton.example/baton/internal/proto/api"
@@ -18,11 +21,14 @@ type RestartShell struct {
 	Script string
 	// LockFile is only locked, never written. Every operator's machine has the cluster's secret. Whoever replaces it asks Running first.
 	LockFile string
+	// Receipts is a directory in which each command that succeeds leaves a file, for a redeploy that resumes.
+	// If it is empty or cannot be written, that redeploy repeats the command.
+	Receipts string
 }
 
 // holdLock keeps the lock in an outer shell, and closes it for the command $1. Otherwise a server that the command starts in
-// the background would inherit the lock and never release it.
-const holdLock = `sh -c "$1" 3<&-; exit $?`
+// the background would inherit the lock and never release it. After a success the shell writes $2 to the receipt $3.
+const holdLock = `sh -c "$1" 3<&- || exit; { mkdir -p "${3%/*}" && echo "$2" >"$3"; } 2>/dev/null; exit 0`
 
 // Restart runs the command for one server, and returns when it has ended.
 func (s RestartShell) Restart(t api.Turn) error {
@@ -35,7 +41,7 @@ func (s RestartShell) Restart(t api.Turn) error {
 		return err
 	}
 	defer lock.Close()
-	cmd := exec.Command("sh", "-c", holdLock, "sh", s.Script)
+	cmd := exec.Command("sh", "-c", holdLock, "sh", s.Script, receiptText(t), s.receipt(t))
 	cmd.Env = append(os.Environ(),
 		"BATON_SERVER="+t.Name, "BATON_ZONE="+t.Zone, "BATON_HOST="+host, "BATON_ADDRESS="+t.Address, "BATON_ENDPOINT="+t.Endpoint)
 	// Its output goes straight to stderr: stdout is for the result, and a pipe would break with this process.
@@ -43,6 +49,21 @@ func (s RestartShell) Restart(t api.Turn) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of reach of Ctrl-C
 	return cmd.Run()
 }
+
+// Succeeded reports whether the command that was to stop a turn's boot has ended well on this machine.
+func (s RestartShell) Succeeded(t api.Turn) bool {
+	text, err := os.ReadFile(s.receipt(t))
+	return err == nil && string(text) == receiptText(t)+"\n"
+}
+
+func (s RestartShell) receipt(t api.Turn) string {
+	if s.Receipts == "" {
+		return ""
+	}
+	return filepath.Join(s.Receipts, url.QueryEscape(t.Address))
+}
+
+func receiptText(t api.Turn) string { return fmt.Sprint(t.ID, t.Stopped) }
 
 // Running reports whether a command of any redeploy of this cluster is running on this machine, or may be.
 func (s RestartShell) Running() bool {

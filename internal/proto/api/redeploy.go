@@ -64,6 +64,9 @@ type Turn struct {
 	Stage    config.Stage    `json:"stage"`
 	Back     bool            `json:"back"` // it has booted since it was cleared to stop, and is up
 	Down     bool            `json:"down,omitempty"`
+	// Boot is its latest, and Stopped the last that was cleared to stop.
+	Boot    config.Version `json:"boot,omitempty"`
+	Stopped config.Version `json:"stopped,omitempty"`
 	// Machine is that of the driver which cleared it to stop, if that is known.
 	Machine string `json:"machine,omitempty"`
 }

@@ -13,6 +13,8 @@ type StatusQuery struct {
 type Unanswered struct {
 	Unheard    []string `json:"unheard,omitempty"`    // down, starting, or about to report
 	Uncompared []string `json:"uncompared,omitempty"` // they may lack something that their peers have
+	// HandingBack have what may be the only copies of files, from before a salvage or a restore. They need have no route or slot.
+	HandingBack []string `json:"handing_back,omitempty"`
 }
 
 // HoldUp returns nil if the answers bear out a state.
@@ -22,6 +24,8 @@ func (u Unanswered) HoldUp(until State) error {
 		return fmt.Errorf("servers that have not reported since the command began: %v", u.Unheard)
 	case len(u.Uncompared) > 0 && until != Settled:
 		return fmt.Errorf("servers that have yet to catch up with their peers: %v", u.Uncompared)
+	case len(u.HandingBack) > 0 && until != Settled:
+		return fmt.Errorf("servers that must run until they have handed over what may be the only copies of files, or be salvaged: %v", u.HandingBack)
 	}
 	return nil
 }

@@ -18,8 +18,11 @@ type Strays struct {
 }
 
 // LeavesAfterSalvage reports whether a server takes no routes, and a salvage may have done without it.
-func (c *Config) LeavesAfterSalvage(s *Server) bool {
-	return s.Leaves != 0 && (s.WrittenOff || s.Lost != 0 && slices.ContainsFunc(slices.Collect(c.Groups()), func(g *Group) bool { return g.Salvaged }))
+func (c *Config) LeavesAfterSalvage(s *Server) bool { return s.Leaves != 0 && c.MayBeSalvaged(s) }
+
+// MayBeSalvaged reports whether a salvage may have done without a server.
+func (c *Config) MayBeSalvaged(s *Server) bool {
+	return s.WrittenOff || s.Lost != 0 && slices.ContainsFunc(slices.Collect(c.Groups()), func(g *Group) bool { return g.Salvaged })
 }
 
 func (e *editor) noteStrays(strays Strays) error {

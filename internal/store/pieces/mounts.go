@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton.example/baton/internal/store/disk"
+	"baton.example/baton/internal/sys/durable"
 )
 
 // A disk that did not mount leaves an empty directory. So each disk remembers which others there are, and where they were mounted.
@@ -100,7 +101,11 @@ func (d *realDisk) rememberMounts() error {
 	if err != nil {
 		return err
 	}
-	return createFile(d.files, mountsName, content)
+	// A full disk must open all the same. It keeps what it knew, and the next start tries again.
+	if err := durable.WriteFile(filepath.Join(d.dir, piecesDir, mountsName), content); !disk.IsFull(err) {
+		return err
+	}
+	return nil
 }
 
 // readMounts returns nothing if the file is missing or damaged. The next start writes it again.

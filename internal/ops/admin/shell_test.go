@@ -1,0 +1,29 @@
+package admin
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"baton.example/baton/internal/proto/api"
+)
+
+func TestOnlyACommandThatSucceedsLeavesAReceipt(t *testing.T) {
+	shell := RestartShell{Script: "exit 3", LockFile: os.DevNull, Receipts: filepath.Join(t.TempDir(), "receipts")}
+	turn := api.Turn{ID: 1, Address: "[::1]:9001", Stopped: 7}
+	if err := shell.Restart(turn); err == nil || shell.Succeeded(turn) {
+		t.Fatalf("a command that failed gave %v, and a receipt: %v", err, shell.Succeeded(turn))
+	}
+	shell.Script = "true"
+	if err := shell.Restart(turn); err != nil || !shell.Succeeded(turn) {
+		t.Fatalf("a command that succeeded gave %v, and a receipt: %v", err, shell.Succeeded(turn))
+	}
+	turn.Stopped++
+	if shell.Succeeded(turn) {
+		t.Error("the receipt counts for a later boot")
+	}
+	shell.Receipts = ""
+	if err := shell.Restart(turn); err != nil || shell.Succeeded(turn) {
+		t.Errorf("with no place for receipts: %v", err)
+	}
+}
