@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton.example/baton/internal/control/ledger"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
@@ -23,6 +25,7 @@ import (
 
 const (
 	acceptPatience = 3 * time.Second
+	renewPatience  = 10 * time.Second
 	rollOut        = "Copy %s to every machine, and restart the servers (with baton redeploy), the control members (one at a time) and the consoles.\n"
 )
 
@@ -38,6 +41,8 @@ type rotation struct {
 	Silent []string `json:"silent"`
 	// Exposed are the access keys that derive from a retired secret.
 	Exposed []api.Key `json:"exposed_keys,omitempty"`
+	// Opened are the control members that have the new file, and whose directories a retired secret may still open.
+	Opened []string `json:"opened,omitempty"`
 	// OutOfUse are the disks whose key no start may have wrapped under the new secret.
 	OutOfUse []string `json:"disks_out_of_use,omitempty"`
 }
@@ -102,6 +107,9 @@ func retireCommand() *cobra.Command {
 		for _, old := range c.secret.Retired() {
 			r.Behind = append(r.Behind, accepting(old, processes)...)
 		}
+		if len(r.Behind) == 0 {
+			r.Opened = c.openedByRetired(cmd.Context())
+		}
 		r.Behind = slices.Compact(slices.Sorted(slices.Values(r.Behind)))
 		if r.OutOfUse, err = disksOutOfUse(c.operator); err != nil {
 			return nil, err
@@ -112,6 +120,9 @@ func retireCommand() *cobra.Command {
 		if r.show(w, "Still accepting a retired secret") {
 			fmt.Fprintf(w, "Give the root's clients the new credentials in cluster.json.\n"+rollOut, r.SecretFile)
 		}
+		if len(r.Opened) > 0 {
+			fmt.Fprintf(w, "Still opened by a retired secret, until every member and most servers run: %s.\n", strings.Join(r.Opened, ", "))
+		}
 		if len(r.OutOfUse) > 0 {
 			fmt.Fprintf(w, "Out of use, and perhaps opened only by the retired secret, so keep its line: %s.\n",
 				strings.Join(r.OutOfUse, ", "))
@@ -120,6 +131,19 @@ func retireCommand() *cobra.Command {
 			fmt.Fprintf(w, "Access keys that derive from a retired secret: %d. They go on working. If it leaked, replace them; --json lists them.\n", len(r.Exposed))
 		}
 	})
+}
+
+// openedByRetired gives the members the time to discard what a retired secret opens, and names those that have not.
+func (c *connection) openedByRetired(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, renewPatience)
+	defer cancel()
+	network := rpc.NewClient(c.secret.TLS())
+	defer network.Close()
+	var members []string
+	for _, p := range c.cluster.Controls {
+		members = append(members, p.Address)
+	}
+	return ledger.AwaitRenewal(ctx, network, members)
 }
 
 func disksOutOfUse(operator *admin.Client) (disks []string, _ error) {

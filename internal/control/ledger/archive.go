@@ -55,8 +55,10 @@ type clusterID [8]byte
 
 // clusterIDs returns the id of each secret in a file. An archive is stamped with all of them, and opens with any one.
 // So it outlasts a rotation, whenever the old secret's line is removed.
-func clusterIDs(s secret.Secret) (ids []clusterID) {
-	for _, one := range s.All() {
+func clusterIDs(s secret.Secret) []clusterID { return idsOf(s.All()) }
+
+func idsOf(secrets []secret.Secret) (ids []clusterID) {
+	for _, one := range secrets {
 		ids = append(ids, clusterID(binary.BigEndian.AppendUint64(nil, one.Digest())))
 	}
 	return ids

@@ -103,7 +103,8 @@ func (s *session) Read(after config.Version, wait time.Duration) (deltas [][]byt
 func (s *session) Latest() (config.Version, error) {
 	allAnnounce := s.allAnnounce.Load()
 	written, shown, err := s.head()
-	if allAnnounce {
+	// Once every member has been upgraded, the cluster's format no longer matters.
+	if allAnnounce || s.CommonFormat() >= quorumFormat && uint64(written) > s.unannounced.Load() {
 		return shown, err
 	}
 	return written, err

@@ -39,7 +39,8 @@ type member struct {
 	net     wire.Network
 	archive *archive
 	routes  map[string]wire.Handler
-	keyFile string    // for etcd
+	keyFile string // for etcd
+	retired []clusterID
 	unable  time.Time // when seek last found that this member could not found an epoch
 
 	entering sync.Mutex // held from the end of a wait until session is set or the next wait has begun
@@ -47,6 +48,8 @@ type member struct {
 	mu         sync.Mutex
 	waiting    nonce
 	session    *session
+	began      time.Time    // when it last began to enter a session
+	renews     epoch        // the last that it has ended for a retired secret
 	handler    wire.Handler // nil until the session has a released version and a vote
 	controller string       // another member that led at the last poll
 	heard      config.Version
@@ -94,6 +97,7 @@ func Run(ctx context.Context, o Options) error {
 	context.AfterFunc(running, client.Close)
 
 	m := &member{Options: o, ctx: running, fail: fail, net: client, archive: a, keyFile: keyFile, routes: map[string]wire.Handler{}, moved: map[string]string{}}
+	m.retired = idsOf(o.Secret.Retired())
 	statusCommand().route(m.routes, m.status)
 	fetchCommand().route(m.routes, m.fetch)
 	foundCommand().route(m.routes, func(f founding) (bool, error) { return true, m.enter(f.Waiting, f.Ticket) })
@@ -164,6 +168,9 @@ func (m *member) status(lost []string) (status, error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.isStuck() {
+		return status{}, errHangs
+	}
 	if len(lost) > 0 && m.waiting != 0 && !slices.Equal(lost, m.lost) {
 		m.Log.Warn("an operator has declared these lost for good", "lost", lost)
 		m.lost, m.declared, m.heardOnce, m.heard = lost, time.Now(), max(m.heardOnce, m.heard), 0
@@ -183,7 +190,19 @@ func (m *member) status(lost []string) (status, error) {
 		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: problem, Formats: format.Spoken(), Cluster: m.cluster,
 		Standing: mayBeOld, Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
 		Unshown: m.session != nil && m.session.current().shown < c.version(), Encrypted: m.session != nil && !m.session.isPlain(),
+		Retired: m.retired, Stale: m.session != nil && m.session.mayOpenWith(m.retired), Renews: m.renews,
 	}, nil
+}
+
+// isStuck reports whether the member has been entering or leaving a session for too long. etcd's own files can hold that up,
+// with no write to the archive under way. It would pass for a member of an epoch, and keep the next from being founded.
+// The caller holds mu.
+func (m *member) isStuck() bool {
+	if m.session == nil {
+		return m.waiting == 0 && time.Since(m.began) > hungAfter
+	}
+	ended := m.session.ended.Load()
+	return ended != nil && time.Since(*ended) > hungAfter
 }
 
 var errMovedOn = errors.New("the member has moved on")
@@ -223,7 +242,7 @@ func (m *member) enter(waiting nonce, t admission) error {
 	m.mu.Lock()
 	ok := waiting != 0 && waiting == m.waiting && t.History.Epoch >= m.archive.contents().promised && m.ctx.Err() == nil
 	if ok {
-		m.waiting = 0
+		m.waiting, m.began = 0, time.Now()
 	}
 	m.mu.Unlock()
 	if !ok {
@@ -244,6 +263,7 @@ func (m *member) enter(waiting nonce, t admission) error {
 // serve runs the service for as long as the session lasts.
 func (m *member) serve(s *session) {
 	s.tasks.Go(func() { s.end(m.watchEpoch(s)) })
+	s.tasks.Go(func() { s.end(m.renewIfStale(s)) })
 	// A member that serves counts as ready, and an operator may then stop the next. So it must have its vote.
 	if p, err := s.awaitShown(s.ctx, s.origin); err == nil && s.awaitVote() {
 		m.Log.Info("in the control plane", "epoch", s.epoch, "config", p.shown)

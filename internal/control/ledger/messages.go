@@ -56,6 +56,10 @@ type status struct {
 	Moved    map[string]string // by name, where each server has last called from, if its config gives another address
 
 	Encrypted bool // its whole directory is, which it knows only in an epoch
+
+	Retired []clusterID // the secrets that its file marks so
+	Stale   bool        // one of those may open what its etcd holds
+	Renews  epoch       // the last that it has ended for that reason. The others must leave it too.
 }
 
 // mayBeOld tells a founder of format 4 that an archive may have gone back. It would take zero for proof that it has not.

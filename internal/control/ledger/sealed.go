@@ -12,6 +12,7 @@ import (
 
 // Each snapshot and delta is sealed by itself, in the archive and in etcd, so that any active secret opens it.
 // Members that can talk share one. A start rewrites the archive, which takes it from a retired secret.
+// Only a new epoch does that for etcd (renew.go).
 const (
 	useConfig seal.Use = "config"
 	// sealedMark begins no plain snapshot or delta.

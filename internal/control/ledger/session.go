@@ -68,6 +68,8 @@ type admission struct {
 	Lost     []string       // as declared before the epoch
 	// Sealed says that etcd has held no plain delta in this epoch but the first of a cluster, which names nothing of its users.
 	Sealed bool
+	// Unused are retired secrets under which no member has sealed anything in this epoch.
+	Unused []clusterID
 }
 
 // session is one member's time in one etcd cluster, under one identity. It implements control.Ledger.
@@ -90,10 +92,13 @@ type session struct {
 	tasks   sync.WaitGroup
 
 	reconfiguring sync.Mutex
-	allSealed     atomic.Bool            // as admission.Sealed
-	commonFormat  atomic.Uint32          // a format.Level, as of the last poll of the members
-	allAnnounce   atomic.Bool            // no member shows a version without an announcement, as those of format 4 do
-	problem       atomic.Pointer[string] // why a released version is not shown, if that has lasted
+	allSealed     atomic.Bool                 // as admission.Sealed
+	unused        atomic.Pointer[[]clusterID] // as admission.Unused
+	ended         atomic.Pointer[time.Time]   // when ctx did
+	unannounced   atomic.Uint64               // the last config.Version that a member of format 4 may have shown
+	commonFormat  atomic.Uint32               // a format.Level, as of the last poll of the members
+	allAnnounce   atomic.Bool                 // no member shows a version without an announcement, as those of format 4 do
+	problem       atomic.Pointer[string]      // why a released version is not shown, if that has lasted
 
 	mu       sync.Mutex
 	progress progress
@@ -132,8 +137,11 @@ func startSession(ctx context.Context, o *Options, net wire.Network, a *archive,
 	}
 	s.lost.Store(&t.Lost)
 	s.allSealed.Store(t.Sealed)
+	s.unused.Store(&t.Unused)
+	s.unannounced.Store(uint64(t.History.version() + 1))
 	s.moved.Store(&addresses{})
 	s.ctx, s.end = context.WithCancelCause(ctx)
+	context.AfterFunc(s.ctx, func() { s.ended.Store(new(time.Now())) })
 	s.tasks.Go(func() { s.end(s.follow(t)) })
 	s.tasks.Go(func() {
 		select {
@@ -329,7 +337,7 @@ func (s *session) admit(joiner string) (admission, error) {
 	// The archive may be ahead of p. The joiner skips the deltas that it gets twice.
 	return admission{
 		Peers: peers, Origin: s.origin, History: s.archive.contents().history,
-		Revision: p.revision, Synced: p.synced, Shown: p.shown, Lost: *s.lost.Load(), Sealed: s.allSealed.Load(),
+		Revision: p.revision, Synced: p.synced, Shown: p.shown, Lost: *s.lost.Load(), Sealed: s.allSealed.Load(), Unused: *s.unused.Load(),
 	}, err
 }
 

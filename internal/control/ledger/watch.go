@@ -19,12 +19,20 @@ func (m *member) watchEpoch(s *session) error {
 		s.promote()
 		established := s.current().anyReleased // before that, members that wait may yet enter
 		present, absent := m.poll()
-		s.commonFormat.Store(uint32(commonFormat(present, absent)))
+		common := commonFormat(present, absent)
+		if common < quorumFormat {
+			s.unannounced.Store(max(s.unannounced.Load(), uint64(m.archive.contents().version()+1)))
+		}
+		s.commonFormat.Store(uint32(common))
+		s.unused.Store(new(retiredBy(present, *s.unused.Load())))
 		s.polled.Store(&present)
 		moved := movedServers(present)
 		s.moved.Store(&moved)
 		if slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Promised > s.epoch }) {
 			return errors.New("a later epoch has begun")
+		}
+		if slices.ContainsFunc(present, func(p answer[status]) bool { return p.value.Renews == s.epoch }) {
+			return errStale
 		}
 		if m.archive.hangs() && len(present)-count(present, isWaiting) >= majority(m.Members) {
 			s.end(errHangs)
