@@ -323,6 +323,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### The control plane
 
 - [Repair filled the disks in an outage (K17 and K125)](outages-by-place.md)
+- [A member with a hung disk kept the control plane down](a-stuck-member-held-up-the-epoch.md)
 - [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
 - [Former members founded a second control plane (K64)](a-second-control-plane.md)
 - [A controller that no server reached never gave way (K78)](a-controller-that-no-server-reached.md)
@@ -350,6 +351,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### Disks, pieces and repair
 
 - [M holders were away, and one bit had flipped (K1)](m-holders-away-and-a-flipped-bit.md)
+- [Six procedures did less than the manual said](six-procedures-that-fell-short.md)
+- [Servers that were restored from before the encryption did not start](restored-from-before-encryption.md)
+- [`resume` trusted a disk that was a minute old](resume-trusted-an-old-disk.md)
 - [A power cut made a server forget its mounts](a-torn-list-of-mounts.md)
 - [A holder was healed for a slot that had left it (K2)](healed-for-a-slot-that-had-left.md)
 - [One fault beside a batch stopped coded files (K3)](a-fault-of-two-slots.md)
@@ -407,6 +411,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### Drains, redeploys, loans and upgrades
 
 - [A drained server took files again once it was wiped (K5)](a-wiped-drained-server.md)
+- [One crash in an upgrade from 0.4.0 refused every team's key](a-waiting-version-in-format-4.md)
 - [A redeploy rolled out a program that died, and trusted any restart](a-redeploy-of-a-dying-program.md)
 - [Going back emptied servers that had the last copies](going-back-emptied-last-copies.md)
 - [A redeploy restarted nothing beside a rebalance, drain or repair (K19)](a-redeploy-beside-repair.md)
@@ -457,6 +462,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### Keys, secrets and signatures
 
 - [A version 2 URL dropped its condition (K12)](a-version-2-url-that-overwrote.md)
+- [`key revoke` succeeded while a former server took the key](a-revocation-and-former-servers.md)
+- [A retired secret still opened the members' disks](a-retired-secret-in-etcd.md)
 - [A reservation from before a rotation got 400 (K14)](a-reservation-from-before-a-rotation.md)
 - [Servers that were cut off together honoured a revoked key (K37)](a-revoked-key-in-a-partition.md)
 - [A paused server committed a revoked key's uploads (K108)](a-revoked-key-after-a-pause.md)

@@ -28,7 +28,32 @@ func (c *cluster) newSearch() *remains.Search {
 	return search
 }
 
-// decrypt returns a file with plain bytes in place of their ciphertext, or nil if its folder is plain.
+// openConfigs returns the snapshots and deltas that are sealed in a control member's file. The archive has their lengths as big-endian
+// numbers a little before them, and etcd as varints just before.
+func openConfigs(ring keyfile.Ring, file []byte) (plain []byte) {
+	mark := []byte("\xc1sealed\xc1")
+	for at := 0; ; at += len(mark) {
+		next := bytes.Index(file[at:], mark)
+		if next < 0 {
+			return plain
+		}
+		at += next
+		var ends []int
+		for back := 1; back <= min(at, 40); back++ {
+			n := int(endian.BigEndian.Uint32(file[at-back:]))
+			short, _ := endian.Uvarint(file[at-back : at])
+			ends = append(ends, at-back+4+n, at-back+8+n, at+int(uint32(short)))
+		}
+		for _, end := range ends {
+			if end > at+len(mark) && end <= len(file) {
+				opened, _ := ring.Open("config", file[at+len(mark):end])
+				plain = append(plain, opened...)
+			}
+		}
+	}
+}
+
+// decrypt returns a store's file with plain bytes in place of their ciphertext, and of any other file what is sealed in it.
 func (c *cluster) decrypt(path string, stored []byte) []byte {
 	folder, inIndex := strings.CutSuffix(filepath.Dir(path), "/index")
 	wraps, _ := os.ReadFile(filepath.Join(folder, keyfile.FileName)) // a plain folder has none
@@ -37,7 +62,7 @@ func (c *cluster) decrypt(path string, stored []byte) []byte {
 	key, err := keyfile.Peek(wraps, keyfile.RingOf(secrets, false))
 	must(c.t, err)
 	if key == nil {
-		return nil
+		return openConfigs(keyfile.RingOf(secrets, false), stored)
 	}
 	file := slices.Clone(stored)
 	switch name := filepath.Base(path); {

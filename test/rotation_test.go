@@ -23,26 +23,47 @@ import (
 	"baton.example/baton/internal/sys/secret"
 )
 
-// expectNowhere searches every process's directory and log.
+// expectNowhere searches every process's directory and log. It first plants a string, as a key's name, which the search must find.
 func (c *cluster) expectNowhere(secrets ...string) {
 	c.t.Helper()
+	planted := "planted-" + strings.ToLower(rand.Text())
+	ask[keyPair](c, "key", "create", planted, "--read-all")
+	places := []string{}
+	for _, p := range c.Servers {
+		places = append(places, p.Dir)
+	}
+	for _, p := range c.Controls {
+		places = append(places, filepath.Join(p.Dir, "config"), filepath.Join(p.Dir, "etcd"))
+	}
+	for _, place := range places {
+		c.eventually(func() error {
+			if len(c.filesWith(place, planted)) == 0 {
+				return errors.New("the search misses what was planted in " + place)
+			}
+			return nil
+		})
+	}
 	for _, p := range slices.Concat(c.Servers, c.Controls) {
-		for _, root := range []string{p.Dir, p.Log} {
-			must(c.t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-				if err != nil || !entry.Type().IsRegular() {
-					return nil // the processes run, so files come and go
-				}
-				held, _ := os.ReadFile(path)
-				held = append(held, c.decrypt(path, held)...)
-				for i, s := range secrets {
-					if bytes.Contains(held, []byte(s)) {
-						c.t.Errorf("%s holds secret %d", path, i)
-					}
-				}
-				return nil
-			}))
+		for _, path := range slices.Concat(c.filesWith(p.Dir, secrets...), c.filesWith(p.Log, secrets...)) {
+			c.t.Errorf("%s holds a secret", path)
 		}
 	}
+}
+
+// filesWith returns the files under a path that have any of the strings, in the clear or encrypted.
+func (c *cluster) filesWith(root string, wanted ...string) (paths []string) {
+	must(c.t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return nil // the processes run, so files come and go
+		}
+		held, _ := os.ReadFile(path)
+		held = append(held, c.decrypt(path, held)...)
+		if slices.ContainsFunc(wanted, func(s string) bool { return bytes.Contains(held, []byte(s)) }) {
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	return paths
 }
 
 // rollOut restarts every process, as docs/operate/access.md says. All of them read the same secret file.

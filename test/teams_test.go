@@ -169,6 +169,7 @@ func TestKeyCommands(t *testing.T) {
 			t.Errorf("%s: %v, %q", args, err, out)
 		}
 	}
+	c.expectNowhere(ink.SecretKey, chief.SecretKey)
 	c.Stop()
 	must(t, filepath.WalkDir(filepath.Dir(c.File), func(path string, d fs.DirEntry, err error) error {
 		if err != nil || d.IsDir() {

@@ -28,8 +28,8 @@ func TestTheUnitRequiresTheFirstMountAndWaitsForTheOthers(t *testing.T) {
 	dir := t.TempDir()
 	fstab, late := filepath.Join(dir, "fstab"), filepath.Join(dir, "late")
 	must(t, os.WriteFile(fstab, []byte("/dev/a "+late+" ext4 nofail 0 0\n/dev/b /never ext4 noauto,nofail 0 0\n/dev/c none swap nofail 0 0\n"), 0o600))
-	// The minus lets the server start once the time is up.
-	wait := exec.CommandContext(t.Context(), "sh", "-c", strings.ReplaceAll(find(`(?m)^ExecStartPre=-(/usr/bin/timeout .*)`), "$$", "$"))
+	// The minus lets the server start once the time is up. Without the plus, each of ReadWritePaths= would pass for mounted.
+	wait := exec.CommandContext(t.Context(), "sh", "-c", strings.ReplaceAll(find(`(?m)^ExecStartPre=-\+(/usr/bin/timeout .*)`), "$$", "$"))
 	wait.Env = append(os.Environ(), "LIBMOUNT_FSTAB="+fstab)
 	ended := make(chan error, 1)
 	go func() { ended <- wait.Run() }()

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
+	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -184,6 +186,10 @@ The cluster's FILE needs only a --read-all key and the endpoints of some servers
 func listSnapshots(cmd *cobra.Command, vault *backup.Vault, metrics string) (*[]backup.Snapshot, error) {
 	list, err := vault.List(cmd.Context())
 	if err != nil {
+		// With no file there would be no alert. One that is there has an age, which goes on rising.
+		if _, missing := os.Stat(metrics); metrics != "" && errors.Is(missing, fs.ErrNotExist) {
+			err = errors.Join(err, vault.WriteMetrics(metrics, nil))
+		}
 		return nil, err
 	}
 	if metrics != "" {

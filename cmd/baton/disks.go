@@ -7,8 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server"
@@ -88,9 +91,27 @@ func (f *serverFlags) openPieces(rt env.Runtime, log *slog.Logger, erasure *serv
 // isBesideSecret reports whether a disk that is in use has the secret file too. Whoever takes that disk can read it.
 func (f *serverFlags) isBesideSecret(held *pieces.Store) bool {
 	var file, dir syscall.Stat_t
+	mounts, _ := procfs.GetMounts() // without them, the files' own devices must do
+	system := fileSystemOf(mounts, f.secretFile)
 	return syscall.Stat(f.secretFile, &file) == nil && slices.ContainsFunc(held.Disks(), func(d pieces.DiskStatus) bool {
-		return d.Err == nil && syscall.Stat(d.Name, &dir) == nil && dir.Dev == file.Dev
+		return d.Err == nil && (syscall.Stat(d.Name, &dir) == nil && dir.Dev == file.Dev || system != "" && fileSystemOf(mounts, d.Name) == system)
 	})
+}
+
+// fileSystemOf returns the device of the mount that has a path, or nothing. Unlike a file's, that is the same in each subvolume of a btrfs.
+func fileSystemOf(mounts []*procfs.MountInfo, path string) (device string) {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	longest := 0
+	for _, m := range mounts {
+		point := strings.TrimSuffix(strings.ReplaceAll(m.MountPoint, `\040`, " "), "/") + "/"
+		if err == nil && len(point) >= longest && strings.HasPrefix(path+"/", point) {
+			device, longest = m.MajorMinorVer, len(point)
+		}
+	}
+	return device
 }
 
 func keepsPlainStore(dir string) bool {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +32,21 @@ func drainDir(
 		return result, err
 	}
 	say := newsTo(cmd.ErrOrStderr())
-	return result, client.EmptyDir(ctx, order, result.Moved, func(left int64) { say(byteCount(left) + " left on " + order.Dir) })
+	if err := client.EmptyDir(ctx, order, result.Moved, func(left int64) { say(byteCount(left) + " left on " + order.Dir) }); err != nil {
+		return result, err
+	}
+	status, err := client.Status()
+	result.Unerased = err != nil || !hasErased(status, order)
+	return result, nil
+}
+
+// hasErased tells a disk that its server has emptied from one that it has only done without, which nothing erases.
+func hasErased(status *api.Status, order api.DrainDir) bool {
+	return slices.ContainsFunc(status.Servers, func(s api.Server) bool {
+		return s.Name == order.Server && s.Health != api.Down && !slices.ContainsFunc(s.Disks, func(d api.Disk) bool {
+			return d.Problem != "" && filepath.Clean(d.Dir) == filepath.Clean(order.Dir)
+		})
+	})
 }
 
 func showDrainedDir(w io.Writer, o outcome) {
@@ -39,6 +55,9 @@ func showDrainedDir(w io.Writer, o outcome) {
 		fmt.Fprintf(w, "%s takes pieces again.\n", o.Dir)
 	case o.Complete:
 		fmt.Fprintf(w, "%s holds nothing that is needed, and may be destroyed. Take it out of the server's --dir flags before its next start.\n", o.Dir)
+		if o.Unerased {
+			fmt.Fprintln(w, "It has not been erased, since it or its server has failed. Wipe it before it leaves your hands.")
+		}
 	case o.Slots == 0:
 		fmt.Fprintf(w, "The server's other disks have room for all that is on %s.\n", o.Dir)
 	default:

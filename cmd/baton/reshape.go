@@ -39,7 +39,8 @@ func orderFlags(cmd *cobra.Command, defaultIn time.Duration) *api.Order {
 type outcome struct {
 	*api.Moved
 	Complete bool   `json:"complete"`
-	Dir      string `json:"dir,omitempty"` // of a drain of one disk
+	Dir      string `json:"dir,omitempty"`      // of a drain of one disk
+	Unerased bool   `json:"unerased,omitempty"` // that disk may still show files
 }
 
 // planning adds the flags of such a command. The function that it returns places the order and follows the plan.

@@ -24,7 +24,7 @@ func register(d *core.Draft, req *wire.Register) *wire.Reply {
 		return nil
 	}
 	switch s := d.Config.ServerNamed(boot.Name); {
-	case boot.Encryption == config.Plain && d.Config.RefusesPlain(s):
+	case boot.Encryption == config.Plain && d.Config.RefusesPlain(s) && (!req.Restored || s == nil || !d.AdmitsRestored(s.ID)):
 		return wire.Fail(errors.New("the cluster is encrypted, and this server has a plain folder"))
 	case s != nil && req.Previous == s.Boot && s.Address != boot.Address && d.Health[s.ID] != place.Down:
 		// Only a process at the same address shows, by holding the port, that the earlier one has ended.

@@ -28,6 +28,7 @@ func (s *Server) register(stored *config.Config) (*config.Server, error) {
 	boot := config.Boot{Name: s.Name, Zone: s.Zone, Weight: s.Weight, Address: s.Address, Endpoint: s.Endpoint, Log: s.Store.Head()}
 	boot.Build, boot.Formats = s.Build, format.Spoken()
 	boot.Domains = s.Domains
+	s.tasks.Go(s.deposit) // an interim owner's log goes on too
 	defer s.endInterim()
 	complained := s.Runtime.Elapsed()
 	for {
@@ -58,10 +59,12 @@ func (s *Server) tryToRegister(stored *config.Config, boot config.Boot) (*config
 	if err != nil {
 		return nil, err
 	}
-	if boot.Encryption, err = s.encryption(cfg); err != nil {
+	boot.Encryption, err = s.encryption(stored, cfg)
+	restored := errors.Is(err, errRestoredPlain) && cfg.Format >= format.Six
+	if err != nil && !restored {
 		return nil, err
 	}
-	registration := &wire.Register{Boot: boot}
+	registration := &wire.Register{Boot: boot, Restored: restored}
 	if before := cfg.ServerNamed(s.Name); before != nil {
 		if before.Log == boot.Log {
 			return before, nil
@@ -77,6 +80,9 @@ func (s *Server) tryToRegister(stored *config.Config, boot config.Boot) (*config
 		registration.Boot.Intact = true
 	}
 	reply, err := s.askController(&wire.Request{Register: registration})
+	if err != nil && restored {
+		return nil, errors.Join(errRestoredPlain, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ import (
 const (
 	// witnessWait is how long the disk check waits for servers that may be paused or cut off.
 	witnessWait = 300 * time.Millisecond
-	// In a cluster of more than askAllUpTo servers, it asks only those that share a route with this one.
+	// In a cluster of more than askAllUpTo servers, it asks only its keepers and those that share a route with it.
 	// Asking all would take a million connections to restart a thousand servers.
 	askAllUpTo = 100
 	// leavesProof is the format of the first program that could prove its disk whole. The disk that an older one has
@@ -122,6 +122,9 @@ func witnesses(cfg *config.Config, self config.ServerID) (asked []*config.Server
 				shares[id] = true
 			}
 		}
+	}
+	for _, keeper := range keepers(cfg, self) {
+		shares[keeper.ID] = true
 	}
 	for other := range cfg.Servers() {
 		if other.ID != self && (shares[other.ID] || cfg.ServerCount() <= askAllUpTo) {

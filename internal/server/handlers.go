@@ -15,6 +15,13 @@ const notBooted = "the server is starting"
 
 // Handle answers a message from another process, or from this server to itself.
 func (s *Server) Handle(req *wire.Request) *wire.Reply {
+	if req.Witness != nil {
+		return s.testify(req, s.dispatch(req))
+	}
+	return s.dispatch(req)
+}
+
+func (s *Server) dispatch(req *wire.Request) *wire.Reply {
 	if req.Watch != nil && s.loadErr == nil {
 		return s.follower.receipts.Answer(req, s.follower.answer)
 	}

@@ -28,6 +28,8 @@ func unevenMutants() []scriptedMutant {
 			in("loss.go", "return !hasDisk(present, mark)", "return false")},
 		{"dropped-route-is-a-lost-disk", "check/sim", "TestADiskIsWholeAfterItsInterimOwnerHasDroppedARoute",
 			"restart: ", one("server/diskcheck.go", "in == nil || ", "true || ")},
+		{"no-saved-witness", "check/sim", "TestADiskFromAMinuteWithNoControlPlaneIsFoundOutAfterAPowerCut",
+			"value: ", one("server/testimony.go", "req.Witness.Keep && ", "false && ")},
 
 		{"wait-counts-from-a-read", "sys/arrival", "TestABodyThatWasHeldUpIsLateBeforeItsFirstRead", "waited", unaware},
 		{"pause-waits-for-a-beat", "sys/arrival", "TestAPauseCountsBeforeTheHeartbeatHasNoticedIt", "waited", unaware},

@@ -42,6 +42,8 @@ type Term struct {
 	Frozen     atomic.Pointer[string]        // why the config cannot change; nil while it can
 	unreached  atomic.Pointer[[]config.ServerID]
 	rolls      rollCalls
+	// replacedAt is when a server last booted at another address, as a time.Duration, or 0.
+	replacedAt atomic.Int64
 
 	Config   *config.Config
 	Servers  []serverState         // indexed by id
@@ -64,6 +66,7 @@ type serverState struct {
 	health     place.Health
 	DownSince  time.Duration
 	inOutageAt time.Duration  // when an outage last explained that it is down
+	restoredAt time.Duration  // when it last asked to boot with records from before the cluster was encrypted
 	vacancyAt  config.Version // the config by which it was last found vacant, or not
 	reachedAt  time.Duration  // when its peers were last not found to miss it
 	presence   Presence
@@ -99,6 +102,9 @@ func (t *Term) Observe(next *config.Config, changed []config.RouteID) {
 		old := t.Config.Server(s.ID)
 		if old == nil || old.Zone != s.Zone || old.Address != s.Address || old.Weight != s.Weight || old.Leaves != s.Leaves {
 			t.copysets, t.ServersChanged = nil, now
+		}
+		if old != nil && old.Address != s.Address {
+			t.replacedAt.Store(int64(now))
 		}
 		if state := &t.Servers[s.ID]; state.boot != s.Boot {
 			// Giving up on a server changes its boot too, but not its log.

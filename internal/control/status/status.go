@@ -159,6 +159,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 		s.Plans[i].Complete = pending[p.ID] == 0 && !underWay[p.ID] && !holdsUpPlan(c, p, needed)
 	}
 	countLeavers(s, c, needed)
+	s.FormerTrust = v.FormerTrust(c, s.Departed)
 	slices.SortFunc(s.Servers, func(a, b api.Server) int { return api.CompareNames(a.Name, b.Name) })
 	s.Encryption = v.encryption(c, s.Servers)
 	return s

@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/sys/env"
 )
 
 // CreateKey returns a key that works on every server at once.
@@ -95,7 +96,12 @@ func (c *Client) RevokeKey(accessKey string) (*api.Revoked, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the key is revoked, but %w", notAsked(err))
 	}
+	lapses := c.rt.Elapsed() + status.FormerTrust
 	tally(r, c.awaitVersion(status.Servers, r.Version), status.Departed)
+	if left := lapses - c.rt.Elapsed(); r.Everywhere && left > 0 {
+		c.waiting("a drained or replaced process may still run behind a cut, and has yet to stop trusting its keys")
+		env.Sleep(c.rt, left)
+	}
 	return r, nil
 }
 

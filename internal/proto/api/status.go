@@ -42,6 +42,8 @@ type Status struct {
 	Stopped  Stopped           `json:"stopped"`
 	// Frozen says why the config cannot change. It is empty while it can.
 	Frozen string `json:"frozen,omitempty"`
+	// FormerTrust is for how much longer a drained or replaced process that is cut off may take the teams' keys.
+	FormerTrust time.Duration `json:"former_trust_ns,omitempty"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
 	// UnknownHosts keep the format from rising: clients use them, and they are under none of the cluster's domains.

@@ -30,13 +30,19 @@ type WatchReply struct {
 
 // Witness asks for the furthest Sender that the receiver has seen from a server. It is part of the disk check.
 // A server also answers, as Version, with the newest config that it has seen that server have.
-type Witness struct{ Server config.ServerID }
+type Witness struct {
+	Server config.ServerID
+	// Keep, from format 6, has the receiver save the request's own stamp, so that it still knows of it after a power cut.
+	Keep bool `msg:",omitempty"`
+}
 
 // Register records a boot in the config, and the reply's Version is the one that did. Previous is the boot that the
 // disk was checked against, or 0 for a new server; the answer is Conflict if that is no longer the latest.
 type Register struct {
 	Boot     config.Boot
 	Previous config.Version
+	// Restored, from format 6, says that a plain server of an encrypted cluster has records from before the encryption.
+	Restored bool `msg:",omitempty"`
 }
 
 // Report is a server's heartbeat, with the progress that it has not yet reported in this Term.

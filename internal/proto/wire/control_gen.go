@@ -580,20 +580,38 @@ func (z Latest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Register) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Boot"
-	o = append(o, 0x82, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
-	o, err = z.Boot.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Boot")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Restored == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Previous"
-	o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73)
-	o, err = z.Previous.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Previous")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Boot"
+		o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+		o, err = z.Boot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Boot")
+			return
+		}
+		// string "Previous"
+		o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73)
+		o, err = z.Previous.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Previous")
+			return
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Restored"
+			o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Restored)
+		}
 	}
 	return
 }
@@ -632,6 +650,12 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Previous")
 				return
 			}
+		case "Restored":
+			z.Restored, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restored")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -646,7 +670,7 @@ func (z *Register) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Register) Msgsize() (s int) {
-	s = 1 + 5 + z.Boot.Msgsize() + 9 + z.Previous.Msgsize()
+	s = 1 + 5 + z.Boot.Msgsize() + 9 + z.Previous.Msgsize() + 9 + msgp.BoolSize
 	return
 }
 
@@ -2579,13 +2603,31 @@ func (z *WatchReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Witness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Server"
-	o = append(o, 0x81, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-	o, err = z.Server.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Server")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Keep == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Server"
+		o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+		o, err = z.Server.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Server")
+			return
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Keep"
+			o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
+			o = msgp.AppendBool(o, z.Keep)
+		}
 	}
 	return
 }
@@ -2618,6 +2660,12 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Server")
 				return
 			}
+		case "Keep":
+			z.Keep, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keep")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2632,6 +2680,6 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Witness) Msgsize() (s int) {
-	s = 1 + 7 + z.Server.Msgsize()
+	s = 1 + 7 + z.Server.Msgsize() + 5 + msgp.BoolSize
 	return
 }

@@ -2636,13 +2636,31 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Witness == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 1
-				// string "Server"
-				o = append(o, 0x81, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
-				o, err = z.Witness.Server.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Witness", "Server")
-					return
+				// check for omitted fields
+				zb0020Len := uint32(2)
+				var zb0020Mask uint8 /* 2 bits */
+				_ = zb0020Mask
+				if z.Witness.Keep == false {
+					zb0020Len--
+					zb0020Mask |= 0x2
+				}
+				// variable map header, size zb0020Len
+				o = append(o, 0x80|uint8(zb0020Len))
+
+				// skip if no fields are to be emitted
+				if zb0020Len != 0 {
+					// string "Server"
+					o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
+					o, err = z.Witness.Server.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Witness", "Server")
+						return
+					}
+					if (zb0020Mask & 0x2) == 0 { // if not omitted
+						// string "Keep"
+						o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
+						o = msgp.AppendBool(o, z.Witness.Keep)
+					}
 				}
 			}
 		}
@@ -2652,20 +2670,38 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Register == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "Boot"
-				o = append(o, 0x82, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
-				o, err = z.Register.Boot.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Register", "Boot")
-					return
+				// check for omitted fields
+				zb0021Len := uint32(3)
+				var zb0021Mask uint8 /* 3 bits */
+				_ = zb0021Mask
+				if z.Register.Restored == false {
+					zb0021Len--
+					zb0021Mask |= 0x4
 				}
-				// string "Previous"
-				o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73)
-				o, err = z.Register.Previous.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Register", "Previous")
-					return
+				// variable map header, size zb0021Len
+				o = append(o, 0x80|uint8(zb0021Len))
+
+				// skip if no fields are to be emitted
+				if zb0021Len != 0 {
+					// string "Boot"
+					o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+					o, err = z.Register.Boot.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Register", "Boot")
+						return
+					}
+					// string "Previous"
+					o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x76, 0x69, 0x6f, 0x75, 0x73)
+					o, err = z.Register.Previous.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Register", "Previous")
+						return
+					}
+					if (zb0021Mask & 0x4) == 0 { // if not omitted
+						// string "Restored"
+						o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+						o = msgp.AppendBool(o, z.Register.Restored)
+					}
 				}
 			}
 		}
@@ -4251,6 +4287,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Witness", "Server")
 							return
 						}
+					case "Keep":
+						z.Witness.Keep, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Witness", "Keep")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -4299,6 +4341,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						bts, err = z.Register.Previous.UnmarshalMsg(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Register", "Previous")
+							return
+						}
+					case "Restored":
+						z.Register.Restored, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Register", "Restored")
 							return
 						}
 					default:
@@ -4740,13 +4788,13 @@ func (z *Request) Msgsize() (s int) {
 	if z.Witness == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 7 + z.Witness.Server.Msgsize()
+		s += 1 + 7 + z.Witness.Server.Msgsize() + 5 + msgp.BoolSize
 	}
 	s += 9
 	if z.Register == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 5 + z.Register.Boot.Msgsize() + 9 + z.Register.Previous.Msgsize()
+		s += 1 + 5 + z.Register.Boot.Msgsize() + 9 + z.Register.Previous.Msgsize() + 9 + msgp.BoolSize
 	}
 	s += 7
 	if z.Report == nil {

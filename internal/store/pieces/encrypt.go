@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/keyfile"
 	crypt "baton.example/baton/internal/sys/seal"
 )
@@ -30,7 +31,12 @@ func (v *volume) unlock() (*crypt.Key, error) {
 		return nil, err
 	}
 	used := slices.Contains(names, labelName) || slices.Contains(names, dataName(0))
-	return keyfile.Unlock(v.dir, v.disk.ring(), used)
+	var key *crypt.Key
+	err = disk.Insist(v.awaitRoom, func() (err error) {
+		key, err = keyfile.Unlock(v.dir, v.disk.ring(), used)
+		return err
+	})
+	return key, err
 }
 
 // encryptedFormat in the label keeps out whoever would take the pieces for plain ones: an older program,

@@ -24,7 +24,12 @@ func Unlock(files disk.FS, ring keyfile.Ring) (*seal.Key, error) {
 		_, _, isSegment := seglog.ParseFileName(name)
 		return isSegment || name == indexDir
 	})
-	key, err := keyfile.Unlock(files, ring, used)
+	// A full btrfs refuses to overwrite the key with its new wraps.
+	var key *seal.Key
+	err = disk.Insist(func() bool { return files.Remove(ballastName) == nil && files.SyncDir() == nil }, func() (err error) {
+		key, err = keyfile.Unlock(files, ring, used)
+		return err
+	})
 	if errors.Is(err, keyfile.ErrKeyLost) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

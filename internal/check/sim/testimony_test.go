@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/api"
+)
+
+func TestADiskFromAMinuteWithNoControlPlaneIsFoundOutAfterAPowerCut(t *testing.T) {
+	s, dead, back, third := trio(t)
+	mend := s.stopLedger()
+	backup := back.disk.Clone(s.Rand)
+	var put *call
+	for range 6 {
+		put = s.beginPut(back, false)
+		s.awaitOK("the put", put)
+		s.wait(10 * time.Second)
+	}
+	for _, n := range s.nodes {
+		s.cutPower(n)
+	}
+	s.changeController()
+	s.replaceDisk(back, backup.Synced(s.Rand))
+	s.boot(third)
+	s.boot(back)
+	s.wait(time.Second)
+	mend()
+	s.until("the boots", func() bool { return back.serving() && third.serving() })
+	s.wait(5 * time.Second)
+	if got := s.config.Server(back.id); got.Lost != got.Boot {
+		t.Errorf("value: the old disk is only in doubt, while %s is dead", dead.name)
+	}
+	if got := s.resume(api.Resume{}); got.Routes != 0 {
+		t.Errorf("value: %+v is resumed", got)
+	}
+}
+
+func TestARevocationOutwaitsAFormerServerThatIsCutOff(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		s := scripted(t, 6, time.Hour, "b")
+		key := s.makeKey(t, api.CreateKey{Name: "team", Write: []string{"b"}})
+		former := s.nonOwners()[0]
+		if !replaced {
+			orderDrain(t, s, former.name, 0)
+		}
+		s.Run(2 * time.Minute)
+		s.cutApart(former)
+		cut := s.Elapsed()
+		s.Run(5 * time.Second)
+		if replaced {
+			s.await("the new machine's boot", time.Minute, s.claimName(former, "new-"+former.name))
+		}
+		s.revokeBut(t, key)
+		if since := s.Elapsed() - cut; since < api.KeysTrustedFor {
+			t.Errorf("replaced: %v. The revocation is confirmed %v after the cut, when %s still trusts its keys", replaced, since, former.name)
+		}
+	}
+}

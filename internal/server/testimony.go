@@ -1,0 +1,87 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
+	"baton.example/baton/internal/store/records"
+)
+
+// The config has how far each log has come, so the disk check knows an old disk though every process has ended.
+// But writes go on while the config stands still. A server then has some others save its position.
+const (
+	depositEvery = 2 * time.Second
+	// depositAfter is longer than the controller takes to put a position into the config.
+	depositAfter = 6 * time.Second
+	mostKeepers  = 8
+)
+
+// keepers returns the servers that save a server's position. They are spread over the ids, so that few share its fate.
+func keepers(cfg *config.Config, self config.ServerID) (some []*config.Server) {
+	all := slices.Collect(cfg.Servers())
+	others := slices.DeleteFunc(slices.Concat(all[self:], all[:self-1]), func(s *config.Server) bool { return s.Leaves != 0 })
+	n := min(len(others), mostKeepers)
+	for i := range n {
+		some = append(some, others[i*len(others)/n])
+	}
+	return some
+}
+
+// deposit tells the keepers how far the log has come, for as long as the config lacks changes that are depositAfter old.
+func (s *Server) deposit() {
+	var lately [depositAfter / depositEvery]record.Seq // the last change as of each tick, oldest first
+	for s.tasks.Tick(depositEvery) {
+		due := lately[0]
+		copy(lately[:], lately[1:])
+		lately[len(lately)-1] = s.Store.Changed()
+		cfg, p := s.follower.newest.Current(), s.answeringPeers()
+		if p == nil || cfg.Format < format.Six || due <= cfg.Server(p.Self).Furthest().Seq {
+			continue
+		}
+		for _, keeper := range keepers(cfg, p.Self) {
+			req := &wire.Request{From: p.Sender(), Witness: &wire.Witness{Server: p.Self, Keep: true}}
+			s.Network.Send(keeper.Address, req, depositEvery, func(*wire.Reply, error) {})
+		}
+	}
+}
+
+// answeringPeers returns nil unless this process answers for its records.
+func (s *Server) answeringPeers() *peers.Peers {
+	if r := s.running.Load(); r != nil {
+		return r.peers
+	}
+	if in := s.interim.Load(); in != nil && !in.ended.Load() {
+		return in.peers
+	}
+	return nil
+}
+
+// testify adds what this server has saved to the answer from its memory. It needs no boot, since after a power cut all start at once.
+func (s *Server) testify(req *wire.Request, remembered *wire.Reply) *wire.Reply {
+	name := fmt.Sprintf("witness/%08x", req.Witness.Server)
+	var saved wire.Sender
+	values, err := s.Store.Values(name)
+	if err == nil && len(values) > 0 {
+		_, err = saved.UnmarshalMsg(values[0].Data)
+	}
+	if err == nil && req.Witness.Keep && isFurther(req.From, saved) {
+		stamp := wire.Sender{Server: req.From.Server, Boot: req.From.Boot, Log: req.From.Log}
+		encoded, _ := stamp.MarshalMsg(nil) // it cannot fail
+		err = s.Store.Submit(records.Batch{Values: []records.Value{{Name: name, Data: encoded}}}).Wait()
+	}
+	if err != nil || !isFurther(saved, *cmp.Or(remembered.Witness, &wire.Sender{})) {
+		return remembered
+	}
+	return &wire.Reply{From: remembered.From, Witness: &saved}
+}
+
+func isFurther(a, b wire.Sender) bool {
+	return cmp.Or(cmp.Compare(a.Boot, b.Boot), cmp.Compare(a.Log.Seq, b.Log.Seq)) > 0
+}
