@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -42,6 +43,9 @@ func ListRevoked(c *config.Config, query api.RevokedQuery) (*[]api.KeyToken, err
 // ImportBucket gives a bucket the settings that it lacks, unless they were removed here.
 // What it has is newer than any export. If the bucket is to be created first, the result says so.
 func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
+	if order.IsNew() && d.Config.Format < format.Five {
+		return nil, api.ErrTooNew
+	}
 	result, b := &api.Imported{}, d.Config.BucketNamed(order.Bucket)
 	if b == nil {
 		if d.Config.HasRemoved(config.WholeBucket, order.Bucket) {

@@ -11,7 +11,6 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/s3"
 	"baton.example/baton/internal/sys/env"
@@ -126,10 +125,7 @@ func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 		return nil, err
 	}
 	isNew := func(k api.Key) bool { return (*api.ImportKey)(&k).Order().IsNew() }
-	hasNew := func(b api.Bucket) bool {
-		return b.Tags != "" || b.Policy != "" || b.PublicBlock != nil || len(b.Lifecycle) > 0 || b.Versioning != record.Unversioned
-	}
-	anyNew := slices.ContainsFunc(export.Keys, isNew) || slices.ContainsFunc(export.Buckets, hasNew)
+	anyNew := slices.ContainsFunc(export.Keys, isNew) || slices.ContainsFunc(export.Buckets, api.Bucket.IsNew)
 	if err := t.Client.checkFormat(anyNew); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -106,9 +107,14 @@ func (k *CreateKey) IsNew() bool {
 	return k.Gateway || k.NoDestroy || k.Prefix != nil || k.Expires != nil
 }
 
+// IsNew reports whether the bucket has a setting that format 4 cannot hold.
+func (b Bucket) IsNew() bool {
+	return b.Tags != "" || b.Policy != "" || b.PublicBlock != nil || len(b.Lifecycle) > 0 || b.Versioning != record.Unversioned
+}
+
 // ErrTooNew refuses an order that IsNew.
-var ErrTooNew = errors.New("keys with --gateway, --no-destroy, --prefix or --expires, and buckets' tags and " +
-	"public access, need format 5: finish the upgrade first")
+var ErrTooNew = errors.New("keys with --gateway, --no-destroy, --prefix or --expires, and buckets' tags, " +
+	"versioning, lifecycle rules and public access, need format 5: finish the upgrade first")
 
 // Arguments implements Logged.
 func (k *CreateKey) Arguments() (string, bool) {
