@@ -28,7 +28,7 @@ func (s *Server) register(stored *config.Config) (*config.Server, error) {
 	boot := config.Boot{Name: s.Name, Zone: s.Zone, Weight: s.Weight, Address: s.Address, Endpoint: s.Endpoint, Log: s.Store.Head()}
 	boot.Build, boot.Formats = s.Build, format.Spoken()
 	boot.Domains = s.Domains
-	s.tasks.Go(s.deposit) // an interim owner's log goes on too
+	var deposits depositor // an interim owner's log goes on too
 	defer s.endInterim()
 	complained := s.Runtime.Elapsed()
 	for {
@@ -44,6 +44,7 @@ func (s *Server) register(stored *config.Config) (*config.Server, error) {
 		if err := s.beginInterim(stored); err != nil {
 			return nil, err
 		}
+		s.deposit(&deposits)
 		if now := s.Runtime.Elapsed(); now-complained >= complainEvery {
 			s.Log.Warn("waiting to boot", "reason", err)
 			complained = now

@@ -20,6 +20,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 	var unanswered int
 	var last *wire.Request
 	var unsent backlog
+	var deposits depositor
 	rollCalls := s.startRollCalls(r, progressed)
 	measured, allLoads := s.Runtime.Elapsed(), true
 	// The next report goes at the next tick, or soon after there is progress.
@@ -32,6 +33,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 	}
 	for all := true; !soon && !s.tasks.Stopped() || s.tasks.Sleep(reportGap); {
 		soon = true
+		s.deposit(&deposits)
 		standing := rollCalls.current() // first, so that the rest of the report is no older
 		progress, synced := r.owner.Progress(all)
 		err := s.awaitBeating(synced, last)

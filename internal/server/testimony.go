@@ -34,21 +34,31 @@ func keepers(cfg *config.Config, self config.ServerID) (some []*config.Server) {
 	return some
 }
 
-// deposit tells the keepers how far the log has come, for as long as the config lacks changes that are depositAfter old.
-func (s *Server) deposit() {
-	var lately [depositAfter / depositEvery]record.Seq // the last change as of each tick, oldest first
-	for s.tasks.Tick(depositEvery) {
-		due := lately[0]
-		copy(lately[:], lately[1:])
-		lately[len(lately)-1] = s.Store.Changed()
-		cfg, p := s.follower.newest.Current(), s.answeringPeers()
-		if p == nil || cfg.Format < format.Six || due <= cfg.Server(p.Self).Furthest().Seq {
-			continue
-		}
-		for _, keeper := range keepers(cfg, p.Self) {
-			req := &wire.Request{From: p.Sender(), Witness: &wire.Witness{Server: p.Self, Keep: true}}
-			s.Network.Send(keeper.Address, req, depositEvery, func(*wire.Reply, error) {})
-		}
+// depositor belongs to one task, which calls deposit at least about every depositEvery.
+type depositor struct {
+	next time.Duration
+	// oldest is a change that the config lacks, or 0, and since is when that was noticed.
+	oldest record.Seq
+	since  time.Duration
+}
+
+// deposit tells the keepers how far the log has come, for as long as the config lacks a change that is depositAfter old.
+func (s *Server) deposit(d *depositor) {
+	cfg, p, now := s.follower.newest.Current(), s.answeringPeers(), s.Runtime.Elapsed()
+	if p == nil || cfg.Format < format.Six {
+		return
+	}
+	known := cfg.Server(p.Self).Furthest().Seq
+	if d.oldest <= known {
+		d.oldest, d.since = s.Store.Changed(), now
+	}
+	if d.oldest <= known || now < max(d.next, d.since+depositAfter) {
+		return
+	}
+	d.next = now + depositEvery
+	for _, keeper := range keepers(cfg, p.Self) {
+		req := &wire.Request{From: p.Sender(), Witness: &wire.Witness{Server: p.Self, Keep: true}}
+		s.Network.Send(keeper.Address, req, depositEvery, func(*wire.Reply, error) {})
 	}
 }
 

@@ -97,6 +97,9 @@ func newScriptAt(t *testing.T, level format.Level, settings config.Settings) *sc
 		if r := p.Request.Report; r != nil {
 			r.Changed = 0 // a put then leads to no new config, so its blob's era stays open until the script has changed something
 		}
+		if w := p.Request.Witness; w != nil && w.Keep {
+			p.Lost = true // only the line above makes the config lag, and the keepers' logs must stay still too
+		}
 		if p.Reply != nil && s.onAnswer != nil {
 			s.onAnswer(p)
 		}
