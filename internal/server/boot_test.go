@@ -8,8 +8,8 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
-func TestTheDiskCheckAsksEveryoneOrThoseWhoShareARoute(t *testing.T) {
-	for servers, want := range map[int]int{askAllUpTo: askAllUpTo - 1, askAllUpTo + 1: 4} {
+func TestTheDiskCheckAsksEveryoneOrItsKeepersAndThoseWhoShareARoute(t *testing.T) {
+	for servers, want := range map[int]int{askAllUpTo: askAllUpTo - 1, askAllUpTo + 1: 3 + mostKeepers} { // server 2 is both
 		d := config.Delta{
 			CreateBuckets: []config.NewBucket{{Name: "a", Owners: config.Owners{1, 2, 3}}, {Name: "b", Owners: config.Owners{4, 5, 6}}},
 			Fix:           []config.Fix{{Route: 1, Owners: config.Owners{3, 7, 8}}},
@@ -22,7 +22,7 @@ func TestTheDiskCheckAsksEveryoneOrThoseWhoShareARoute(t *testing.T) {
 			t.Fatal(err)
 		}
 		asked := witnesses(cfg, 1)
-		for _, id := range []config.ServerID{2, 3, 7, 8} {
+		for _, id := range []config.ServerID{2, 3, 7, 8, 14, 89} {
 			if len(asked) != want || !slices.Contains(asked, cfg.Server(id)) {
 				t.Errorf("of %d servers it asks %d, and must ask %d with server %d among them", servers, len(asked), want, id)
 			}
