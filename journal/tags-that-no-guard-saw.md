@@ -15,6 +15,6 @@
 
 **Cost.** A change of tags that meets another write gets 503 if it is late, and 500 if its own commit was in doubt. It expires the key's earlier reservations.
 
-**Left.** The tags of an old version can show and go again if their call's head reaches one owner and loses. A removal of a version does not look at its tags.
+**Left.** The tags of an old version can show and go again if their call's head reaches one owner and loses. [Removals](a-late-removal-destroyed-tags.md) got a rule later.
 
 **Test.** `tags_test.go` in the simulator, and the mutants `t1-*` to `t4-*`.

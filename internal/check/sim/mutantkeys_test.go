@@ -31,6 +31,8 @@ func keyMutants() []scriptedMutant {
 			one(call, "case coord.Late(t.waited()):", "case false:")},
 		{"t3-carry-no-row", sim, removal, wrong, one("server/coord/versions.go", "r.Retag != nil", "false")},
 		{"t3-trust-any-win", sim, "TestAHeadThatHasLostUndoesNoTagsByItsRow", wrong, one(call, "!t.RowStands", "false")},
+		{"t5-remove-later-tags", sim, "TestAnAbandonedRemovalDestroysNoLaterTags", "overlooked",
+			one("server/object/lateremoval.go", "!a.isLate()", "true")},
 		{"t4-overlook-tags", sim, "TestAnAbandonedWriteUndoesNoLaterRetag", wrong,
 			one("server/coord/decide.go", "s.retagged && s.late", "false")},
 		{"t4-reservation-overlooks-tags", sim, "TestARetagOutlivesAnEarlierReservationAndFreesNoBytes", "reserved write ends",

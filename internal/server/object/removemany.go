@@ -49,7 +49,7 @@ func (s *Service) RemoveNoncurrent(c access.Caller, req Removals) (removed Remov
 			if !present.VersionID().Above(rows[0].Origin) {
 				return errHistoryChanged
 			}
-			return nil
+			return ageOfRemoval(p, req.Reserved).spareAsOf(present, &head, rows...)
 		}
 		return s.removeAll(p.Records, head.Key, w, rows)
 	})

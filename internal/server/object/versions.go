@@ -131,7 +131,7 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 			}
 		}
 		marker = v.Record.IsMarker()
-		if err = s.remove(p.Records, &v, w); errors.Is(err, coord.ErrIndeterminate) {
+		if err = s.remove(ageOfRemoval(p, req.Reserved), &v, w); errors.Is(err, coord.ErrIndeterminate) {
 			// From here on it is about one id, so that it can be repeated.
 			nullInDoubt = nullInDoubt || req.Version.Null && req.If != nil
 			req.Version = record.VersionRef{ID: id}
@@ -166,8 +166,8 @@ func untilRemoved(records *coord.Coordinator, remove func() error) error {
 }
 
 // remove is rule V6.
-func (s *Service) remove(records *coord.Coordinator, v *version, w coord.Write) (err error) {
-	id, head := v.Record.VersionID(), &v.head.Record
+func (s *Service) remove(age removalAge, v *version, w coord.Write) (err error) {
+	records, id, head := age.records, v.Record.VersionID(), &v.head.Record
 	w.Removal = &coord.Removal{IDs: []record.Ballot{id}}
 	if id == head.VersionID() {
 		if w.Removal.Heir, err = heirOf(records, &v.head); err != nil {
@@ -182,7 +182,7 @@ func (s *Service) remove(records *coord.Coordinator, v *version, w coord.Write) 
 		if head.Head().Null == id && present.Head().Null != id {
 			return errHistoryChanged // a save has replaced it
 		}
-		return nil
+		return age.spareAsOf(present, &v.head, &v.Record)
 	}
 	return s.commitRemoval(records, v.head.Key, w, v.Record.Manifest)
 }
