@@ -10,8 +10,10 @@
 
 **Not used.** One ballot for the row, announced in time. That would refuse every late call whose version is replaced under it.
 
-**Left.** A lost head's row can still show for a while. Hiding it needs a head that holds the tags until the next one stores them, as with removals, and so a second carried row.
+**The same cause in B25.** A reader saw the tags of a lost head's row. A removal that had read that row earlier then made the version current with its old tags. A removal now reads its heir again in its round, if the head's ballot has changed.
+
+**Left.** A reader can still see those tags after that second reading, and before the removal commits (`TestTagsThatALostHeadShowsDuringARemovalDoNotGoBack`, expected to fail). A reader could confirm the head again after each row with changed tags, but that would make changes of tags late on a busy key. The whole fix is a head that holds the tags until the next one stores them, as with removals. It needs a second carried row.
 
 **Cost.** One more round for a change that has met a rival.
 
-**Test.** `TestAHeadThatHasLostUndoesNoTagsByItsRow`, and the mutant `t3-trust-any-win`.
+**Test.** `TestAHeadThatHasLostUndoesNoTagsByItsRow`, `TestARemovalKeepsTheTagsThatALostHeadHasShown`, and the mutant `t3-trust-any-win`.

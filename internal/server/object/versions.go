@@ -182,6 +182,13 @@ func (s *Service) remove(age removalAge, v *version, w coord.Write) (err error) 
 		if head.Head().Null == id && present.Head().Null != id {
 			return errHistoryChanged // a save has replaced it
 		}
+		if heir := w.Removal.Heir; heir != nil && present.Ballot != head.Ballot {
+			// A head that has lost to that round may have left other tags in the row (rule T3).
+			row, err := records.Get(coord.ByID(v.head.Key.Row(heir.Origin)), false)
+			if err != nil || row.Record.Source() != heir.Source() {
+				return cmp.Or(err, errHistoryChanged)
+			}
+		}
 		return age.spareAsOf(present, &v.head, &v.Record)
 	}
 	return s.commitRemoval(records, v.head.Key, w, v.Record.Manifest)

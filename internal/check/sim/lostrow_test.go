@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/object"
+)
+
+// loseRetag leaves a version's new tags in its row on owner a. Their head loses to a reader's round.
+func (s *versionScene) loseRetag(v record.VersionRef, blocked ...requests) {
+	tagger := s.nonOwners()[2]
+	s.block(append(blocked, scans(), commits().from(tagger).notTo(s.a))...)
+	s.on(tagger, func(c *session) { _ = tagging(v, "a=1")(c) })
+	s.Run(100 * ms)
+	s.kill(tagger)
+	s.block(append(blocked, scans(), queries().to(s.a))...)
+	s.do(s.t, s.other, getOf("b", "k"))
+}
+
+func TestARemovalKeepsTheTagsThatALostHeadHasShown(t *testing.T) {
+	s := newVersionScene(t)
+	v, held := s.save("first", "second"), roundsBeginning().from(s.n)
+	s.block(held)
+	end := s.begin(removing(v[1]))
+	s.loseRetag(v[0], held)
+	s.block(held, queries().to(s.c))
+	s.expectTags(v[0], "first", "a=1")
+	succeeds(t, end())
+	s.expectTags(v[0], "first", "a=1")
+}
+
+// The reader confirms the head before the removal's round, and reads the row after the removal has.
+func TestTagsThatALostHeadShowsDuringARemovalDoNotGoBack(t *testing.T) {
+	s := newVersionScene(t)
+	v := s.save("first", "second")
+	s.loseRetag(v[0])
+	var seen [2]record.Tags
+	read := func(tags *record.Tags) func(*session) error {
+		return func(c *session) error {
+			file, err := c.Read(object.Read{Bucket: "b", Key: "k", Version: v[0]})
+			if err == nil {
+				*tags = file.Meta.Tags()
+			}
+			return err
+		}
+	}
+	rowReads := func(p *world.Packet) bool { return queries().from(s.other)(p) && record.IsRow(p.Request.Query.Key.Name) }
+	unheard := func(p *world.Packet) bool { return p.To == s.a.name && p.From != s.other.name }
+	s.block(scans(), rowReads, unheard, commits().from(s.n))
+	s.on(s.other, func(c *session) { succeeds(t, read(&seen[0])(c)) })
+	s.Run(100 * ms)
+	end := s.begin(removing(v[1]))
+	s.block(scans(), queries().from(s.other).to(s.c), commits().from(s.n))
+	s.Run(100 * ms)
+	succeeds(t, end())
+	s.Run(aWhile)
+	s.do(t, s.other, read(&seen[1]))
+	var err error
+	if seen[0] != "" && seen[1] == "" {
+		err = fmt.Errorf("a reader has seen the tags %q, which have gone again", seen[0])
+	}
+	known.Bug(t, err)
+}
