@@ -18,7 +18,16 @@ const (
 	renewEvery = 50 * time.Millisecond
 )
 
-func (p *Pulse) isRunningLate() bool { return p.waited() >= pulseRest && p.works() }
+func (p *Pulse) isRunningLate() bool {
+	return p.waited() >= pulseRest && p.works() && !p.inRound.Load()
+}
+
+// makeWay has the Pulse, which may be nil, hold no turn from now on.
+func (p *Pulse) makeWay() {
+	if p != nil {
+		p.inRound.Store(true)
+	}
+}
 
 // holdTurn announces a ballot again and again, for as long as the call needs it.
 func (p *Pulse) holdTurn(c *Coordinator) {

@@ -95,6 +95,9 @@ func (w *writer) nextStep() step {
 // ask makes a step's query. It returns the step that has come of that, and the ballot that the query has named.
 func (w *writer) ask(s step) (_ step, ballot record.Ballot, t *findings, err error) {
 	q := question{intent: wire.Propose, room: w.needsRoom()}
+	if s == promising || s == bidding {
+		w.Pulse.makeWay()
+	}
 	switch s {
 	case announcing:
 		w.placedIn = 0
