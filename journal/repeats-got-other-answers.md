@@ -24,8 +24,8 @@ In `sequences/05`, a noncurrent null version that a save had replaced counted fo
 **Cost.** One read for such a retry, one for the reservation of a removal, and one round for such a save.
 
 **Left.**
-- `writes/04` without versions: if the copy is gone and nothing pins its source, the retry succeeds with no ETag (`TestTheRepeatOfACopyThatIsGoneHasItsETag`, expected to fail).
-  Going by the source's date was rejected: a save during the first attempt's copy is older than that copy too. The lineage would have to keep ETags.
+- `writes/04` without versions: the copy may be gone, with nothing to pin its source. Its origin outlasts it in the lineage, so the origin's counter now ends in 16 bits of the ETag's digest. A retry gives the source's ETag if that fits, and the source is dated before the copy (`TestTheRepeatOfACopyThatIsGoneHasItsETag`).
+  The date alone was rejected: a save during the first attempt's copy is older than that copy too. Such a save still passes once in 65,536 times, where 0.5.0 passed every one. If the source has changed as well, or is of parts, the retry has no ETag.
 - A hedged DeleteObjects that removes a null marker can still leave out that it was one.
 - `sequences/01`: a retry gets 500 if versioning was enabled after its first attempt. No record shows whether that value was decided before, which rule V2 needs to know.
 - `sequences/10`: two attempts at one part can both be stored, and both count until the upload ends. Under one name, a late attempt could replace the blobs of a completed file's part.

@@ -14,7 +14,6 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 )
 
@@ -153,14 +152,14 @@ func (r repeater) copiesAroundASave(key string, headers ...string) error {
 	return nil
 }
 
-// Without versions, no record keeps that ETag. Only a source that is pinned shows it.
+// Without versions, no record keeps that ETag. A source that is pinned shows it, and so does one that fits the copy's origin.
 func TestTheRepeatOfACopyThatIsGoneHasItsETag(t *testing.T) {
 	share(t)
 	r := repeater{startCluster(t, local.Options{Servers: 3}), t, "plain"}
 	r.call(http.MethodPut, "", "")
 	etag := r.call(http.MethodPut, "/source", "copied").Get("ETag")
 	must(t, r.copiesAroundASave("pinned", "X-Amz-Copy-Source-If-Match: "+etag))
-	known.Bug(t, r.copiesAroundASave("loose"))
+	must(t, r.copiesAroundASave("loose"))
 }
 
 func (r repeater) removesNullFromAFormerBucket() {

@@ -48,7 +48,9 @@ func TestTagsThatALostHeadShowsDuringARemovalDoNotGoBack(t *testing.T) {
 			return err
 		}
 	}
-	rowReads := func(p *world.Packet) bool { return queries().from(s.other)(p) && record.IsRow(p.Request.Query.Key.Name) }
+	rowReads := func(p *world.Packet) bool {
+		return queries().from(s.other)(p) && record.IsRow(p.Request.Query.Key.Name)
+	}
 	unheard := func(p *world.Packet) bool { return p.To == s.a.name && p.From != s.other.name }
 	s.block(scans(), rowReads, unheard, commits().from(s.n))
 	s.on(s.other, func(c *session) { succeeds(t, read(&seen[0])(c)) })

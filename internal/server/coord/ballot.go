@@ -24,6 +24,9 @@ func (o *op) choose(id record.WriteID, attempt uint32) record.Ballot {
 	if o.counter > now && o.versioned() {
 		o.counter += uint64(id) % counterSpread
 	}
+	if o.ending != nil {
+		o.counter += uint64(*o.ending - uint16(o.counter))
+	}
 	return record.Ballot{Window: o.window.Num, Counter: o.counter, Write: id, Attempt: attempt}
 }
 

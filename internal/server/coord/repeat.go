@@ -3,6 +3,8 @@ package coord
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -21,6 +23,16 @@ func (c Call) MayBeRetry() bool { return c.Name != "" && !c.First }
 
 // WriteID returns the id under which a named call writes a value. The value of a Whole call may be nil.
 func (c Call) WriteID(value *record.Record) record.WriteID { return c.id(value) }
+
+// endingOf is the digest of an ETag with which the origin of a Whole call's value ends. Its id leaves the content out,
+// and without versions only the origin outlasts the value.
+func endingOf(etag string) uint16 { return uint16(xxhash.Sum64String(etag)) }
+
+// IsCopyOf reports whether a Whole call has written a file's bytes under an origin. A file that has replaced the call's
+// source passes only if it did so before the copy was committed, and then once in 65,536 times.
+func IsCopyOf(origin record.Ballot, source *record.Record) bool {
+	return uint16(origin.Counter) == endingOf(source.Meta.ETag) && source.CurrentSince().Counter < origin.Counter
+}
 
 // FindWork looks for a write in a key's head, then in its lineage, and then among its newest rows (rule V15).
 func (c *Coordinator) FindWork(ref Ref, id record.WriteID) (work Work, err error) {
