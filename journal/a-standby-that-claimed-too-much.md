@@ -6,7 +6,7 @@
 
 **Cause.** Only pairing and `switch` compared the sites' encryption. The lag came from the workers' debts alone.
 
-**Fix.** Workers compare the encryption at each look, and owe every file while the standby is plain and its source is not. Keys, revocations and buckets still arrive. `standby status` and `promote` give no lag while any file is lost.
+**Fix.** Workers compare the encryption at each look, and owe every file while the standby is plain and its source is not. Keys, revocations and buckets still arrive. Both status commands, `promote` and the metric give no lag while any file is lost.
 
 **Cost.** Such a standby falls behind until it is encrypted. What it has stored in the clear stays until then. Lost bytes are still copied again only after `accept`.
 

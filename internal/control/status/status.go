@@ -56,7 +56,6 @@ func (v *View) Status(c *config.Config) *api.Status {
 	now := v.Time.Now()
 	s := &api.Status{Version: c.Version, Cluster: c.Cluster.Random, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
 	s.Format, s.UnknownHosts = c.Format, v.UnknownHosts(c)
-	s.Standby = v.describeStandby(c, s.Time)
 	if frozen := v.Frozen.Load(); frozen != nil {
 		s.Frozen = *frozen
 	}
@@ -155,6 +154,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 	v.Groups.CountGroups(s, c, needed)
 	s.Storage.AddRecords(recordBytes, recordMargin)
 	v.countFiles(s, c)
+	s.Standby = v.describeStandby(c, s.Time, s.Lost)
 	for i, p := range slices.Collect(c.Plans()) {
 		s.Plans[i].Complete = pending[p.ID] == 0 && !underWay[p.ID] && !holdsUpPlan(c, p, needed)
 	}
