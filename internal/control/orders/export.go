@@ -51,7 +51,7 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 		if d.Config.HasRemoved(config.WholeBucket, order.Bucket) {
 			return &api.Imported{Left: []string{"the bucket " + order.Bucket + " stays deleted"}}, nil
 		}
-		return &api.Imported{Missing: true}, d.checkKnowsRemovals("the bucket "+order.Bucket, order.Bucket)
+		return &api.Imported{Missing: true}, d.checkKnowsRemovals(order.Term, "the bucket "+order.Bucket, order.Bucket)
 	}
 	// takes decides on a setting that differs from the export's.
 	takes := func(what config.Removable, name string, has bool) bool {
@@ -72,7 +72,7 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 	versioning := b.Versioning != order.Versioning &&
 		takes(config.WholeBucket, "versioning", b.Versioning != record.Unversioned)
 	if quota || cors || lifecycle {
-		if err := d.checkKnowsRemovals("a setting of "+b.Name, b.Name); err != nil {
+		if err := d.checkKnowsRemovals(order.Term, "a setting of "+b.Name, b.Name); err != nil {
 			return nil, err
 		}
 	}
@@ -127,7 +127,7 @@ func (d *Draft) importTagsAndAccess(
 		if !o.differs || !takes(o.what, string(o.what), o.has) {
 			continue
 		}
-		if err := d.checkKnowsRemovals("a setting of "+b.Name, b.Name); err != nil {
+		if err := d.checkKnowsRemovals(order.Term, "a setting of "+b.Name, b.Name); err != nil {
 			return err
 		}
 		if err := d.Delta.TakeOption(d.Config, b, o.what, &from); err != nil {
@@ -151,13 +151,15 @@ func (d *Draft) importVersioning(b *config.Bucket, mode record.Versioning) error
 	return nil
 }
 
-// checkKnowsRemovals needs only this site's removals for buckets that an operator has had a restore create here.
-func (d *Draft) checkKnowsRemovals(what string, buckets ...string) error {
+// checkKnowsRemovals needs only this site's removals for buckets that an operator has had a restore create here,
+// and for an export from since the site's last promotion.
+func (d *Draft) checkKnowsRemovals(of config.Term, what string, buckets ...string) error {
 	inherited := slices.ContainsFunc(buckets, func(name string) bool {
 		b := d.Config.BucketNamed(name)
 		return b == nil || b.Snapshot == ""
 	})
-	if d.Config.KnowsEveryRemoval() || d.Config.RecordsRemovals() && !inherited {
+	isOwn := of != "" && of == d.Config.Term()
+	if d.Config.KnowsEveryRemoval() || d.Config.RecordsRemovals() && (isOwn || !inherited) {
 		return nil
 	}
 	return fmt.Errorf("this cluster does not know all that has been removed from it, and %s may have been: import into a new cluster, or make it anew", what)
@@ -181,7 +183,7 @@ func (d *Draft) ImportKey(order *api.ImportKey) (*api.Imported, error) {
 	result, rights := &api.Imported{}, order.Order()
 	deleted := func(bucket string) bool { return d.Config.HasRemoved(config.WholeBucket, bucket) }
 	if all := slices.Concat(rights.Read, rights.Write); len(all) > 0 {
-		if err := d.checkKnowsRemovals("a bucket of "+id.String(), all...); err != nil {
+		if err := d.checkKnowsRemovals(order.Term, "a bucket of "+id.String(), all...); err != nil {
 			return nil, err
 		}
 		if slices.ContainsFunc(all, deleted) {

@@ -130,11 +130,15 @@ func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 		return nil, err
 	}
 	buckets := slices.DeleteFunc(slices.Clone(export.Buckets), func(b api.Bucket) bool { return export.Untouched[b.Bucket] })
-	ofBuckets, err := importAll(buckets, t.Client.importBucket)
+	ofBuckets, err := importAll(buckets, func(b api.Bucket) (*api.Imported, error) {
+		b.Term = export.Term
+		return t.Client.importBucket(b)
+	})
 	if err != nil {
 		return nil, err
 	}
 	ofKeys, err := importAll(export.Keys, func(k api.Key) (*api.Imported, error) {
+		k.Term = export.Term
 		return call[api.Imported](t.Client, api.CommandImportKey, k, patience)
 	})
 	if err != nil {

@@ -61,6 +61,7 @@ func (p *controlPair) expectEqual() {
 	p.Helper()
 	p.expect(p.carry().Whole, "the teams are never whole")
 	got, want := api.ExportOf(p.b.config(), p.b.Secret.Digest()), api.ExportOf(p.a.config(), p.a.Secret.Digest())
+	want.Term = "" // a standby has none
 	if !reflect.DeepEqual(got, want) {
 		p.Fatalf("the teams differ: the standby has %.999s, and its source %.999s", fmt.Sprint(got), fmt.Sprint(want))
 	}

@@ -33,6 +33,8 @@ type Export struct {
 	Keys    []Key    `json:"keys"`
 	// Revoked outlasts a cluster that has forgotten its revocations, by going back to snapshots of its disks.
 	Revoked []KeyToken `json:"revoked,omitempty"`
+	// Term lets a site that has been a standby import its own export.
+	Term config.Term `json:"term,omitempty"`
 	// Untouched names the buckets that an import neither creates nor gives settings.
 	Untouched map[string]bool `json:"-"`
 }
@@ -58,7 +60,7 @@ func RevokedIn(c *config.Config) (tokens []KeyToken) {
 // ExportOf describes a config's teams. oldestSecret is the digest for which a key's zero Secret stands.
 // It leaves out the keys whose buckets have all been deleted.
 func ExportOf(c *config.Config, oldestSecret uint64) *Export {
-	export := &Export{Format: ExportFormat, Buckets: []Bucket{}, Keys: []Key{}, Revoked: RevokedIn(c)}
+	export := &Export{Format: ExportFormat, Buckets: []Bucket{}, Keys: []Key{}, Revoked: RevokedIn(c), Term: c.Term()}
 	for b := range c.BucketsFrom("") {
 		if b.Name != config.StandbyBucket {
 			export.Buckets = append(export.Buckets, BucketOf(b))
@@ -146,6 +148,9 @@ type Bucket struct {
 	Tags        record.Tags         `json:"tags,omitempty"`
 	Policy      string              `json:"policy,omitempty"`
 	PublicBlock *config.PublicBlock `json:"public_access_block,omitempty"`
+
+	// Term is only in an order to import, and is the export's.
+	Term config.Term `json:"term,omitempty"`
 }
 
 // BucketOf describes a bucket.

@@ -138,6 +138,9 @@ type Key struct {
 	Prefix    string    `json:"prefix,omitempty"`
 	Expires   time.Time `json:"expires,omitzero"`
 	Secret    uint64    `json:"secret_digest,string,omitempty"` // as in a config.Key
+
+	// Term is only in an order to import, and is the export's.
+	Term config.Term `json:"term,omitempty"`
 }
 
 // KeyOf describes an access key.

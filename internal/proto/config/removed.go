@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"slices"
 
 	"baton.example/baton/internal/proto/format"
@@ -67,6 +68,18 @@ func (c *Config) HasRemoved(what Removable, bucket string) bool {
 // KnowsEveryRemoval reports whether what HasRemoved does not know is sure never to have been removed, here or at the
 // other site. A standby is not told what its source had removed before it followed.
 func (c *Config) KnowsEveryRemoval() bool { return c.RecordsRemovals() && c.Site.RoleAt == 0 }
+
+// Term names one cluster's time as the primary since its last promotion. It is empty for one that has none, or
+// before format 6.
+type Term string
+
+// Term returns the present one. Whatever an export of it has, and has been removed since, was removed at this site.
+func (c *Config) Term() Term {
+	if c.Format < format.Six || c.Site.Standby || c.Site.RoleAt == 0 {
+		return ""
+	}
+	return Term(fmt.Sprint(c.Cluster.Random, "-", c.Site.RoleAt))
+}
 
 // RecordsRemovals reports whether HasRemoved knows all that has been removed at this site.
 func (c *Config) RecordsRemovals() bool {
