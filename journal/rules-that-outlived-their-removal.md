@@ -9,7 +9,8 @@
 **Fixes.**
 - Rule V18. The fence and the check of the rules were not enough: a server that is paused just before its commit stores the tombstone on its own disk when it wakes, and a later read takes that for the winner. So a rule's write goes to another owner first.
 - The calendar begins with the first bucket, and uploads expire by the cluster's time less its jumps.
-- A changed key is judged by its own records.
+- A changed key is judged by its own records. That also covers those which a server pulls onto an empty disk.
+- A schedule is made anew when its server takes over the keys of one that is away, though the floor stays (`TestFilesExpireWhileTheServerInChargeIsAway`).
 
 **Cost.** A rule's write takes one more round trip. Withdrawing a rule renews the bucket's routes, so it needs two owners of each, and gets 503 while a route has 64 windows. The config of an idle cluster changes every ten minutes, so two tests of an idle config now allow the calendar's steps, and still nothing else. In a bucket with rules, the owner in charge reads each changed key once.
 

@@ -148,3 +148,19 @@ func TestARulesDeletionsAreLogged(t *testing.T) {
 		}
 	}
 }
+
+// The route cannot complete on its first owners, so the floor stays where it is.
+func TestFilesExpireWhileTheServerInChargeIsAway(t *testing.T) {
+	s := newUnversionedScene(t)
+	day := s.config.Settings.DayLength()
+	s.save("1")
+	s.setRules(config.LifecycleRule{Days: 8})
+	s.Run(day)
+	away := s.node(s.config.InCharge(s.key()))
+	s.kill(away)
+	s.Run(9 * day)
+	if s.node(s.config.InCharge(s.key())) == away {
+		t.Fatal("nobody has stood in")
+	}
+	s.expect("")
+}

@@ -1,7 +1,7 @@
 // Package lifecycle is what owners do about versions by themselves. It finishes the heads whose writers have stopped
 // (rule V7), and applies the buckets' lifecycle rules (rule V12).
 //
-// One of the floor's owners is in charge of each key. It reads its own records once, when it gets the bucket or the
+// One of the owners is in charge of each key. It reads its own records once, when it gets the bucket or the
 // rules
 // change, and keeps in memory when each run of keys next has something expire. Its change log tells it of later writes.
 // Its own records only raise a suspicion: verdict.go judges the key again on a confirmed read.
@@ -155,7 +155,7 @@ func (e *expirer) review(cfg *config.Config) {
 		if s == nil || !s.equal(on) {
 			s = newSchedule(on)
 		}
-		kept[r.Span.Bucket] = s
+		s.under, kept[r.Span.Bucket] = cfg, s
 	}
 	e.schedules = kept
 }
@@ -171,7 +171,7 @@ func (e *expirer) follow(cfg *config.Config) {
 		}
 		s := e.schedules[k.Bucket]
 		switch {
-		case s == nil || record.Internal(k.Name) || cfg.InCharge(k) != e.Owner.Self:
+		case s == nil || record.Internal(k.Name) || s.under.InCharge(k) != e.Owner.Self:
 		case len(changed) < mostFollowed:
 			changed = append(changed, k)
 		default:
@@ -227,7 +227,7 @@ func (e *expirer) expireDue(bucket record.BucketID, s *schedule) error {
 				return err
 			}
 			if len(heads) > 0 || len(runs) == 0 {
-				runs = append(runs, run{from, after(e.acted.Counted, e.expireAll(heads))})
+				runs = append(runs, run{from, after(e.acted.Counted, e.expireAll(s, heads))})
 			}
 			from = next
 		}
@@ -257,11 +257,11 @@ type suspect struct {
 }
 
 // expireAll returns how long it will be until anything more of some keys expires.
-func (e *expirer) expireAll(heads []record.Entry) time.Duration {
+func (e *expirer) expireAll(s *schedule, heads []record.Entry) time.Duration {
 	cfg, wait := e.Feed.Current(), env.Forever
 	var suspects []suspect
 	for _, head := range pace.Paced(e.Owner.Store.Pacer, pace.Chore, heads) {
-		if !head.Record.HasVersion() || cfg.InCharge(head.Key) != e.Owner.Self {
+		if !head.Record.HasVersion() || s.under.InCharge(head.Key) != e.Owner.Self {
 			continue
 		}
 		v := policyOf(cfg, head.Key.Bucket).judge(head.Key.Name)

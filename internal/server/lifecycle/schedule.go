@@ -21,21 +21,41 @@ type run struct {
 // schedule says when to look at which of a bucket's keys. It is kept in memory, and holds for one basis.
 type schedule struct {
 	basis
-	runs []run // in order, and the first is from ""
+	// under has that basis, and says which keys are this server's. Others may take them over between two passes, and give them back.
+	under *config.Config
+	runs  []run // in order, and the first is from ""
 }
 
 // basis is what a schedule was worked out from.
 type basis struct {
-	rules []config.LifecycleRule
-	day   time.Duration
-	// places has this server's among the floor's owners of each route, or -1.
-	places []int
+	rules  []config.LifecycleRule
+	day    time.Duration
+	places []place // in each route
+}
+
+// place decides which of a route's keys a server is in charge of. See config.InCharge.
+type place struct {
+	// index is the server's among the settled window's owners, or -1.
+	index int
+	// borrowers has a bit for each of those that stands in.
+	borrowers uint
+}
+
+func placeIn(r *config.Route, self config.ServerID) place {
+	owners := r.Window(r.Settled).Owners
+	p := place{index: slices.Index(owners[:], self)}
+	for i, id := range owners {
+		if r.Borrows(id) {
+			p.borrowers |= 1 << i
+		}
+	}
+	return p
 }
 
 func basisOf(cfg *config.Config, b *config.Bucket, self config.ServerID) basis {
 	on := basis{rules: b.Lifecycle, day: cfg.Settings.DayLength()}
 	for _, ref := range b.Routes {
-		on.places = append(on.places, slices.Index(cfg.Route(ref.ID).Windows[0].Owners[:], self))
+		on.places = append(on.places, placeIn(cfg.Route(ref.ID), self))
 	}
 	return on
 }
@@ -44,7 +64,7 @@ func (b basis) equal(o basis) bool {
 	return b.day == o.day && slices.Equal(b.rules, o.rules) && slices.Equal(b.places, o.places)
 }
 
-func newSchedule(on basis) *schedule { return &schedule{on, []run{{}}} }
+func newSchedule(on basis) *schedule { return &schedule{basis: on, runs: []run{{}}} }
 
 func (s *schedule) runOf(name string) *run {
 	return &s.runs[sort.Search(len(s.runs), func(i int) bool { return s.runs[i].from > name })-1]

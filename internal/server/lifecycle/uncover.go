@@ -18,12 +18,12 @@ const rowsPerStep = 512
 type uncoverer struct {
 	Options
 	// searched has this server's places among each bucket's owners, as of its last whole search under the format.
-	searched map[record.BucketID][]int
+	searched map[record.BucketID][]place
 	format   format.Level
 }
 
 func (u *uncoverer) pass() (err error) {
-	cfg, searched := u.Feed.Current(), map[record.BucketID][]int{}
+	cfg, searched := u.Feed.Current(), map[record.BucketID][]place{}
 	for _, id := range u.Owner.Held() {
 		r := cfg.Route(id)
 		if r == nil || r.VersionedFrom == 0 || cfg.Site.Standby {
