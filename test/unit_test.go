@@ -41,3 +41,12 @@ func TestTheUnitRequiresTheFirstMountAndWaitsForTheOthers(t *testing.T) {
 	must(t, os.Symlink("/proc", late)) // which looks like a mount
 	must(t, <-ended)
 }
+
+func TestTheUnitLetsJournaldDropNoLine(t *testing.T) {
+	t.Parallel()
+	unit, err := os.ReadFile("../deploy/baton-server.service")
+	must(t, err)
+	if !regexp.MustCompile(`(?m)^LogRateLimitIntervalSec=0$`).Match(unit) {
+		t.Error("journald would drop the lines of deletions that pass its rate limit")
+	}
+}
