@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/env"
 )
 
 // versionedSeeds is the first seed that turns versioning on, in any simulation.
@@ -129,9 +130,15 @@ func (s *sim) switchMode(n *node) {
 	if s.Chance(s.versioning.pSuspend) {
 		call.mode = record.Suspended
 	}
+	isFirst := len(s.versioning.switches) == 0
 	s.versioning.switches = append(s.versioning.switches, call)
 	s.on(n, func(co *session) {
 		err := co.SetVersioning(access.Caller{}, filesBucket, call.mode)
+		// The rules are set at the same instant, by a server whose clock may be ahead. A client would send its call again.
+		for isFirst && errors.Is(err, coord.ErrLate) {
+			env.Sleep(n.process, coord.ClockError)
+			err = co.SetVersioning(access.Caller{}, filesBucket, call.mode)
+		}
 		s.Logf("%s: set versioning to %d: %v", n.name, call.mode, err)
 		if err == nil {
 			call.end = s.clock()
