@@ -66,7 +66,7 @@ func (k *call) run() (*http.Response, error) {
 		return nil, errNoServer
 	}
 	k.winner = k.race()
-	if k.pending > 0 && isWrite(k.request) && !k.winner.succeeded() && !k.winner.final() {
+	if k.pending > 0 && isWrite(k.request) && (!k.winner.succeeded() || k.winner.speaksForItself()) && !k.winner.final() {
 		k.awaitOtherAttempts()
 	}
 	k.dismissLosers()

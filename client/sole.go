@@ -9,11 +9,15 @@ import (
 )
 
 // A server cannot know whether another attempt of a write has taken effect. So it would rather let an upload go beneath
-// a rival than expire it. The client does know, and asks for the exact answer, which it uses only if that is safe.
+// a rival than expire it, and leaves each key that it refuses in a DeleteObjects in doubt.
+// The client does know, and asks for the exact answer, which it uses only if that is safe.
 
 // mayBeSole reports whether the client can keep the promises of extension.SoleHeader for a write that has a reservation.
 func (k *call) mayBeSole(state *writeState) bool {
-	uploads := k.sender == nil && k.request.Method == http.MethodPut && hasBody(k.request)
+	if k.sender != nil {
+		return k.repeatable && k.query.Has(extension.DeleteParam) && !state.sendersOwn
+	}
+	uploads := k.request.Method == http.MethodPut && hasBody(k.request)
 	return uploads && (state.once && state.tail != nil || k.repeatable && !state.placed && !state.uncertain)
 }
 
@@ -40,12 +44,20 @@ func (k *call) runSole() (*http.Response, error) {
 	return response, err
 }
 
-// speaksForItself reports whether a collected attempt's answer holds only if no other attempt has taken effect.
-func (a *attempt) speaksForItself() bool { return a.response.Header[extension.SoleHeader] != nil }
+// speaksForItself reports whether a collected attempt's answer holds only if no other attempt has done more.
+func (a *attempt) speaksForItself() bool { return a.refusals() != "" }
+
+// refusals is the same for two collected attempts that have refused the same.
+func (a *attempt) refusals() string {
+	if a.err != nil {
+		return ""
+	}
+	return a.response.Header.Get(extension.SoleHeader)
+}
 
 // isRivalOfWinner reports whether an attempt may have done what the winner has not.
 func (k *call) isRivalOfWinner(a *attempt) bool {
-	return a != k.winner && (a.uncertain() || a.collected && a.succeeded())
+	return a.uncertain() || a.collected && a.succeeded() && a.refusals() != k.winner.refusals()
 }
 
 // outwaitTail is outwaitDate for an upload that is sent once, and that a server may have reserved anew.

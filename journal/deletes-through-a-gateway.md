@@ -14,3 +14,18 @@
 **Cost.** One more round for each key that is passed. Such a key still fails if it is written again once the call is late, as it would on a server.
 
 **Test.** `TestEveryDoorGivesAServersAnswers`.
+
+## What that left
+
+**Found by** testers (models): `gateway/05`, `gateway/10`, `writes/06`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A key that a quota refused gave the whole call 500. One that was saved once the call was late got `InternalError` | A server cannot know that there is no other attempt | The gateway sends [`Baton-Sole`](the-last-moments-of-an-upload.md), and gets the refusals as they are. It uses that answer unless another attempt is in doubt or has refused other keys |
+| A call that named versions waited 30 s for a paused server, and got 500 | It got no reservation, and so stayed with one server | From format 6 it gets one. A removal by id needs no ballot, so the token only says which versions are delete markers |
+
+**Rejected.** With ballots, the round that removes a key's versions together would have taken the id of another of its deletes.
+
+**Cost.** Unless the call is quiet, its reservation reads each version.
+
+**Test.** `TestEveryDoorGivesAServersAnswers`, `TestEveryAttemptAtADeleteObjectsWithVersionsGivesTheSameAnswer`, `TestAGatewayReportsNoRefusalOfADeleteThatAnotherAttemptMayHaveMade`.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -44,6 +46,7 @@ func TestEveryDoorGivesAServersAnswers(t *testing.T) {
 		for name, check := range map[string]func(door, *testing.T, string){
 			"last-byte":   door.storesTheUploadThatEndsLast,
 			"slow-tags":   door.takesTagsThatFollowTheirHeaderLate,
+			"quota":       door.reportsEachDeleteThatAQuotaRefuses,
 			"one-key":     door.makesEachDeleteOfOneKey,
 			"old-version": door.removesAVersionOnItsOwnCondition,
 		} {
@@ -99,6 +102,26 @@ func (d door) takesTagsThatFollowTheirHeaderLate(t *testing.T, bucket string) {
 			t.Errorf("the tags of %s got %d %s", path, status, answer)
 		}
 	}
+}
+
+func (d door) reportsEachDeleteThatAQuotaRefuses(t *testing.T, bucket string) {
+	must(t, d.rival.enableVersioning(bucket))
+	must(t, d.rival.put(bucket, "full", nil))
+	ask[api.Quota](d.cluster, "quota", bucket, "--files", "1")
+	d.eventually(func() error {
+		if d.rival.delete(bucket, "absent") == nil {
+			return errors.New("the quota takes another marker")
+		}
+		return nil
+	})
+	d.eventually(func() error { // on a busy machine, an attempt that is left in doubt may fail the call
+		in := &s3.DeleteObjectsInput{Bucket: &bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("a")}}}}
+		out, err := d.sdk.DeleteObjects(d.ctx, in)
+		if err == nil && (len(out.Errors) != 1 || *out.Errors[0].Code != "QuotaExceeded") {
+			return fmt.Errorf("%d keys were deleted, and none was refused for the quota", len(out.Deleted))
+		}
+		return err
+	})
 }
 
 func (d door) makesEachDeleteOfOneKey(t *testing.T, bucket string) {
@@ -206,4 +229,39 @@ func TestAStreamGoesOnTopOfWhatCameBeforeItArrived(t *testing.T) {
 			must(t, rival.expect("inbox", key, []byte("stream")))
 		}
 	}
+}
+
+// A gateway may send a DeleteObjects with a reservation to any number of servers.
+func TestEveryAttemptAtADeleteObjectsWithVersionsGivesTheSameAnswer(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	u := c.user("s1")
+	must(t, u.createBucket("inbox"))
+	must(t, u.put("inbox", "k", []byte("null")))
+	must(t, u.enableVersioning("inbox"))
+	must(t, u.put("inbox", "k", []byte("second")))
+	marker, err := u.sdk.DeleteObject(u.ctx, &s3.DeleteObjectInput{Bucket: new("inbox"), Key: new("k")})
+	must(t, err)
+	ids, err := u.versions("inbox")
+	must(t, err)
+	order := "<Delete>"
+	for _, id := range append(slices.DeleteFunc(ids, func(id string) bool { return id == *marker.VersionId }), *marker.VersionId) {
+		order += "<Object><Key>k</Key><VersionId>" + id + "</VersionId></Object>"
+	}
+	order += "</Delete>"
+	reserved, err := http.DefaultTransport.RoundTrip(c.signed("s1", http.MethodPost, "inbox?delete&"+extension.ReserveParam, strings.NewReader(order)))
+	must(t, err)
+	must(t, reserved.Body.Close())
+	same(t, "the reservation's status", reserved.StatusCode, http.StatusOK)
+	for _, server := range []string{"s2", "s3"} {
+		r := c.signed(server, http.MethodPost, "inbox?delete", strings.NewReader(order))
+		r.Header.Set(extension.ReservationHeader, reserved.Header.Get(extension.ReservationHeader))
+		_, answer := send(r)
+		if strings.Count(answer, "<Deleted>") != 3 || strings.Count(answer, "<DeleteMarkerVersionId>"+*marker.VersionId) != 1 {
+			t.Errorf("%s answers %s", server, answer)
+		}
+	}
+	listed, err := u.sdk.ListObjectVersions(u.ctx, &s3.ListObjectVersionsInput{Bucket: new("inbox")})
+	must(t, err)
+	same(t, "what is left", len(listed.Versions)+len(listed.DeleteMarkers), 0)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -18,15 +17,13 @@ func (k keyToDelete) plainID() (none record.Ballot) {
 
 // removeTogether takes the places of one key's deletes in a request. It removes the noncurrent versions among them, a
 // page in each round, and notes their outcomes. It returns the other places.
-func (q *request) removeTogether(
-	files []keyToDelete, places []int, reserved *coord.Reservation, done []deleted, failures []error,
-) (left []int) {
+func (q *request) removeTogether(files []keyToDelete, places []int, done []deleted, failures []error) (left []int) {
 	key := files[places[0]].Key
 	if len(places) == 1 || q.checkDeleted(key) != nil {
 		return places
 	}
 	for page := range slices.Chunk(places, record.MostGone) {
-		order := object.Removals{Bucket: q.bucket, Key: key, Reserved: reserved}
+		order := object.Removals{Bucket: q.bucket, Key: key}
 		for _, i := range page {
 			if id := files[i].plainID(); !id.IsZero() {
 				order.IDs = append(order.IDs, id)
@@ -45,7 +42,7 @@ func (q *request) removeTogether(
 				continue
 			}
 			q.logDeletion(key, record.VersionRef{ID: id}, err)
-			failures[i] = doubtIfShared(err, reserved)
+			failures[i] = q.doubtIfShared(err)
 			if wasMarker {
 				done[i].marker.ID = id
 			}

@@ -128,11 +128,19 @@ func (q *request) reserve() error {
 
 // removesMarker reports whether the request reserves the removal of a version that is a delete marker.
 func (q *request) removesMarker() (bool, error) {
-	version, named := record.ParseVersionRef(q.query.Get(versionParam))
-	if !named || version.IsZero() || q.source != nil {
+	if q.source != nil {
 		return false, nil
 	}
-	_, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key, Version: version})
+	return q.isMarker(q.key, q.query.Get(versionParam))
+}
+
+// isMarker reports whether some text is the id of a delete marker of a key.
+func (q *request) isMarker(key, id string) (bool, error) {
+	version, named := record.ParseVersionRef(id)
+	if !named || version.IsZero() {
+		return false, nil
+	}
+	_, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: key, Version: version})
 	if errors.Is(err, coord.ErrUnavailable) {
 		return false, err
 	}

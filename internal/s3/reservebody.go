@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/format"
@@ -37,13 +38,26 @@ func (q *request) reserveByBody() error {
 }
 
 // reserveDeletion reserves a ballot for each key of a DeleteObjects, and answers with one token for them all.
+// A removal by id is safe to repeat, so it gets no ballot. Its Base is that id if the version is a delete marker.
 func (q *request) reserveDeletion(order deleteRequest) error {
-	for _, file := range order.Objects {
-		if file.ETag != nil || file.VersionID != "" && file.VersionID != nullVersion {
-			return notImplemented("the reservation of a DeleteObjects with conditions or versions")
+	if !q.mayReserveAll(order.Objects) {
+		return notImplemented("the reservation of a DeleteObjects with conditions, or with these versions")
+	}
+	var groups [][]int
+	for _, ofKey := range byKey(order.Objects) {
+		var writes []int
+		for _, i := range ofKey {
+			if !order.Objects[i].byID() {
+				writes = append(writes, i)
+			} else if !order.Quiet {
+				groups = append(groups, []int{i})
+			}
+		}
+		if writes != nil {
+			groups = append(groups, writes)
 		}
 	}
-	reserving, err := q.awaitReserving(byKey(order.Objects))
+	reserving, err := q.awaitReserving(groups)
 	if err != nil {
 		return err
 	}
@@ -52,6 +66,13 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 		key := order.Objects[places[0]].Key
 		if refused := q.checkDeleted(key) != nil; refused {
 			return nil
+		}
+		if file := order.Objects[places[0]]; file.byID() {
+			marker, err := q.isMarker(key, file.VersionID)
+			if marker {
+				reservations[places[0]].Base = file.plainID()
+			}
+			return err
 		}
 		// Each delete of the key needs an id of its own, or it would take another's work for its earlier attempt's.
 		// One announcement serves them all, since later writes count past its counter.
@@ -77,6 +98,18 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 	q.tellTime()
 	q.set(extension.ReservationHeader, token)
 	return q.respond(http.StatusOK)
+}
+
+// mayReserveAll is false for a key that has both a removal by id and a plain delete, whose ballot that would pass.
+func (q *request) mayReserveAll(files []keyToDelete) bool {
+	plain := map[string]bool{}
+	for _, file := range files {
+		plain[file.Key] = plain[file.Key] || file.VersionID == ""
+	}
+	understood := q.config.Format >= format.Six // an older server would skip a removal that has no ballot
+	return !slices.ContainsFunc(files, func(file keyToDelete) bool {
+		return file.ETag != nil || file.byID() && (!understood || plain[file.Key])
+	})
 }
 
 // awaitReserving waits only briefly for a gateway, which has no use for a late reservation. Told that there is none,

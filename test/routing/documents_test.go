@@ -117,3 +117,29 @@ func TestAGatewayLeavesAMalformedQueryToAServer(t *testing.T) {
 	}
 	c.holds("k", "old")
 }
+
+func TestAGatewayReportsNoRefusalOfADeleteThatAnotherAttemptMayHaveMade(t *testing.T) {
+	c := startWithoutHedges(t)
+	_, url := c.stock(gateway.MaxKept)
+	var attempts atomic.Int64
+	var reserved atomic.Bool
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		switch {
+		case !isWrite(r):
+			front.ServeHTTP(w, r)
+		case attempts.Add(1) == 1:
+			reserved.Store(r.Header[extension.ReservationHeader] != nil)
+			loseTheAnswer(id, w, r, front)
+		case r.Header[extension.SoleHeader] != nil:
+			w.Header().Set(extension.SoleHeader, "1")
+			_, _ = io.WriteString(w, "<DeleteResult><Error><Key>k</Key><Code>QuotaExceeded</Code></Error></DeleteResult>")
+		default:
+			front.ServeHTTP(w, r)
+		}
+	})
+	order := strings.NewReader("<Delete><Object><Key>k</Key></Object></Delete>")
+	_, answer := send(c.signed(http.MethodPost, url+"/"+bucket+"?delete", order))
+	if reserved.Load() && !strings.Contains(answer, "<Deleted>") { // on a busy machine the reservation may come late
+		t.Errorf("got %s", answer)
+	}
+}
