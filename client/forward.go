@@ -189,12 +189,11 @@ func (k *call) reservingByHead() (reserving, error) {
 		query: strings.TrimPrefix(write.URL.RawQuery+"&"+extension.ReserveParam, "&"),
 	}
 	r.header.Set(extension.CallHeader, rand.Text())
-	r.header.Del(extension.TailHeader)
 	k.dropExpect(r.header)
 	if !k.isForm() {
 		r.header.Set(extension.SignedAsHeader, url.Values{
 			"method":            {write.Method},
-			"content-length":    signedLength(write),
+			"content-length":    write.Header["Content-Length"],
 			"transfer-encoding": write.TransferEncoding,
 		}.Encode())
 		return r, nil
@@ -203,14 +202,6 @@ func (k *call) reservingByHead() (reserving, error) {
 	r.body = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(lead)), nil }
 	r.length = int64(len(lead))
 	return r, err
-}
-
-// signedLength returns the Content-Length that a write's signature covers, which leaves out its sender's tail.
-func signedLength(write *http.Request) []string {
-	if write.Header[extension.TailHeader] != nil && write.ContentLength > extension.TailBytes {
-		return []string{strconv.FormatInt(write.ContentLength-extension.TailBytes, 10)}
-	}
-	return write.Header["Content-Length"]
 }
 
 func (k *call) isForm() bool {

@@ -459,6 +459,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A gateway ran with an admin's key, and kept bad calls from the log](a-gateway-that-started-first.md)
 - [An upload went beneath a write from its last moments in the network](the-last-moments-of-an-upload.md)
 - [Calls that a server took, and a gateway did not](calls-that-only-a-gateway-refused.md)
+- [An older gateway had a tail stored as part of a file](two-tails.md)
 
 ### Keys, secrets and signatures
 

@@ -122,10 +122,10 @@ func (q *request) serve() (err error) {
 		q.set("Connection", "close") // so that a balancer takes the next attempt elsewhere
 		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "This process has been replaced. Nothing has changed; try another server."}
 	}
-	if err := q.hideTail(); err != nil {
+	if q.query, err = sigv4.ParseQuery(q.r.URL.RawQuery); err != nil {
 		return err
 	}
-	if q.query, err = sigv4.ParseQuery(q.r.URL.RawQuery); err != nil {
+	if err := q.hideTail(); err != nil {
 		return err
 	}
 	if err := q.parsePath(); err != nil {

@@ -49,6 +49,10 @@ func (q *request) verify(keyring *sigv4.Keyring) (err error) {
 // signedAs leaves out what is malformed, so that the signature does not match.
 func (q *request) signedAs() url.Values {
 	signed, _ := url.ParseQuery(q.header(extension.SignedAsHeader))
+	length, err := strconv.ParseInt(signed.Get("content-length"), 10, 64)
+	if err == nil && q.r.Header[extension.SharedTailHeader] != nil {
+		signed.Set("content-length", strconv.FormatInt(length-extension.TailBytes, 10)) // no signature covers a tail
+	}
 	return signed
 }
 

@@ -28,25 +28,38 @@ func (q *request) offerTail(scope string) {
 	q.set(extension.TailHeader, offer)
 }
 
-// hideTail makes a request whose body has an extension.TailHeader look like one without.
+// tailBytes returns how many of the body's last bytes are tails.
+func (q *request) tailBytes() (n int64) {
+	if q.r.Header[extension.TailHeader] != nil {
+		n += extension.TailBytes
+	}
+	if q.r.Header[extension.SharedTailHeader] != nil && !q.query.Has(extension.ReserveParam) {
+		n += extension.TailBytes
+	}
+	return n
+}
+
+// hideTail makes a request whose body has tails look like one without.
 func (q *request) hideTail() error {
-	if q.r.Header[extension.TailHeader] == nil {
+	hidden := q.tailBytes()
+	if hidden == 0 {
 		return nil
 	}
 	placed := q.r.Header[extension.ReservationHeader] != nil || q.r.Header[extension.TimeHeader] != nil
-	tooShort := 0 <= q.r.ContentLength && q.r.ContentLength <= extension.TailBytes
+	tooShort := 0 <= q.r.ContentLength && q.r.ContentLength <= hidden
 	if tooShort || !placed {
-		return invalidArgument(extension.TailHeader + " is for an upload that has " + extension.ReservationHeader +
+		return invalidArgument("A tail is for an upload that has " + extension.ReservationHeader +
 			" or " + extension.TimeHeader + ", with a body before its tail.")
 	}
 	r := q.r.Clone(q.r.Context()) // net/http goes by its own copy for what is left to read
 	r.Header.Del(extension.TailHeader)
+	r.Header.Del(extension.SharedTailHeader)
 	whole := r.Body
 	if r.ContentLength < 0 {
-		body := &allButTail{from: whole}
+		body := &allButTail{from: whole, size: int(hidden)}
 		r.Body, q.tail = io.NopCloser(body), func() ([]byte, error) { return body.held, nil }
 	} else {
-		r.ContentLength -= extension.TailBytes
+		r.ContentLength -= hidden
 		r.Header.Set("Content-Length", strconv.FormatInt(r.ContentLength, 10))
 		r.Body = io.NopCloser(io.LimitReader(whole, r.ContentLength))
 		q.tail = func() ([]byte, error) {
@@ -58,9 +71,10 @@ func (q *request) hideTail() error {
 	return nil
 }
 
-// allButTail reads a body of unknown length, and always holds its last extension.TailBytes back.
+// allButTail reads a body of unknown length, and always holds its last size bytes back.
 type allButTail struct {
 	from io.Reader
+	size int
 	held []byte
 }
 
@@ -69,13 +83,13 @@ func (b *allButTail) Read(p []byte) (n int, err error) {
 	for n == 0 && err == nil && len(p) > 0 {
 		n, err = b.from.Read(p)
 		b.held = append(b.held, p[:n]...)
-		n = copy(p, b.held[:max(len(b.held)-extension.TailBytes, 0)])
+		n = copy(p, b.held[:max(len(b.held)-b.size, 0)])
 		b.held = append(b.held[:0], b.held[n:]...)
 	}
 	return n, err
 }
 
-// readTail returns the text of the tail, if there is one, once the body has been read.
+// readTail returns the text of the first tail, if there is one, once the body has been read.
 func (q *request) readTail() (string, error) {
 	if q.tail == nil {
 		return "", nil
@@ -88,7 +102,7 @@ func (q *request) readTail() (string, error) {
 		return "", readFailure(err)
 	}
 	q.tail = nil
-	return string(bytes.TrimRight(tail, " ")), nil
+	return string(bytes.TrimRight(tail[:min(len(tail), extension.TailBytes)], " ")), nil
 }
 
 // placeAtLastByte follows an upload's body. The token or date in its tail replaces the request's. reserved may be nil.

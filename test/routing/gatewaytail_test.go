@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/gateway"
 )
@@ -43,6 +46,36 @@ func TestADatedUploadsTailIsNoPartOfItsFile(t *testing.T) {
 			if status, body := send(r); status != http.StatusOK && status != http.StatusSeeOther {
 				t.Errorf("got %d %s", status, body)
 			}
+			c.holds("k", large)
+		})
+	}
+}
+
+// A gateway whose reservation is refused dates the write, as one of 0.5.0 does.
+func TestAnUploadIsWholeThoughAGatewayAddsATailToItsOwn(t *testing.T) {
+	large := strings.Repeat("0123456789a", hugeUpload/8)
+	for _, confirmed := range []bool{true, false} {
+		t.Run(fmt.Sprint("confirmed ", confirmed), func(t *testing.T) {
+			c := startWithoutHedges(t)
+			_, url := c.stock(gateway.MaxKept)
+			options := c.options
+			options.Endpoints = []string{url}
+			behind, err := client.New(options)
+			c.must(err)
+			defer behind.Close()
+			c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+				if !confirmed && r.Header[extension.SignedAsHeader] != nil {
+					w.WriteHeader(http.StatusNotImplemented)
+					return
+				}
+				if confirmed && isWrite(r) && r.Header[extension.TimeHeader] != nil {
+					t.Error("the client's reservation was not confirmed")
+				}
+				front.ServeHTTP(w, r)
+			})
+			in := &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), Body: strings.NewReader(large)}
+			_, err = s3.New(s3.Options{}, behind.Configure).PutObject(t.Context(), in)
+			c.must(err)
 			c.holds("k", large)
 		})
 	}

@@ -4,6 +4,10 @@ package extension
 // All its attempts must have the same tail. In place of a token, that may have the date of the body's last byte.
 const SharedTail = "shared"
 
+// SharedTailHeader announces such a tail, as TailHeader does the others. A gateway of 0.5.0 knows nothing of it, and may
+// add a tail of its own, which then comes last. The request for a reservation has no tail, but may bear the write's header.
+const SharedTailHeader = "Baton-Shared-Tail"
+
 // PlacedHeader says that an upload's reservation, or else its tail, accounts for its last byte, however long this sending
 // takes. That byte has reached a gateway, or a server in an earlier sending. It also comes with the request
 // for a tail's token. Older servers ignore this name.
