@@ -52,7 +52,7 @@ func standbyMutants() []scriptedMutant {
 		{"s4-any-removal-explains-a-loss", sim, "TestADoubtTakesNoRemovalForAnother", "lets the doubt end",
 			one(versions, " && c.sourceHasRemoved()", "")},
 		{"s4-expire-a-lost-save", sim, "TestADoubtTakesNoDeleteOfAnOlderFile", "lets the doubt end",
-			one(gate, "len(source.Lineage) > 0", "len(source.Lineage) < 0")},
+			one(gate, "return date < copied.Date()", "return false")},
 		{"s4-trust-heads-in-a-doubt", sim, "TestADoubtLooksBeneathEqualHeads", "lets the doubt end",
 			one(versions, "c.OfSource != config.Unbroken", "c.OfSource == config.Broken")},
 		{"s4-continue-a-forgotten-point", "ops/standby", "TestAPointThatTheSourceCannotCheckIsABreak", "would be followed",

@@ -111,19 +111,46 @@ func TestADoubtTakesNoRemovalForAnother(t *testing.T) {
 	})
 }
 
-func TestADoubtTakesNoDeleteOfAnOlderFile(t *testing.T) {
-	scriptTwoSites(t, false, func(s twoSites) {
-		s.put()
-		s.must(s.copyNow())
-		s.put()
-		s.turnRound()                                               // so the source lacks that save
-		_, err := at(s.from, func(n *node) (record.Ballot, error) { // with a condition, as a lifecycle rule does
-			expiry := object.Write{Bucket: filesBucket, Key: copiedKey, If: object.AnyValue}
-			return store(n.coord, access.Caller{}, expiry, record.Meta{})
-		})
-		s.must(err)
-		s.mustFindLoss()
+// expire deletes the key with a condition, as a lifecycle rule does.
+func (s twoSites) expire() {
+	_, err := at(s.from, func(n *node) (record.Ballot, error) {
+		expiry := object.Write{Bucket: filesBucket, Key: copiedKey, If: object.AnyValue}
+		return store(n.coord, access.Caller{}, expiry, record.Meta{})
 	})
+	s.must(err)
+}
+
+func TestADoubtTakesNoDeleteOfAnOlderFile(t *testing.T) {
+	for writes := 1; writes <= 3; writes++ {
+		scriptTwoSites(t, false, func(s twoSites) {
+			s.put()
+			s.must(s.copyNow())
+			s.put()
+			s.turnRound() // so the source lacks that save
+			for range writes {
+				s.expire()
+			}
+			s.mustFindLoss()
+		})
+	}
+}
+
+func TestADoubtTakesConditionalWritesThatFollowTheCopy(t *testing.T) {
+	for _, switched := range []bool{false, true} {
+		scriptTwoSites(t, false, func(s twoSites) {
+			s.put()
+			s.must(s.copyNow())
+			if switched { // so the source's record is a copy, with an origin and a lineage of its own
+				s.turnRound()
+				env.Sleep(s.outside, 2*time.Minute)
+			}
+			s.ofSource, s.resolved = config.Doubted, s.from.clock()
+			s.expire()
+			s.expire()
+			s.must(s.copyNow())
+			s.mustAgree()
+		})
+	}
 }
 
 func TestADoubtLooksBeneathEqualHeads(t *testing.T) {

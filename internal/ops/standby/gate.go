@@ -80,11 +80,20 @@ func (g *gate) Edit(slot *remote.Slot, edit api.VersionEdit) (record.Ballot, err
 	return g.Sites.Edit(slot, edit)
 }
 
-// showsLoss reports whether, during a doubt, the source has replaced something older than the standby's copy. It had
-// then lost that copy's original. A lifecycle rule's delete always says what it has replaced.
+// showsLoss is for writes that went by what their key held: those with a condition, and a lifecycle rule's. During a
+// doubt they replace a copy only if their lineage does not pass beneath it, which shows that its original was lost.
+// What the source had before the resolved time is no write of the doubt, though it may be that site's copy of the file.
 func (a Attempt) showsLoss(present, source *record.Record) bool {
-	return a.OfSource == config.Doubted && present.HasVersion() && len(source.Lineage) > 0 &&
-		source.Source().Origin != present.Source().Origin && source.Lineage[0].Date() < present.Source().Origin.Date()
+	copied := present.Source().Origin
+	if a.OfSource != config.Doubted || !present.HasVersion() || source.Source().Origin == copied {
+		return false
+	}
+	for _, replaced := range source.Lineage {
+		if date := replaced.Date(); date <= copied.Date() || time.Unix(0, date).Before(a.Resolved.Add(-dateSlack)) {
+			return date < copied.Date()
+		}
+	}
+	return false
 }
 
 // revives reports whether the standby lacks a version because that was deleted. Once the tombstone has been forgotten,

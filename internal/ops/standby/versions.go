@@ -53,7 +53,8 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	}
 	defer head.Close()
 	c.head = head
-	if head.Record.State() != slot.Present.State() && a.showsLoss(&slot.Present, &head.Record) {
+	// Only a null version can be replaced. The plan finds the loss of any other.
+	if slot.Present.Placing().Null && head.Record.State() != slot.Present.State() && a.showsLoss(&slot.Present, &head.Record) {
 		return errKept
 	}
 	c.State, c.Intact, c.Released = head.Record.State(), head.Intact, c.isReleased

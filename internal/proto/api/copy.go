@@ -57,7 +57,7 @@ const (
 
 // Frame describes a record to the other site, and leaves out where its bytes are.
 func Frame(r record.Record) ([]byte, error) {
-	r.Inline, r.Blobs, r.OldBlobs, r.Lineage = nil, nil, nil, r.Lineage[:min(len(r.Lineage), 1)]
+	r.Inline, r.Blobs, r.OldBlobs = nil, nil, nil
 	r.Abridge()
 	frame, err := r.MarshalMsg(make([]byte, frameHead))
 	if err != nil {
