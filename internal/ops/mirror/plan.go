@@ -145,6 +145,7 @@ func (j *job) prepare(ctx context.Context) error {
 		if err := j.createBucket(ctx, known); err != nil {
 			return err
 		}
+	case state.ByMirror && state.Twin.Cluster != 0: // perhaps at the other site. Each file that it lacks is named.
 	case j.Restore && !j.guarded && !known.Restored && !j.AcceptRevival:
 		return errors.New("this restore has not created the bucket, so it could bring back files that were " +
 			"deleted from it: begin the restore before baton import, or add --accept-revival")
@@ -189,7 +190,7 @@ func (j *job) createBucket(ctx context.Context, known bucketEntry) (err error) {
 	case known.Met && !j.Restore && !j.AcceptLoss:
 		return errors.New(deleted + "--accept-loss")
 	case j.Restore:
-		err = j.To.BeginRestore(ctx, j.bucket, "", j.AcceptRevival)
+		err = j.To.BeginRestore(ctx, j.bucket, remote.MirrorMark, j.AcceptRevival)
 		j.guarded = true // if another has created it first, the destination refuses the writes that rely on this
 	default:
 		err = j.To.CreateBucket(ctx, j.bucket)

@@ -19,6 +19,9 @@ func (b Bucket) step(step string) url.Values {
 	return url.Values{extension.RestoreParam: {step}, extension.BornParam: {strconv.FormatInt(b.Born, 10)}}
 }
 
+// MirrorMark stands for a snapshot in the buckets that a mirror restores. No snapshot has this name.
+const MirrorMark = "@mirror"
+
 // BeginRestore creates a bucket that refuses deletes until EndRestore. Unless revive is set, Baton refuses with
 // extension.BucketWasDeletedCode if it may have deleted a bucket of the name. snapshot may be empty.
 func (s *Store) BeginRestore(ctx context.Context, bucket, snapshot string, revive bool) error {
@@ -36,8 +39,9 @@ type RestoreState struct {
 	Known bool
 	// Restoring says that the bucket has refused every delete since a restore created it.
 	Restoring bool
-	// Snapshot is the one that BeginRestore was given.
+	// Snapshot is the one that BeginRestore was given, and ByMirror says that it was given MirrorMark instead.
 	Snapshot string
+	ByMirror bool
 	// Guards says that every server heeds extension.KeepParam, and a Version's BatonSource as Write.IfVersion.
 	Guards bool
 	// Now is the cluster's time in Unix nanoseconds, if it has Guards.
@@ -61,6 +65,9 @@ func (s *Store) RestoreState(ctx context.Context, bucket string) (RestoreState, 
 	header, err := s.Ask(ctx, Call{Method: http.MethodHead, Bucket: bucket, Query: restoreStep(extension.RestoreAsk)})
 	mark := header.Get(extension.RestoringHeader)
 	state := RestoreState{Known: mark != "", Restoring: mark == "true", Snapshot: header.Get(extension.SnapshotHeader)}
+	if state.Snapshot == MirrorMark {
+		state.Snapshot, state.ByMirror = "", true
+	}
 	state.Guards = header.Get(extension.GuardsHeader) != ""
 	if state.Guards {
 		state.Now, err = strconv.ParseInt(header.Get(extension.TimeHeader), 10, 64)
