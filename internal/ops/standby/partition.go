@@ -53,6 +53,7 @@ func (w *worker) follow(ctx context.Context, part int) error {
 	tasks.Go(func() { p.runPasses(working) })
 	tasks.Go(func() { p.toCopy.serve(working, w.copySlots, p.copy) })
 	tasks.Go(func() { p.toList.serve(working, w.listSlots, p.list) })
+	tasks.Go(func() { p.endRestores(working) })
 	err = p.keepSaving(ctx)
 	stop()
 	tasks.Wait()
@@ -102,6 +103,7 @@ func (p *partition) save(ctx context.Context, wait time.Duration) error {
 	seen := p.view.Load().sight
 	p.noteBreaks(seen.breaks)
 	p.keepBuckets(seen.keptBuckets, p.part)
+	p.noteRestores(seen, p.part)
 	p.sum(seen)
 	header, text, err := p.encode()
 	p.mu.Unlock()

@@ -107,6 +107,9 @@ type progress struct {
 	// Each pass that was sent after demotedBy began once the source's demotion in the term demoted had settled.
 	demoted   config.Version
 	demotedBy time.Time
+	// restores are this partition's share of the last sight's endedRestores, and teamsSeen is its teamsUntil.
+	restores  map[record.BucketID]endedRestore
+	teamsSeen time.Time
 }
 
 func resume(s saved) *progress {
@@ -257,6 +260,8 @@ type sight struct {
 	demoted config.Version
 	// keptBuckets are those of teams.Kept.
 	keptBuckets []*config.Bucket
+	// endedRestores are those of teams.EndedRestores.
+	endedRestores []record.BucketID
 }
 
 // keepBuckets names one partition's share of the buckets that an accept would delete.
@@ -272,6 +277,9 @@ func (p *progress) keepBuckets(all []*config.Bucket, part int) {
 // sum brings the saved part up to date.
 func (p *progress) sum(s sight) {
 	applied := p.appliedUntil()
+	for _, ended := range p.restores {
+		s.teamsUntil, s.hasTeams = earlier(s.teamsUntil, ended.after), false
+	}
 	p.Resolved = later(p.Resolved, earlier(applied, s.teamsUntil))
 	if s.demoted != p.demoted {
 		p.demoted, p.demotedBy = s.demoted, p.Sent

@@ -162,6 +162,7 @@ func (w *worker) look(ctx context.Context) error {
 	// Break covers the history up to this config, so the source's answers need tell only of what comes after it.
 	next.trust = api.Trust{Point: next.Source.Point(), Accepted: next.Source.Version}
 	next.keptBuckets, next.inTheClear = next.Kept, w.checkEncryption(next.Source, next.Standby)
+	next.endedRestores = next.EndedRestores
 	next.breaks, next.hasTeams, next.demoted = breaksOf(next.teams), next.Whole && len(next.Gone) == 0, 0
 	if next.hasTeams {
 		next.teamsUntil = began

@@ -31,7 +31,9 @@ type teams struct {
 	Copies map[record.BucketID]*config.Bucket
 	// Gone are the standby's buckets that the source has deleted. It may have made another under the same name.
 	Gone []*config.Bucket
-	// Whole says that the standby has the teams of Source, and no others.
+	// EndedRestores are the source's buckets whose copies keep a restore's mark until they have its versions.
+	EndedRestores []record.BucketID
+	// Whole says that the standby has the teams of Source but for those marks, and no others.
 	Whole bool
 	// Break is that of the source's history (rule S4). While it is Broken, Kept has the buckets that would be Gone.
 	Break config.Break
@@ -134,7 +136,7 @@ func (t *teams) next(source, own *config.Config, oldestSecret uint64) (*teams, *
 	// Until the standby has noted a point after the source's last change, a paused worker could still undo that.
 	isFenced := own.Site.Source.Version >= source.Site.TeamsAt
 	if t.Whole && !isBroken && t.Source.Site.TeamsAt == source.Site.TeamsAt && sameTeams(t.Standby, own) {
-		n.Whole = isFenced
+		n.Whole, n.EndedRestores = isFenced, t.EndedRestores
 		return n, d
 	}
 	d.findRevocations(source, own)
@@ -202,7 +204,7 @@ func (t *teams) removalsToCarry(b *config.Bucket) []config.Removable {
 	return t.Source.RemovalsOf(b.Name)
 }
 
-// matchBuckets fills in Copies and Gone, and reports whether each of the source's buckets is among Copies.
+// matchBuckets fills in Copies, Gone and EndedRestores, and reports whether each of the source's buckets is among Copies.
 func (t *teams) matchBuckets(d *differences) bool {
 	all := true
 	t.Copies = map[record.BucketID]*config.Bucket{}
@@ -210,8 +212,12 @@ func (t *teams) matchBuckets(d *differences) bool {
 		if b.Name == config.StandbyBucket {
 			continue
 		}
-		copied, options := t.Standby.BucketNamed(b.Name), carriedOptions(b)
+		copied := t.Standby.BucketNamed(b.Name)
 		matches := isCopy(copied, b)
+		if matches && t.awaitsVersions(b, copied) {
+			b, t.EndedRestores = stillRestoring(b), append(t.EndedRestores, b.ID)
+		}
+		options := carriedOptions(b)
 		removed := t.removalsToCarry(b)
 		lacksRemovals := removed != nil && !slices.Equal(removed, t.Standby.RemovalsOf(b.Name))
 		differs := copied == nil || matches && (lacksRemovals || !bytes.Equal(carriedOptions(copied), options))
