@@ -193,8 +193,10 @@ func TestARestoreAndAMirrorOutOfBatonUndoNothing(t *testing.T) {
 		return false
 	})
 	mirrored(t, vault.File, troubled, restore, "1 copied, 1 unchanged, 0 deleted, not designs/refused, not designs/saved", "--restore", "--bucket", "designs")
-	mirrored(t, next.File, vault.File, backup,
-		"0 copied, 1 unchanged, 0 deleted, not designs/raced, not designs/refused, not designs/saved", "--delete")
+	mirrored(t, next.File, vault.File, backup, "0 copied, 0 unchanged, 0 deleted, not designs/", "--delete")
+	for _, key := range []string{"file", "raced", "refused", "saved"} {
+		must(t, vault.user("s1").expect("designs", key, old))
+	}
 
 	must(t, u.put("designs", "saved", []byte("new")))
 	must(t, u.createBucket("later"))
