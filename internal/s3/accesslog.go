@@ -27,6 +27,7 @@ type Access struct {
 	Source     string   `json:"source,omitempty"`
 	Prefix     string   `json:"prefix,omitempty"`
 	Deleted    []string `json:"deleted,omitempty"`
+	Versions   []string `json:"deleted_versions,omitempty"`
 	Failed     []string `json:"failed,omitempty"`
 	Omitted    int      `json:"omitted_keys,omitempty"`
 	Gateway    string   `json:"gateway,omitempty"`
@@ -36,8 +37,23 @@ type Access struct {
 // Abridged implements linelog.Abridger. The keys of a DeleteObjects can take megabytes.
 func (a *Access) Abridged() any {
 	short := *a
-	short.Deleted, short.Failed, short.Omitted = nil, nil, len(a.Deleted)+len(a.Failed)
+	short.Deleted, short.Versions, short.Failed, short.Omitted = nil, nil, nil, len(a.Deleted)+len(a.Failed)
 	return &short
+}
+
+// noteDeletions keeps the outcomes of a DeleteObjects for its line.
+func (t *trace) noteDeletions(files []keyToDelete, done []deleted, failures []error) {
+	for i, file := range files {
+		if failures[i] != nil {
+			t.undeleted = append(t.undeleted, cut(file.Key, maxKeyBytes))
+			continue
+		}
+		t.deleted = append(t.deleted, file.Key)
+		t.versions = append(t.versions, cmp.Or(file.VersionID, done[i].marker.String()))
+	}
+	if cmp.Or(t.versions...) == "" {
+		t.versions = nil
+	}
 }
 
 func (q *request) logAccess() {
@@ -50,7 +66,7 @@ func (q *request) logAccess() {
 		AccessKey: q.loggedKey(), Client: q.sender.Client.String(), Gateway: q.sender.gateway,
 		Operation: q.loggedOperation(), Bucket: cut(q.bucket, maxBucketName), Key: cut(q.key, maxKeyBytes),
 		Status: t.Status, Bytes: t.Sent, RequestID: t.id(), Error: t.code,
-		Prefix: cut(q.query.Get("prefix"), maxKeyBytes), Deleted: t.deleted, Failed: t.undeleted,
+		Prefix: cut(q.query.Get("prefix"), maxKeyBytes), Deleted: t.deleted, Versions: t.versions, Failed: t.undeleted,
 	}
 	line.Unverified = q.access == nil && line.AccessKey != ""
 	if q.resumes != nil {

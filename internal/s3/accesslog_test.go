@@ -54,6 +54,11 @@ func TestTheAccessLogHasEachCall(t *testing.T) {
 		AccessKey: key, Operation: "DeleteObjects", Bucket: bucket, Bytes: int64(len(order)),
 		Deleted: []string{"b"}, Failed: []string{"c"},
 	})
+	const byVersion = `<Delete><Object><Key>b</Key></Object><Object><Key>c</Key><VersionId>null</VersionId></Object></Delete>`
+	logged(team.do(http.MethodPost, "/files?delete", byVersion), Access{
+		AccessKey: key, Operation: "DeleteObjects", Bucket: bucket, Bytes: int64(len(byVersion)),
+		Deleted: []string{"b", "c"}, Versions: []string{"", "null"},
+	})
 
 	stranger := *f
 	stranger.keyring = sigv4.NewKeyring(sigv4.Credentials{AccessKey: key, SecretKey: "wrong"})

@@ -58,6 +58,7 @@ type trace struct {
 	idHex [16]byte // never changes once begin has returned
 	// deleted and undeleted are the keys of a DeleteObjects, by their outcome.
 	deleted, undeleted []string
+	versions           []string // that each of deleted has named or made, if any has
 }
 
 func (t *trace) id() string { return unsafe.String(&t.idHex[0], len(t.idHex)) } // spares an allocation

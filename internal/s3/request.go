@@ -144,8 +144,6 @@ func (q *request) serve() (err error) {
 	}
 	if q.asksForPublicFile() {
 		defer connlimit.KeepStranger(q.r)()
-	} else {
-		connlimit.Keep(q.r)
 	}
 	if err := q.refuseAmbiguousHost(); err != nil {
 		return err

@@ -70,7 +70,7 @@ type keeper struct {
 func Keep(r *http.Request) { KeepFor(r, "") }
 
 // KeepFor is Keep where callers must be told apart. It protects nothing, and reports false, if the caller has nearly all
-// the connections or large headers that there may be. Once it has succeeded, a later Keep changes nothing.
+// the connections or large headers that there may be.
 func KeepFor(r *http.Request, caller string) bool {
 	k, limited := r.Context().Value(keeperKey{}).(keeper)
 	if !limited {
