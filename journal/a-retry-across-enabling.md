@@ -10,6 +10,8 @@
 
 **A wrong guess.** The script asks for proof that the value was decided before the first versioned window. No record shows that, since repair keeps a stamp.
 
+**A slip.** Once a later save had given the key versions, such a write answered with the version null. For a delete that named a marker which never was, as the simulator found. It now names no version.
+
 **Cost.** None.
 
 **Test.** `straddle_test.go` in the simulator.

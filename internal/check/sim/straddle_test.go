@@ -50,3 +50,20 @@ func TestARetryDestroysNoFileThatWasReadWithVersioning(t *testing.T) {
 	s.do(t, s.other, attempt(false))
 	s.expect("- old")
 }
+
+func TestTheRetryOfADeleteFromBeforeVersioningNamesNoMarker(t *testing.T) {
+	s := newUnversionedScene(t)
+	s.save("old")
+	var made record.VersionRef
+	attempt := func(first bool) {
+		s.do(t, s.n, deleteKAs(object.Write{If: ifAnything, Call: coord.Call{Name: "delete", First: first}, Made: &made}))
+	}
+	attempt(true)
+	s.enable()
+	s.save("new")
+	attempt(false)
+	if !made.IsZero() {
+		t.Errorf("the retry names the marker %v", made)
+	}
+	s.expect("new")
+}

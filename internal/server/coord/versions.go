@@ -156,6 +156,9 @@ func (w *writer) adoptOrigin(origin record.Ballot, winner *record.Record, versio
 	if known := origin == w.Value.Origin && w.Value.History != nil; !known && winner.History != nil {
 		w.version = versionOf(origin, winner, versionedFrom)
 	}
+	if origin.Window < versionedFrom {
+		w.version = record.VersionRef{} // it has made no version, and above all no delete marker
+	}
 	w.Value.Origin = origin
 }
 
