@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime/multipart"
 	"net/http"
 	"slices"
 	"strings"
@@ -264,4 +265,35 @@ func TestEveryAttemptAtADeleteObjectsWithVersionsGivesTheSameAnswer(t *testing.T
 	listed, err := u.sdk.ListObjectVersions(u.ctx, &s3.ListObjectVersionsInput{Bucket: new("inbox")})
 	must(t, err)
 	same(t, "what is left", len(listed.Versions)+len(listed.DeleteMarkers), 0)
+}
+
+func TestASmallFormDatesFromItsLastByte(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	u := c.user("s1")
+	must(t, u.createBucket("inbox"))
+	must(t, u.enableVersioning("inbox"))
+	signed, err := s3.NewPresignClient(u.sdk).PresignPostObject(u.ctx, &s3.PutObjectInput{Bucket: new("inbox"), Key: new("k")})
+	must(t, err)
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	for name, value := range signed.Values {
+		must(t, form.WriteField(name, value))
+	}
+	must(t, errors.Join(form.WriteField("file", "form"), form.Close()))
+	var sent time.Time
+	slow := interlude(func() {
+		time.Sleep(coord.Prompt * 3 / 2)
+		if err := u.put("inbox", "k", []byte("rival")); err != nil {
+			t.Error(err)
+		}
+		sent = time.Now()
+	})
+	r, err := http.NewRequestWithContext(u.ctx, http.MethodPost, signed.URL, io.MultiReader(slow, &body))
+	must(t, err)
+	r.ContentLength = int64(body.Len())
+	r.Header.Set("Content-Type", form.FormDataContentType())
+	if status, answer := send(r); status != http.StatusNoContent && time.Since(sent) < coord.Prompt/2 { // a busy machine can make it late
+		t.Errorf("got %d %s", status, answer)
+	}
 }

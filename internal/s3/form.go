@@ -17,6 +17,7 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/connlimit"
 )
 
@@ -36,11 +37,12 @@ func (f *form) Read(p []byte) (int, error) { return f.from.Read(p) }
 // formLead reads what comes before a form's file, and charges it as the header that it is parsed into.
 type formLead struct {
 	r       *http.Request
+	arrival *arrival.Request
 	refused bool
 }
 
 func (l *formLead) Read(p []byte) (int, error) {
-	n, err := l.r.Body.Read(p)
+	n, err := l.arrival.ReadBody(l.r.Body, p)
 	if !connlimit.ChargeLines(l.r, p[:n]) {
 		l.refused = true
 		return 0, errNoMemory()
@@ -67,7 +69,8 @@ func (q *request) readForm() (*form, error) {
 		return nil, nil
 	}
 	// Unlike q.Read, this does not put off the connection's deadline.
-	lead := &formLead{r: q.r}
+	q.watchArrival()
+	lead := &formLead{r: q.r, arrival: q.arrival}
 	start := &io.LimitedReader{R: lead, N: maxFormBytes}
 	f := &form{fields: http.Header{}, from: start}
 	defer func() { q.trace.Received = maxFormBytes - start.N }()
