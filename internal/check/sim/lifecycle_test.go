@@ -164,3 +164,14 @@ func TestFilesExpireWhileTheServerInChargeIsAway(t *testing.T) {
 	}
 	s.expect("")
 }
+
+// No window completes while an owner is down.
+func TestRulesCanBeEditedWithoutEndWhileAnOwnerIsDown(t *testing.T) {
+	s := newUnversionedScene(t)
+	s.kill(s.a)
+	for i := range int32(70) {
+		s.setRules(config.LifecycleRule{Days: 100 + i})
+	}
+	s.setRules()
+	s.enable()
+}

@@ -191,15 +191,11 @@ func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Rep
 		return &wire.Reply{Status: wire.Full}
 	}
 	// Rule V18.
-	if config.WithdrawsRules(b.Lifecycle, req.Lifecycle) {
-		routes := OfBucket(d.Config, b)
-		switch {
-		case !d.Timed:
+	if config.WithdrawsRules(b.Lifecycle, req.Lifecycle) && d.Config.HasRoomToFenceRules(b) {
+		if !d.Timed {
 			return nil
-		case slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }):
-			return core.NotReady("the bucket's rules cannot be changed until its handovers complete")
 		}
-		d.renewAll(routes)
+		d.renewAll(OfBucket(d.Config, b))
 	}
 	d.Delta.ChangeOptions(d.Config, b, config.ItsLifecycle, func(o *config.Options) { o.Lifecycle = req.Lifecycle })
 	return &wire.Reply{}

@@ -60,3 +60,11 @@ func (r LifecycleRule) IsValid() bool {
 func WithdrawsRules(old, next []LifecycleRule) bool {
 	return slices.ContainsFunc(old, func(r LifecycleRule) bool { return !r.Disabled && !slices.Contains(next, r) })
 }
+
+// mostWindowsForRules leaves the rest of a chain to stand-ins, versioning and deletion. None completes while an owner is down.
+const mostWindowsForRules = 16
+
+// HasRoomToFenceRules reports whether a change of a bucket's rules may renew its routes.
+func (c *Config) HasRoomToFenceRules(b *Bucket) bool {
+	return !slices.ContainsFunc(b.Routes, func(r RouteRef) bool { return len(c.Route(r.ID).Windows) >= mostWindowsForRules })
+}

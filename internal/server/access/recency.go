@@ -57,6 +57,9 @@ func (g *Gate) Recent() (*config.Config, error) {
 	return g.records.Config(), nil
 }
 
+// OutlastRecency waits until other servers have to compare their configs again before they go by them.
+func (g *Gate) OutlastRecency() { env.Sleep(g.rt, recentFor) }
+
 // compareConfigs asks servers at random, so that a few which hear only each other are soon set right.
 func (g *Gate) compareConfigs() bool {
 	began := g.rt.Elapsed()
