@@ -14,6 +14,9 @@
 
 The tests in `internal/control` were seen to fail without their fixes.
 
+A tester of these fixes found three gaps. The lifecycle's schedule still went by the floor's owners. `status` counted an unreached server towards the margin.
+A second fault took away one of its two accusers, so it passed for sound again. It now stays unreached until nobody misses it (`TestTheStatusCountsOnNoServerThatItsPeersDoNotReach`).
+
 ## Cost
 
 - **Fewer stand-ins on disks that are crowded with small files.** `standins/05` and `07` pass because their routes stay exposed: no server there has room. The first fault is served as before.

@@ -39,3 +39,18 @@ func TestNobodyStandsInForEitherEndOfOneBadLink(t *testing.T) {
 		t.Errorf("the route was lent out\n%s", s.describeRoutes())
 	}
 }
+
+func TestTheStatusCountsOnNoServerThatItsPeersDoNotReach(t *testing.T) {
+	s, a, b, c := trio(t)
+	s.net.Cut(a.name, b.name)
+	s.net.Cut(a.name, c.name)
+	s.wait(15 * time.Second)
+	if status := s.shown(t); status.Routes.Exposed != 1 || !status.Servers[a.id-1].MissesFiles() {
+		t.Errorf("with one server out of reach, the status has %+v", status.Routes)
+	}
+	s.kill(b)
+	s.wait(15 * time.Second)
+	if routes := s.shown(t).Routes; routes.Refusing != 1 {
+		t.Errorf("with another dead, the status has %+v", routes)
+	}
+}

@@ -34,12 +34,12 @@ func (r *Heartbeats) accusers(health place.Healths) map[config.ServerID][]config
 }
 
 // findUnreached returns the servers that report, and that their peers do not reach. Both sides of a cut blame each other,
-// so only the word of a server with fewer accusers counts.
+// so only the word of a server with fewer accusers counts. Once found, a server stays so until nobody misses it.
 func (t *Term) findUnreached(health place.Healths, now time.Duration) (ids []config.ServerID) {
 	accusers := t.Heartbeats.accusers(health)
 	for id, by := range accusers {
 		credible := CountFunc(by, func(accuser config.ServerID) bool { return len(accusers[accuser]) < len(by) })
-		if credible >= leastAccusers && now-t.Servers[id].flaps.upSince >= reachedWithin {
+		if credible >= leastAccusers && now-t.Servers[id].flaps.upSince >= reachedWithin || slices.Contains(t.Unreached(), id) {
 			ids = append(ids, id)
 		}
 	}

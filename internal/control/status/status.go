@@ -59,15 +59,16 @@ func (v *View) Status(c *config.Config) *api.Status {
 	if frozen := v.Frozen.Load(); frozen != nil {
 		s.Frozen = *frozen
 	}
-	judged := *v.Health.Load()
+	judged, unreached := *v.Health.Load(), v.Unreached()
 	for server := range c.Servers() {
 		b, _ := v.Heartbeats.Last(server)
 		s.Servers = append(s.Servers, api.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
 			Weight: cmp.Or(server.Weight, 1),
 			Health: core.DescribeHealth(judged, server.ID), Used: b.Usage.Used, Free: b.Usage.Free, ClockOffset: time.Duration(b.Clock - b.Time.Now),
-			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(), Lagging: v.Lags(server),
-			Held: api.Held{Disks: groups.DescribeDisks(b.Disks)},
+			Room: b.Usage.Room(), Full: b.Usage.Full(), CatchingUp: b.Usage.Behind && !b.Usage.Full(),
+			Lagging: v.Lags(server) || slices.Contains(unreached, server.ID),
+			Held:    api.Held{Disks: groups.DescribeDisks(b.Disks)},
 		})
 		if v.erasesLate(c, server, &b, core.DescribeHealth(judged, server.ID)) {
 			s.Erasing.Servers = append(s.Erasing.Servers, server.Name)
@@ -81,11 +82,10 @@ func (v *View) Status(c *config.Config) *api.Status {
 	needed := make([]bool, c.ServerCount()+1)
 	// A window fixed after this version counts the server, and needs no renewal for it.
 	sound := make([]config.Version, c.ServerCount()+1)
-	unreached := v.Unreached()
 	for server := range c.Servers() {
 		needed[server.ID] = server.Leaves != 0 && v.Leftovers(c, server).Any()
 		sound[server.ID] = server.Boot
-		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() || slices.Contains(unreached, server.ID) {
+		if shown := &s.Servers[server.ID-1]; shown.Health == api.Down || shown.MissesFiles() {
 			sound[server.ID] = c.Version
 		}
 	}
