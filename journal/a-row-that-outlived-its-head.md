@@ -6,7 +6,7 @@
 
 **Cause.** A head carries the row with the new tags, under the head's own ballot. The later call's head reached one owner. The abandoned call then got a higher promise from the other two, and its head reached one of them. A third round made the first head win, with its row as it was. Repair then spread the loser's higher row.
 
-**Fix** (rule T3). A call succeeds only by a head that wins under its own ballot. Every rival that did not see that head has a lower one. After any other win, the call reads the row and carries it again. If it finds other tags there, it gets 500.
+**Fix** (rule T3). A call succeeds only by a head that wins under its own ballot. Every rival that did not see that head has a lower one. After any other win, the call reads the row and carries it again. If it finds other tags there, it succeeds if their head was made after its own had won, and otherwise gets 500.
 
 **Not used.** One ballot for the row, announced in time. That would refuse every late call whose version is replaced under it.
 
@@ -14,6 +14,6 @@
 
 **Left.** A reader can still see those tags after that second reading, and before the removal commits (`TestTagsThatALostHeadShowsDuringARemovalDoNotGoBack`, expected to fail). A reader could confirm the head again after each row with changed tags, but that would make changes of tags late on a busy key. The whole fix is a head that holds the tags until the next one stores them, as with removals. It needs a second carried row.
 
-**Cost.** One more round for a change that has met a rival.
+**Cost.** One more round for a change that has met a rival. A tester (a model) got 500s with no fault, in `turns/03`, where 0.5.0 gave none. Sparing the calls that have won left 11 in 4,572, so those are probably calls whose heads have lost (`TestARetagThatLosesToAnotherLearnsItsOutcome`, expected to fail). Such a call's row may have been read, so it must not be made again. Nor may it succeed unseen, since its rival may be an abandoned call.
 
-**Test.** `TestAHeadThatHasLostUndoesNoTagsByItsRow`, `TestARemovalKeepsTheTagsThatALostHeadHasShown`, and the mutant `t3-trust-any-win`.
+**Test.** `TestAHeadThatHasLostUndoesNoTagsByItsRow`, `TestARemovalKeepsTheTagsThatALostHeadHasShown`, `TestARetagThatItsRivalHelpsToWinSucceeds`, and the mutant `t3-trust-any-win`.

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -64,6 +66,35 @@ func TestTagsThatALostHeadShowsDuringARemovalDoNotGoBack(t *testing.T) {
 	var err error
 	if seen[0] != "" && seen[1] == "" {
 		err = fmt.Errorf("a reader has seen the tags %q, which have gone again", seen[0])
+	}
+	known.Bug(t, err)
+}
+
+// The first call's head reaches one owner. The second call's round makes it win, and then replaces its tags.
+func TestARetagThatItsRivalHelpsToWinSucceeds(t *testing.T) {
+	s := newVersionScene(t)
+	old := s.save("old", "new")[0]
+	lone := commits().from(s.n).notTo(s.a)
+	s.block(scans(), lone)
+	end := s.begin(tagging(old, "by=first"))
+	s.block(scans(), lone, queries().from(s.n), queries().to(s.c))
+	s.do(t, s.other, tagging(old, "by=second"))
+	s.block(scans(), lone, queries().from(s.n), queries().to(s.a))
+	s.save("newer") // so that every owner refuses the first commit
+	succeeds(t, end())
+	s.expectTags(old, "old", "by=second")
+}
+
+// No owner gets the first call's head, but its server cannot know that.
+func TestARetagThatLosesToAnotherLearnsItsOutcome(t *testing.T) {
+	s := newVersionScene(t)
+	old := s.save("old", "new")[0]
+	s.block(commits().from(s.n))
+	end := s.begin(tagging(old, "by=first"))
+	s.do(t, s.other, tagging(old, "by=second"))
+	err := end()
+	if !errors.Is(err, coord.ErrIndeterminate) {
+		succeeds(t, err)
 	}
 	known.Bug(t, err)
 }

@@ -23,6 +23,8 @@ type Retag struct {
 	sent []uint64
 	// RowStands says that the last head to carry the row has won under its own ballot (rule T3).
 	RowStands bool
+	// wonBy, unless it is zero, is a ballot from which on every round has seen a head that carried the row.
+	wonBy record.Ballot
 	// Copy, when set, makes it a standby's. It has the only window under which the tags may be sent, and the counter of
 	// the source's change.
 	Copy record.Ballot
@@ -64,6 +66,24 @@ func (w *writer) noteCommit(outcome error) error {
 		r.Retag.RowStands = outcome == nil
 	}
 	return outcome
+}
+
+// noteWin takes a record which shows that the write's head has won under an origin.
+func (w *writer) noteWin(origin record.Ballot, winner *record.Record) {
+	if w.Removal == nil || w.Removal.Retag == nil {
+		return
+	}
+	r, succession := w.Removal.Retag, successionOf(winner)
+	by := winner.Ballot
+	if i := slices.Index(succession, origin); i > 0 {
+		by = succession[i-1]
+	}
+	r.wonBy = cmp.Or(r.wonBy, by)
+}
+
+// IsFollowedBy reports whether a version has its tags from a change that was made after this one had won.
+func (r *Retag) IsFollowedBy(version *record.Record) bool {
+	return !r.wonBy.IsZero() && !r.wonBy.Above(version.Ballot) && version.Meta.RetaggedAt() >= r.wonBy.Counter
 }
 
 // markLate notes a late write's place in its version. Every version has a lineage, so that cannot show it.

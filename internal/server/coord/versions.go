@@ -159,6 +159,7 @@ func (w *writer) adoptOrigin(origin record.Ballot, winner *record.Record, versio
 	if origin.Window < versionedFrom {
 		w.version = record.VersionRef{} // it has made no version, and above all no delete marker
 	}
+	w.noteWin(origin, winner)
 	w.Value.Origin = origin
 }
 

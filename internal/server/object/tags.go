@@ -23,6 +23,7 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 	t.Allowed = func() error { return p.AllowsWaiting(t.Key.Bucket, access.Write) }
 	err := untilSteady(p.Records, t.try)
 	switch {
+	case errors.Is(err, errFollowed):
 	case err != nil && t.Sent():
 		return none, fmt.Errorf("%w: %s", coord.ErrIndeterminate, err.Error())
 	case err != nil:
@@ -47,6 +48,7 @@ type tagging struct {
 
 var (
 	errTagsPassed = errors.New("another change has followed")
+	errFollowed   = errors.New("the change has been made, and another has followed")
 	errOvertaken  = fmt.Errorf("%w: the file was replaced while its tags were being changed", coord.ErrUnavailable)
 )
 
@@ -74,6 +76,8 @@ func (t *tagging) follows(v *record.Record) bool {
 func (t *tagging) see(v *record.Record) error {
 	switch {
 	case t.Seen != nil && v.Source() == t.Seen.Source(), t.IsIn(v):
+	case t.IsFollowedBy(v):
+		return errFollowed
 	case t.Sent():
 		return errTagsPassed // it must not take effect twice
 	case coord.Late(t.waited()):
