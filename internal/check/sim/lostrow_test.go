@@ -70,7 +70,7 @@ func TestTagsThatALostHeadShowsDuringARemovalDoNotGoBack(t *testing.T) {
 	known.Bug(t, err)
 }
 
-// The first call's head reaches one owner. The second call's round makes it win, and then replaces its tags.
+// The first call's head reaches one owner. A save's round makes it win, and the second call replaces its tags.
 func TestARetagThatItsRivalHelpsToWinSucceeds(t *testing.T) {
 	s := newVersionScene(t)
 	old := s.save("old", "new")[0]
@@ -78,9 +78,9 @@ func TestARetagThatItsRivalHelpsToWinSucceeds(t *testing.T) {
 	s.block(scans(), lone)
 	end := s.begin(tagging(old, "by=first"))
 	s.block(scans(), lone, queries().from(s.n), queries().to(s.c))
+	s.save("newer")
+	s.block(scans(), lone, queries().from(s.n), queries().to(s.a)) // so that c too refuses the first commit
 	s.do(t, s.other, tagging(old, "by=second"))
-	s.block(scans(), lone, queries().from(s.n), queries().to(s.a))
-	s.save("newer") // so that every owner refuses the first commit
 	succeeds(t, end())
 	s.expectTags(old, "old", "by=second")
 }
