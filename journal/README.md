@@ -655,6 +655,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A backup trusted its vault to have what it had stored](a-backup-that-trusted-its-vault.md)
 - [A standby copied in the clear, and its lag hid lost bytes](a-standby-that-claimed-too-much.md)
 - [Three gaps in the mirror](three-gaps-in-the-mirror.md)
+- [The mirror left a deleted bucket's versions in silence](versions-that-the-mirror-left.md)
 - [Two sites' clocks and windows were compared](two-sites-clocks-and-windows.md)
 - [A doubt let the standby delete its last copies](a-doubt-that-cost-the-last-copies.md)
 - [A restored bucket's removals did not reach the standby](removals-that-stayed-behind.md)

@@ -23,6 +23,7 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/mirror"
+	"baton.example/baton/internal/ops/remote"
 )
 
 func writeStoreFile(t *testing.T, path string, key keyPair, endpoint string) string {
@@ -223,6 +224,39 @@ func TestARepeatedRestoreBringsNoDeletedBucketBack(t *testing.T) {
 	must(t, errors.Join(u.delete("designs", "film"), u.deleteBucket("designs")))
 	mirrored(t, vault.File, c.File, state, "0 copied, 0 unchanged, 0 deleted, not designs/", "--restore")
 	same(t, "buckets", c.status().Buckets, 0)
+}
+
+func TestAMirrorNamesADeletedBucketWhoseCopyStillHasVersions(t *testing.T) {
+	share(t)
+	old, c, state := startCluster(t, local.Options{Servers: 3}), startCluster(t, local.Options{Servers: 3}), t.TempDir()
+	from, u := old.disguised(nil), old.user("s1")
+	must(t, u.createBucket("team"))
+	store, err := remote.New(old.Cluster)
+	must(t, err)
+	must(t, store.EnableVersioning(t.Context(), "team"))
+	must(t, u.put("team", "plan", []byte("secret")))
+	mirrored(t, from, c.File, state, "1 copied, 0 unchanged, 0 deleted")
+
+	old.removeVersions("team")
+	must(t, u.deleteBucket("team"))
+	mirrored(t, from, c.File, state, "0 copied, 0 unchanged, 0 deleted")
+	mirrored(t, from, c.File, state, "0 copied, 0 unchanged, 1 deleted, not team/", "--delete")
+	mirrored(t, from, c.File, state, "0 copied, 0 unchanged, 0 deleted, not team/", "--delete", "--accept-loss")
+	same(t, "the version and its marker", c.removeVersions("team"), 2)
+	mirrored(t, from, c.File, state, "0 copied, 0 unchanged, 0 deleted", "--delete")
+	same(t, "buckets", c.status().Buckets, 0)
+}
+
+// removeVersions empties a bucket, and returns how many versions and delete markers it had.
+func (c *cluster) removeVersions(bucket string) (count int) {
+	store, err := remote.New(c.Cluster)
+	must(c.t, err)
+	for v, err := range store.Versions(c.t.Context(), remote.Listing{Bucket: bucket}) {
+		must(c.t, err)
+		must(c.t, store.DeleteIf(c.t.Context(), remote.Write{Bucket: bucket, Key: v.Key, Query: url.Values{"versionId": {v.ID}}}))
+		count++
+	}
+	return count
 }
 
 func TestTheMirrorCopiesEveryHeaderThatBatonTakes(t *testing.T) {

@@ -209,6 +209,8 @@ func (j *job) removeBucket(ctx context.Context) error {
 	}
 	_, err = j.To.Ask(ctx, remote.Call{Method: http.MethodDelete, Bucket: j.bucket})
 	switch status := remote.StatusOf(err); {
+	case status == http.StatusConflict && known.Created && j.state.cluster != "":
+		return j.checkNoVersionsLeft(ctx)
 	case status == http.StatusConflict, status == http.StatusForbidden:
 		return nil
 	case err != nil && status != http.StatusNotFound:

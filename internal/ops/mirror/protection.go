@@ -16,6 +16,8 @@ var (
 		"to do without those add --accept-loss")
 	errUnversioned = errors.New("the source's bucket keeps versions, and the destination's does not: " +
 		"enable its versioning, or add --accept-loss")
+	errVersionsLeft = errors.New("the source has deleted this bucket, and its copy still has old versions: " +
+		"if nobody needs them, remove them and their delete markers, and run again")
 )
 
 // carryVersioning has a bucket of Baton's keep versions if its source does. It changes only one that a run has created.
@@ -44,6 +46,20 @@ func (j *job) carryVersioning(ctx context.Context) error {
 	}
 	known.WithoutVersions = true
 	return j.state.buckets().set(j.bucket, known)
+}
+
+// checkNoVersionsLeft is for a bucket that could not be deleted. The state does not say whose its old versions are,
+// so no run removes them.
+func (j *job) checkNoVersionsLeft(ctx context.Context) error {
+	for v, err := range j.To.Versions(ctx, remote.Listing{Bucket: j.bucket}) {
+		switch {
+		case err != nil:
+			return fmt.Errorf("listing the destination's versions: %w", err)
+		case !v.IsFile():
+			return errVersionsLeft
+		}
+	}
+	return nil
 }
 
 // checkLocks fails every run from a bucket with object locks, until one has accepted that its copies have none.
