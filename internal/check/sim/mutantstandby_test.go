@@ -2,7 +2,7 @@
 
 package sim_test
 
-// standbyMutants break the rules by which a standby becomes equal to its source, S1 to S4 and S7.
+// standbyMutants break the rules by which a standby becomes equal to its source, S1 to S4 and S7, and rule S10.
 func standbyMutants() []scriptedMutant {
 	const (
 		sim = "check/sim"
@@ -83,5 +83,9 @@ func standbyMutants() []scriptedMutant {
 			one(versions, "cleared[v.Source.Origin] = true", "cleared[v.Source.Origin] = false")},
 		{"s7-search-only-the-newest", sim, "TestALongHistoryIsCopiedAndFoundByItsIDs", "the standby lacks",
 			one(ids, "if !allLater(top, rowsBeforeBisecting) {", "if allLater(top, rowsBeforeBisecting); true {")},
+		{"s10-age-by-own-clock", "ops/standby", "TestThePromotedSitesClocksAgeNoFile", "seems older than it is",
+			one("proto/config/site.go", "return c.Site.Standby && c.Format >= format.Six", "return false")},
+		{"s10-count-only-own-reigns", "ops/standby", "TestEachPromotionBeginsALaterReign", "the reign has not risen",
+			one("proto/config/site.go", "max(s.Reign, s.SourceReign) + 1", "s.Reign + 1")},
 	}
 }
