@@ -153,6 +153,21 @@ func TestADoubtTakesConditionalWritesThatFollowTheCopy(t *testing.T) {
 	}
 }
 
+func TestADoubtSoonAfterASwitchTakesConditionalWrites(t *testing.T) {
+	var broken error
+	scriptTwoSites(t, false, func(s twoSites) {
+		s.put()
+		s.must(s.copyNow())
+		s.turnRound()
+		s.ofSource, s.resolved = config.Doubted, s.from.clock()
+		s.expire()
+		if broken = s.copyNow(); broken != nil && !strings.Contains(broken.Error(), "may have lost it") {
+			s.must(broken)
+		}
+	})
+	known.Bug(t, broken)
+}
+
 func TestADoubtLooksBeneathEqualHeads(t *testing.T) {
 	scriptTwoSites(t, true, func(s twoSites) {
 		s.put()
