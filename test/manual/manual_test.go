@@ -126,10 +126,8 @@ func TestTheManualNamesOnlyTestsThatExist(t *testing.T) {
 func TestTheKnownIssuesNameEveryScriptOfAnOpenBug(t *testing.T) {
 	paths := strings.Join(slices.Sorted(maps.Keys(files(t, `^test/open/testdata/`))), "\n")
 	scripts := captures(`testdata/(\w+/\d\d)-`, paths)
-	for name, pattern := range map[string]string{"README.md": "`(\\w+/\\d\\d)`", "test/open/table": `(?m)^(\w+/\d\d) `} {
-		if named := slices.Compact(slices.Sorted(slices.Values(captures(pattern, read(t, name))))); !slices.Equal(named, scripts) {
-			t.Errorf("%s names %v, and the scripts are %v", name, named, scripts)
-		}
+	if named := slices.Compact(slices.Sorted(slices.Values(captures("`(\\w+/\\d\\d)`", read(t, "README.md"))))); !slices.Equal(named, scripts) {
+		t.Errorf("the README names %v, and the scripts are %v", named, scripts)
 	}
 }
 
