@@ -17,5 +17,5 @@ Narrowing the budget would have hidden the same stall after a disk that is gone 
 
 **Cost.** None.
 
-**Tests.** `TestADiskThatWasOutOfUseIsNotAwaitedForADroppedGroup` failed for a retired disk and for a missing one. It replaces the expected failure of seed 777, and no longer brings the disk back before it checks.
+**Tests.** `TestADiskThatWasOutOfUseIsNotAwaitedForADroppedGroup` failed for a retired disk and for a missing one. It replaces the expected failure of seed 777, and also checks before the disk is back.
 The mutants are `dropped-group-awaits-an-unused-disk` and `moved-group-goes-unnoticed`.

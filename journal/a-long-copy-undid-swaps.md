@@ -10,6 +10,6 @@
 
 **A failed attempt.** The turn was announced once. A bid could reach the third owner first, and its promise then passed the copy on 4 seeds of 12. The copy now announces a new ballot if it is still in time.
 
-**Cost.** The key's conditional writes, and all its writes if it has versions, wait for up to 10 s, and a conditional one then gets 409 or 412. A call that takes longer is refused beside an autosave, and must go in parts.
+**Cost.** The key's conditional writes, and all its writes if it has versions, wait for up to 10 s, and a conditional one then gets 409 or 412. A call that takes longer is refused beside an autosave, and must go in parts. A long copy is also refused if a write that was held up since before it lands meanwhile, where it used to go on top.
 
 **Test.** `TestALongCopyUndoesNoConditionalWrite`, `TestAnAbandonedLongCopyUndoesNothing`, `TestSwapsWaitForALongCopy`, and the mutants `l5-*`. `TestAVeryLongCopyOutlastsSwaps` shows the refusal.

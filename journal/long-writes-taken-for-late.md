@@ -17,4 +17,4 @@ A copy or such a PUT to a new key got 503 if it outlasted `grace` and a handover
 
 **Cost.** One query at the start of each such call, and four reads in each `grace` while it is late. Two more fields in a record.
 
-**Test.** `TestABodyThatTheServerHasHeldUpDatesFromThen`, `TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile`, `TestALongCopyGoesOnTopOfAWriteThatWasHeldUpSinceBeforeIt`, `TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause`, `TestAStreamedUploadOutlastsAConditionalWriteIfItsClientDoes`.
+**Test.** `TestABodyThatTheServerHasHeldUpDatesFromThen`, `TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile`, `TestALongCopyHidesBeneathNoWriteThatWasHeldUpSinceBeforeIt`, `TestACompleteSucceedsOnAKeyThatIsSavedWithoutPause`, `TestAStreamedUploadOutlastsAConditionalWriteIfItsClientDoes`.

@@ -143,7 +143,7 @@ func TestARetagOutlivesAnEarlierReservationAndFreesNoBytes(t *testing.T) {
 		for _, conditional := range []bool{true, false} {
 			s.do(t, s.other, saving("k", "first", 2*record.InlineLimit, nil))
 			w := object.Write{Reserved: new(coord.Reservation)}
-			s.do(t, s.n, func(c *session) (err error) {
+			reserve := func(c *session) (err error) {
 				if conditional {
 					w.If = func(*record.Record) error { return nil }
 					*w.Reserved, err = c.ReserveSwap("b", "k", w.If)
@@ -151,7 +151,8 @@ func TestARetagOutlivesAnEarlierReservationAndFreesNoBytes(t *testing.T) {
 					*w.Reserved, err = c.Reserve("b", "k")
 				}
 				return err
-			})
+			}
+			s.do(t, s.n, reserve)
 			s.do(t, s.other, tagging(current, "a=1"))
 			s.Run(2 * aWhile)
 			s.do(t, s.other, reading(current))
@@ -160,6 +161,8 @@ func TestARetagOutlivesAnEarlierReservationAndFreesNoBytes(t *testing.T) {
 				t.Errorf("the reserved write ends with %v", err)
 			}
 			s.expectTags(current, "first", "a=1")
+			s.do(t, s.n, reserve)
+			s.do(t, s.n, writeK(w))
 		}
 	}
 }

@@ -37,10 +37,14 @@ func TestADiskThatWasOutOfUseIsNotAwaitedForADroppedGroup(t *testing.T) {
 			a.absent[a.disks[1]] = true
 			r.boot(a)
 			r.boot(b)
-			r.wait(time.Minute)
-			r.checkCopies(config.Copies)
-			if faults := r.group().Faults(); len(faults) > 0 {
-				t.Errorf("faults: every holder has every blob, and the group waits for a salvage, with the faults %v", faults)
+			for range 2 { // while the disk is away, and once it is back
+				r.wait(time.Minute)
+				r.checkCopies(config.Copies)
+				if faults := r.group().Faults(); len(faults) > 0 {
+					t.Errorf("faults: every holder has every blob, and the group waits for a salvage, with the faults %v", faults)
+				}
+				clear(a.absent)
+				r.boot(a)
 			}
 		})
 	}
