@@ -12,7 +12,8 @@ import (
 
 // An address outlives its server, and may pass to another cluster, even one that has the same keys. So a client keeps to
 // the cluster of its first routes, and names it in every request. To the client, any other's server is one that has failed.
-// It changes clusters only when most of its endpoints have, and no server of the old one serves clients.
+// It changes clusters only when no server of the old one serves clients, and then to that one's promoted standby,
+// or to the cluster of most of its endpoints. Dead endpoints count against that, or a power cut would lead it to a stranger.
 
 // reconsiderEvery spaces out the questions that failed calls put to the endpoints.
 const reconsiderEvery = time.Second
@@ -107,42 +108,55 @@ func (c *Client) reconsider(urgent bool) <-chan struct{} {
 	return r.done
 }
 
-// successor returns the cluster that most of the endpoints now belong to, if the pool's own serves nobody.
-// That is nil if its servers are too old to name it.
+// successor returns the cluster to change to, if the pool's own serves nobody. That is nil if its servers are too old to name it.
 func (p *pool) successor() (_ *cluster, moved bool) {
 	p.mu.RLock()
 	all := p.all
 	p.mu.RUnlock()
 	own := p.cluster.Load()
-	votes, stays := poll(own, all[:p.seeds])
-	for name, count := range votes {
-		if stays || count <= p.seeds/2 {
-			continue
-		}
-		_, stays = poll(own, all[p.seeds:])
-		if name == "" {
-			return nil, !stays
-		}
-		return &cluster{name: name}, !stays
+	others, stays := poll(own, all[:p.seeds])
+	name, found := own.heirAmong(others, p.seeds)
+	if stays || !found {
+		return nil, false
 	}
-	return nil, false
+	_, stays = poll(own, all[p.seeds:])
+	if name == "" {
+		return nil, !stays
+	}
+	return &cluster{name: name}, !stays
 }
 
-// poll counts the servers of each other cluster, and reports whether any is of the given one. Standbys do not count.
-func poll(own *cluster, servers []*server) (others map[string]int, found bool) {
+// heirAmong names the cluster that has taken this one's place, by the answers that some of the endpoints gave for others.
+func (c *cluster) heirAmong(others []http.Header, endpoints int) (name string, found bool) {
+	votes := map[string]int{}
+	for _, h := range others {
+		said := h.Get(extension.ClusterHeader)
+		if h.Get(extension.SourceHeader) == c.name {
+			return said, true
+		}
+		votes[said]++
+		if votes[said] > endpoints/2 {
+			name, found = said, true
+		}
+	}
+	return name, found
+}
+
+// poll returns the answers of other clusters' servers, and reports whether any server is of the given one. Standbys do not count.
+// It closes the connections that it uses, since one that stays open hides a change of DNS or of a balancer.
+func poll(own *cluster, servers []*server) (others []http.Header, found bool) {
 	answers := make(chan *http.Response, len(servers))
 	for _, s := range servers {
 		go func() {
-			response, _ := s.askReady(own) //nolint:bodyclose // it is closed already
+			response, _ := s.askReady(own, http.Header{"Connection": {"close"}}) //nolint:bodyclose // it is closed already
 			answers <- response
 		}()
 	}
-	others = map[string]int{}
 	for range servers {
 		switch r := <-answers; {
 		case r == nil || r.Header[extension.TimeHeader] == nil || r.Header[extension.StandbyHeader] != nil:
 		case own.disowns(r):
-			others[r.Header.Get(extension.ClusterHeader)]++
+			others = append(others, r.Header)
 		default:
 			found = true
 		}

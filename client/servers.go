@@ -278,20 +278,21 @@ func (s *server) watchedProbe() bool {
 
 func (s *server) ready() bool {
 	own := s.pool.cluster.Load()
-	response, err := s.askReady(own) //nolint:bodyclose // it is closed already
+	response, err := s.askReady(own, http.Header{}) //nolint:bodyclose // it is closed already
 	// A server that is stopping may close its port, and still finish its requests.
 	s.stopping.Store(err == nil && response.Header[extension.StoppingHeader] != nil || s.stopping.Load() && errors.Is(err, syscall.ECONNREFUSED))
 	return err == nil && response.StatusCode == http.StatusOK && !own.disowns(response)
 }
 
 // askReady returns the answer to a probe, with its body closed.
-func (s *server) askReady(own *cluster) (*http.Response, error) {
+func (s *server) askReady(own *cluster, header http.Header) (*http.Response, error) {
 	ctx, cancel := context.WithTimeout(s.pool.background, probeTimeout)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url.String()+extension.ReadyPath, nil)
 	if err != nil {
 		return nil, err
 	}
+	r.Header = header
 	own.address(r.Header)
 	response, err := s.pool.transport.RoundTrip(r)
 	if err != nil {

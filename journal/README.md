@@ -457,6 +457,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A stream from an open pipe hung](a-tail-that-waited-for-an-end.md)
 - [A forgotten host, a file named like a health check, and a gateway's panic](hosts-and-hang-ups.md)
 - [A drained server's address led to another cluster](a-retired-address-led-to-another-cluster.md)
+- [A gateway stayed with the site that had been left](a-gateway-stayed-with-the-old-site.md)
 - [A resumed download: spliced, cut off, and open to a revoked key](a-ticket-said-too-much-and-too-little.md)
 - [A listing hung or broke with its server](a-listing-hung-with-its-server.md)
 - [A gateway ran with an admin's key, and kept bad calls from the log](a-gateway-that-started-first.md)

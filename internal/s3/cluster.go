@@ -12,8 +12,10 @@ func clusterName(cfg *config.Config) string {
 	if cfg.Cluster.IsZero() {
 		return ""
 	}
-	return strconv.FormatUint(cfg.Cluster.Random, 16)
+	return nameOfCluster(cfg.Cluster.Random)
 }
+
+func nameOfCluster(id uint64) string { return strconv.FormatUint(id, 16) }
 
 // refuseMisdirected tells a routing client which cluster this is. The client may know this address from another
 // cluster's routes, and that one may have the same keys.
@@ -41,5 +43,7 @@ func (q *request) tellCluster(cfg *config.Config) {
 	q.set(extension.ClusterHeader, clusterName(cfg))
 	if cfg.Site.Standby {
 		q.set(extension.StandbyHeader, "true")
+	} else if source := cfg.Site.Source.Cluster; source != 0 {
+		q.set(extension.SourceHeader, nameOfCluster(source))
 	}
 }

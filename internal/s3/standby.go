@@ -47,6 +47,7 @@ func (q *request) admitToSite(op *operation) error {
 	case q.caller.Worker:
 		return nil
 	case q.config.Site.Standby:
+		q.set("Connection", "close") // so that the client's next one follows its DNS or balancer to the other site
 		return coord.ErrStandby
 	case op.selector == extension.CopyParam, op.selector == extension.CopyVersionsParam:
 		return access.ErrDenied

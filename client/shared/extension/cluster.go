@@ -10,4 +10,6 @@ const (
 	StatusMisdirected = http.StatusMisdirectedRequest
 	// StandbyHeader comes with ClusterHeader at the ReadyPath of a site that serves no clients.
 	StandbyHeader = "Baton-Standby"
+	// SourceHeader comes there instead once a standby has been promoted, and names the cluster that it followed.
+	SourceHeader = "Baton-Promoted-From"
 )
