@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -52,19 +53,17 @@ type download struct {
 }
 
 // save names the write that has made a file. Two saves can be made to share an ETag.
-type save struct{ version, id string }
+type save struct{ version, first, id string }
 
 func saveOf(response *http.Response) save {
-	s := save{response.Header.Get(extension.VersionHeader), response.Header.Get("X-Amz-Version-Id")}
-	if s.id == "null" {
-		s.id = ""
-	}
-	return s
+	h := response.Header
+	version := h.Get(extension.VersionHeader)
+	return save{version, cmp.Or(h.Get(extension.FirstVersionHeader), version), h.Get("X-Amz-Version-Id")}
 }
 
-// is allows for a version that has become current again, which keeps only its id.
+// is allows for a version that has become current again. An older server then shows only its id.
 func (s save) is(other save) bool {
-	return s.version == other.version || s.id != "" && s.id == other.id
+	return s.version == other.version || s.first == other.first || s.id != "" && s.id != "null" && s.id == other.id
 }
 
 // watched returns the body of a document that is not held. It fails once its server has been gone for maxSilence.

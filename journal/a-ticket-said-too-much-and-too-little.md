@@ -11,3 +11,17 @@
 **Cost.** Without versions, a download no longer goes on from a later save of the same bytes. Nor does one whose key has expired meanwhile.
 
 **Test.** `TestADownloadSplicesNoTwoSavesThatShareAnETag`, `TestATicketShowsNoTagsOrMetadata`, `TestATicketEndsWithItsHoldersRight`, `TestADownloadPassesThroughTheStagesOfARotation`.
+
+## What that broke
+
+**Found by** a tester (a model). No release had the first two.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A download of a null version broke off, after a save had come and been removed. | The id `null` names no save, and `X-Baton-Version` changes when a version is current again. | Such an answer also has the version's first, in `Baton-First-Version`. |
+| So did that of a public file that was saved again. | A stranger may name no version. | A stranger's ticket may. Its ETag still bounds it. |
+| So did that of a null version that was kept beneath a save. | The client never asked for `null`. | It does, and compares the save. |
+
+**Left.** A key that has a file only because it is public still cannot name its version.
+
+**Test.** `TestADownloadOfANullVersionGoesOnWhileThatIsKept`, `TestAStrangersTicketReachesItsOwnVersionAndNoOther`.

@@ -126,7 +126,11 @@ func (d *download) open(file *object.File) (_ blob.Stream, err error) {
 
 func (d *download) send(file *object.File, body blob.Stream, overrides []record.Header) error {
 	status, offset, length := d.plan(&file.Record)
-	d.set(extension.VersionHeader, d.Backend.Config().Site.ShownReign().Version(file.CurrentSince()))
+	reign := d.Backend.Config().Site.ShownReign()
+	d.set(extension.VersionHeader, reign.Version(file.CurrentSince()))
+	if first := file.VersionID(); first != file.CurrentSince() {
+		d.set(extension.FirstVersionHeader, reign.Version(first))
+	}
 	d.setVersion(versionHeader, d.found, file.Version)
 	if !d.query.Has(versionParam) {
 		d.setExpiration(file.Meta.Modified)

@@ -74,11 +74,14 @@ func (q *request) redeemTicket(op *operation) error {
 // holderOf returns the present rights of whoever began a download.
 func (q *request) holderOf(t *ticket) (_ *config.Key, err error) {
 	id, named := config.ParseKeyID(t.accessKey)
+	reader := &config.Key{Grants: []config.Grant{{Bucket: q.found.ID, Right: config.Read}}}
 	switch {
+	case t.accessKey == "" && q.query.Has(versionParam) && q.found.Publishes(q.key):
+		return reader, nil // a stranger may name no version, but the ticket covers only bytes that were current
 	case t.accessKey == "":
 		return new(config.Key), nil // a stranger's
 	case !named: // the root, which is never revoked
-		return &config.Key{Grants: []config.Grant{{Bucket: q.found.ID, Right: config.Read}}}, nil
+		return reader, nil
 	}
 	cfg := q.config
 	if cfg.Version < id.Born && cfg.Key(id) == nil {

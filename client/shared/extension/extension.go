@@ -44,6 +44,8 @@ const (
 	// TicketHeader is TicketWanted in a gateway's GET, and has a ticket in the response. With that, If-Match and a Range
 	// within the response, a key that reads routes may fetch those bytes again. Older servers ignore this name.
 	TicketHeader = "Baton-Ticket"
+	// FirstVersionHeader has the VersionHeader that a file had at first, if it has become current again since.
+	FirstVersionHeader = "Baton-First-Version"
 	// TicketWanted asks for a ticket.
 	TicketWanted = "wanted"
 	// TagsHeader has a read answer with the file's tags in X-Amz-Tagging, and a listing with each file's in BatonTags.
