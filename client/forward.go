@@ -120,6 +120,8 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 	if err == nil && response.StatusCode == http.StatusOK && k.keepBody() && k.query.Has(extension.DeleteParam) {
 		_ = response.Body.Close()
 		reserving.body, reserving.length = k.request.GetBody, k.request.ContentLength
+		reserving.header = reserving.header.Clone() // a hedge may still be reading it
+		reserving.header.Set(extension.SoleHeader, "true")
 		response, server, err = reserving.run(k.request.Context())
 	}
 	if err != nil || extension.AnswersTheWrite(response.StatusCode, response.Header) {

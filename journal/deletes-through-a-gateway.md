@@ -29,3 +29,5 @@
 **Cost.** Unless the call is quiet, its reservation reads each version.
 
 **Test.** `TestEveryDoorGivesAServersAnswers`, `TestEveryAttemptAtADeleteObjectsWithVersionsGivesTheSameAnswer`, `TestAGatewayReportsNoRefusalOfADeleteThatAnotherAttemptMayHaveMade`.
+
+**A regression**, which a tester (a model) found before any release had it. A gateway of 0.5.0 got such a reservation too, but sends no `Baton-Sole`, so a quota's refusal gave it 500. Now only a gateway that sends that header with its request gets the reservation.

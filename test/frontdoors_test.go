@@ -250,7 +250,14 @@ func TestEveryAttemptAtADeleteObjectsWithVersionsGivesTheSameAnswer(t *testing.T
 		order += "<Object><Key>k</Key><VersionId>" + id + "</VersionId></Object>"
 	}
 	order += "</Delete>"
-	reserved, err := http.DefaultTransport.RoundTrip(c.signed("s1", http.MethodPost, "inbox?delete&"+extension.ReserveParam, strings.NewReader(order)))
+	reserving := func() *http.Request {
+		return c.signed("s1", http.MethodPost, "inbox?delete&"+extension.ReserveParam, strings.NewReader(order))
+	}
+	status, _ := send(reserving())
+	same(t, "the status for a gateway of 0.5.0", status, http.StatusNotImplemented)
+	knowing := reserving()
+	knowing.Header.Set(extension.SoleHeader, "true")
+	reserved, err := http.DefaultTransport.RoundTrip(knowing)
 	must(t, err)
 	must(t, reserved.Body.Close())
 	same(t, "the reservation's status", reserved.StatusCode, http.StatusOK)

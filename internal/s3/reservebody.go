@@ -106,7 +106,8 @@ func (q *request) mayReserveAll(files []keyToDelete) bool {
 	for _, file := range files {
 		plain[file.Key] = plain[file.Key] || file.VersionID == ""
 	}
-	understood := q.config.Format >= format.Six // an older server would skip a removal that has no ballot
+	// An older server would skip a removal that has no ballot, and an older gateway would get a doubt for each refusal.
+	understood := q.config.Format >= format.Six && q.r.Header[extension.SoleHeader] != nil
 	return !slices.ContainsFunc(files, func(file keyToDelete) bool {
 		return file.ETag != nil || file.byID() && (!understood || plain[file.Key])
 	})

@@ -16,6 +16,7 @@ const PlacedHeader = "Baton-Placed"
 // SoleHeader marks the write of a client that weighs the answer against its other attempts, and sends the write again
 // without this header if any of those is in doubt. So the server may answer as if there were none, and then
 // sends this header back, with a value that is the same for the same refusals.
+// In the reservation of a DeleteObjects, it says that the client knows this header.
 // Beside OnceHeader it says that a client which is left in doubt waits as after a write
 // with TimeHeader, from its tail on. Older servers ignore this name.
 const SoleHeader = "Baton-Sole"
