@@ -26,6 +26,7 @@ import (
 const (
 	acceptPatience = 3 * time.Second
 	renewPatience  = 10 * time.Second
+	renewRetry     = 250 * time.Millisecond
 	rollOut        = "Copy %s to every machine, and restart the servers (with baton redeploy), the control members (one at a time) and the consoles.\n"
 )
 
@@ -41,7 +42,7 @@ type rotation struct {
 	Silent []string `json:"silent"`
 	// Exposed are the access keys that derive from a retired secret.
 	Exposed []api.Key `json:"exposed_keys,omitempty"`
-	// Opened are the control members that have the new file, and whose directories a retired secret may still open.
+	// Opened are the control members whose directories a retired secret may still open, and those that cannot say.
 	Opened []string `json:"opened,omitempty"`
 	// OutOfUse are the disks whose key no start may have wrapped under the new secret.
 	OutOfUse []string `json:"disks_out_of_use,omitempty"`
@@ -121,7 +122,7 @@ func retireCommand() *cobra.Command {
 			fmt.Fprintf(w, "Give the root's clients the new credentials in cluster.json.\n"+rollOut, r.SecretFile)
 		}
 		if len(r.Opened) > 0 {
-			fmt.Fprintf(w, "Still opened by a retired secret, until every member and most servers run: %s.\n", strings.Join(r.Opened, ", "))
+			fmt.Fprintf(w, "Perhaps still opened by a retired secret, until every member and most servers run with working disks: %s.\n", strings.Join(r.Opened, ", "))
 		}
 		if len(r.OutOfUse) > 0 {
 			fmt.Fprintf(w, "Out of use, and perhaps opened only by the retired secret, so keep its line: %s.\n",
@@ -135,15 +136,46 @@ func retireCommand() *cobra.Command {
 
 // openedByRetired gives the members the time to discard what a retired secret opens, and names those that have not.
 func (c *connection) openedByRetired(ctx context.Context) []string {
-	ctx, cancel := context.WithTimeout(ctx, renewPatience)
-	defer cancel()
 	network := rpc.NewClient(c.secret.TLS())
 	defer network.Close()
 	var members []string
 	for _, p := range c.cluster.Controls {
 		members = append(members, p.Address)
 	}
-	return ledger.AwaitRenewal(ctx, network, members)
+	return unrenewed(ctx, network, members)
+}
+
+// unrenewed counts a member that cannot say, such as one whose disk hangs, among those that a retired secret may open.
+func unrenewed(ctx context.Context, network wire.Network, members []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, renewPatience)
+	defer cancel()
+	for {
+		calls := &lastCalls{Network: network}
+		stale := ledger.AwaitRenewal(ctx, calls, members)
+		left := slices.DeleteFunc(slices.Clone(members), func(m string) bool { return calls.succeeded(m) && !slices.Contains(stale, m) })
+		if len(left) == 0 || ctx.Err() != nil {
+			return left
+		}
+		time.Sleep(renewRetry)
+	}
+}
+
+// lastCalls is a network that notes how the last call to each address has ended.
+type lastCalls struct {
+	wire.Network
+	ok sync.Map
+}
+
+func (l *lastCalls) Send(address string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	l.Network.Send(address, req, timeout, func(reply *wire.Reply, err error) {
+		l.ok.Store(address, err == nil && reply.Status == wire.OK)
+		done(reply, err)
+	})
+}
+
+func (l *lastCalls) succeeded(address string) bool {
+	ok, _ := l.ok.Load(address)
+	return ok == true
 }
 
 func disksOutOfUse(operator *admin.Client) (disks []string, _ error) {
