@@ -417,6 +417,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [An import in format 4 dropped rules or ended the members](an-import-in-format-4.md)
 - [One crash in an upgrade from 0.4.0 refused every team's key](a-waiting-version-in-format-4.md)
 - [A redeploy rolled out a program that died, and trusted any restart](a-redeploy-of-a-dying-program.md)
+- [A redeploy misjudged a second restart, a resumed trial and an old receipt](three-gaps-in-a-redeploys-trial.md)
 - [Going back emptied servers that had the last copies](going-back-emptied-last-copies.md)
 - [A redeploy restarted nothing beside a rebalance, drain or repair (K19)](a-redeploy-beside-repair.md)
 - [An old program that could drop a record's fields (K40)](an-old-program-that-dropped-fields.md)
@@ -470,6 +471,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A version 2 URL dropped its condition (K12)](a-version-2-url-that-overwrote.md)
 - [`key revoke` succeeded while a former server took the key](a-revocation-and-former-servers.md)
 - [A retired secret still opened the members' disks](a-retired-secret-in-etcd.md)
+- [`secret retire` passed a member whose disk had hung](a-hung-member-passed-for-renewed.md)
 - [A reservation from before a rotation got 400 (K14)](a-reservation-from-before-a-rotation.md)
 - [Servers that were cut off together honoured a revoked key (K37)](a-revoked-key-in-a-partition.md)
 - [A paused server committed a revoked key's uploads (K108)](a-revoked-key-after-a-pause.md)

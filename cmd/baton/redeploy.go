@@ -18,6 +18,9 @@ import (
 // redeployTrial keeps a program that dies soon after its start from reaching a second batch.
 const redeployTrial = 10 * time.Second
 
+// redeployLinger is the longest that a busy controller counts a silent server as up.
+const redeployLinger = 10 * time.Second
+
 func redeployCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "redeploy --exec CMD",
@@ -29,7 +32,7 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 		Example: `  baton redeploy --exec 'ssh "$BATON_HOST" sudo systemctl restart baton-server'`,
 		Args:    cobra.NoArgs,
 	}
-	order := admin.Redeploy{Trial: redeployTrial}
+	order := admin.Redeploy{Trial: redeployTrial, Linger: redeployLinger}
 	flags := cmd.Flags()
 	script := flags.String("exec", "", "the shell command `CMD` that restarts one server")
 	abort := flags.Bool("abort", false, "end an interrupted redeploy, and hand its loans back")

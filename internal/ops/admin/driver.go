@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -39,6 +40,9 @@ type Redeploy struct {
 	Batch    int           // the most servers in a batch; 0 for a tenth of them
 	Timeout  time.Duration // the longest wait for a batch to be safe to stop, and for a server to be back
 	Trial    time.Duration // how long the first batch must stay up before any other is stopped
+	// Linger is how long the controller may count a server that has stopped as up. For that long after a restart, a server
+	// is back only if it answers itself.
+	Linger time.Duration
 }
 
 // Redeployed is the result of a redeploy, or of aborting one.
@@ -67,7 +71,7 @@ type driver struct {
 	failure  error // of the first restart that failed, or whose server did not stay up
 
 	boots map[config.ServerID]config.Version // with which the turns that are over have ended
-	// tried is set once a restart has ended well. No server is then stopped before trialEnds.
+	// tried is set once a restart has ended well under this driver, which begins a trial. No server is stopped before trialEnds.
 	tried     bool
 	trialEnds time.Duration
 }
@@ -79,6 +83,8 @@ type restart struct {
 	// Succeeded must show success. quiet is the last time at which such a command was known to be running.
 	orphan bool
 	quiet  time.Duration
+	// believed is when the controller's word that the server is back is enough, or 0 before it has said so.
+	believed time.Duration
 }
 
 type outcome struct {
@@ -103,6 +109,9 @@ func (c *Client) Redeploy(ctx context.Context, r Redeploy) (*Redeployed, error) 
 		if t.Stage == config.Stopping {
 			d.restarts[t.ID] = &restart{orphan: true, quiet: c.rt.Elapsed()}
 		}
+	}
+	if state.Count(config.Restarted) > 0 {
+		d.trialEnds = c.rt.Elapsed() + r.Trial // nothing says that the earlier driver's trial has passed
 	}
 	if state, err = d.drive(ctx, state); err != nil {
 		return nil, fmt.Errorf("%w; run redeploy again to carry on, or with --abort to hand the routes back", err)
@@ -211,6 +220,7 @@ func (d *driver) await(timeout time.Duration) {
 // nextStep starts the restarts that have been cleared, and returns the step that reports those that are over.
 func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
 	next := api.RedeployStep{Action: api.StepAdvance}
+	var back []api.Turn
 	for _, t := range state.Turns {
 		d.watch(t)
 		r := d.restarts[t.ID]
@@ -225,7 +235,7 @@ func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
 		case r.orphan && t.Back && d.Succeeded != nil && !d.Succeeded(t):
 			next.Failed = append(next.Failed, t.ID)
 		case r.err == nil && t.Back:
-			next.Restarted = append(next.Restarted, t.ID)
+			back = append(back, t)
 		case r.orphan && t.Machine != "" && t.Machine != d.Machine && !t.Down:
 			// That command may yet stop the server. Beside a second one, it could do so once the routes are back.
 			r.quiet = d.rt.Elapsed()
@@ -234,6 +244,7 @@ func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
 			next.Failed = append(next.Failed, t.ID)
 		}
 	}
+	next.Restarted = d.stillRunning(back)
 	if len(next.Restarted) > 0 && !d.tried {
 		d.tried, d.trialEnds = true, d.rt.Elapsed()+d.Trial
 	}
@@ -246,6 +257,26 @@ func (d *driver) nextStep(state *api.RedeployState) api.RedeployStep {
 		next.Action = api.StepHold
 	}
 	return next
+}
+
+// stillRunning returns those of the servers whose latest boot has outlasted their command, which may have restarted them twice.
+func (d *driver) stillRunning(back []api.Turn) (running []config.ServerID) {
+	var asked []api.Server
+	for _, t := range back {
+		r, now := d.restarts[t.ID], d.rt.Elapsed()
+		r.believed = cmp.Or(r.believed, now+d.Linger)
+		if now >= r.believed {
+			running = append(running, t.ID)
+		} else {
+			asked = append(asked, api.Server{ID: t.ID, Address: t.Address})
+		}
+	}
+	for i, reply := range d.askAll(asked, wire.Request{Ping: &wire.Ping{}}) {
+		if reply != nil {
+			running = append(running, asked[i].ID)
+		}
+	}
+	return running
 }
 
 // watch fails the redeploy if a server starts again after its turn. Its supervisor would otherwise hide that the new program dies.

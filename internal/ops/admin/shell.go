@@ -51,9 +51,10 @@ func (s RestartShell) Restart(t api.Turn) error {
 }
 
 // Succeeded reports whether the command that was to stop a turn's boot has ended well on this machine.
+// A controller of 0.5.0 does not name that boot, so a receipt could be of any earlier redeploy.
 func (s RestartShell) Succeeded(t api.Turn) bool {
 	text, err := os.ReadFile(s.receipt(t))
-	return err == nil && string(text) == receiptText(t)+"\n"
+	return err == nil && t.Stopped != 0 && string(text) == receiptText(t)+"\n"
 }
 
 func (s RestartShell) receipt(t api.Turn) string {

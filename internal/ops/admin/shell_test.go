@@ -27,3 +27,11 @@ func TestOnlyACommandThatSucceedsLeavesAReceipt(t *testing.T) {
 		t.Errorf("with no place for receipts: %v", err)
 	}
 }
+
+func TestNoReceiptCountsUnderAControllerThatNamesNoBoot(t *testing.T) {
+	shell := RestartShell{Script: "true", LockFile: os.DevNull, Receipts: t.TempDir()}
+	turn := api.Turn{ID: 1, Address: "[::1]:9001"}
+	if err := shell.Restart(turn); err != nil || shell.Succeeded(turn) {
+		t.Errorf("the command gave %v, and a receipt for every later redeploy: %v", err, shell.Succeeded(turn))
+	}
+}
