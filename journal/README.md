@@ -409,6 +409,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Deletes wedged full servers](deletes-wedged-full-servers.md)
 - [Room was kept for segments that did not exist](room-kept-for-segments-that-did-not-exist.md)
 - [Stand-ins that could not cover](stand-ins-that-could-not-cover.md)
+- [A replaced process counted its own earlier vote](a-vote-from-before-its-successor.md)
 - [A dropped group awaited a dead disk](a-dropped-group-awaited-a-dead-disk.md)
 
 ### Drains, redeploys, loans and upgrades

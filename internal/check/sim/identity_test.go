@@ -280,6 +280,25 @@ func TestAReplacedProcessDoesNotCountItsOwnDisk(t *testing.T) {
 	}
 }
 
+// Its own disk may have voted for the write before it heard of its successor.
+func TestAReplacedProcessAcknowledgesNoWriteThatItHadBegun(t *testing.T) {
+	s, a, _, _ := trio(t)
+	s.keepInline()
+	held := true
+	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || held && p.Request.Commit != nil }
+	put := s.beginPut(a, false)
+	s.wait(50 * ms)
+	old := s.replaceMachine(a)
+	s.until("the successor's boot", a.serving)
+	old.process.Resume()
+	s.until("the news", func() bool { return old.coord.Records.Peers.IsReplaced() })
+	held = false
+	s.wait(time.Minute)
+	if put.Outcome == history.OK {
+		t.Error("identity: a replaced process has acknowledged a write")
+	}
+}
+
 // claimName starts a process with an empty disk at another address, under a server's name.
 func (s *sim) claimName(first *node, address string) (hasBooted func() bool) {
 	second := &node{name: address, disk: disk.NewMem(s.Rand), process: s.NewProcess(address)}

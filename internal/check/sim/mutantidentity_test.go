@@ -8,6 +8,7 @@ func identityMutants() []scriptedMutant {
 	const servers, clusters = "TestAServerRefusesAnotherServersDisks", "TestAServerRefusesAnotherClustersDisks"
 	const earlier, damaged = "TestDisksOfEarlierFormatsAreCheckedAndThenLabelled", "TestADamagedLabelIsNoStrangers"
 	const restored, tombstone = "TestSalvageUsesRolledBackDisksWhereNobodySurvives", "TestATombstoneInOneBackupOutweighsTheFileInAnother"
+	acknowledges := one("server/coord/write.go", "err == nil && w.Peers.IsReplaced()", "false")
 	return []scriptedMutant{
 		{"any-name", dir, servers, "identity: ", one(check, "case l.Server != s.Name:", "case false:")},
 		{"one-disk-twice", dir, servers, "identity: ", one(check, `case disks[l.Disk] != "":`, "case false:")},
@@ -27,7 +28,8 @@ func identityMutants() []scriptedMutant {
 		{"deposed-ends-its-answers", dir, "TestASecondProcessWaitsWhileTheFirstReports", "identity: ",
 			one("server/deposed.go", "if err = s.Deposed(); err == nil {", "if true {")},
 		{"deposed-counts-itself", dir, "TestAReplacedProcessDoesNotCountItsOwnDisk", "synced: ",
-			one("server/deposed.go", "case self.Boot == r.peers.Boot:", "case self.Boot >= r.peers.Boot:")},
+			append(one("server/deposed.go", "case self.Boot == r.peers.Boot:", "case self.Boot >= r.peers.Boot:"), acknowledges...)},
+		{"deposed-acknowledges", dir, "TestAReplacedProcessAcknowledgesNoWriteThatItHadBegun", "(identity|synced): ", acknowledges},
 		{"boot-deposes-the-living", dir, "TestASecondProcessWaitsWhileTheFirstReports", "identity: ",
 			one("control/register.go", "s.Address != boot.Address &&", "false &&")},
 

@@ -228,3 +228,6 @@ func (a Answer) Problem() error {
 func (p *Peers) Post(box *env.Mailbox[Answer], to config.ServerID, req wire.Request, timeout time.Duration) {
 	p.Send(to, req, timeout, func(reply *wire.Reply, err error) { box.Put(Answer{to, reply, err}) })
 }
+
+// IsReplaced reports whether a later process has booted under this one's name.
+func (p *Peers) IsReplaced() bool { return p.Newest.Current().Server(p.Self).Boot > p.Boot }
