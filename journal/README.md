@@ -66,6 +66,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 - [A boot that died unheard](a-boot-that-died-unheard.md)
 - [Three seeds beyond those of CI](three-seeds-beyond-ci.md)
 - [Four failures on a crowded machine](four-failures-on-a-crowded-machine.md)
+- [Four mutants that got away](four-mutants-that-got-away.md)
 - [Four bugs that had no test](four-bugs-that-had-no-test.md)
 - [Placing and healing groups](placing-and-healing-groups.md)
 - [Turning old copies into shards](erasure-coding.md)

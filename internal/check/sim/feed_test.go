@@ -217,7 +217,14 @@ func TestAPassWithAnOldConfigResolvesNothing(t *testing.T) {
 }
 
 func TestAPassJudgesByTheConfigFromBeforeItReadTheLogs(t *testing.T) {
-	s := newFeedScript(t)
+	for i := range 8 { // a pass that went by the later config would miss the write in only some schedules
+		s := newFeedScript(t)
+		s.wait(time.Duration(i) * 70 * ms)
+		settleALoanDuringAPass(s)
+	}
+}
+
+func settleALoanDuringAPass(s *feedScript) {
 	a, b, c := s.owners()
 	s.pass()
 	put := s.put()

@@ -39,7 +39,7 @@ func scriptedMutants() []scriptedMutant {
 		{"scan-ahead-of-the-floor", "check/sim", "TestAPlannedOwnerThatIsBehindGivesAnotherNoDeletedFile",
 			"keeps a file",
 			one("server/owner/admit.go", "how < pull && u.Floor > v.route.Floor()", "false")},
-		{"round-skips-its-turn", "check/sim", "TestWithNoStallAConditionalWriteLearnsItsOutcome", "hides the outcome",
+		{"round-skips-its-turn", "check/sim", "TestConditionalWritersTakeTurnsOnSlowDisks", "no verdict for",
 			one("server/coord/round.go", "t, err := o.query(question{intent: wire.Turn,",
 				"if true { return new(findings), nil }; t, err := o.query(question{intent: wire.Turn,")},
 		{"ballot-dropped-at-a-boundary", "check/sim", "TestAConditionalWriteKeepsItsBallotAtABoundary", "the conditional write",
@@ -118,7 +118,8 @@ func scriptedMutants() []scriptedMutant {
 		{"claim-released-under-a-rival", "check/sim", "TestAFailedCompleteLeavesItsRivalsClaim", "both completed and aborted",
 			one("server/upload/claim.go", "if held.alone && !inDoubt {", "if true {")},
 		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.* 1048577 bytes in all, <nil>`,
-			one("../client/resume.go", ` "If-Match": {d.etag},`, "")},
+			append(one("../client/resume.go", ` "If-Match": {d.etag},`, ""),
+				one("../client/resume.go", "partial && d.save.is(saveOf(response))", "partial")...)},
 	})
 }
 
