@@ -17,6 +17,9 @@ The tests in `internal/control` were seen to fail without their fixes.
 A tester of these fixes found three gaps. The lifecycle's schedule still went by the floor's owners. `status` counted an unreached server towards the margin.
 A second fault took away one of its two accusers, so it passed for sound again. It now stays unreached until nobody misses it (`TestTheStatusCountsOnNoServerThatItsPeersDoNotReach`).
 
+**Open: `core/02` has come back,** in one run of two. With a cut between two zones, both sides blame each other. If one side's reports come first, the other is found unreached, and now stays so.
+Its stand-ins then put two owners beyond its reach. That cause is from reading. Stand-ins should go only to a server that no credible peer reaches.
+
 ## Cost
 
 - **Fewer stand-ins on disks that are crowded with small files.** `standins/05` and `07` pass because their routes stay exposed: no server there has room. The first fault is served as before.
