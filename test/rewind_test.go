@@ -18,7 +18,6 @@ import (
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/ops/rewind"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -37,10 +36,15 @@ func outwaitClockError() { time.Sleep(2 * coord.ClockError) }
 func (r *rewinding) markTime() {
 	outwaitClockError()
 	defer outwaitClockError()
-	id, err := r.u.putVersion(r.bucket, "time", nil)
-	must(r.t, err)
-	ref, _ := record.ParseVersionRef(id)
-	r.to = time.Unix(0, ref.ID.Date())
+	r.to = r.dateOfSave("time")
+}
+
+func (r *rewinding) dateOfSave(key string) time.Time {
+	version, err := r.u.versionOfPut(r.bucket, key)
+	var window, date int64
+	_, unread := fmt.Sscanf(version, "%x.%x.", &window, &date)
+	must(r.t, errors.Join(err, unread))
+	return time.Unix(0, date)
 }
 
 // run rewinds the keys under "k". meddle sees the first call whose method and URL have a text, and may answer it.
@@ -111,11 +115,8 @@ func TestARewindUndoesOnlyWhatCameBeforeIt(t *testing.T) {
 			must(t, r.save("kept"))
 			r.markTime()
 			must(t, r.u.suspendVersions(r.bucket))
-			version, err := r.u.versionOfPut(r.bucket, "k")
-			var window, date int64
-			_, unread := fmt.Sscanf(version, "%x.%x.", &window, &date)
-			must(t, errors.Join(err, unread, r.u.enableVersioning(r.bucket)))
-			r.to = time.Unix(0, date-1)
+			r.to = r.dateOfSave("k").Add(-1)
+			must(t, r.u.enableVersioning(r.bucket))
 			r.run("{1 0 0 []}", "", nil)
 			must(t, r.u.expect(r.bucket, "k", []byte("kept")))
 		},

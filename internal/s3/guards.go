@@ -38,6 +38,13 @@ func appendSource(b []byte, r *record.Record) []byte {
 		sourceOf(r), source.Origin.Date(), changed)
 }
 
+// appendTenure lists when a version has been current, and when a head's key last lost a version.
+func appendTenure(b []byte, r *record.Record) []byte {
+	t := r.Tenure()
+	return fmt.Appendf(b, `<BatonTenure until="%d" away="%d" back="%d" born="%d" cut="%d"/>`,
+		t.Until, t.Away, t.Back, t.Born, r.Head().Cut.Date())
+}
+
 // keeping takes a value that it does not know for the strictest.
 func (q *request) keeping() (none access.Keeping) {
 	switch keep := q.query.Get(extension.KeepParam); {

@@ -74,6 +74,9 @@ func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
 	if f.tags {
 		b = appendSource(b, r)
 	}
+	if f.tags && f.element != "Contents" {
+		b = appendTenure(b, r)
+	}
 	if f.owner != nil {
 		b = concat.Append(b, "<Owner><ID>", f.owner.ID, "</ID><DisplayName>", f.owner.DisplayName, "</DisplayName></Owner>")
 	}

@@ -36,6 +36,16 @@ type Version struct {
 	BatonSource string
 	// BatonWritten is its date in Unix nanoseconds. BatonChanged is later if it has been retagged, or made current again.
 	BatonWritten, BatonChanged int64
+	BatonTenure                Tenure
+}
+
+// Tenure is a record.Tenure. Cut is only in a key's current version: when the key last lost a version, or got its first.
+type Tenure struct {
+	Until int64 `xml:"until,attr"`
+	Away  int64 `xml:"away,attr"`
+	Back  int64 `xml:"back,attr"`
+	Born  int64 `xml:"born,attr"`
+	Cut   int64 `xml:"cut,attr"`
 }
 
 const (

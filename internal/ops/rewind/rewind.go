@@ -28,7 +28,10 @@ const (
 	mostFailures = 1000
 )
 
-var errWritten = errors.New("it was written during the rewind")
+var (
+	errWritten = errors.New("it was written during the rewind")
+	errGone    = errors.New("the version that was current then may have been removed or replaced")
+)
 
 // Order says what to put back.
 type Order struct {
@@ -47,9 +50,6 @@ type Result struct {
 	Failed    remote.Failures `json:"failed,omitempty"`
 }
 
-// history is a key's current version, and the one that was current at the time. That is zero if there was none.
-type history struct{ now, then remote.Version }
-
 type run struct {
 	Order
 	store *remote.Store
@@ -59,7 +59,8 @@ type run struct {
 	result Result
 }
 
-// Run carries out an order. A key that is written meanwhile is left alone, and counts as failed.
+// Run carries out an order. A key that is written meanwhile, or whose version of that time may be gone, is left alone,
+// and counts as failed.
 func Run(ctx context.Context, store *remote.Store, order Order) (*Result, error) {
 	if mode, err := store.Versioning(ctx, order.Bucket); err != nil {
 		return nil, err
@@ -94,9 +95,7 @@ func (r *run) eachKey(ctx context.Context, visit func(history)) error {
 		if v.Key != h.now.Key || v.IsLatest { // a key starts again if a page has ended with a version that is gone
 			h = history{now: v}
 		}
-		if h.then.ID == "" && !time.Unix(0, v.BatonWritten).After(r.To) {
-			h.then = v
-		}
+		h.add(&v, r.To)
 	}
 	if h.now.ID != "" {
 		visit(h)
@@ -105,6 +104,9 @@ func (r *run) eachKey(ctx context.Context, visit func(history)) error {
 }
 
 func (r *run) putBack(ctx context.Context, h *history) error {
+	if !h.isCertain(r.To) {
+		return r.note(h.now.Key, nil, errGone)
+	}
 	count := &r.result.Restored
 	if !h.then.IsFile() {
 		count = &r.result.Deleted
@@ -139,7 +141,7 @@ func (r *run) change(ctx context.Context, h *history) (err error) {
 	if err != nil {
 		return err
 	}
-	if same, err := r.isAsItWas(ctx, &history{now, h.then}); same || err != nil {
+	if same, err := r.isAsItWas(ctx, &history{now: now, then: h.then}); same || err != nil {
 		return err
 	}
 	return errWritten

@@ -43,7 +43,7 @@ func (v *Versioning) UnmarshalText(text []byte) error {
 // MostGone bounds the versions that one head removes.
 const MostGone = 256
 
-// History is the part of a record that a versioned window has written. A row has only the ID.
+// History is the part of a record that a versioned window has written. A row has only the ID and the Tenure.
 // It never changes once it is made, since copies of a record share it.
 type History struct {
 	// ID is that of the version that the record holds, or zero. A version that is not Live is a delete marker.
@@ -74,6 +74,8 @@ type History struct {
 	CopiedAfter uint64
 	// HasCopies says that some version may show another id than its own.
 	HasCopies bool
+
+	Tenure Tenure
 }
 
 // VersionID returns the id of the version that the record holds, or zero.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -65,6 +65,11 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.CopiedAfter)
 	o = msgp.AppendBool(o, z.HasCopies)
+	o, err = z.Tenure.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenure")
+		return
+	}
 	return
 }
 
@@ -218,6 +223,14 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Tenure.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tenure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -246,7 +259,7 @@ func (z *History) Msgsize() (s int) {
 	for za0002 := range z.Buried {
 		s += z.Buried[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Tenure.Msgsize()
 	return
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/assert"
@@ -137,6 +138,7 @@ func (w *writer) succeed(winner *record.Record) {
 		if r.HasRow {
 			w.Value.History.Restored = winner.CurrentSince()
 		}
+		w.noteTenure(winner, r.Heir)
 		return
 	}
 	w.Value.History = winner.Adding(origin, w.mode())
@@ -147,8 +149,15 @@ func (w *writer) succeed(winner *record.Record) {
 		w.Value.Meta.Modified = origin.Date()
 	}
 	w.Value.MarkCarriedSecond()
+	w.noteTenure(winner, nil)
 	w.version = w.Value.History.Ref(origin)
 	assert.True(w.version.Null == (origin.Attempt&nullMark != 0), "an origin's mark is not that of its window")
+}
+
+func (w *writer) noteTenure(winner, heir *record.Record) {
+	if w.config.Format >= format.Six {
+		w.Value.NoteTenure(winner, heir)
+	}
 }
 
 // adoptOrigin notes under which origin a write has taken effect, as a later winner shows.

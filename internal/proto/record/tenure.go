@@ -1,0 +1,53 @@
+package record
+
+import "cmp"
+
+//msgp:vartuple Tenure
+
+// Tenure says when a version has been current, since a history does not show the versions that have gone from it.
+// It is from format 6. Its dates are Unix nanoseconds, and zero is none.
+type Tenure struct {
+	// Until is only in a row: the date of the version that last replaced it.
+	Until int64
+	// Away and Back are set if a removal has made the version current again: when it was first replaced, and when it last returned.
+	Away, Back int64
+	// Born is only in a head: since when the key has had some version without a break.
+	Born int64
+}
+
+// longAgo stands for a date that nobody has noted.
+const longAgo = 1
+
+// Tenure returns what is known of a version's. A file from before versioning may have replaced others.
+func (r *Record) Tenure() Tenure {
+	if r.History == nil {
+		return Tenure{Born: longAgo}
+	}
+	t := r.History.Tenure
+	if t.Back == 0 && r.History.Restored.Above(r.History.ID) {
+		t.Away, t.Back = longAgo, r.History.Restored.Date()
+	}
+	return t
+}
+
+// NoteTenure dates a head that has just been made to follow the last, and the row that it carries.
+// heir is as in Removing.
+func (r *Record) NoteTenure(last, heir *Record) {
+	old, next := last.Tenure(), &r.History.Tenure
+	written := r.Source().Origin.Date()
+	switch {
+	case !r.HasVersion():
+	case !last.HasVersion():
+		next.Born = written
+	case r.VersionID() == last.VersionID():
+		*next = old
+	case heir != nil:
+		was := heir.Tenure()
+		*next = Tenure{Away: cmp.Or(was.Away, was.Until, longAgo), Back: r.Origin.Date(), Born: old.Born}
+	default:
+		next.Born = old.Born
+		if row := r.Carried(); row != nil {
+			row.History.Tenure = Tenure{Until: written, Away: old.Away, Back: old.Back}
+		}
+	}
+}
