@@ -597,6 +597,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A write that fitted got 403, by the mean of two counts](a-refusal-by-the-mean-of-two-counts.md)
 - [A quota went by the old owners' count in a handover](a-quota-in-a-handover.md)
 - [A lost file could not be restored under its quota](a-lost-file-and-its-quota.md)
+- [Redeploys, a hung disk and an upgrade made quotas refuse writes that fit](quotas-that-refused-what-fits.md)
 - [A server counted the routes of only 1,024 buckets](too-many-split-buckets.md)
 
 ### Status and waiting

@@ -80,7 +80,7 @@ func feedMutants() []scriptedMutant {
 		{"f5-resync-closes-hints", sim, staysOpen, missed, one(pass, resync, resync+"p.Open = nil\n")},
 		{"f5-resync-clears-gaps", sim, gap, missed,
 			one(pass, resync, resync+"for i := range p.Logs { p.Logs[i].Gap = 0 }\n")},
-		{"f5-no-early-renewal", sim, early, "1 routes are behind", one(pass, "p.renewEarly(held)", "_ = held")},
+		{"f5-no-early-renewal", sim, early, "1 routes are behind", one(pass, "p.renewer.Ask(p.records, wire.BucketChange{Floors: held})", "_ = held")},
 
 		{"f6-last-window-only", changes, verdicts, "the verdict is",
 			one(verdict, "r.Consulted(r.Last().Num)", "r.Windows[len(r.Windows)-1:]")},

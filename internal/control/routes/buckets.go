@@ -33,7 +33,7 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		return d.markHistory(token)
 	}
 	if req.Action == wire.RenewRoutes {
-		return d.renewEarly(req.Floors)
+		return d.renewEarly(req.Floors, req.Awaited)
 	}
 	b := d.Config.Bucket(req.ID)
 	if b == nil {

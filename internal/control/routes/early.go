@@ -7,12 +7,12 @@ import (
 	"baton.example/baton/internal/proto/wire"
 )
 
-// earlyAfter is how long a window lasts before it is renewed early. It bounds what a team's passes can cause.
+// earlyAfter is how long a window lasts before it is renewed early. It bounds what a team's calls can cause.
 const earlyAfter = 10 * time.Second
 
-// renewEarly renews routes whose change feed cannot resolve until they have a new floor (rule F5).
-// It passes over those for which that would not help now. Their consumer asks again.
-func (d *Draft) renewEarly(floors []config.Progress) *wire.Reply {
+// renewEarly renews routes whose change feed (rule F5) or quota (rule Q5) waits for a new floor.
+// It passes over those for which that would not help now. Their server asks again.
+func (d *Draft) renewEarly(floors []config.Progress, awaited bool) *wire.Reply {
 	if !d.Timed {
 		return nil
 	}
@@ -23,7 +23,7 @@ func (d *Draft) renewEarly(floors []config.Progress) *wire.Reply {
 		}
 		last := r.Last()
 		canComplete := !last.Closed && d.Health.CountUp(last.Owners) == len(last.Owners)
-		helps := canComplete && !planIsNear(d.Config, r, d.Now)
+		helps := canComplete && (awaited || !planIsNear(d.Config, r, d.Now))
 		if helps && len(d.Delta.Fix) < RenewalBatch && d.lastedFor(r, earlyAfter) {
 			d.Claimed[r.ID] = struct{}{}
 			renewal := config.Fix{Route: r.ID, Start: d.Now, Owners: last.Owners, Periodic: true}

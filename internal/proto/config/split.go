@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
@@ -41,6 +42,16 @@ func (c *Config) RoutesIn(span record.Span) (routes []*Route) {
 		}
 	}
 	return routes
+}
+
+// LowestFloor returns the version that fixed the oldest floor of a bucket's routes. No record that was sent under
+// the windows of an earlier version can still turn up. Every version is earlier if the bucket has gone.
+func (c *Config) LowestFloor(bucket record.BucketID) Version {
+	lowest := Version(math.MaxUint64)
+	for _, r := range c.RoutesIn(record.Span{Bucket: bucket, To: math.MaxUint64}) {
+		lowest = min(lowest, r.Windows[0].FixedAt)
+	}
+	return lowest
 }
 
 func (e *editor) split(id RouteID) error {

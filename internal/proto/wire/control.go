@@ -187,7 +187,7 @@ const (
 	SetLifecycle
 	// SetOption is as config.Options.Take. It is from format 5.
 	SetOption
-	// RenewRoutes names no bucket. It asks for new floors ahead of their time (rule F5), and is from format 5.
+	// RenewRoutes names no bucket. It asks for new floors ahead of their time (rules F5 and Q5), and is from format 5.
 	RenewRoutes
 )
 
@@ -220,6 +220,8 @@ type BucketChange struct {
 	Tags record.Tags `msg:",omitzero"`
 	// Floors come with RenewRoutes: each route, with the floor that it is to leave behind.
 	Floors []config.Progress `msg:",omitempty"`
+	// Awaited comes with RenewRoutes, from format 6. Writes are waiting, so a plan that is near is no reason to do without.
+	Awaited bool `msg:",omitempty"`
 }
 
 // The Problems that a sender acts on.

@@ -174,8 +174,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -200,6 +200,10 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Floors == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.Awaited == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -316,6 +320,11 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Awaited"
+			o = append(o, 0xa7, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Awaited)
 		}
 	}
 	return
@@ -493,6 +502,12 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Awaited":
+			z.Awaited, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Awaited")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -525,6 +540,7 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0003 := range z.Floors {
 		s += z.Floors[za0003].Msgsize()
 	}
+	s += 8 + msgp.BoolSize
 	return
 }
 

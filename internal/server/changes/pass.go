@@ -3,7 +3,6 @@ package changes
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/api"
@@ -16,13 +15,8 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-const (
-	// controllerWait is how long a pass waits for the latest config, before it goes on and resolves nothing.
-	controllerWait = 500 * time.Millisecond
-	// A server asks for early renewals once in renewalGap, and for maxRenewals at a time.
-	renewalGap  = time.Second
-	maxRenewals = 500
-)
+// controllerWait is how long a pass waits for the latest config, before it goes on and resolves nothing.
+const controllerWait = 500 * time.Millisecond
 
 // The errors that a front end tells apart, beside those of coord and access.
 var (
@@ -36,8 +30,8 @@ type Service struct {
 	gate    *access.Gate
 	rt      env.Runtime
 
-	latest   env.Relay[*config.Config]
-	renewing atomic.Bool
+	latest  env.Relay[*config.Config]
+	renewer coord.Renewer
 }
 
 // New returns a Service.
@@ -185,22 +179,5 @@ func (p *pass) judge(j *judge, unread map[config.RouteID]bool) {
 	p.answer.Created = created
 	p.Config, p.Hash, p.Sent = p.config.Version, p.config.Hash, j.sent
 	p.LastBucket, p.Buckets, p.Stretches = p.config.LastBucket, buckets, stretches
-	p.renewEarly(held)
-}
-
-// renewEarly asks the controller for new floors, and does not wait. If that fails, a later pass asks again.
-func (s *Service) renewEarly(floors []config.Progress) {
-	if len(floors) == 0 || !s.renewing.CompareAndSwap(false, true) {
-		return
-	}
-	if len(floors) > maxRenewals { // a batch at random, since some routes cannot be renewed for hours
-		batches := uint64(len(floors)-1)/maxRenewals + 1
-		floors = floors[s.rt.Uint64()%batches*maxRenewals:]
-	}
-	change := &wire.BucketChange{Action: wire.RenewRoutes, Floors: floors[:min(len(floors), maxRenewals)]}
-	s.rt.Go(func() {
-		_, _ = s.records.Control.Call(&wire.Request{Bucket: change}, renewalGap, renewalGap)
-		env.Sleep(s.rt, renewalGap)
-		s.renewing.Store(false)
-	})
+	p.renewer.Ask(p.records, wire.BucketChange{Floors: held})
 }

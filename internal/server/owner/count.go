@@ -1,9 +1,6 @@
 package owner
 
 import (
-	"math"
-	"slices"
-
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -80,10 +77,7 @@ func (o *Owner) holdsRoom(k record.Key) bool {
 		return true
 	}
 	holds, err := record.HoldsIn(&e.Record)
-	routes := o.Feed.Current().RoutesIn(record.Span{Bucket: k.Bucket, To: math.MaxUint64})
-	return err == nil && slices.ContainsFunc(routes, func(r *config.Route) bool {
-		return r.Windows[0].FixedAt <= config.Version(holds.Config)
-	})
+	return err == nil && o.Feed.Current().LowestFloor(k.Bucket) <= config.Version(holds.Config)
 }
 
 // keeps reports whether a key's tombstone must outlast its route's floor.

@@ -31,6 +31,8 @@ type census struct {
 	names []string
 	// suffices, when set, reports whether a count that is only a bound will do.
 	suffices func(count) bool
+	// ofAll has the first try compare every owner that answers.
+	ofAll bool
 
 	config *config.Config
 	routes map[record.BucketID][]*route
@@ -40,14 +42,19 @@ type census struct {
 }
 
 // take counts the buckets, and tries again for those whose count is not good. The first try compares
-// only the quickest quorum.
+// only the quickest quorum, unless ofAll is set.
 func (c *census) take(good func(count) bool) {
 	c.routes, c.opened = map[record.BucketID][]*route{}, map[config.RouteID]record.WindowNum{}
-	c.try(c.buckets, lastOwnerWait/4, (*route).quickestQuorum)
+	everyOwner := func(r *route) []*answer { return r.first }
+	if c.ofAll {
+		c.try(c.buckets, lastOwnerWait, everyOwner)
+	} else {
+		c.try(c.buckets, lastOwnerWait/4, (*route).quickestQuorum)
+	}
 	again := slices.DeleteFunc(slices.Clone(c.buckets), func(id record.BucketID) bool { return good(c.of(id)) })
 	if len(again) > 0 {
 		c.records.Feed.Await(c.newest, askTimeout)
-		c.try(again, lastOwnerWait, func(r *route) []*answer { return r.first })
+		c.try(again, lastOwnerWait, everyOwner)
 	}
 }
 

@@ -45,10 +45,14 @@ func (c *census) proveBesideFormat4(routes []*route) {
 	c.readKeys(routes)
 	for _, r := range routes {
 		maps.DeleteFunc(r.count.keys, func(_ string, k keyCount) bool { return len(k.values) < 2 })
-		if !r.count.current { // its bound is from before the keys were read, so it may lack a hold's write
-			for name, k := range r.count.keys {
-				r.count.keys[name] = keyCount{values: k.values, apart: true}
+		for name, k := range r.count.keys {
+			switch {
+			case !r.count.current: // its bound is from before the keys were read, so it may lack a hold's write
+				k.confirmed = record.Ballot{}
+			case k.values[0].Ballot == k.values[1].Ballot: // a quorum had that value throughout, so the count has it
+				k.apart = false
 			}
+			r.count.keys[name] = k
 		}
 	}
 }

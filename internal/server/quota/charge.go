@@ -26,6 +26,8 @@ type Charge struct {
 	hold     record.Hold
 	admitted bool
 	spent    weight
+	// ofAll is set while the write wants its counts to compare every owner.
+	ofAll bool
 	// sent is the highest ballot under which the record may have left, and sentUnder the Config of the hold then.
 	sent      record.Ballot
 	sentUnder uint64
@@ -186,7 +188,7 @@ func (c *Charge) try(step verdict) (verdict, error) {
 	if errors.Is(own.err, coord.ErrFull) {
 		return standBack, coord.ErrFull
 	}
-	r := m.reading.Await(m.rt, m.read)
+	r := m.await(c.ofAll)
 	if r == nil || own.err != nil {
 		return standBack, nil //nolint:nilerr // the write tries again
 	}
@@ -203,7 +205,10 @@ func (c *Charge) try(step verdict) (verdict, error) {
 		c.hold.Adds = adds
 	}
 	if next == standBack {
-		m.confirm(r.count)
+		m.hasten(r)
+		// The quickest owner may take no commit, so that no read brings it into line. So may a stand-in, which only
+		// a count of all compares. So the two kinds of count take turns until one decides.
+		c.ofAll = !r.ofAll && r.least != r.most
 	}
 	return next, nil
 }

@@ -2,12 +2,15 @@ package quota
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
@@ -36,6 +39,7 @@ type meter struct {
 	storing  env.Relay[stored]
 	reading  env.Relay[*meterReading]
 	settling env.Relay[struct{}]
+	renewer  coord.Renewer
 
 	mu      sync.Mutex
 	entries map[uint64]entry
@@ -45,8 +49,12 @@ type meter struct {
 	// allowedUnder.
 	allowance    weight
 	allowedUnder config.Version
-	// share is the most that the allowance has ever been allowed to be.
-	share weight
+	// share is the most that the allowance may be, or has been for writes that can still turn up. It was last on
+	// offer under sharedUnder.
+	share       weight
+	sharedUnder config.Version
+	// wantsAll has the next count compare every owner.
+	wantsAll bool
 	// lastRoom is what the last count left. It only spares writes a step.
 	lastRoom weight
 	// These are running totals of the writes that the allowance has admitted.
@@ -81,6 +89,10 @@ type meterReading struct {
 	ended weight
 	// newest is the highest version of the config that an owner has named.
 	newest config.Version
+	// ofAll says that the count compared every owner that answered, and not only the quickest quorum.
+	ofAll bool
+	// floors must rise before the shares in extra end.
+	floors []config.Progress
 }
 
 func newMeter(s *Service, b *config.Bucket) *meter {
@@ -189,7 +201,10 @@ func (m *meter) store() stored {
 	m.mu.Lock()
 	cfg := m.records.Config()
 	share := shareOf(m.limit, cfg.ServerCount())
-	m.stale, m.share = false, m.share.Max(share)
+	if share == m.share.Max(share) || m.sharedUnder < cfg.LowestFloor(m.key.Bucket) {
+		m.share, m.sharedUnder = share, cfg.Version
+	}
+	m.stale = false
 	holds := record.Holds{Writes: m.holds(), Share: m.share, Limit: m.limit, Config: uint64(cfg.Version)}
 	m.mu.Unlock()
 	value, err := holds.Record()
@@ -205,6 +220,7 @@ func (m *meter) read() *meterReading {
 	census := &census{Service: m.Service, buckets: []record.BucketID{m.key.Bucket}}
 	m.mu.Lock()
 	r.holds, r.ended = m.holds(), m.ended
+	r.ofAll, census.ofAll, m.wantsAll = m.wantsAll, m.wantsAll, false
 	var writes []record.Hold
 	for _, e := range m.entries {
 		if e.state == asking {
@@ -212,7 +228,7 @@ func (m *meter) read() *meterReading {
 		}
 	}
 	m.mu.Unlock()
-	if err := m.readOthers(&r.reading); err != nil {
+	if err := m.readOthers(r); err != nil {
 		return nil
 	}
 	cfg := m.records.Config()
@@ -233,9 +249,12 @@ func (m *meter) read() *meterReading {
 	return r
 }
 
-func (m *meter) readOthers(r *reading) error {
+func (m *meter) readOthers(r *meterReading) error {
 	found, err := m.records.Tombstones(m.key, record.HoldsPrefix, storeTimeout)
 	var shares weight
+	var newest config.Version
+	cfg := m.records.Config()
+	lowest := cfg.LowestFloor(m.key.Bucket)
 	for _, e := range found {
 		holds, err := record.HoldsIn(&e.Record)
 		if err != nil {
@@ -244,13 +263,36 @@ func (m *meter) readOthers(r *reading) error {
 		if e.Key != m.key {
 			r.holds = append(r.holds, holds.Writes...)
 		}
-		if holds.Limit == m.limit {
-			shares = shares.Plus(holds.Share).Min(m.limit)
+		if under := config.Version(holds.Config); holds.Limit == m.limit && under >= lowest {
+			shares, newest = shares.Plus(holds.Share).Min(m.limit), max(newest, under)
 		}
 	}
 	// After many restarts the shares can exceed the margin. The rest then comes out of the quota, until floors rise.
 	r.extra = shares.Minus(divided(m.limit, margin)).Max(weight{})
+	if r.extra != (weight{}) {
+		for _, route := range cfg.RoutesIn(record.Span{Bucket: m.key.Bucket, To: math.MaxUint64}) {
+			if route.Windows[0].FixedAt <= newest {
+				r.floors = append(r.floors, config.Progress{Route: route.ID, Window: route.Floor()})
+			}
+		}
+	}
 	return err
+}
+
+// hasten sees to what may have kept a reading from deciding on a write.
+func (m *meter) hasten(r *meterReading) {
+	m.confirm(r.count)
+	if f := m.records.Config().Format; f >= format.Five {
+		m.renewer.Ask(m.records, wire.BucketChange{Floors: r.floors, Awaited: f >= format.Six})
+	}
+}
+
+// await returns a reading that begins after the call. With ofAll, that or the one before compares every owner.
+func (m *meter) await(ofAll bool) *meterReading {
+	m.mu.Lock()
+	m.wantsAll = m.wantsAll || ofAll
+	m.mu.Unlock()
+	return m.reading.Await(m.rt, m.read)
 }
 
 // dropSpent takes the holds under which nothing can land any more out of a reading, and out of this meter.
