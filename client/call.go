@@ -42,7 +42,7 @@ type call struct {
 	excluded    *server // if set, a server to leave out
 	// repeatable means that any number of servers may receive the request.
 	repeatable bool
-	// retried means that the SDK can safely send it again, even if this call cannot.
+	// retried means that it can safely be rewound and sent again, even if this call cannot do that.
 	retried   bool
 	downloads bool      // it is the GET of a file
 	copied    int64     // the size of a copy's source
@@ -166,8 +166,9 @@ func (k *call) awaitOtherAttempts() {
 		}
 	}
 	patience := time.After(otherAttemptsWait)
-	for k.pending > 0 {
+	for k.pending > 0 && !k.waitsInVain() {
 		select {
+		case <-time.After(minHedgeDelay):
 		case a := <-k.results:
 			k.collect(a)
 			if a.succeeded() || a.final() {
@@ -208,7 +209,7 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 		}
 	}
 	switch gone := latest.server.gone(latest.idle()); {
-	case gone && !k.repeatable && k.retried && k.client.servers.knowsOtherThan(latest.server):
+	case gone && !k.repeatable && k.retried && k.hasLiveServerLeft():
 		latest.leave()
 	case gone && k.repeatable && k.pending < len(k.attempts) && latest.age() > lastHopeWait && !k.mayLaunch():
 		latest.leave() // the other servers may have recovered since they failed

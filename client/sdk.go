@@ -29,6 +29,11 @@ func (c *Client) Configure(o *s3.Options) {
 				return err
 			}
 		}
+		if retry, ok := stack.Finalize.Get("Retry"); ok {
+			if err := stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("BatonResend", resend), retry.ID(), middleware.After); err != nil {
+				return err
+			}
+		}
 		return errors.Join(
 			stack.Initialize.Add(middleware.InitializeMiddlewareFunc("BatonCall", aroundCall), middleware.Before),
 			stack.Build.Add(middleware.BuildMiddlewareFunc("BatonBody", noteBody), middleware.After),
@@ -65,6 +70,25 @@ func sayPathStyle(stack *middleware.Stack) middleware.BuildMiddleware {
 		}
 		return next.HandleBuild(ctx, in)
 	})
+}
+
+// resend runs first in the retry loop. It rewinds a body that only one attempt can read at a time, if the client itself
+// has ended that attempt. This must not use up the SDK's retries, which may be few or none.
+func resend(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (
+	middleware.FinalizeOutput, middleware.Metadata, error,
+) {
+	r, ok := in.Request.(*smithyhttp.Request)
+	state := ctx.Value(writeStateKey{}).(*writeState)
+	if !ok || r.GetStream() == nil {
+		return next.HandleFinalize(ctx, in)
+	}
+	for tries := 1; ; tries++ {
+		in.Request, state.resend = r.Clone(), false
+		out, metadata, err := next.HandleFinalize(ctx, in)
+		if err == nil || !state.resend || tries == maxExpiries || r.RewindStream() != nil {
+			return out, metadata, err
+		}
+	}
 }
 
 // aroundTry runs inside the retry loop, on the signed request.

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"baton.example/baton/client/shared/extension"
@@ -151,7 +151,7 @@ func (p *pool) instant() int64 { return int64(time.Since(p.epoch)) }
 
 // server is one endpoint and what is known of its health. That is only ever a hint, so its fields need not agree.
 type server struct {
-	stopping atomic.Bool // it takes no new requests, and is not gone
+	stopping atomic.Bool // it said so in its last answer to a probe
 	pool     *pool
 	url      *url.URL
 	// number is its place in the pool.
@@ -166,6 +166,7 @@ type server struct {
 	silent     atomic.Bool // its last probe failed
 	suspect    atomic.Bool // its probe is late, and it has answered nothing since that was sent
 	probing    atomic.Bool
+	unanswered atomic.Bool // its last probe timed out
 }
 
 func (s *server) healthy() bool {
@@ -234,7 +235,8 @@ func (s *server) probe() {
 		if s.pool.background.Err() != nil {
 			return // closing the client says nothing about the server
 		}
-		s.silent.Store(!ready && !s.stopping.Load())
+		// A server that is stopping closes its port and its idle connections, and still finishes its requests.
+		s.silent.Store(!ready && (!s.stopping.Load() || s.unanswered.Load()))
 		if !ready {
 			s.penalize()
 			return
@@ -279,8 +281,11 @@ func (s *server) watchedProbe() bool {
 func (s *server) ready() bool {
 	own := s.pool.cluster.Load()
 	response, err := s.askReady(own, http.Header{}) //nolint:bodyclose // it is closed already
-	// A server that is stopping may close its port, and still finish its requests.
-	s.stopping.Store(err == nil && response.Header[extension.StoppingHeader] != nil || s.stopping.Load() && errors.Is(err, syscall.ECONNREFUSED))
+	if err == nil {
+		s.stopping.Store(response.Header[extension.StoppingHeader] != nil)
+	}
+	failure, failed := errors.AsType[net.Error](err)
+	s.unanswered.Store(failed && failure.Timeout())
 	return err == nil && response.StatusCode == http.StatusOK && !own.disowns(response)
 }
 

@@ -18,7 +18,7 @@ func (k *call) mayBeSole(state *writeState) bool {
 		return k.repeatable && k.query.Has(extension.DeleteParam) && !state.sendersOwn
 	}
 	uploads := k.request.Method == http.MethodPut && hasBody(k.request)
-	return uploads && (state.once && state.tail != nil || k.repeatable && !state.placed && !state.uncertain)
+	return uploads && (state.once && state.tail != nil || (k.repeatable || k.retried) && !state.placed && !state.uncertain)
 }
 
 // runSole is run for a write, which may have extension.SoleHeader.
@@ -36,12 +36,22 @@ func (k *call) runSole() (*http.Response, error) {
 	again := k.afresh()
 	again.request.Body = body
 	again.request.Header.Del(extension.SoleHeader)
+	if k.sender == nil {
+		again.request.Header.Set(extension.PlacedHeader, "true")
+	}
 	response, err = again.run()
 	k.attempts = append(k.attempts, again.attempts...)
 	if again.winner != nil {
 		k.winner = again.winner
 	}
 	return response, err
+}
+
+// waitsInVain reports whether an upload that runSole can send again has only silent servers left to hear from.
+// Its reservation may not last until they wake.
+func (k *call) waitsInVain() bool {
+	mayAnswer := func(a *attempt) bool { return !a.collected && !a.server.gone(a.idle()) && !a.server.doubted(a.idle()) }
+	return k.sender == nil && k.winner.speaksForItself() && !slices.ContainsFunc(k.attempts, mayAnswer)
 }
 
 // speaksForItself reports whether a collected attempt's answer holds only if no other attempt has done more.

@@ -1,0 +1,119 @@
+package routing
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/check/known"
+)
+
+// putSeekOnly gives the SDK no retry.
+func (c *cluster) putSeekOnly(content string) error {
+	in := &s3.PutObjectInput{Bucket: new(bucket), Key: new("k"), Body: seekOnly{strings.NewReader(content)}}
+	_, err := c.sdk.PutObject(c.Context(), in, func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	return err
+}
+
+// saveAhead lets a rival's save begin and end while the network has the whole of an upload.
+func (c *cluster) saveAhead(r *http.Request) {
+	whole, err := io.ReadAll(r.Body)
+	time.Sleep(5 * time.Millisecond)
+	if err := errors.Join(err, c.put("k", strings.NewReader("rival"))); err != nil {
+		c.Error(err)
+	}
+	time.Sleep(5 * time.Millisecond)
+	r.Body = io.NopCloser(bytes.NewReader(whole))
+}
+
+func TestASeekOnlyUploadGoesBeneathNoWriteFromBeforeItArrived(t *testing.T) {
+	inFakeTime(t, func(c *cluster) {
+		c.injectFirst(1, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			c.saveAhead(r)
+			front.ServeHTTP(w, r)
+		})
+		c.must(c.putSeekOnly("new"))
+		c.holds("k", "new")
+	})
+}
+
+// pauseUnderAnUpload pauses the first server that gets a PUT. It shows the next PUT to second.
+func (c *cluster) pauseUnderAnUpload(second func(*http.Request)) {
+	var paused, puts atomic.Int64
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if r.Method == http.MethodPut && !paused.CompareAndSwap(0, int64(id)) && puts.Add(1) == 1 {
+			second(r)
+		}
+		if paused.Load() == int64(id) {
+			_, _ = io.Copy(io.Discard, r.Body) // as its socket would
+			c.pause()
+		}
+		front.ServeHTTP(w, r)
+	})
+}
+
+func TestAnUploadLeavesAPausedServerWithNoRetryOfTheSDK(t *testing.T) {
+	inFakeTime(t, func(c *cluster) {
+		c.pauseUnderAnUpload(func(*http.Request) {})
+		c.must(c.putSeekOnly("new"))
+		c.holds("k", "new")
+	})
+}
+
+// The hedge is refused because of the rival, and the reservation has a second left.
+func TestAHedgedUploadDoesNotWaitForAPausedServerUntilItsReservationEnds(t *testing.T) {
+	inFakeTime(t, func(c *cluster) {
+		c.pauseUnderAnUpload(c.saveAhead)
+		defer time.AfterFunc(time.Second, c.backend.RaiseFloor).Stop()
+		c.must(c.put("k", strings.NewReader("new")))
+	})
+}
+
+func TestAnUploadWithAnAttemptInDoubtGoesBeneathNoWriteFromBeforeItArrived(t *testing.T) {
+	inFakeTime(t, func(c *cluster) {
+		c.pauseUnderAnUpload(c.saveAhead)
+		c.must(c.put("k", strings.NewReader("new")))
+		got, err := c.get("k")
+		c.must(err)
+		if got != "new" {
+			err = errors.New("the file holds " + got)
+		}
+		known.Bug(t, err)
+	})
+}
+
+// A server breaks a probe's connection as it closes its port.
+func TestAnUploadStaysWithAServerThatHasClosedItsPort(t *testing.T) {
+	inFakeTimeWith(t, client.Options{NoHedges: true}, func(c *cluster) {
+		var stopping, probes atomic.Int64
+		c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+			switch {
+			case r.Method == http.MethodPut:
+				stopping.CompareAndSwap(0, int64(id))
+				time.Sleep(time.Second)
+			case r.URL.Path != extension.ReadyPath || stopping.Load() != int64(id):
+			case probes.Add(1) > 1:
+				panic(http.ErrAbortHandler)
+			default:
+				w.Header().Set(extension.StoppingHeader, "true")
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			front.ServeHTTP(w, r)
+		})
+		c.must(c.putSeekOnly("new"))
+		if sent := c.arrived(http.MethodPut); len(sent) != 1 || probes.Load() < 2 {
+			c.Errorf("sent as %+v, beside %d probes", sent, probes.Load())
+		}
+	})
+}
