@@ -192,6 +192,7 @@ func (k *call) reservingByHead() (reserving, error) {
 	}
 	r.header.Set(extension.CallHeader, rand.Text())
 	k.dropExpect(r.header)
+	k.offerToRepeat(r.header)
 	if !k.isForm() {
 		r.header.Set(extension.SignedAsHeader, url.Values{
 			"method":            {write.Method},

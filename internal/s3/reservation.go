@@ -87,7 +87,9 @@ func (q *request) reserve() error {
 	scope, size := q.tokenScope(), q.clientsBytes()
 	var t token
 	var err error
-	if t.Reservation, err = q.reserveWrite(); err != nil {
+	if t.Reservation, err = q.reserveWrite(); errors.Is(err, errBusyKey) {
+		return q.confirmRepeatable()
+	} else if err != nil {
 		return q.finalIfCondition(err)
 	}
 	if q.source != nil {
@@ -175,7 +177,7 @@ func (q *request) reserveWrite() (none coord.Reservation, _ error) {
 	case q.query.Has(uploadsParam):
 		return q.Backend.Reserve(q.caller, q.bucket, record.Upload{File: q.key}.Name()) // the upload takes its id from the reservation
 	case q.query.Has(uploadIDParam):
-		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, nil) // one that is repeated succeeds, though its condition no longer holds
+		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, q.refuseBusyKey) // one that is repeated succeeds, though its condition no longer holds
 	case condition != nil && q.query.Has(versionParam):
 		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, nil) // the condition is on that version, and not on the head
 	case condition != nil, q.source != nil && q.copiesOntoItself():

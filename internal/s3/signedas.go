@@ -87,6 +87,33 @@ func (q *request) wouldStarve(size int64) bool {
 	return err == nil && len(present.Lineage) > 0 && !present.Blind && q.Now().Sub(modified(&present.Record)) < autosaveEvery
 }
 
+// A key is busy if it has had busyWrites within busySpan, and the last of them less than busyLately ago.
+// A write is dated before its wait in line.
+const (
+	busyWrites = 4
+	busySpan   = 500 * time.Millisecond
+	busyLately = 5 * time.Second
+)
+
+var errBusyKey = errors.New("the key's next write would end the reservation")
+
+// refuseBusyKey spares a Complete a reservation that would only make it late, if its client can do without one.
+// Its attempts take effect once by their claim on the upload.
+func (q *request) refuseBusyKey(present *record.Record) error {
+	if q.r.Header[extension.RepeatableHeader] != nil && isBusy(present, q.Now()) {
+		return errBusyKey
+	}
+	return nil
+}
+
+func isBusy(head *record.Record, now time.Time) bool {
+	if len(head.Lineage) < busyWrites-1 {
+		return false
+	}
+	first, last := time.Unix(0, head.Lineage[busyWrites-2].Date()), time.Unix(0, head.Origin.Date())
+	return last.Sub(first) < busySpan && now.Sub(last) < busyLately
+}
+
 // finalIfCondition marks a gateway's reservation whose condition has failed, so that it serves as the write's answer.
 // It cannot for an SDK's retry: the first try may have landed, which only the write's own body can show.
 func (q *request) finalIfCondition(err error) error {

@@ -25,7 +25,7 @@ const (
 	// the form of a query, what the write has and that request lacks: method, content-length and transfer-encoding.
 	SignedAsHeader = "X-Baton-Signed-As"
 	// RepeatableHeader comes instead of a token, for a write that needs none: an Abort, or a call on a bucket itself.
-	// Its attempts share one TimeHeader.
+	// Its attempts share one TimeHeader. In the request for a Complete's reservation, it says that the client would take that answer.
 	RepeatableHeader = "X-Baton-Repeatable"
 	// OnceHeader comes with a reservation that only one server will ever get. It then outlasts handovers.
 	OnceHeader = "X-Baton-Once"

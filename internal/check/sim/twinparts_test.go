@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
@@ -27,5 +29,20 @@ func TestTwoAttemptsAtAPartStoreItOnce(t *testing.T) {
 	})
 	if stored != 1 {
 		t.Errorf("the part is stored %d times", stored)
+	}
+}
+
+func TestAReservedPartThatIsSentAgainDoesNotWaitForItsLastSending(t *testing.T) {
+	s := newLateScene(t)
+	var took [2]time.Duration
+	for i := range took {
+		reserved := s.reservePart()
+		s.do(t, s.late, func(c *session) error {
+			defer func(began time.Duration) { took[i] = s.Elapsed() - began }(s.Elapsed())
+			return sendPartOf(s.u, fmt.Sprint("sending ", i), reserved)(c)
+		})
+	}
+	if took[1] > took[0]+100*ms {
+		t.Errorf("the sendings took %v", took)
 	}
 }

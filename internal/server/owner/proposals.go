@@ -152,6 +152,15 @@ func (p *proposals) endReservations(subject uint64, write record.WriteID) {
 	}
 }
 
+// endTurns stops rounds from waiting for any of a write's proposals. Later writes still count past them.
+func (p *proposals) endTurns(subject uint64, write record.WriteID) {
+	for _, q := range p.open {
+		if q.subject == subject && q.ballot.Write == write {
+			q.over.Open()
+		}
+	}
+}
+
 // spill folds half of the proposals into overflow: the lowest, and those of parts before any file's.
 // Those that hold a place in a line do not count.
 func (p *proposals) spill(now time.Duration) {
@@ -391,6 +400,9 @@ func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot, u
 		p.ended.add(ending{endOf(v), under})
 		p.endReservations(subject, v.Write)
 		p.endTwins(subject, v, under)
+		if record.IsPart(k.Name) {
+			p.endTurns(subjectOf(k), v.Write)
+		}
 		p.drop(func(q proposal) bool {
 			awaited := q.ballot.Write == v.Write && q.keptIn <= under
 			return q.subject == subject && !q.ballot.Above(v) && (awaited || q.over.IsOpen())

@@ -1,0 +1,30 @@
+package s3
+
+import (
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+func TestWhichKeyIsTooBusyForTheReservationOfAComplete(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for name, test := range map[string]struct {
+		writes     int
+		every, ago time.Duration
+		want       bool
+	}{
+		"a line of saves":    {17, 5 * time.Millisecond, 2 * time.Second, true},
+		"one that has ended": {17, 5 * time.Millisecond, time.Minute, false},
+		"an autosave":        {17, time.Second, 0, false},
+		"two quick saves":    {2, time.Millisecond, 0, false},
+	} {
+		var origins []record.Ballot
+		for i := range test.writes {
+			origins = append(origins, record.Ballot{Counter: uint64(now.Add(-test.ago - time.Duration(i)*test.every).UnixNano())})
+		}
+		if got := isBusy(&record.Record{Origin: origins[0], Lineage: origins[1:]}, now); got != test.want {
+			t.Errorf("%s: busy is %t", name, got)
+		}
+	}
+}
