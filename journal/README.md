@@ -536,6 +536,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### Memory, connections and logs
 
 - [The console and status showed what was old or untrue (K15)](what-status-showed.md)
+- [The console's false figures](the-consoles-false-figures.md)
 - [Large requests killed a console (K24)](a-console-out-of-memory.md)
 - [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
 - [Deletions went unlogged while the log's disk was full](a-log-on-a-full-disk.md)

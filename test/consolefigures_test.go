@@ -16,6 +16,15 @@ import (
 	"baton.example/baton/internal/proto/api"
 )
 
+// showDrain shows a plan as a drain whose routes have all moved.
+func showDrain(plan api.Plan) func(*api.Overview) {
+	plan.Plan, plan.Slots = "p1", 4
+	return func(o *api.Overview) {
+		o.Plans = []api.Plan{plan}
+		o.Boundaries = []api.Boundary{{Plan: "p1", Cause: "drain", Start: time.Now().Add(-time.Hour), Complete: 3}}
+	}
+}
+
 func TestTheConsolesFigures(t *testing.T) {
 	share(t)
 	var script scriptedController
@@ -39,6 +48,18 @@ func TestTheConsolesFigures(t *testing.T) {
 		"a new controller": {
 			func(o *api.Overview) { o.Servers[0].Health, o.Servers[1].Health = api.Unknown, api.Unknown },
 			map[string]string{"#figures": "Servers up\nCounting\n0 of 2 heard from", "#verdict.warn": "the controller is new"},
+		},
+		"a margin that counts on an unheard server": {
+			func(o *api.Overview) { o.Servers[0].Health = api.Unknown },
+			map[string]string{"#figures": "Failures to spare\nCounting\n2 at most"},
+		},
+		"a drain that waits for its leftovers": {
+			showDrain(api.Plan{KeptFor: api.Leftovers{StraysLeft: true, OnlyMoved: true}.Phrases()}),
+			map[string]string{"[data-plan=p1]": "Keep the server running: it keeps its copies of what has moved"},
+		},
+		"a drain that was undone": {
+			showDrain(api.Plan{Complete: true, Undone: true}),
+			map[string]string{"[data-plan=p1]": "Undone"},
 		},
 		"stand-ins": {
 			func(o *api.Overview) { o.Servers[0].Lent, o.Servers[1].Routes, o.Servers[1].Borrowed = 7, 9, 7 },
@@ -100,6 +121,35 @@ func TestTheConsoleOfAStoppedCluster(t *testing.T) {
 			t.Error("the tab still has the token")
 		}
 	})
+}
+
+func TestTheConsoleBesideSlowAnswers(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	c.startConsole()
+	must(t, c.user("s1").createBucket("ink"))
+	b := openBrowser(t)
+	b.do(chromedp.Navigate(c.Console))
+	b.enter("#sign-in [name=name]", "ana")
+	b.enter("#sign-in [name=password]", c.ConsolePassword)
+	evaluate[chromedp.Void](b, `{
+		const fetchNow = fetch;
+		window.asked = [];
+		window.fetch = (url, options) => { asked.push(url); return window.silent ? new Promise(() => {}) : fetchNow(url, options); };
+		const button = document.querySelector('#sign-in button');
+		button.click();
+		button.click();
+	}`)
+	b.see("#routes .complete", "s1")
+	b.see("#usage", "No quota")
+	if sessions := evaluate[int](b, `asked.filter(url => url === 'api/session').length`); sessions != 1 {
+		t.Errorf("a double click has signed in %d times, and each draws the page", sessions)
+	}
+	evaluate[bool](b, "window.silent = true")
+	b.enter("#bucket-name", "oil")
+	if shown := evaluate[string](b, element("#routes")+".innerText + "+element("#usage")+".innerText"); shown != "" {
+		t.Errorf("nothing is known of oil, and its card shows %q", shown)
+	}
 }
 
 func TestTheBusiestBucketsFollowLowRates(t *testing.T) {

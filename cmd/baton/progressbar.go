@@ -43,6 +43,9 @@ func planProgress() func(*api.Progress) {
 		left := p.BytesLeft + int64(p.RoutesLeft+p.GroupsLeft) // each counts as a byte, so that empty ones move the bar too
 		most = max(most, left, 1)
 		percent := int(100 * float64(most-left) / float64(most))
+		if !p.IsOver() {
+			percent = min(percent, 99)
+		}
 		line := fmt.Sprintf("%s and %s left, %s", routeCount(p.RoutesLeft), plural(p.GroupsLeft, "group"), byteCount(p.BytesLeft))
 		if len(p.Causes) > 0 {
 			line += " (" + strings.Join(p.Causes, "; ") + ")"

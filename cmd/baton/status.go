@@ -252,6 +252,8 @@ func planState(p api.Plan, now time.Time) string {
 		return fmt.Sprintf("overdue on %s", routeCount(p.Overdue))
 	case p.Cancelled:
 		return "cancelled"
+	case p.Undone:
+		return "undone"
 	case p.Complete:
 		return "complete"
 	case p.Pending == 0:

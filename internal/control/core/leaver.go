@@ -15,10 +15,12 @@ func (t *Term) Leftovers(c *config.Config, s *config.Server) api.Leftovers {
 	call, called := t.rolls.vacated[s.ID]
 	t.rolls.mu.Unlock()
 	_, answered := t.Answered(s, call) // first, so that the notes and strays are no older
+	strays := t.hasStrays(c, s)
 	return api.Leftovers{
 		Unheard:    (!called || !answered) && DescribeHealth(*t.Health.Load(), s.ID) != api.Down,
 		NotesLeft:  t.hasNotes(s),
-		StraysLeft: t.hasStrays(c, s),
+		StraysLeft: strays,
+		OnlyMoved:  strays && !t.HasLastStrays(c, s),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // afterHandover returns the holders once what is left of a handover has been done.
@@ -60,11 +61,24 @@ func (m *slotMover) runPlans() groupSet {
 		}
 		if left == 0 {
 			ended := *plan
-			ended.GroupsPending = false
+			ended.Groups, ended.GroupsPending = m.withEnds(plan.Groups), false
 			m.Delta.PutPlans = append(m.Delta.PutPlans, ended)
 		}
 	}
 	return waiting
+}
+
+// withEnds sets EndsAt in handovers that have all begun, so that later moves of their groups are not taken for them.
+func (m *slotMover) withEnds(handovers []config.GroupHandover) []config.GroupHandover {
+	if m.Config.Format < format.Six {
+		return handovers
+	}
+	handovers = slices.Clone(handovers)
+	for i, h := range handovers {
+		_, changesNow := m.claimedGroups[h.Group]
+		handovers[i].EndsAt = m.group(h.Group).Epoch + config.Epoch(core.OneIf(changesNow))
+	}
+	return handovers
 }
 
 // runHandover reports whether the handover has yet to begin. One that no longer makes sense is passed over.

@@ -130,6 +130,9 @@ func (t *Tracker) AddGroupsLeft(progress *api.Progress, c *config.Config, plan *
 
 // IsHandingOver reports whether a server that a handover takes a slot from must still keep that slot's pieces.
 func IsHandingOver(g *config.Group, h config.GroupHandover) bool {
+	if h.EndsAt != 0 && g.Complete >= h.EndsAt {
+		return false
+	}
 	return slices.ContainsFunc(h.From[:], func(id config.ServerID) bool { return g.SlotsHeld(id) != g.SlotsOf(id) })
 }
 

@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 )
 
 // Draft is a draft with its parts for routes and for groups, since an order may concern both.
@@ -89,6 +90,13 @@ func (d *Draft) Undrain(order *api.Undrain) (*api.Undrain, error) {
 	for p := range d.Config.Plans() {
 		if p.Server == s.ID && d.isPending(p) && p.Cancelled == nil {
 			return nil, fmt.Errorf("plan %v is still to drain %s: cancel that", p.ID, s.Name)
+		}
+	}
+	for p := range d.Config.Plans() {
+		if p.Server == s.ID && p.Cancelled == nil && !p.Undone && d.Config.Format >= format.Six {
+			undone := *p
+			undone.Undone = true
+			d.Delta.PutPlans = append(d.Delta.PutPlans, undone)
 		}
 	}
 	d.Delta.Leave = append(d.Delta.Leave, config.Leaving{Server: s.ID})

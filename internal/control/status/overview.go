@@ -77,7 +77,7 @@ type timeline struct {
 func boundaries(c *config.Config, now config.Time) []api.Boundary {
 	t := timeline{config: c, rows: map[cause]*api.Boundary{}, drains: map[config.ServerID]config.PlanID{}}
 	for p := range c.Plans() {
-		if p.Server != 0 && p.Cancelled == nil && c.Server(p.Server).Leaves != 0 {
+		if p.Server != 0 && p.Cancelled == nil && !c.IsUndone(p) {
 			t.drains[p.Server] = p.ID
 		}
 	}
@@ -97,23 +97,21 @@ func boundaries(c *config.Config, now config.Time) []api.Boundary {
 	return list
 }
 
-// addRoute counts the windows after the floor.
+// addRoute counts a route once for each cause of its windows after the floor, by the last of them.
 func (t *timeline) addRoute(r *config.Route, now config.Time) {
 	before := r.Windows[0].Owners
+	stages := map[*api.Boundary]*int{}
 	count := func(w config.Window, state api.State) {
 		b := t.row(t.causeOf(&w, before), w.Start)
 		switch {
 		case state == api.Settled:
-			b.Settled++
-			if r.Last().Loan {
-				b.OnLoan++
-			}
+			stages[b] = &b.Settled
 		case state == api.Open:
-			b.Settling++
+			stages[b] = &b.Settling
 		case w.Loan || w.Back || w.Owners == before:
-			b.Scheduled++
+			stages[b] = &b.Scheduled
 		default:
-			b.Copying++
+			stages[b] = &b.Copying
 		}
 		before = w.Owners
 	}
@@ -123,6 +121,10 @@ func (t *timeline) addRoute(r *config.Route, now config.Time) {
 	for _, p := range r.Planned {
 		start := max(p.Start, r.Last().Start) // a stand-in's hand-back is due from the beginning of time
 		count(config.Window{Plan: p.Plan, Start: start, Owners: p.Owners, Loan: p.Loan, Back: p.Back}, api.Planned)
+	}
+	for b, stage := range stages {
+		*stage++
+		b.OnLoan += core.OneIf(stage == &b.Settled && r.Last().Loan)
 	}
 }
 

@@ -24,7 +24,7 @@ func (v *View) PlanProgress(c *config.Config, query api.ProgressQuery) (*api.Pro
 		progress.RoutesLeft, progress.BytesLeft = max(plan.Routes, 1), plan.Bytes
 	case plan.Server != 0:
 		s := c.Server(plan.Server)
-		progress.Cancelled = progress.Cancelled || s.Leaves == 0
+		progress.Cancelled = progress.Cancelled || c.IsUndone(plan)
 		heard, _ := v.Answered(s, v.CallRoll(query.RollCall))
 		progress.Leftovers = v.Leftovers(c, s)
 		progress.Unheard = progress.Unheard || !heard && core.DescribeHealth(*v.Health.Load(), s.ID) != api.Down

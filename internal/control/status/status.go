@@ -157,6 +157,10 @@ func (v *View) Status(c *config.Config) *api.Status {
 	s.Standby = v.describeStandby(c, s.Time, s.Lost)
 	for i, p := range slices.Collect(c.Plans()) {
 		s.Plans[i].Complete = pending[p.ID] == 0 && !underWay[p.ID] && !holdsUpPlan(c, p, needed)
+		s.Plans[i].Undone = p.Cancelled == nil && c.IsUndone(p)
+		if p.Server != 0 && !s.Plans[i].Complete && !c.IsMember(p.Server) {
+			s.Plans[i].KeptFor = v.Leftovers(c, c.Server(p.Server)).Phrases()
+		}
 	}
 	countLeavers(s, c, needed)
 	s.FormerTrust = v.FormerTrust(c, s.Departed)
@@ -194,7 +198,7 @@ func (v *View) erasesLate(c *config.Config, s *config.Server, b *core.Heartbeat,
 // holdsUpPlan reports whether a plan waits for its server to be needed no more, or for a group to be complete.
 func holdsUpPlan(c *config.Config, p *config.Plan, needed []bool) bool {
 	if p.Server != 0 {
-		return c.Server(p.Server).Leaves != 0 && needed[p.Server]
+		return !c.IsUndone(p) && needed[p.Server]
 	}
 	return slices.ContainsFunc(p.Groups, func(h config.GroupHandover) bool {
 		g := c.Group(h.Group)

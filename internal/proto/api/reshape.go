@@ -83,12 +83,30 @@ type Progress struct {
 // Leftovers is what a drained server must still be kept for, apart from its routes and groups.
 type Leftovers struct {
 	NotesLeft  bool `json:"notes_left,omitempty"`  // it has yet to give away its notes on replaced blobs
-	StraysLeft bool `json:"strays_left,omitempty"` // or what it brought back from before a salvage or a restore
+	StraysLeft bool `json:"strays_left,omitempty"` // or pieces and records outside its groups and routes
 	Unheard    bool `json:"unheard,omitempty"`     // or has yet to answer a roll call
+	// OnlyMoved says that its strays are only what any move leaves behind for a while.
+	OnlyMoved bool `json:"only_moved,omitempty"`
 }
 
 // Any reports whether the server must be kept.
 func (l Leftovers) Any() bool { return l.NotesLeft || l.StraysLeft || l.Unheard }
+
+// Phrases says what the server is kept for.
+func (l Leftovers) Phrases() (phrases []string) {
+	if l.NotesLeft {
+		phrases = append(phrases, "no other server has taken its notes on replaced files yet")
+	}
+	if l.StraysLeft && l.OnlyMoved {
+		phrases = append(phrases, "it keeps its copies of what has moved until it has proof that nobody needs them")
+	} else if l.StraysLeft {
+		phrases = append(phrases, "it must run until it has handed over what may be the only copies of files, or be salvaged if it is gone for good")
+	}
+	if l.Unheard {
+		phrases = append(phrases, "it has yet to report that it holds nothing")
+	}
+	return phrases
+}
 
 // IsOver reports whether nothing remains.
 func (p *Progress) IsOver() bool {
@@ -100,16 +118,9 @@ func (p *Progress) OwnCauses() (phrases []string) {
 	if len(p.Full) > 0 {
 		phrases = append(phrases, fmt.Sprint("with a disk that is full: ", p.Full))
 	}
-	if p.NotesLeft {
-		phrases = append(phrases, "no other server has taken its notes on replaced files yet")
-	}
-	if p.StraysLeft {
-		phrases = append(phrases, "it must run until it has handed over what may be the only copies of files, or be salvaged if it is gone for good")
-	}
-	if p.Unheard && p.RoutesLeft+p.GroupsLeft == 0 {
-		phrases = append(phrases, "it has yet to report that it holds nothing")
-	}
-	return phrases
+	left := p.Leftovers
+	left.Unheard = left.Unheard && p.RoutesLeft+p.GroupsLeft == 0
+	return append(phrases, left.Phrases()...)
 }
 
 // CommandDrainDir takes a DrainDir, and answers with a Moved. It is apart from CommandDrain, since a controller that

@@ -128,6 +128,10 @@ type Plan struct {
 	Overdue   int  `json:"overdue"` // those of them whose start has passed
 	Cancelled bool `json:"cancelled"`
 	Complete  bool `json:"complete"` // nothing is pending, and every handover that it began is complete
+	// Undone says that a drain's server has been put back in service.
+	Undone bool `json:"undone,omitempty"`
+	// KeptFor says what else a drain waits for, once its server has no slots left.
+	KeptFor []string `json:"kept_for,omitempty"`
 }
 
 // RouteCounts counts routes by the state of their last fixed window. Planned counts those with a plan pending.

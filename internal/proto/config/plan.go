@@ -68,6 +68,8 @@ type Plan struct {
 	Slots         int             `msg:",omitempty"` // how many it moves
 
 	Disk *DirDrain `msg:",omitempty"`
+	// Undone says that a drain's server was put back in service after the drain had run. Format 6 has it.
+	Undone bool `msg:",omitempty"`
 }
 
 // GroupHandover is what a plan does to a row of a group: To[i] takes the slot of From[i].
@@ -75,6 +77,8 @@ type GroupHandover struct {
 	Group    record.GroupID
 	From, To Owners
 	Row      int
+	// EndsAt is an epoch that no comparison completes before the handover. Format 6 sets it once all of the plan's have begun.
+	EndsAt Epoch `msg:",omitempty"`
 }
 
 // Handover is what a plan does to a route, and to any that it splits into: To[i] takes the place of From[i].
@@ -89,6 +93,11 @@ type Cancellation struct {
 	Start                 Time
 	// These count slots of groups in the same way.
 	SlotsUnplanned, SlotsHandedBack int
+}
+
+// IsUndone reports whether a plan is a drain whose server has been put back in service since.
+func (c *Config) IsUndone(p *Plan) bool {
+	return p.Server != 0 && (p.Undone || c.Server(p.Server).Leaves == 0)
 }
 
 // Plan returns nil for a plan that is unknown or no longer kept.

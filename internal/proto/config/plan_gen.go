@@ -105,8 +105,8 @@ func (z *Cancellation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupHandover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -121,6 +121,7 @@ func (z *GroupHandover) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.To[za0002]))
 	}
 	o = msgp.AppendInt(o, z.Row)
+	o = msgp.AppendUint64(o, uint64(z.EndsAt))
 	return
 }
 
@@ -197,6 +198,18 @@ func (z *GroupHandover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndsAt")
+				return
+			}
+			z.EndsAt = Epoch(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -211,7 +224,7 @@ func (z *GroupHandover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupHandover) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.IntSize
+	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + msgp.IntSize + msgp.Uint64Size
 	return
 }
 
@@ -351,8 +364,8 @@ func (z Kind) Msgsize() (s int) {
 func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -369,6 +382,10 @@ func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Disk == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Undone == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -467,6 +484,11 @@ func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Undone"
+			o = append(o, 0xa6, 0x55, 0x6e, 0x64, 0x6f, 0x6e, 0x65)
+			o = msgp.AppendBool(o, z.Undone)
 		}
 	}
 	return
@@ -672,6 +694,12 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Undone":
+			z.Undone, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Undone")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -706,6 +734,7 @@ func (z *Plan) Msgsize() (s int) {
 	} else {
 		s += z.Disk.Msgsize()
 	}
+	s += 7 + msgp.BoolSize
 	return
 }
 

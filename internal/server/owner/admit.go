@@ -16,10 +16,11 @@ const configWait = 500 * time.Millisecond
 type access uint8
 
 const (
-	follow access = iota // pre-copy, repair and completion obey the fence without raising it
-	look                 // a count does the same, but a request waits for it
-	pull                 // raises the fence
-	serve                // a query or commit raises the fence, and waits for the pull after a restart
+	follow  access = iota // pre-copy, repair and completion obey the fence without raising it
+	look                  // a count does the same, but a request waits for it
+	pull                  // raises the fence
+	inspect               // clean-up raises the fence, and waits for the pull after a restart
+	serve                 // a query or commit does the same, and counts as the route's traffic
 )
 
 // admission is the decision on one request.
@@ -107,9 +108,9 @@ func (o *Owner) admit(u wire.Under, how access) (a admission) {
 	if how == serve {
 		v.served++
 		o.served.Add(1)
-		if a.counts && o.catchingUp(v) {
-			a.Status = wire.NotReady
-		}
+	}
+	if how >= inspect && a.counts && o.catchingUp(v) {
+		a.Status = wire.NotReady
 	}
 	return a
 }

@@ -67,7 +67,7 @@ func (o *Owner) Inspect(req *wire.Inspect) *wire.Reply {
 func (o *Owner) admitInspection(u wire.Under, sweep bool) (a admission, knowsHolds bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	a = o.admit(u, serve)
+	a = o.admit(u, inspect)
 	if a.Status != wire.OK {
 		return a, false
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"baton.example/baton/internal/proto/wire"
 )
 
 const ratePeriod = 2 * time.Second
@@ -75,5 +77,26 @@ func TestRandomArrivalsTakeFewReports(t *testing.T) {
 		if rate < noticeableOps && reports > periods/50 || wrong > max(0.3, rateSlack*rate) {
 			t.Errorf("at %v a second, there are too many reports, or they are too far off", rate)
 		}
+	}
+}
+
+func TestCleanUpIsNoTraffic(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var heard float64
+	r.hear(&heard, 5, 1, false)
+	for range 5 {
+		for range 20 {
+			r.do(func() {
+				reply := r.Inspect(&wire.Inspect{Routes: []wire.Under{r.under("a")}})
+				if reply.Inspect.Routes[0].Status != wire.OK {
+					t.Errorf("the inspection got %+v", reply.Inspect)
+				}
+			})
+		}
+		r.hear(&heard, 0, 1, false)
+	}
+	if heard != 0 {
+		t.Errorf("no client calls, and the controller has heard of %v a second", heard)
 	}
 }

@@ -17,12 +17,15 @@ function signIn() {
   form.elements.password.focus();
   form.onsubmit = async event => {
     event.preventDefault();
+    const button = $('button', form);
+    button.disabled = true;
     try {
       session.open(await call('session', Object.fromEntries(new FormData(form))));
       form.hidden = true;
       watch();
     } catch (error) {
       fill($('output', form), error.message);
+      button.disabled = false;
     }
   };
 }

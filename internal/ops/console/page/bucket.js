@@ -50,6 +50,9 @@ export class Bucket {
   constructor() {
     $('#bucket-name').oninput = ({target}) => {
       this.#chosen = true;
+      fill($('#routes')); // what is shown is another bucket's, and the answer may be long in coming
+      fill($('#usage'));
+      this.#measured = {};
       suggestBuckets(target.value.trim());
       this.#refresh();
     };
@@ -80,7 +83,6 @@ export class Bucket {
 
   async #measure(name) {
     if (name === this.#measured.name && Date.now() < this.#measured.until) return;
-    if (name !== this.#measured.name) fill($('#usage'));
     const mine = this.#measured = {name, until: Infinity};
     const words = name && await call(`usage?bucket=${encodeURIComponent(name)}`)
       .then(([usage]) => `${usageText(usage)} ${versionsText(usage)}`, () => '');

@@ -66,8 +66,8 @@ export class Past {
     const plans = new Map(overview.plans.map(p => [p.plan, p]));
     for (const boundary of overview.boundaries) {
       // A boundary counts only routes. Its plan may also have slots to move, and routes that it left out.
-      const {skipped, slots, complete} = boundary.cause !== 'hand-back' && plans.get(boundary.plan) || {};
-      this.#see(`${boundary.plan ?? ''} ${boundary.cause}`, {...boundary, skipped, slots, unfinished: complete === false}, at);
+      const {skipped, slots, complete, undone, kept_for: waitsFor} = boundary.cause !== 'hand-back' && plans.get(boundary.plan) || {};
+      this.#see(`${boundary.plan ?? ''} ${boundary.cause}`, {...boundary, skipped, slots, undone, waitsFor, unfinished: complete === false}, at);
     }
     for (const [key, track] of this.tracks) {
       if (track.seen === at) continue;

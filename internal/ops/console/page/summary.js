@@ -83,6 +83,13 @@ function serversUp(servers) {
   return [share, `in ${plural(zones.size, 'zone')}`, counted('down') ? 'warn' : ''];
 }
 
+// failuresToSpare gives no figure while a server that is counted on may be down.
+function failuresToSpare(storage, servers) {
+  const margin = storage.failures_tolerated;
+  if (margin > 0 && servers.some(s => s.health === 'unknown')) return ['Counting', `${count(margin)} at most`, 'warn'];
+  return [count(margin), marginNote(storage), margin < 1 ? 'bad' : margin < 2 ? 'warn' : ''];
+}
+
 function marginNote({failures_tolerated: margin, repair: {bytes_left: left, bytes_per_second: rate, time_left_ns: time}}) {
   if (margin < 0) return 'some files cannot be read';
   if (!left) return 'for the weakest file';
@@ -125,7 +132,7 @@ export function showSummary(overview, recent) {
     figure('Groups', count(groups.total), `${count(groups.short)} short of a copy`, groups.unreadable ? 'bad' : groups.short ? 'warn' : ''),
     figure('Stored per byte', storage.file_bytes ? (storage.stored_bytes / storage.file_bytes).toFixed(2) : '–', `of ${bytes(storage.file_bytes)}`),
     figure('Coded', bytes(storage.coded_bytes), codingNote(storage)),
-    figure('Failures to spare', count(storage.failures_tolerated), marginNote(storage), storage.failures_tolerated < 1 ? 'bad' : storage.failures_tolerated < 2 ? 'warn' : ''),
+    figure('Failures to spare', ...failuresToSpare(storage, servers)),
     figure('Clock skew', brief(skew), 'fastest less slowest', skew > toleratedSkew ? 'warn' : ''),
     figure('On disk', bytes(servers.reduce((total, s) => total + s.used_bytes, 0)), `the fullest is at ${Math.round(100 * fullest)}%`, fullest > fullDisk ? 'warn' : ''),
   );

@@ -18,8 +18,10 @@ function title({plan, cause}) {
 function outlook(track, now) {
   const b = track.boundary, waiting = b.scheduled + b.precopying;
   if (b.cancelled) return ['scheduled', track.routes ? 'Cancelled after its start' : 'Cancelled'];
+  if (b.undone) return ['scheduled', 'Undone: the server is back in service'];
   if (track.slotsLeft && b.complete === track.routes) {
-    return track.start > now ? ['scheduled', `Opens in ${span(track.start - now)}`] : ['settled', 'Moving files’ bytes'];
+    if (track.start > now) return ['scheduled', `Opens in ${span(track.start - now)}`];
+    return ['settled', b.waitsFor ? `Keep the server running: ${b.waitsFor.join('; ')}` : 'Moving files’ bytes'];
   }
   if (!track.routes && !b.slots) return ['scheduled', 'Nothing to move'];
   if (track.done && b.skipped) return ['warn', `Ended, with ${plural(b.skipped, 'route')} left out`];
@@ -55,7 +57,7 @@ class Lane {
     fill(this.label, el('strong', '', title(b)), el('small', '', facts.filter(Boolean).join(' · ')), el('small', 'order', b.order ?? ''));
     fill(this.words, el('span', `dot ${stage}`, words));
     fill(this.bar, ...stages.toReversed().filter(({key}) => b[key]).map(({key}) => segment(key, b[key] / track.routes)));
-    this.cancel.hidden = !b.plan || b.cancelled || track.done || b.cause === 'hand-back';
+    this.cancel.hidden = !b.plan || b.cancelled || b.undone || track.done || b.cause === 'hand-back';
   }
 }
 
