@@ -178,7 +178,7 @@ type tap struct {
 
 func (t tap) Send(address string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
 	l := t.n.unregistered
-	if req.From.Server != 0 {
+	if req.From.Server != 0 && (l == nil || !l.behind(t.n.sent)) {
 		t.n.sent = req.From.Log
 	}
 	var witnessed func(*wire.Reply)

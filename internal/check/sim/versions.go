@@ -135,7 +135,7 @@ func (s *sim) switchMode(n *node) {
 	s.on(n, func(co *session) {
 		err := co.SetVersioning(access.Caller{}, filesBucket, call.mode)
 		// The rules are set at the same instant, by a server whose clock may be ahead. A client would send its call again.
-		for isFirst && errors.Is(err, coord.ErrLate) {
+		for isFirst && s.settings.LifecycleDay != 0 && errors.Is(err, coord.ErrLate) {
 			env.Sleep(n.process, coord.ClockError)
 			err = co.SetVersioning(access.Caller{}, filesBucket, call.mode)
 		}
