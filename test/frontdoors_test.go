@@ -96,7 +96,7 @@ func (d door) takesTagsThatFollowTheirHeaderLate(t *testing.T, bucket string) {
 	const tags = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
 	for _, path := range []string{bucket, bucket + "/k"} {
 		var sent time.Time
-		slow := interlude(func() { time.Sleep(coord.Prompt); sent = time.Now() })
+		slow := interlude(func() { time.Sleep(coord.Lenient); sent = time.Now() })
 		r := d.signed(d.process, http.MethodPut, path+"?tagging", io.MultiReader(slow, strings.NewReader(tags)))
 		r.ContentLength = int64(len(tags))
 		if status, answer := send(r); status/100 != 2 && time.Since(sent) < coord.Prompt/2 { // a busy machine can make it late
@@ -212,7 +212,7 @@ func TestAStreamGoesOnTopOfWhatCameBeforeItArrived(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 3})
 	rival := c.user("s2")
 	must(t, rival.createBucket("inbox"))
-	for key, held := range map[string]time.Duration{"prompt": 0, "late": coord.Prompt} {
+	for key, held := range map[string]time.Duration{"prompt": 0, "late": coord.Lenient} {
 		began := time.Now()
 		reserved, err := http.DefaultTransport.RoundTrip(c.signed("s1", http.MethodPost, "inbox/"+key+"?"+extension.ReserveParam, nil))
 		must(t, err)
@@ -226,7 +226,7 @@ func TestAStreamGoesOnTopOfWhatCameBeforeItArrived(t *testing.T) {
 		send(r)
 		if held > 0 {
 			must(t, rival.expect("inbox", key, []byte("rival")))
-		} else if time.Since(began) < coord.Prompt*9/10 { // a busy machine can make it late
+		} else if time.Since(began) < coord.Lenient*9/10 { // a busy machine can make it late
 			must(t, rival.expect("inbox", key, []byte("stream")))
 		}
 	}
@@ -290,7 +290,7 @@ func TestASmallFormDatesFromItsLastByte(t *testing.T) {
 	must(t, errors.Join(form.WriteField("file", "form"), form.Close()))
 	var sent time.Time
 	slow := interlude(func() {
-		time.Sleep(coord.Prompt * 3 / 2)
+		time.Sleep(coord.Lenient * 3 / 2)
 		if err := u.put("inbox", "k", []byte("rival")); err != nil {
 			t.Error(err)
 		}

@@ -95,7 +95,7 @@ func TestAPausedGatewayUndoesNoLaterWriteAndStoresTheRest(t *testing.T) {
 	for _, call := range calls {
 		must(t, call.request.Write(call.conn))
 	}
-	time.Sleep(coord.Prompt + 100*time.Millisecond) // the promise's bound
+	time.Sleep(coord.Lenient + 100*time.Millisecond) // the promise's bound
 	for key, call := range calls {
 		if call.followed {
 			must(t, u.put(bucket, key, []byte("later")))
@@ -165,7 +165,7 @@ func TestAGatewayThatPausesInMidBodyUndoesNoConditionalWrite(t *testing.T) {
 	must(t, c.Pause(gateway))
 	endFollowed()
 	endAlone()
-	time.Sleep(coord.Prompt + 100*time.Millisecond) // the promise's bound
+	time.Sleep(coord.Lenient + 100*time.Millisecond) // the promise's bound
 	save("followed", "later")
 	must(t, c.Resume(gateway))
 

@@ -119,7 +119,7 @@ func (q *request) awaitReserving(keys [][]int) (*fanOut, error) {
 	if q.r.Header[extension.SignedAsHeader] == nil {
 		return q.awaitFanOut(q.limits.keys.looks, keys, q.limits.admission)
 	}
-	reserving, err := q.awaitFanOut(q.limits.keys.looks, keys, coord.Prompt)
+	reserving, err := q.awaitFanOut(q.limits.keys.looks, keys, coord.Lenient)
 	if err != nil {
 		return nil, notImplemented("a reservation behind so many others")
 	}

@@ -153,7 +153,7 @@ func (q *request) placeAtLastByte(reserved *coord.Reservation) error {
 // reserveAnew gives an upload that is sent once a ballot from after its last byte. Its token shows when its client was
 // still sending, as a date would. So the new ballot counts only if it is announced in time after that (rule L7).
 func (q *request) reserveAnew(reserved *coord.Reservation) (renewed bool, _ error) {
-	late := func() bool { return coord.Late(q.Now().Sub(reserved.At.Std())) }
+	late := func() bool { return coord.Overdue(q.Now().Sub(reserved.At.Std())) }
 	if reserved.Swap || q.query.Has(uploadIDParam) || late() {
 		return false, nil
 	}

@@ -198,7 +198,7 @@ func TestAnUploadGoesOnElsewhereWhileItsClientIsStillSending(t *testing.T) {
 func TestAGatewayDatesAWriteWhoseReservationComesLate(t *testing.T) {
 	c := startWithoutHedges(t)
 	var age atomic.Int64
-	pause := sync.OnceFunc(func() { time.Sleep(coord.Prompt + quietSpan) })
+	pause := sync.OnceFunc(func() { time.Sleep(coord.Lenient + quietSpan) })
 	c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 		if r.URL.Query().Has(extension.ReserveParam) {
 			pause()
@@ -209,7 +209,7 @@ func TestAGatewayDatesAWriteWhoseReservationComesLate(t *testing.T) {
 		front.ServeHTTP(w, r)
 	})
 	c.must(c.putThroughGateway(gateway.MaxKept, "new"))
-	if sent := c.arrived(http.MethodPut); len(sent) != 1 || sent[0].token != "" || !coord.Late(time.Duration(age.Load())) {
+	if sent := c.arrived(http.MethodPut); len(sent) != 1 || sent[0].token != "" || !coord.Overdue(time.Duration(age.Load())) {
 		t.Errorf("the servers got %+v, dated %v ago", sent, time.Duration(age.Load()))
 	}
 }

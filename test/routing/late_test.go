@@ -60,7 +60,7 @@ func TestADatedWriteIsNotGivenUpWhileItCanPassForPrompt(t *testing.T) {
 	})
 	began := time.Now()
 	_, err := c.sdk.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("other")})
-	if took := time.Since(began); !errors.Is(err, client.ErrIndeterminate) || took <= coord.Prompt {
+	if took := time.Since(began); !errors.Is(err, client.ErrIndeterminate) || took <= coord.Lenient {
 		t.Errorf("after %v: %v", took, err)
 	}
 }

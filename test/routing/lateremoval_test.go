@@ -21,7 +21,7 @@ func TestARemovalWithALateReservationOutlastsItsServer(t *testing.T) {
 	var lost atomic.Bool
 	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 		if r.URL.Query().Has(extension.ReserveParam) {
-			time.Sleep(coord.Prompt + 100*time.Millisecond) // the promise's bound
+			time.Sleep(coord.Lenient + 100*time.Millisecond) // the promise's bound
 		}
 		if isWrite(r) && lost.CompareAndSwap(false, true) {
 			loseTheAnswer(id, w, r, front)

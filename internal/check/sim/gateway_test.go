@@ -33,7 +33,7 @@ func (s slowWriter) throughAGateway(serverPauses bool, later string) error {
 		wake = s.pause(s.n.process)
 		reserve()
 	}
-	s.Run(coord.Prompt + 100*ms)
+	s.Run(coord.Lenient + 100*ms)
 	if later != "" {
 		s.do(s.t, s.nonOwners()[1], saveK(later, nil))
 	}
@@ -46,8 +46,8 @@ func (s slowWriter) throughAGateway(serverPauses bool, later string) error {
 }
 
 func TestAWriteThatAGatewayHeldBackUndoesNoLaterOne(t *testing.T) {
-	if extension.InTime(coord.Prompt) == extension.InTime(coord.Prompt-time.Nanosecond) {
-		t.Error("gateways and servers differ on when a call is in time")
+	if extension.InTime(coord.Lenient) == extension.InTime(coord.Lenient-time.Nanosecond) {
+		t.Error("gateways and servers differ on when a call is overdue")
 	}
 	for name, serverPauses := range map[string]bool{"a paused gateway": false, "a paused server": true} {
 		t.Run(name, func(t *testing.T) {

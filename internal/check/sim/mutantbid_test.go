@@ -16,7 +16,7 @@ func bidMutants() []scriptedMutant {
 			one("server/coord/line.go", "q.bid.Insists && announced", "q.bid.Insists && !announced")},
 		{"v9-list-out-of-turn", "check/sim", "TestVersionsAreListedPastKeysThatKeepLosingSome", "keep changing",
 			one("server/object/listversions.go", `busy.Name != ""`, "false")},
-		{"l5-wait-for-own-turn", "check/sim", "TestALongPutWaitsForNoTurnOfItsOwn", "the PUT takes",
+		{"l5-wait-for-own-turn", "check/sim", "TestALongPutThatLosesItsPlaceWaitsForNoTurnOfItsOwn", "the PUT takes",
 			one("server/coord/heldturn.go", " && !p.inRound.Load()", "")},
 		{"v4-hide-any-promise", "check/sim", "TestNoRemovalIsFinishedThatMayYetLose", "the versions are",
 			one("server/owner/bid.go", "o.hasAccepted(q, &e.Record)", "true")},

@@ -24,11 +24,11 @@ func keyMutants() []scriptedMutant {
 			one(call, " || !t.sight.FitsBefore(&v.Record)", "")},
 		{"t1-late-version-unmarked", sim, "TestARetagHidesBeneathNoAbandonedSave", wrong,
 			one("server/coord/pass.go", "w.markLate()", "")},
-		{"t1-follow-late", sim, undoes, wrong, one(call, "isNamed && !coord.Late(t.waited())", "isNamed")},
+		{"t1-follow-late", sim, undoes, wrong, one(call, "isNamed && t.mayReplace(v)", "isNamed")},
 		{"t1-succeed-unseen", sim, "TestAnAbandonedRetagSwallowsNoLaterOne", wrong, []edit{
 			{round, "r.Follows != nil &&", "false &&"}, {call, "!t.IsIn(&head)", "!(true)"}}},
 		{"t2-tag-late", sim, "TestARetagThatReadsLateIsRefused", wrong,
-			one(call, "case coord.Late(t.waited()):", "case false:")},
+			one(call, "case !t.mayReplace(v):", "case false:")},
 		{"t3-carry-no-row", sim, removal, wrong, one("server/coord/versions.go", "r.Retag != nil", "false")},
 		{"t3-trust-any-win", sim, "TestAHeadThatHasLostUndoesNoTagsByItsRow", wrong, one(call, "!t.RowStands", "false")},
 		{"t5-remove-later-tags", sim, "TestAnAbandonedRemovalDestroysNoLaterTags", "overlooked",

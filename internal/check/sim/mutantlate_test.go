@@ -14,6 +14,7 @@ func lateMutants() []scriptedMutant {
 		undone   = "a read finds|history: "
 		heldUp   = "TestAWriteThatWasHeldUpUndoesNoLaterOne"
 		underWay = "TestALateWriteThatHasLookedHidesNoLaterOneThatIsUnderWay"
+		lookPast = "TestALateDeleteReplacesOnlyTheSaveThatWasUnderWayAtItsLook"
 		longCopy = "TestAnAbandonedLongCopyUndoesNothing"
 	)
 	return []scriptedMutant{
@@ -25,6 +26,8 @@ func lateMutants() []scriptedMutant {
 			one("server/owner/merge.go", "o.noteChange(e.Key)", "")},
 		{"l1-floor-leaves-the-age", sim, "TestAWriteThatWasHeldUpPastTwoMovesBringsNoFileBack", undone,
 			one("server/owner/age.go", "a.floorSince", "0")},
+		{"l1-look-passes-nothing", sim, lookPast, "held up", one(late, "s.value = s.value.Max(ballot)", "")},
+		{"l1-look-passes-late", sim, lookPast, "ends with <nil>", one(late, "err == nil && !Late(waited())", "err == nil")},
 
 		{"l2-announced-ballot-given-up", sim, "TestAWriteThatWaitsForItsBytesKeepsItsBallot", "the slow put",
 			one("server/coord/pass.go", "w.placedIn == w.key.Bucket &&", "false &&")},
@@ -79,6 +82,6 @@ func lateMutants() []scriptedMutant {
 		{"l6-late-deletion-ends-uploads", sim, "TestADeletionThatIsLateToCloseItsBucketUndoesNoLaterUpload",
 			"ends with <nil>", one("server/coord/bucket.go", "if late {", "if late && false {")},
 		{"l6-late-call-on-a-bucket", sim, "TestALateCallOnABucketIsRefusedThoughTheTimeHasJumped", "ends with <nil>",
-			one("server/object/bucket.go", "coord.Late(waited)", "false")},
+			one("server/object/bucket.go", "coord.Overdue(waited)", "false")},
 	}
 }

@@ -39,7 +39,7 @@ func versionMutants() []scriptedMutant {
 		{"v16-marker-is-null", sim, "TestVersionsUnderNoHeadComeBack", wrong,
 			one("server/object/expire.go", "KeepsNull: true, ", "")},
 		{"v17-no-ticket", sim, "TestAVersionedKeyKeepsUpOnSlowDisks", "held up",
-			one("server/coord/line.go", "!mayFollowAny ||", "mayFollowAny ||")},
+			one("server/coord/line.go", "(w.If == nil || w.Blind) &&", "false &&")},
 		{"v17-late-ticket", sim, "TestAPlaceInLineThatIsTakenLateUndoesNothing", wrong,
 			one("server/coord/line.go", "!Late(w.waited()) && w.Sight", "w.Sight")},
 		{"v17-spill-the-line", sim, "TestABurstOfSavesKeepsItsOrder", "held up",

@@ -128,7 +128,7 @@ func (s slowWriter) copyBesideSwaps(takes time.Duration) error {
 func (s slowWriter) runBusily(span time.Duration, swaps *int) {
 	before := *swaps
 	s.Run(span)
-	if n := *swaps - before; n <= 16*int(span/(coord.Prompt/4)) {
+	if n := *swaps - before; time.Duration(n)*250*ms <= 16*span {
 		s.t.Fatalf("only %d swaps came in %v", n, span)
 	}
 }

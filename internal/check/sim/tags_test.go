@@ -137,6 +137,27 @@ func TestARetagThatReadsLateIsRefused(t *testing.T) {
 	}
 }
 
+func TestALateRetagSucceedsOnlyIfItHasNoRival(t *testing.T) {
+	s := newVersionScene(t)
+	v := s.save("old", "new")
+	for i, version := range []record.VersionRef{v[0], v[1], {}} {
+		for _, rival := range []bool{false, true} {
+			s.block(queries().from(s.n))
+			end := s.begin(tagging(version, "by=late"))
+			s.Run(2 * coord.Prompt)
+			want, tags := error(nil), record.Tags("by=late")
+			if rival {
+				want, tags = coord.ErrLate, "by=rival"
+				s.do(t, s.other, tagging(version, tags))
+			}
+			if err := end(); !errors.Is(err, want) {
+				t.Errorf("the late call ends with %v, want %v", err, want)
+			}
+			s.expectTags(version, []string{"old", "new", "new"}[i], tags)
+		}
+	}
+}
+
 func TestARetagOutlivesAnEarlierReservationAndFreesNoBytes(t *testing.T) {
 	var current record.VersionRef
 	for _, s := range []*versionScene{newUnversionedScene(t), newVersionScene(t)} {

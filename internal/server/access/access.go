@@ -34,6 +34,8 @@ type Caller struct {
 	Found  record.BucketID
 	// Age says how long ago the request's first bytes reached this machine, and Waited how long ago its last did.
 	Age, Waited func() time.Duration
+	// Dated says that Waited counts from a date that the request has come with.
+	Dated bool
 	// AwaitsClient, when set, reports whether it is the client that keeps the request's body waiting.
 	AwaitsClient func() bool
 	// Unmetered exempts the request from quotas. It is for restores and copies, of files that have had their room before.
@@ -205,10 +207,21 @@ func requireVersions(mode record.Versioning) error {
 	return nil
 }
 
-// Waited returns the caller's Waited. If there is none, the call arrives now.
+// Allowance is how much longer than others the call is in time. A date's sender has a gateway's bound (rule L7).
+func (p *Pass) Allowance() time.Duration {
+	if p.Caller.Dated {
+		return coord.Lenient - coord.Prompt
+	}
+	return 0
+}
+
+// Waited returns the caller's Waited, less its Allowance. If there is none, the call arrives now.
 func (p *Pass) Waited() func() time.Duration {
-	if p.Caller.Waited != nil {
-		return p.Caller.Waited
+	if waited, allowance := p.Caller.Waited, p.Allowance(); waited != nil {
+		if allowance == 0 {
+			return waited
+		}
+		return func() time.Duration { return waited() - allowance }
 	}
 	arrived := p.gate.rt.Elapsed()
 	return func() time.Duration { return p.gate.rt.Elapsed() - arrived }

@@ -11,21 +11,49 @@ import (
 	"baton.example/baton/internal/sys/assert"
 )
 
+// mayTakeTicket reports whether a place in line would still be in time, and of use.
+func (w *writer) mayTakeTicket() bool {
+	return (w.If == nil || w.Blind) && w.Waited != nil && !Late(w.waited())
+}
+
+// passInLine is pass, before which a plain save of a versioned key takes its ticket. A bid's answer waits for a sync,
+// which may leave no time for that.
+func (w *writer) passInLine() error {
+	if !w.versioned() || w.heard || w.If != nil || !w.mayTakeTicket() {
+		return w.pass()
+	}
+	w.asksAll = true
+	w.attempt |= blindMark
+	ballot, t, err := w.announce(w.id, w.markedAttempt(), question{})
+	if err != nil {
+		w.withdraw(ballot)
+		return err
+	}
+	w.Sight.note(w.op, t, w.waited(), true)
+	w.heard, w.placeKept = true, ballot
+	w.noteTicket(ballot)
+	return w.pass()
+}
+
 // takeTicket announces the ballot of a bid that may have to wait in line (rule V17). If that ends in time, every write
 // that begins after the client has left counts past the ballot, so the write may follow any lower one, however late.
 func (w *writer) takeTicket(ballot record.Ballot) error {
-	mayFollowAny := w.If == nil || w.Blind
-	if !mayFollowAny || w.Waited == nil || Late(w.waited()) {
+	if !w.mayTakeTicket() || ballot == w.Sight.ticket {
 		return nil
 	}
 	w.asksAll = true
-	_, err := w.query(question{intent: wire.Propose, ballot: ballot})
-	if err != nil {
+	if _, err := w.query(question{intent: wire.Propose, ballot: ballot}); err != nil {
 		w.withdraw(ballot)
-	} else if !Late(w.waited()) && w.Sight.key == w.key {
-		w.Sight.ticket, w.Sight.window = ballot, cmp.Or(w.Sight.window, ballot.Window)
+		return err
 	}
-	return err
+	w.noteTicket(ballot)
+	return nil
+}
+
+func (w *writer) noteTicket(announced record.Ballot) {
+	if !Late(w.waited()) && w.Sight.key == w.key {
+		w.Sight.ticket, w.Sight.window = announced, cmp.Or(w.Sight.window, announced.Window)
+	}
 }
 
 // bidInLine gives a write's place up once its client has gone. A reservation's place belongs to its other attempts too.

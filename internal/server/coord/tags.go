@@ -105,6 +105,12 @@ func (s *Sight) Precedes(v *record.Record) bool {
 	return v.CurrentSince().Above(s.ceiling)
 }
 
+// FollowsTags reports whether a version of a key had its tags before the call's client can have left.
+// A change that began later has counted past all that the call has seen.
+func (s *Sight) FollowsTags(k record.Key, version *record.Record) bool {
+	return s.key == k && version.Meta.RetaggedAt() <= max(s.tagged, s.value.Counter)
+}
+
 // FitsBefore reports whether a change of tags can be put just before a head that it Precedes (rule T1). That must be
 // from a plain save. One with a condition may have copied the old tags, and a late one may have been abandoned.
 func (s *Sight) FitsBefore(head *record.Record) bool {

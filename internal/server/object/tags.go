@@ -40,7 +40,7 @@ type tagging struct {
 	waited func() time.Duration
 	// named is Seen, as the head under which it was read names it. A later head's null version may be another.
 	named record.VersionRef
-	// sight is from the call's arrival. It is nil if the call names a version's id.
+	// sight is from the call's arrival.
 	sight *coord.Sight
 	// overtaken says that the call has its place just before a save that has been stored.
 	overtaken bool
@@ -54,7 +54,7 @@ var (
 
 // isOvertakenBy reports whether a write from after the call's arrival has put another version in place of the call's.
 func (t *tagging) isOvertakenBy(v *record.Record) bool {
-	return t.sight != nil && t.Seen != nil && v.VersionID() != t.Seen.VersionID() && t.sight.Precedes(v)
+	return t.Seen != nil && v.VersionID() != t.Seen.VersionID() && t.sight.Precedes(v)
 }
 
 // stayBehind keeps the call to the version that it has read, which another has overtaken (rule T1).
@@ -69,7 +69,13 @@ func (t *tagging) stayBehind(v *version) error {
 // follows reports whether the call may go on with a version that has changed since it was read.
 func (t *tagging) follows(v *record.Record) bool {
 	isNamed := t.file.Version.IsZero() || v.VersionID() == t.Seen.VersionID()
-	return v.Live && !t.isOvertakenBy(v) && isNamed && !coord.Late(t.waited())
+	return v.Live && !t.isOvertakenBy(v) && isNamed && t.mayReplace(v)
+}
+
+// mayReplace reports whether a version and its tags are from before the call's client can have left.
+func (t *tagging) mayReplace(v *record.Record) bool {
+	wasNamed := !t.file.Version.ID.IsZero() || t.sight.Follows(t.Key, v.CurrentSince())
+	return !coord.Late(t.waited()) || wasNamed && t.sight.FollowsTags(t.Key, v)
 }
 
 // see takes a confirmed record of the version (rule T2).
@@ -80,7 +86,7 @@ func (t *tagging) see(v *record.Record) error {
 		return errFollowed
 	case t.Sent():
 		return errTagsPassed // it must not take effect twice
-	case coord.Late(t.waited()):
+	case !t.mayReplace(v):
 		return coord.ErrLate // its client may have left, and made what it has read
 	}
 	t.Seen = v
@@ -89,8 +95,9 @@ func (t *tagging) see(v *record.Record) error {
 
 func (t *tagging) try() (err error) {
 	records, key := t.pass.Records, coord.Named(t.file.Bucket, t.file.Key)
-	if t.Seen == nil && t.file.Version.ID.IsZero() {
-		if t.sight, err = records.Look(key, t.waited); err != nil {
+	if t.Seen == nil {
+		// A late look leaves a call by id the versions whose tags have never changed.
+		if t.sight, err = records.Look(key, t.waited); err != nil && !errors.Is(err, coord.ErrLate) {
 			return err
 		}
 	}

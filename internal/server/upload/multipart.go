@@ -248,10 +248,10 @@ func (m *multipart) yieldToParts(prefix string, seen int, waited func() time.Dur
 	return err
 }
 
-// countInTime counts the parts whose names have a prefix. A call that is late by then has seen none.
+// countInTime counts the parts whose names have a prefix. A call that is overdue by then has seen none.
 func (m *multipart) countInTime(prefix string, waited func() time.Duration) (int, error) {
 	n, err := m.count(prefix, everyPart)
-	if coord.Late(waited()) {
+	if coord.Overdue(waited() + m.Allowance()) {
 		n = 0
 	}
 	return n, err
