@@ -674,6 +674,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A panic under a lock could hang its process](a-panic-under-a-lock.md)
 - [The documented upgrade stopped the standby](an-upgrade-that-stopped-the-standby.md)
 - [Listings, headers, copies and connections were charged to nobody](memory-that-nobody-was-charged-for.md)
+- [Pages, passes and Completes had no bound on their work or memory](pages-passes-and-completes.md)
 - [After a drill, no lost key could be restored](keys-lost-after-a-drill.md)
 
 ## Past runs

@@ -14,6 +14,6 @@
 
 **Cost.** A page of heavy files takes several rounds. A lone key gets `SlowDown` at 15 in 16 of the connections, where it used to wait at all of them. Copies' sources may take a 32nd of the memory beside downloads.
 
-**Left.** A team with several keys has several shares. A pass of the change feed, a bucket's routes and a Complete's list of parts are bounded for each call, and charged only a seat.
+**Left.** A team with several keys has several shares. A bucket's routes are bounded for each call, and charged only a seat. [Passes and Completes](pages-passes-and-completes.md) were charged later.
 
 **Tests.** `TestAListEndsAtSoManyBytes`, `TestAPageOfHeavyFilesIsWholeAndEachIsCharged`, `TestLargeDocumentsWaitForMemory`, `TestCopiesThatLastShutOutNoDownload`, `TestACopyGivesItsMemoryToThoseThatWait`, `TestStrangersLargeHeadersGiveWay`, `TestNoCallerKeepsEveryConnection`, `TestNoCallerKeepsAllTheRoomForHeaders`.

@@ -23,9 +23,14 @@ type Changes interface {
 
 func (q *request) runPass() error {
 	var pass api.Pass
-	if err := q.readJSON(maxPassBytes, &pass); err != nil {
+	d := document{q: q, group: fmt.Sprint(q.access.ID)}
+	defer d.release()
+	// The servers' hints come before any record, and take about as much as a light document.
+	charge := func() error { return d.grow(freeBytes + 1 + len(pass.Checkpoint)) }
+	if err := q.readChargedJSON(maxPassBytes, &pass, charge); err != nil {
 		return err
 	}
+	q.caller.Listing = d.addEntry
 	if pass.Part >= max(pass.Parts, 1) {
 		return invalidArgument("part counts from 0, and must be less than parts.")
 	}
@@ -73,6 +78,11 @@ func (q *request) listForResync() error {
 }
 
 func (q *request) readJSON(most int64, document any) error {
+	return q.readChargedJSON(most, document, func() error { return nil })
+}
+
+// readChargedJSON calls charge once it has decoded the body, whose memory is still charged for meanwhile.
+func (q *request) readChargedJSON(most int64, document any, charge func() error) error {
 	b, err := q.openBody(most)
 	if err != nil {
 		return err
@@ -87,5 +97,5 @@ func (q *request) readJSON(most int64, document any) error {
 	if err := decoder.Decode(document); err != nil {
 		return invalidArgument("The body is not the expected JSON: " + err.Error() + ".")
 	}
-	return nil
+	return charge()
 }

@@ -47,7 +47,8 @@ func invalidPart(number int, problem string) error {
 	return badRequest("InvalidPart", fmt.Sprintf("Part %d %s.", number, problem))
 }
 
-func (q *request) parseCompletion() (*completion, error) {
+// parseCompletion charges a document for the list of parts, before the body gives up its share.
+func (q *request) parseCompletion(d *document) (*completion, error) {
 	c := &completion{checksumType: q.header(checksumTypeHeader), size: q.header(objectSizeHeader)}
 	// Here a checksum header is about the file, and not about the request's body.
 	for _, a := range checksumAlgorithms() {
@@ -86,7 +87,7 @@ func (q *request) parseCompletion() (*completion, error) {
 		sums.Write(sum)
 	}
 	c.etag = fmt.Sprintf("%x-%d", sums.Sum(nil), len(c.Parts))
-	return c, nil
+	return c, d.grow(entryBytes * len(c.Parts))
 }
 
 // match returns the stored part that the request names.
@@ -196,13 +197,16 @@ func (q *request) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	c, err := q.parseCompletion()
+	d := document{q: q, group: q.bucket}
+	defer d.release()
+	c, err := q.parseCompletion(&d)
 	if err != nil {
 		return err
 	}
 	order := upload.Completion{
 		Bucket: q.bucket, Upload: q.upload(), ETag: c.etag, PartETags: c.partETags,
 		If: condition, Abandoned: q.abandoned,
+		Listed: func(parts int) error { return d.grow(max(entryBytes*parts-d.text, 0)) },
 		Assemble: func(headers []record.Header, stored []upload.Part) ([]record.Part, record.Meta, error) {
 			parts, headers, err := c.assemble(headers, stored)
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err

@@ -8,7 +8,8 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
-// Admission control counts a call with no body as a small one, but a listing or an export is built in memory.
+// Admission control counts a call with no body as a small one, but a listing, an export, a pass of the change feed
+// and the parts of a Complete are held in memory.
 
 const (
 	// A document of up to lightText bytes of names and headers takes about lightBytes, with all that it is made from.
@@ -49,6 +50,25 @@ func (d *document) grow(text int) (err error) {
 	return err
 }
 
+// add charges for a record that is kept.
+func (d *document) add(f *coord.Listed) error {
+	r := &f.Record
+	text := len(f.Name) + entryBytes*len(r.Blobs)
+	if r.Manifest != nil {
+		text += entryBytes * len(r.Manifest.Parts)
+	}
+	for _, h := range r.Meta.Headers {
+		text += len(h.Name) + len(h.Value)
+	}
+	return d.grow(text)
+}
+
+// addEntry is add for a call that has no limit on the number of its records.
+func (d *document) addEntry(f *coord.Listed) error {
+	d.text += entryBytes
+	return d.add(f)
+}
+
 func (d *document) release() {
 	d.heavy.release()
 	d.light.release()
@@ -84,14 +104,7 @@ func (q *request) serveListing(op *operation) error {
 		if slices.ContainsFunc(r.Meta.Headers, unshown) {
 			r.Meta.Headers = slices.DeleteFunc(slices.Clone(r.Meta.Headers), unshown)
 		}
-		text := len(f.Name) + entryBytes*len(r.Blobs)
-		if r.Manifest != nil {
-			text += entryBytes * len(r.Manifest.Parts)
-		}
-		for _, h := range r.Meta.Headers {
-			text += len(h.Name) + len(h.Value)
-		}
-		return d.grow(text)
+		return d.add(f)
 	}
 	return op.serve(q)
 }

@@ -27,6 +27,7 @@ func (taggedFiles) List(c access.Caller, _ string, s coord.Selection) (page coor
 		}
 		page.Files = append(page.Files, f)
 	}
+	page.Last = true
 	return page, nil
 }
 

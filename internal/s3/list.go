@@ -18,6 +18,10 @@ import (
 // pageTokenFormat starts every continuation token. The rest is the name from which the listing goes on.
 const pageTokenFormat = "1."
 
+// pageRounds bounds the work of a page that has a token. Each round passes thousands of deleted files.
+// A marker cannot say where an empty page has ended, so the first version of ListObjects has no such bound.
+const pageRounds = 128
+
 func pageToken(from string) string {
 	return pageTokenFormat + base64.RawURLEncoding.EncodeToString([]byte(from))
 }
@@ -145,9 +149,13 @@ func (q *request) listObjects(after, from string, form fileForm) (*objectList, *
 	} else {
 		s := w.selection()
 		s.Abandoned = func() bool { return q.r.Context().Err() != nil }
+		if q.query.Has("list-type") {
+			s.Rounds = pageRounds
+		}
 		var page coord.Page
 		page, err = q.Backend.List(q.caller, q.bucket, s)
 		w.collect(page.Files)
+		w.endEarly(&page)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -30,7 +30,7 @@ func (w *walk) skip(key string) {
 	}
 }
 
-// selection asks for one entry more than the limit, so a truncated listing always has more to come.
+// selection asks for one entry more than the limit, so a full page that is truncated has more to come.
 func (w *walk) selection() coord.Selection {
 	return coord.Selection{Prefix: w.prefix, Delimiter: w.delimiter, From: max(w.from, w.prefix), Limit: w.limit + 1}
 }
@@ -50,5 +50,12 @@ func (w *walk) collect(files []coord.Listed) {
 	}
 	if w.last != "" {
 		w.skip(w.last)
+	}
+}
+
+// endEarly follows collect. After a page that has used up its rounds, the next goes on from where that has stopped.
+func (w *walk) endEarly(page *coord.Page) {
+	if !w.truncated && !page.Last {
+		w.truncated, w.from = true, page.Next
 	}
 }

@@ -49,12 +49,13 @@ type pass struct {
 	// isLatest says that the controller has named the config since the pass was sent.
 	isLatest bool
 	answer   api.Passed
+	memory   memory
 }
 
 // Pass returns the changes since a checkpoint. Its front end must see to it that the checkpoint is one that this
 // cluster has returned, to the same key and for the same Follow.
 func (s *Service) Pass(c access.Caller, req api.Pass) (*api.Passed, error) {
-	p := &pass{Service: s, forWorker: c.Worker}
+	p := &pass{Service: s, forWorker: c.Worker, memory: memory{charge: c.Listing}}
 	if err := p.begin(c, req); err != nil {
 		return nil, err
 	}

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -74,7 +76,7 @@ func (p *pass) groupHints() (reads []*read) {
 }
 
 // runReads leaves a route alone once one of its reads has failed, so that it does not hold up the others.
-// It reads no key of a bucket that the consumer has yet to be told of.
+// It reads no key of a bucket that the consumer has yet to be told of, and no more once the caller has no memory left.
 func (p *pass) runReads(reads []*read) {
 	var failing sync.Map // of routes
 	giveUp, lastNamed := p.rt.Elapsed()+readsFor, min(p.LastBucket, p.config.LastBucket)
@@ -83,10 +85,13 @@ func (p *pass) runReads(reads []*read) {
 	}
 	env.Each(p.rt, reads, readers, func(r *read) {
 		key := r.hints[0].Key
-		if _, fails := failing.Load(r.route); fails || key.Bucket > lastNamed || p.rt.Elapsed() >= giveUp {
+		if _, fails := failing.Load(r.route); fails || key.Bucket > lastNamed || p.rt.Elapsed() >= giveUp || p.memory.out.Load() {
 			return
 		}
 		found, err := p.records.Glance(key, readTimeout)
+		if !p.memory.keep(key.Name, &found) {
+			return
+		}
 		now := p.records.Config().RouteOf(key)
 		r.tried = true
 		switch {
@@ -98,6 +103,26 @@ func (p *pass) runReads(reads []*read) {
 			failing.Store(r.route, true)
 		}
 	})
+}
+
+// memory charges a pass's caller for the records that the pass keeps. It is safe for concurrent use.
+type memory struct {
+	mu     sync.Mutex
+	charge coord.Listing // nil if the caller is not charged
+	out    atomic.Bool
+}
+
+// keep may wait for memory. Once it has reported false, it always does.
+func (m *memory) keep(name string, r *record.Record) bool {
+	if m.charge == nil {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.out.Load() && m.charge(&coord.Listed{Name: name, Record: *r}) != nil {
+		m.out.Store(true)
+	}
+	return !m.out.Load()
 }
 
 // stillOpen goes by the floor in the pass's config. The read began later, so it ran under no lower one.

@@ -17,11 +17,14 @@ type Selection struct {
 	Abandoned func() bool
 	// Markers also selects the keys whose current version is a delete marker.
 	Markers bool
+	// Rounds, unless it is zero, ends the page after so many surveys have moved it on, even if it is short or empty.
+	Rounds int
 
 	blobs bool
 }
 
-// List returns a page of Limit files, or fewer if it is the last. Each is as a read would have returned it.
+// List returns a page of Limit files, or fewer if it is the last or has used up its Rounds.
+// Each is as a read would have returned it.
 func (c *Coordinator) List(bucket string, s Selection) (Page, error) {
 	return c.newOp(Named(bucket, "")).list(s)
 }
@@ -65,7 +68,7 @@ func (o *op) list(s Selection) (page Page, err error) {
 
 func (o *op) fillPage(s Selection) (Page, error) {
 	l := lister{op: o, Selection: s, routes: map[config.RouteID]*op{}}
-	for !l.page.Last && len(l.page.Files) < l.Limit {
+	for rounds := 0; !l.page.Last && len(l.page.Files) < l.Limit && (l.Rounds == 0 || rounds < l.Rounds); {
 		var s *survey
 		err := o.run(func() (err error) {
 			s, err = l.survey()
@@ -73,6 +76,7 @@ func (o *op) fillPage(s Selection) (Page, error) {
 		})
 		if err == nil && l.accept(s) {
 			err = l.collect(s)
+			rounds++
 		}
 		if err != nil {
 			return Page{}, err

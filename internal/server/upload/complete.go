@@ -24,6 +24,8 @@ type Completion struct {
 	// Assemble is given the upload's headers, and of each number the sending that is meant, or else the latest.
 	// It picks the file's parts, in order of number, and describes the file. It may be called several times.
 	Assemble func(headers []record.Header, stored []Part) ([]record.Part, record.Meta, error)
+	// Listed, when set, is told how many stored parts have been read, as they come. It may wait for memory, or fail.
+	Listed func(parts int) error
 	// If, Abandoned, Reserved, Since, Copy and Placing are as in a Write.
 	If        func(present *record.Record) error
 	Abandoned func() bool
@@ -216,7 +218,7 @@ func (m *multipart) end() {
 
 // prepare returns the file to write, and a claim under which to write it. A Complete that must fail claims nothing.
 func (m *multipart) prepare(req *Completion) (file record.Record, held claim, err error) {
-	stored, state, err := m.parts(1, math.MaxUint16, req.PartETags)
+	stored, state, err := m.metered(req.Listed).parts(1, math.MaxUint16, req.PartETags)
 	if err != nil {
 		return file, held, err
 	}
@@ -252,6 +254,20 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 	}
 	held, err = m.takeClaim(held, req, present.Ballot)
 	return file, held, err
+}
+
+// metered returns a handle that counts the records which it lists, and tells listed, unless that is nil.
+func (m *multipart) metered(listed func(int) error) *multipart {
+	if listed == nil {
+		return m
+	}
+	handle, pass, n := *m, *m.Pass, 0
+	pass.Records = pass.Records.Metered(func(*coord.Listed) error {
+		n++
+		return listed(n)
+	})
+	handle.Pass = &pass
+	return &handle
 }
 
 // expire ends an attempt whose reservation a write has passed. Its client will start again, and forget every attempt so far.
