@@ -180,5 +180,7 @@ func (p *pass) judge(j *judge, unread map[config.RouteID]bool) {
 	p.answer.Created = created
 	p.Config, p.Hash, p.Sent = p.config.Version, p.config.Hash, j.sent
 	p.LastBucket, p.Buckets, p.Stretches = p.config.LastBucket, buckets, stretches
-	p.renewer.Ask(p.records, wire.BucketChange{Floors: held})
+	if len(held) > 0 {
+		p.renewer.Ask(p.records, wire.BucketChange{Floors: held})
+	}
 }

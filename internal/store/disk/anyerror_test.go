@@ -52,6 +52,6 @@ func failManifestAt(t *testing.T, step int64) bool {
 		}
 		outcome <- err
 	}()
-	<-outcome
+	t.Logf("step %d: %v", step, <-outcome)
 	return steps.Load() >= step
 }
