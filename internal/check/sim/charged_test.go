@@ -51,7 +51,8 @@ func TestAPassThatHasNoMemoryLeavesItsOtherChangesToTheNext(t *testing.T) {
 	for range files {
 		charged := 0
 		caller := access.Caller{Listing: func(*coord.Listed) error {
-			if charged++; charged > room {
+			charged++
+			if charged > room {
 				return errors.New("no memory")
 			}
 			return nil
