@@ -538,6 +538,9 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 - [The console and status showed what was old or untrue (K15)](what-status-showed.md)
 - [The console's false figures](the-consoles-false-figures.md)
+- [A lost zone held up live pulls](a-lost-zone-held-up-live-pulls.md)
+- [A save in doubt from before versioning](a-save-in-doubt-from-before-versioning.md)
+- [Two messages hid their point](two-messages-that-hid-their-point.md)
 - [Large requests killed a console (K24)](a-console-out-of-memory.md)
 - [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
 - [Deletions went unlogged while the log's disk was full](a-log-on-a-full-disk.md)

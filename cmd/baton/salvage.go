@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -80,7 +81,8 @@ func showLostGroups(w io.Writer, groups []api.LostGroup) {
 		return
 	}
 	fmt.Fprintln(w, "\nGROUP\tSIZE\tWHAT IS AT STAKE")
-	for _, g := range groups {
+	largestFirst := func(a, b api.LostGroup) int { return cmp.Compare(b.Bytes, a.Bytes) }
+	for _, g := range slices.SortedStableFunc(slices.Values(groups), largestFirst) {
 		stake := "every blob"
 		if len(g.Survivors) > 0 {
 			stake = "blobs that had not reached " + strings.Join(g.Survivors, " or ")

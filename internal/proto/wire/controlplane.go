@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -72,7 +73,7 @@ func (c *ControlPlane) Order(req *Request, attempt, patience time.Duration) (_ *
 		}
 		if c.rt.Elapsed()-began >= patience {
 			if err == nil {
-				return nil, doubt, fmt.Errorf("no controller: %s: %v %s", address, reply.Status, reply.Problem)
+				return nil, doubt, fmt.Errorf("no controller: %s: %s", address, cmp.Or(reply.Problem, reply.Status.String()))
 			}
 			return nil, doubt, fmt.Errorf("no controller: %s: %w", address, err)
 		}

@@ -44,6 +44,8 @@ type source struct {
 	phase  time.Duration // random, and below precopyGap
 	// pullWaits is set when a pull has begun since the page in hand was put together.
 	pullWaits atomic.Bool
+	// unanswered says that its last question in turn got no answer.
+	unanswered atomic.Bool
 }
 
 // link is one assignment's interest in one source.

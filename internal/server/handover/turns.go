@@ -80,6 +80,7 @@ func (t *turns) ask() {
 		}
 		began, answered := t.rt.Elapsed(), new(env.Latch)
 		t.send(q.source.id, q.request, scanTimeout, func(reply *wire.Reply, err error) {
+			q.source.unanswered.Store(err != nil)
 			if err == nil {
 				t.observe(t.rt.Elapsed() - began)
 			}
@@ -90,7 +91,18 @@ func (t *turns) ask() {
 	}
 }
 
-// next takes the oldest question that concerns a pull, or else the oldest. If there is none, its caller has retired.
+// rank is lowest for the question that goes first. A lost zone's pulls never end, so they must not stand before the others.
+func (q question) rank() int {
+	switch {
+	case !q.isPull() && !q.holdsUpPull():
+		return 2
+	case q.source.unanswered.Load():
+		return 1
+	}
+	return 0
+}
+
+// next takes the oldest question of the lowest rank. If there is none, its caller has retired.
 func (t *turns) next() (q question, lapse time.Duration, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -98,7 +110,12 @@ func (t *turns) next() (q question, lapse time.Duration, ok bool) {
 		t.askers--
 		return q, 0, false
 	}
-	i := max(0, slices.IndexFunc(t.waiting, func(q question) bool { return q.isPull() || q.holdsUpPull() }))
+	i := 0
+	for j, other := range t.waiting {
+		if other.rank() < t.waiting[i].rank() {
+			i = j
+		}
+	}
 	q = t.waiting[i]
 	t.waiting = slices.Delete(t.waiting, i, i+1)
 	if q.request.Ping != nil {

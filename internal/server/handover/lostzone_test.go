@@ -1,14 +1,12 @@
 package handover
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -49,10 +47,8 @@ func TestALostZoneHoldsUpNoPullOfAStarvedServer(t *testing.T) {
 		took := pull(&source{id: 1})
 		stopped.Store(true)
 		followers.Wait()
-		var broken error
 		if took > slow+scanTimeout {
-			broken = fmt.Errorf("a page from a source that answers in %v took %v", slow, took)
+			t.Errorf("a page from a source that answers in %v took %v", slow, took)
 		}
-		known.Bug(t, broken)
 	})
 }
