@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"reflect"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 // the cluster of its first routes, and names it in every request. To the client, any other's server is one that has failed.
 // It changes clusters only when no server of the old one serves clients, and then to that one's promoted standby,
 // or to the cluster of most of its endpoints. Dead endpoints count against that, or a power cut would lead it to a stranger.
+// A primary that has been deposed may not know that. The client goes back to it only after a later promotion.
 
 // reconsiderEvery spaces out the questions that failed calls put to the endpoints.
 const reconsiderEvery = time.Second
@@ -24,6 +28,21 @@ var errForeign = errors.New("baton: the server belongs to another cluster")
 type cluster struct {
 	name       string
 	alwaysSaid bool // see extension.Routes
+	reign      uint32
+	// deposed has the clusters whose place it has taken by promotions, the latest last.
+	deposed []string
+}
+
+// mostDeposed bounds a cluster's deposed.
+const mostDeposed = 16
+
+// promoted returns the cluster as of a promotion from another, which may be "".
+func (c cluster) promoted(from string, reign uint32) *cluster {
+	c.reign = max(c.reign, reign)
+	if from != "" && !slices.Contains(c.deposed, from) {
+		c.deposed = append(slices.Clone(c.deposed[max(len(c.deposed)+1-mostDeposed, 0):]), from)
+	}
+	return &c
 }
 
 // address names the cluster in a request.
@@ -51,12 +70,12 @@ func (c *cluster) disowns(response *http.Response) bool {
 
 // adopt takes the cluster from routes that were asked for under another, which must still be the pool's.
 func (p *pool) adopt(asked *cluster, routes extension.Routes) error {
-	given := cluster{routes.Cluster, routes.AlwaysSaid}
-	known := asked != nil && (given.name != asked.name || asked.alwaysSaid || !given.alwaysSaid)
-	if given.name != "" && !known {
-		p.cluster.CompareAndSwap(asked, &given)
+	given := cmp.Or(asked, &cluster{name: routes.Cluster}).promoted(routes.PromotedFrom, routes.Reign)
+	given.alwaysSaid = given.alwaysSaid || routes.AlwaysSaid
+	if routes.Cluster != "" && routes.Cluster == given.name && !reflect.DeepEqual(given, asked) {
+		p.cluster.CompareAndSwap(asked, given)
 	}
-	if now := p.cluster.Load(); now != asked && (now == nil || now.name != given.name) {
+	if now := p.cluster.Load(); now != asked && (now == nil || now.name != routes.Cluster) {
 		return errForeign
 	}
 	return nil
@@ -115,31 +134,37 @@ func (p *pool) successor() (_ *cluster, moved bool) {
 	p.mu.RUnlock()
 	own := p.cluster.Load()
 	others, stays := poll(own, all[:p.seeds])
-	name, found := own.heirAmong(others, p.seeds)
-	if stays || !found {
+	heir := own.heirAmong(others, p.seeds)
+	if stays || heir == nil {
 		return nil, false
 	}
 	_, stays = poll(own, all[p.seeds:])
-	if name == "" {
+	if heir.name == "" {
 		return nil, !stays
 	}
-	return &cluster{name: name}, !stays
+	return heir, !stays
 }
 
-// heirAmong names the cluster that has taken this one's place, by the answers that some of the endpoints gave for others.
-func (c *cluster) heirAmong(others []http.Header, endpoints int) (name string, found bool) {
+// heirAmong returns the cluster that has taken this one's place, or nil, by the answers that some of the endpoints gave for others.
+func (c *cluster) heirAmong(others []http.Header, endpoints int) (heir *cluster) {
 	votes := map[string]int{}
 	for _, h := range others {
-		said := h.Get(extension.ClusterHeader)
-		if h.Get(extension.SourceHeader) == c.name {
-			return said, true
+		other, source := cluster{name: h.Get(extension.ClusterHeader)}, h.Get(extension.SourceHeader)
+		reign, _ := strconv.ParseUint(h.Get(extension.ReignHeader), 10, 32) // zero if there is none
+		later := uint32(reign) > c.reign
+		switch {
+		case source == c.name && (later || c.reign == 0):
+			other.deposed = c.deposed
+			return other.promoted(source, uint32(reign))
+		case !later && (source == c.name || slices.Contains(c.deposed, other.name)):
+			continue
 		}
-		votes[said]++
-		if votes[said] > endpoints/2 {
-			name, found = said, true
+		votes[other.name]++
+		if votes[other.name] > endpoints/2 {
+			heir = other.promoted(source, uint32(reign))
 		}
 	}
-	return name, found
+	return heir
 }
 
 // poll returns the answers of other clusters' servers, and reports whether any server is of the given one. Standbys do not count.

@@ -24,6 +24,8 @@ const (
 func (k *call) get() (*http.Response, error) {
 	if k.sender != nil {
 		k.request.Header.Set(extension.TicketHeader, extension.TicketWanted)
+	} else if k.request.Header[extension.TicketHeader] == nil {
+		k.request.Header.Set(extension.TicketHeader, extension.TicketIfPublic)
 	}
 	k.downloads = true
 	response, err := k.run()

@@ -108,3 +108,33 @@ func TestAStrangersTicketReachesItsOwnVersionAndNoOther(t *testing.T) {
 	same(t, "the status of the policy's removal", status, http.StatusNoContent)
 	expect(own, http.StatusForbidden)
 }
+
+func TestAnotherTeamsDownloadOfAPublicFileGoesOnWhileItsVersionIsKept(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	u, content := c.user("s1"), bytes.Repeat([]byte("0123456789"), 150_000)
+	must(t, errors.Join(u.createBucket("ink"), u.createBucket("other"), u.enableVersioning("ink")))
+	const policy = `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::ink/k"}}`
+	status, _ := send(c.signed("s1", http.MethodPut, "ink?policy", strings.NewReader(policy)))
+	same(t, "the policy's status", status, http.StatusNoContent)
+	team, gateway := c.team("app", "--write", "other"), c.team("gw", "--gateway")
+	for door, key := range map[string]*cluster{"the Go client": team, "a gateway": gateway} {
+		must(t, u.put("ink", "k", content))
+		link := severable{make(chan struct{})}
+		routing, err := client.New(client.Options{Endpoints: c.Endpoints(), AccessKey: key.AccessKey, SecretKey: key.SecretKey, Transport: link})
+		must(t, err)
+		t.Cleanup(routing.Close)
+		r := team.signed("s1", http.MethodGet, "ink/k", nil)
+		if key == gateway {
+			r.Header.Set(extension.TicketHeader, extension.TicketWanted)
+		}
+		response, err := routing.RoundTrip(r)
+		must(t, err)
+		must(t, u.put("ink", "k", []byte("next")))
+		close(link.severed)
+		if got, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(got, content) {
+			t.Errorf("through %s came %d bytes, and %v", door, len(got), err)
+		}
+		must(t, response.Body.Close())
+	}
+}

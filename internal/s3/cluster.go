@@ -43,7 +43,16 @@ func (q *request) tellCluster(cfg *config.Config) {
 	q.set(extension.ClusterHeader, clusterName(cfg))
 	if cfg.Site.Standby {
 		q.set(extension.StandbyHeader, "true")
-	} else if source := cfg.Site.Source.Cluster; source != 0 {
-		q.set(extension.SourceHeader, nameOfCluster(source))
+	} else if source := promotedFrom(cfg); source != "" {
+		q.set(extension.SourceHeader, source)
+		q.set(extension.ReignHeader, strconv.FormatUint(uint64(cfg.Site.Reign), 10))
 	}
+}
+
+// promotedFrom is empty unless a primary has been a standby.
+func promotedFrom(cfg *config.Config) string {
+	if cfg.Site.Source.Cluster == 0 {
+		return ""
+	}
+	return nameOfCluster(cfg.Site.Source.Cluster)
 }

@@ -86,6 +86,8 @@ func (q *request) probe() bool {
 		q.set(extension.StoppingHeader, "true")
 	case q.aside():
 		status = http.StatusServiceUnavailable
+	case cfg.Site.Standby && q.r.Header[extension.AskTimeHeader] != nil: // the write would follow
+		status = http.StatusServiceUnavailable
 	}
 	q.tellTime()
 	q.tellCluster(cfg)

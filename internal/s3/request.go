@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -136,6 +137,9 @@ func (q *request) serve() (err error) {
 		return q.preflight()
 	}
 	q.setCORSHeaders()
+	if q.config.Site.Standby && q.r.Header[extension.WorkerHeader] == nil {
+		return q.refuseAsStandby() // before its key is judged, which may be one that only the primary has yet
+	}
 	if err := q.authenticate(); err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ func (q *request) getRoutes() error {
 	}
 	routes := extension.Routes{Format: extension.RoutesFormat, Version: uint64(cfg.Version)}
 	routes.Cluster, routes.AlwaysSaid = clusterName(cfg), cfg.Format >= format.Six
+	routes.PromotedFrom, routes.Reign = promotedFrom(cfg), cfg.Site.Reign
 	for _, ref := range b.Routes {
 		r, route := cfg.Route(ref.ID), extension.Route{From: ref.From}
 		for _, w := range r.Consulted(r.Last().Num) {

@@ -47,12 +47,16 @@ func (q *request) admitToSite(op *operation) error {
 	case q.caller.Worker:
 		return nil
 	case q.config.Site.Standby:
-		q.set("Connection", "close") // so that the client's next one follows its DNS or balancer to the other site
-		return coord.ErrStandby
+		return q.refuseAsStandby()
 	case op.selector == extension.CopyParam, op.selector == extension.CopyVersionsParam:
 		return access.ErrDenied
 	}
 	return nil
+}
+
+func (q *request) refuseAsStandby() error {
+	q.set("Connection", "close") // so that the client's next one follows its DNS or balancer to the other site
+	return coord.ErrStandby
 }
 
 // admitDrop lets a worker delete only a standby's bucket, and no later one of the name than it means.

@@ -14,7 +14,7 @@ import (
 
 // A gateway has no right to any file, and a client's signature may expire while its download runs. So a download comes
 // with a ticket. With that, a key that reads routes can fetch those same bytes from another server, and nothing else,
-// for as long as the client could.
+// for as long as the client could. So can the client's own key.
 
 // ticketLife is that of the longest presigned URL.
 const ticketLife = 7 * 24 * time.Hour
@@ -42,7 +42,7 @@ func (q *request) giveTicket(etag string, offset, length int64) {
 	t := ticket{terms{offset, offset + length - 1, q.Now().Add(ticketLife).Unix()}, q.claimed}
 	if q.resumes != nil {
 		t.Until, t.accessKey = q.resumes.Until, q.resumes.accessKey
-	} else if q.header(extension.TicketHeader) != extension.TicketWanted || q.r.Method != http.MethodGet || q.found == nil {
+	} else if q.r.Method != http.MethodGet || q.found == nil || !q.wantsTicket() {
 		return
 	}
 	content, _ := binary.Append(nil, binary.BigEndian, t.terms) // it has a fixed size
@@ -50,10 +50,15 @@ func (q *request) giveTicket(etag string, offset, length int64) {
 	q.set(extension.TicketHeader, q.seal(forTicket, ticketScope(q.found.ID, quoted(etag)), content))
 }
 
+func (q *request) wantsTicket() bool {
+	wanted := q.header(extension.TicketHeader)
+	return wanted == extension.TicketWanted || wanted == extension.TicketIfPublic && q.found.Publishes(q.key)
+}
+
 // redeemTicket has a request judged as its ticket's holder would be now, if it asks for nothing but bytes that the ticket covers.
 func (q *request) redeemTicket(op *operation) error {
 	downloads := op.target == onKey && op.method == http.MethodGet && op.selector == ""
-	if !q.access.ReadsRoutes || !downloads || q.found == nil || q.r.Header["If-Range"] != nil {
+	if !downloads || q.found == nil || q.r.Header["If-Match"] == nil || q.r.Header["If-Range"] != nil {
 		return nil
 	}
 	content, ok := q.unseal(forTicket, ticketScope(q.found.ID, q.header("If-Match")), q.header(extension.TicketHeader))
@@ -61,6 +66,9 @@ func (q *request) redeemTicket(op *operation) error {
 	n, decodeErr := binary.Decode(content, binary.BigEndian, &t)
 	span, rangeErr := parseRange(q.header("Range"))
 	if covered := ok && decodeErr == nil && rangeErr == nil && t.covers(span, q.Now()); !covered {
+		return nil
+	}
+	if own := q.claimed != "" && q.claimed == string(content[n:]); !own && !q.access.ReadsRoutes {
 		return nil
 	}
 	q.resumes = &ticket{t, string(content[n:])}
@@ -75,9 +83,11 @@ func (q *request) redeemTicket(op *operation) error {
 func (q *request) holderOf(t *ticket) (_ *config.Key, err error) {
 	id, named := config.ParseKeyID(t.accessKey)
 	reader := &config.Key{Grants: []config.Grant{{Bucket: q.found.ID, Right: config.Read}}}
+	// A policy lets nobody name a version, but the ticket covers only bytes that its holder was given.
+	public := q.query.Has(versionParam) && q.found.Publishes(q.key)
 	switch {
-	case t.accessKey == "" && q.query.Has(versionParam) && q.found.Publishes(q.key):
-		return reader, nil // a stranger may name no version, but the ticket covers only bytes that were current
+	case t.accessKey == "" && public:
+		return reader, nil
 	case t.accessKey == "":
 		return new(config.Key), nil // a stranger's
 	case !named: // the root, which is never revoked
@@ -92,6 +102,9 @@ func (q *request) holderOf(t *ticket) (_ *config.Key, err error) {
 	key := cfg.Key(id)
 	if key == nil || q.SecretOf[key.Secret] == nil {
 		return nil, access.ErrRevoked
+	}
+	if public && !key.HasExpired(q.admitted) {
+		return reader, nil
 	}
 	return key, nil
 }

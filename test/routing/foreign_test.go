@@ -143,10 +143,11 @@ func (c *cluster) savesSoon() bool {
 	return false
 }
 
+func dead(*cluster) http.Handler {
+	return http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+}
+
 func TestAClientFollowsOneEndpointToItsPromotedStandbyAndToNoStranger(t *testing.T) {
-	dead := func(*cluster) http.Handler {
-		return http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
-	}
 	for name, test := range map[string]struct {
 		own    func(*cluster) http.Handler
 		source uint64

@@ -12,4 +12,6 @@ const (
 	StandbyHeader = "Baton-Standby"
 	// SourceHeader comes there instead once a standby has been promoted, and names the cluster that it followed.
 	SourceHeader = "Baton-Promoted-From"
+	// ReignHeader comes with it. Each promotion has a higher number than all before it at either site, or 0 before format 6.
+	ReignHeader = "Baton-Reign"
 )

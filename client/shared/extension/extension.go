@@ -42,12 +42,14 @@ const (
 	// no reservation sends it back, and so undoes nothing that began later. A cluster that gives none knows no OnceHeader either.
 	TimeHeader = "X-Baton-Time"
 	// TicketHeader is TicketWanted in a gateway's GET, and has a ticket in the response. With that, If-Match and a Range
-	// within the response, a key that reads routes may fetch those bytes again. Older servers ignore this name.
+	// within the response, the same key or one that reads routes may fetch those bytes again. Older servers ignore this name.
 	TicketHeader = "Baton-Ticket"
 	// FirstVersionHeader has the VersionHeader that a file had at first, if it has become current again since.
 	FirstVersionHeader = "Baton-First-Version"
 	// TicketWanted asks for a ticket.
 	TicketWanted = "wanted"
+	// TicketIfPublic asks for one only if the bucket's policy publishes the file.
+	TicketIfPublic = "public"
 	// TagsHeader has a read answer with the file's tags in X-Amz-Tagging, and a listing with each file's in BatonTags.
 	TagsHeader = "Baton-Tags"
 	// LeadBytes is how much of a body may be read before its caller is known. A form's fields end within it.
@@ -137,6 +139,9 @@ type Routes struct {
 	// Cluster is the value for ClusterHeader. AlwaysSaid means that every server answers with that header.
 	Cluster    string `json:"cluster,omitempty"`
 	AlwaysSaid bool   `json:"always_said,omitempty"`
+	// PromotedFrom and Reign are as in SourceHeader and ReignHeader.
+	PromotedFrom string `json:"promoted_from,omitempty"`
+	Reign        uint32 `json:"reign,omitempty"`
 }
 
 // Route serves the key hashes from From up to the next route's.

@@ -33,6 +33,6 @@ func gatewayMutants() []scriptedMutant {
 		{"expired-complete-stops-no-other-attempt", "check/sim", "TestAForgottenAttemptAtACompleteDoesNotEndItsUpload",
 			"the third attempt", one("server/upload/complete.go", "m.reopen(found)", "error(nil)")},
 		{"ticket-for-any-range", "s3", tickets, "got 206", one("s3/ticket.go", "t.First <= span.first && ", "")},
-		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ticket.go", "!q.access.ReadsRoutes || ", "")},
+		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ticket.go", "!own && !q.access.ReadsRoutes", "!own && false")},
 	}
 }
