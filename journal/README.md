@@ -672,6 +672,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The mirror left a deleted bucket's versions in silence](versions-that-the-mirror-left.md)
 - [Two sites' clocks and windows were compared](two-sites-clocks-and-windows.md)
 - [A doubt let the standby delete its last copies](a-doubt-that-cost-the-last-copies.md)
+- [A write after a rollback replaced the standby's last copy](a-write-that-hid-a-rollback.md)
 - [A restored bucket's removals did not reach the standby](removals-that-stayed-behind.md)
 - [Rejoin named the wrong deletes, and the mirror copied a half-restored bucket](what-rejoin-and-the-mirror-misread.md)
 - [Lifecycle rules did not read back as they were put](rules-that-read-back-otherwise.md)

@@ -14,4 +14,4 @@
 
 **Cost.** A bucket that is emptied and deleted just before a power cut needs `accept`. A plain save or delete still replaces the copy during a doubt, as it would have replaced the lost file.
 
-**Test.** `TestABucketWithFilesThatGoesDuringADoubtIsKept`, and `TestADoubtTakesNoDeleteOfAnOlderFile` with a mutant.
+**Test.** `TestABucketWithFilesThatGoesDuringADoubtIsKept`, and `TestADoubtLetsNoLaterWriteHideALoss`. [Seams](a-write-that-hid-a-rollback.md) have since replaced the search of the lineage.

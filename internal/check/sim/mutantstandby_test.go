@@ -12,6 +12,7 @@ func standbyMutants() []scriptedMutant {
 		plan     = "proto/record/copies.go"
 		versions = "ops/standby/versions.go"
 		gate     = "ops/standby/gate.go"
+		seams    = "proto/record/seams.go"
 		ids      = "server/object/copyversions.go"
 
 		back     = "TestAPausedWorkerBringsNoFileBack"
@@ -19,6 +20,7 @@ func standbyMutants() []scriptedMutant {
 		lost     = "TestAStandbyKeepsWhatItsSourceHasLost"
 		stranded = "TestAnOldPrimaryKeepsItsLastWritesUntilTheyAreReleased"
 		revival  = "TestASourceThatWentBackRevivesNothing"
+		hidden   = "TestADoubtLetsNoLaterWriteHideALoss"
 		old      = "TestChangesToOldVersionsReachTheStandby"
 
 		differ, gone = "standby: .*the sites differ", "standby: .*the only copy is gone"
@@ -51,10 +53,12 @@ func standbyMutants() []scriptedMutant {
 			one(gate, " || time.Unix(0, date).Before(resolved)", "")},
 		{"s4-any-removal-explains-a-loss", sim, "TestADoubtTakesNoRemovalForAnother", "lets the doubt end",
 			one(versions, " && c.sourceHasRemoved()", "")},
-		{"s4-expire-a-lost-save", sim, "TestADoubtTakesNoDeleteOfAnOlderFile", "lets the doubt end",
-			one(gate, "return date < copied.Date()", "return false")},
-		{"s4-search-one-write-deep", sim, "TestADoubtTakesNoDeleteOfAnOlderFile", "lets the doubt end",
-			one(gate, "range source.Lineage", "range source.Lineage[:min(len(source.Lineage), 1)]")},
+		{"s4-replace-a-lost-save", sim, hidden, "lets the doubt end", one(seams, "have.Counter() > s.Found && !cameAfter", "!cameAfter && false")},
+		{"s4-keep-one-seam", sim, hidden, "lets the doubt end", one(seams, "max(0, n+1-mostSeams):", "n:")},
+		{"s4-no-seam-in-a-plain-write", sim, hidden, "lets the doubt end",
+			one("server/coord/pass.go", "w.Value.Seams = w.seamsAfter(&t.winner, w.Value.Origin)", "")},
+		{"s4-no-seam-in-a-retag", sim, "TestADoubtLetsNoChangeOfTagsHideALoss", "lets the doubt end",
+			one("server/coord/round.go", "winner.Seams = o.seamsAfter(&t.winner, ballot)", "")},
 		{"s6-end-a-restore-at-once", "ops/standby", "TestARestoreEndsAtTheStandbyOnlyWithItsVersions", "would serve old versions",
 			one("ops/standby/restores.go", "return copied.Restoring", "return false")},
 		{"s6-mark-no-new-copy", "ops/standby", "TestARestoreEndsAtTheStandbyOnlyWithItsVersions", "would serve old versions",

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -120,52 +122,142 @@ func (s twoSites) expire() {
 	s.must(err)
 }
 
-func TestADoubtTakesNoDeleteOfAnOlderFile(t *testing.T) {
-	for writes := 1; writes <= 3; writes++ {
-		scriptTwoSites(t, false, func(s twoSites) {
-			s.put()
-			s.must(s.copyNow())
-			s.put()
-			s.turnRound() // so the source lacks that save
-			for range writes {
+// doubtTheSource cuts the source's power, with the loss of what the function does. The workers then learn of a doubt.
+func (s twoSites) doubtTheSource(lost func()) {
+	source, snapshots := s.from, map[*node]*disk.Mem{}
+	env.Sleep(s.outside, time.Second) // for every disk to sync
+	for _, n := range source.nodes {
+		snapshots[n] = n.disk.Clone(source.Rand)
+	}
+	mend := source.stopLedger() // so the config takes no position of the logs
+	if lost != nil {
+		lost()
+	}
+	restart := source.killMember(source.controller())
+	for _, n := range source.nodes {
+		source.cutPower(n)
+	}
+	mend()
+	restart()
+	for _, n := range source.nodes {
+		source.replaceDisk(n, snapshots[n].Synced(source.Rand))
+		source.boot(n)
+	}
+	env.Sleep(s.outside, 10*time.Second)
+	s.ofSource, s.trust = source.config.BreakAfter(s.cleared), api.Trust{Point: source.config.Point(), Accepted: source.config.Version}
+	if s.ofSource != config.Doubted {
+		s.t.Errorf("the power cut is a break of the kind %v", s.ofSource)
+	}
+}
+
+// laterWrites are what clients and rules may do to a key before the workers have compared it.
+func laterWrites() map[string]func(twoSites) {
+	expiries := func(n int) func(twoSites) {
+		return func(s twoSites) {
+			for range n {
 				s.expire()
 			}
-			s.mustFindLoss()
+		}
+	}
+	return map[string]func(twoSites){
+		"a save":   func(s twoSites) { s.put() },
+		"a delete": func(s twoSites) { s.must(s.delete(s.from, copiedKey)) },
+		"1 expiry": expiries(1), "2 expiries": expiries(2), "3 expiries": expiries(3), "20 expiries": expiries(20),
+		"saves and further power cuts": func(s twoSites) {
+			for range 2 {
+				s.put()
+				s.doubtTheSource(nil)
+			}
+			s.put()
+		},
+	}
+}
+
+// withEachLaterWrite runs a script in each mode in which a write replaces a file.
+func withEachLaterWrite(t *testing.T, script func(s twoSites, write func(twoSites))) {
+	for name, write := range laterWrites() {
+		t.Run(name, func(t *testing.T) {
+			withAndWithoutVersions(t, func(s twoSites) {
+				if s.versioned {
+					s.must(setMode(s.from, record.Suspended))
+				}
+				script(s, write)
+			})
 		})
 	}
 }
 
-func TestADoubtTakesConditionalWritesThatFollowTheCopy(t *testing.T) {
-	for _, switched := range []bool{false, true} {
-		scriptTwoSites(t, false, func(s twoSites) {
-			s.put()
-			s.must(s.copyNow())
-			if switched { // so the source's record is a copy, with an origin and a lineage of its own
-				s.turnRound()
-				env.Sleep(s.outside, 2*time.Minute)
-			}
-			s.ofSource, s.resolved = config.Doubted, s.from.clock()
-			s.expire()
-			s.expire()
-			s.must(s.copyNow())
-			s.mustAgree()
+func TestADoubtLetsNoLaterWriteHideALoss(t *testing.T) {
+	for name, isNew := range map[string]bool{"an overwrite": false, "a new file": true} {
+		t.Run(name, func(t *testing.T) {
+			withEachLaterWrite(t, func(s twoSites, write func(twoSites)) {
+				if !isNew {
+					s.put()
+				}
+				s.doubtTheSource(func() {
+					s.put()
+					s.must(s.copyNow())
+				})
+				write(s)
+				s.mustFindLoss()
+			})
 		})
 	}
+}
+
+func TestADoubtLetsNoChangeOfTagsHideALoss(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		file := s.put()
+		s.doubtTheSource(func() { s.must(errors.Join(s.retag(s.from, file), s.copyNow())) })
+		s.must(s.retag(s.from, file))
+		s.mustFindLoss()
+	})
+}
+
+func TestADoubtTakesWritesThatFollowTheCopy(t *testing.T) {
+	withEachLaterWrite(t, func(s twoSites, write func(twoSites)) {
+		s.put()
+		s.must(s.copyNow())
+		s.put() // the standby lags
+		s.doubtTheSource(nil)
+		for range 3 {
+			write(s)
+			if err := s.copyNow(); !s.versioned || err != nil && !strings.Contains(err.Error(), "until the doubt") {
+				s.must(err)
+			}
+		}
+		if s.versioned { // a replaced null version waits for the doubt's end
+			s.ofSource = config.Unbroken
+			s.must(s.copyNow())
+		}
+		s.mustAgree()
+	})
+}
+
+func TestADoubtTakesChangesOfTagsThatFollowTheCopy(t *testing.T) {
+	withAndWithoutVersions(t, func(s twoSites) {
+		file := s.put()
+		s.must(errors.Join(s.retag(s.from, file), s.copyNow()))
+		s.doubtTheSource(nil)
+		for range 3 {
+			s.must(errors.Join(s.retag(s.from, file), s.copyNow()))
+		}
+		s.mustAgree()
+	})
 }
 
 func TestADoubtSoonAfterASwitchTakesConditionalWrites(t *testing.T) {
-	var broken error
 	scriptTwoSites(t, false, func(s twoSites) {
 		s.put()
 		s.must(s.copyNow())
-		s.turnRound()
-		s.ofSource, s.resolved = config.Doubted, s.from.clock()
+		s.turnRound() // so the source's record is a copy, with an origin and a lineage of its own
+		s.resolved = s.from.clock()
+		s.doubtTheSource(nil)
 		s.expire()
-		if broken = s.copyNow(); broken != nil && !strings.Contains(broken.Error(), "may have lost it") {
-			s.must(broken)
-		}
+		s.expire()
+		s.must(s.copyNow())
+		s.mustAgree()
 	})
-	known.Bug(t, broken)
 }
 
 func TestADoubtLooksBeneathEqualHeads(t *testing.T) {

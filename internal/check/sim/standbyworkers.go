@@ -34,7 +34,8 @@ type following struct {
 	lastBreak config.Version
 	hasLost   bool
 	ofSource  config.Break // as far as the workers know
-	released  bool         // an operator has let every differing copy go
+	cleared   config.Version
+	released  bool // an operator has let every differing copy go
 
 	started, stopped bool
 	checkpoint       []byte
@@ -54,6 +55,7 @@ func (p *pair) follow(from, to *sim) {
 	site := to.config.Site
 	p.following = &following{pair: p, from: from, to: to, term: site.RoleAt, began: to.clock()}
 	p.trust = api.Trust{Point: site.Source, Accepted: site.Accepted}
+	p.cleared = site.Accepted
 }
 
 func (p *pair) wakePaused() {
@@ -154,7 +156,8 @@ func (f *following) copy(key string, pauses func(writes bool) bool) error {
 		release := func(*record.Record) bool { return f.released }
 		outcome = standby.Attempt{
 			Sites: c, Runtime: p.outside, Release: release, Break: f.lastBreak, HasLost: f.hasLost,
-			CanMend: true, OfSource: f.ofSource, Resolved: p.outside.Now().Add(f.resolved - f.to.clock()),
+			CanMend: true, OfSource: f.ofSource, Cleared: f.cleared,
+			Resolved: p.outside.Now().Add(f.resolved - f.to.clock()),
 		}.Copy()
 		p.Logf("a copy of %s (paused: %v) ends: %v", key, c.hasPaused, outcome)
 		if c.hasPaused {

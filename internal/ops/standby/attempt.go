@@ -36,13 +36,17 @@ type Attempt struct {
 	Break    config.Version
 	HasLost  bool
 	OfSource config.Break
+	Cleared  config.Version
 	Resolved time.Time
 	Reopen   func() error
 	CanMend  bool
 }
 
 func (p Pair) attempt(ctx context.Context, j job) Attempt {
-	return Attempt{overS3{p, ctx, j}, env.Real(0), j.Release, j.Break, j.HasLost, j.OfSource, j.Resolved, j.Reopen, j.CanMend}
+	return Attempt{
+		Sites: overS3{p, ctx, j}, Runtime: env.Real(0), Release: j.Release, Break: j.Break, HasLost: j.HasLost,
+		OfSource: j.OfSource, Cleared: j.Cleared, Resolved: j.Resolved, Reopen: j.Reopen, CanMend: j.CanMend,
+	}
 }
 
 // overS3 implements Sites, for one call of copyKey.

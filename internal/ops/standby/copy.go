@@ -44,6 +44,8 @@ type job struct {
 	// OfSource is the source's break, as far as the worker knows, and Resolved is the partition's resolved time.
 	OfSource config.Break
 	Resolved time.Time
+	// Cleared is the version of the source's config up to which its doubts have ended, or have been accepted.
+	Cleared config.Version
 	// Reopen, when set, is called before the standby gives up versions that it will copy again (rule S7).
 	Reopen func() error
 	// CanMend says that all of the standby's servers know api.MendParam.

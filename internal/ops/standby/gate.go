@@ -80,20 +80,10 @@ func (g *gate) Edit(slot *remote.Slot, edit api.VersionEdit) (record.Ballot, err
 	return g.Sites.Edit(slot, edit)
 }
 
-// showsLoss is for writes that went by what their key held: those with a condition, and a lifecycle rule's. During a
-// doubt they replace a copy only if their lineage does not pass beneath it, which shows that its original was lost.
-// What the source had before the resolved time is no write of the doubt, though it may be that site's copy of the file.
+// showsLoss reports whether the source has written the key during a doubt, and may by then have lost the copy's original.
 func (a Attempt) showsLoss(present, source *record.Record) bool {
-	copied := present.Source().Origin
-	if a.OfSource != config.Doubted || !present.HasVersion() || source.Source().Origin == copied {
-		return false
-	}
-	for _, replaced := range source.Lineage {
-		if date := replaced.Date(); date <= copied.Date() || time.Unix(0, date).Before(a.Resolved.Add(-dateSlack)) {
-			return date < copied.Date()
-		}
-	}
-	return false
+	differs := present.HasVersion() && present.Source() != source.Source()
+	return a.OfSource == config.Doubted && differs && source.MayHaveLost(present, uint64(a.Cleared))
 }
 
 // revives reports whether the standby lacks a version because that was deleted. Once the tombstone has been forgotten,

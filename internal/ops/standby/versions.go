@@ -53,8 +53,7 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	}
 	defer head.Close()
 	c.head = head
-	// Only a null version can be replaced. The plan finds the loss of any other.
-	if slot.Present.Placing().Null && head.Record.State() != slot.Present.State() && a.showsLoss(&slot.Present, &head.Record) {
+	if a.showsLoss(&slot.Present, &head.Record) {
 		return errKept
 	}
 	c.State, c.Intact, c.Released = head.Record.State(), head.Intact, c.isReleased

@@ -676,8 +676,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -764,6 +764,14 @@ func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint64(o, z.From.Tagged)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seams)))
+	for za0006 := range z.Seams {
+		o, err = z.Seams[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seams", za0006)
+			return
+		}
 	}
 	return
 }
@@ -1140,6 +1148,31 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seams")
+			return
+		}
+		if zb0011 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Seams) >= int(zb0011) {
+			z.Seams = (z.Seams)[:zb0011]
+		} else {
+			z.Seams = make([]Seam, zb0011)
+		}
+		for za0006 := range z.Seams {
+			bts, err = z.Seams[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seams", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1179,6 +1212,10 @@ func (z *Record) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.From.Origin.Msgsize() + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Seams {
+		s += z.Seams[za0006].Msgsize()
 	}
 	return
 }

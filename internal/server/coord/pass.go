@@ -49,6 +49,9 @@ func (w *writer) pass() (err error) {
 	case end:
 		return w.end(d, asked, ballot, t.winner)
 	case commitValue:
+		if w.exposure != inDoubt {
+			w.Value.Seams = w.seamsAfter(&t.winner, w.Value.Origin)
+		}
 		return w.commitPlain()
 	case propose:
 		return w.propose(ballot, &t.winner, s.late)
@@ -257,6 +260,7 @@ func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool)
 			w.markLate()
 		}
 	}
+	w.Value.Seams = w.seamsAfter(winner, w.Value.Origin)
 	if w.If != nil || late || w.versioned() {
 		succession := successionOf(winner)
 		w.Value.Lineage = succession[:min(len(succession), keptLineage)]
