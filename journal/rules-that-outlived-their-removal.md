@@ -14,7 +14,7 @@
 
 **Cost.** A rule's write takes one more round trip. Withdrawing a rule renews the bucket's routes, so it needs two owners of each. The config of an idle cluster changes every ten minutes, so two tests of an idle config now allow the calendar's steps, and still nothing else. In a bucket with rules, the owner in charge reads each changed key once.
 
-**A regression.** The first fix renewed at every edit, and refused at 64 windows. No window completes while an owner is down, so a tester (a model) filled the chain with edits, and could then remove neither the rule nor the bucket. Edits now renew only up to 16 windows. Past that they wait 2 s in place of the fence, which leaves out a write that is held up after its last check. `TestRulesCanBeEditedWithoutEndWhileAnOwnerIsDown` failed before that.
+**A regression.** The first fix renewed at every edit, and refused at 64 windows. No window completes while an owner is down, so a tester (a model) filled the chain with edits, and could then remove neither the rule nor the bucket. Edits now renew only up to 16 windows. Past that they wait 2 s in place of the fence, so a write that is held up after its last check can still land. No client can tell it from one that landed before the removal: it had its promise before that check, so a read or listing that shows the file runs a round, which shuts it out. An attempt to show otherwise became `TestARemovedRuleDeletesNoFileThatIsSeenAfterManyEdits`. `TestRulesCanBeEditedWithoutEndWhileAnOwnerIsDown` failed before that.
 
 **Left.** A rule's `Date` still believes a jump after seven days. To refuse it for ever would make every outage of the controller delay that date, and a cluster that was born in 1970 never reach it. Dates from before an upgraded cluster's calendar began are believed.
 

@@ -52,6 +52,45 @@ func TestARemovedRuleDeletesNothing(t *testing.T) {
 	}
 }
 
+// Edits fill only a part of a chain with their fences. Past that, a rule's write has still had its promise since before it
+// last looked at the rules, so whoever sees the file shuts that write out.
+func TestARemovedRuleDeletesNoFileThatIsSeenAfterManyEdits(t *testing.T) {
+	for _, scene := range []func(*testing.T) *versionScene{newUnversionedScene, newVersionScene} {
+		for _, byListing := range []bool{false, true} {
+			s := scene(t)
+			s.save("1")
+			inCharge, down, sent := s.node(s.config.InCharge(s.key())), s.a, false
+			if down == inCharge {
+				down = s.b
+			}
+			s.kill(down)
+			for i := range int32(20) {
+				s.setRules(config.LifecycleRule{Days: 100 + i})
+			}
+			s.net.Meddle = func(p *world.Packet) {
+				if p.Reply == nil && commits().from(inCharge)(p) {
+					sent, p.Delay = true, aWhile
+				}
+			}
+			s.setRules(config.LifecycleRule{Days: 1})
+			if !s.RunUntil(3*s.config.Settings.DayLength(), func() bool { return sent }) {
+				t.Fatal("the rule has deleted nothing")
+			}
+			if s.config.HasRoomToFenceRules(s.config.BucketNamed("b")) {
+				t.Fatal("the removal would be fenced")
+			}
+			s.setRules()
+			if byListing {
+				s.expect("1")
+			} else {
+				s.do(t, s.other, getOf("b", "k"))
+			}
+			s.Run(3 * aWhile)
+			s.expect("1")
+		}
+	}
+}
+
 func TestARemovedRulesWriteThatWasOnItsWayIsFenced(t *testing.T) {
 	s := newUnversionedScene(t)
 	s.save("1")
