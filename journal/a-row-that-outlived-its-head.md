@@ -12,8 +12,8 @@
 
 **The same cause in B25.** A reader saw the tags of a lost head's row. A removal that had read that row earlier then made the version current with its old tags. A removal now reads its heir again in its round, if the head's ballot has changed.
 
-**Left.** A reader can still see those tags after that second reading, and before the removal commits (`TestTagsThatALostHeadShowsDuringARemovalDoNotGoBack`, expected to fail). A reader could confirm the head again after each row with changed tags, but that would make changes of tags late on a busy key. The whole fix is a head that holds the tags until the next one stores them, as with removals. It needs a second carried row.
+**Then.** That was [not enough](tags-that-showed-and-went.md).
 
-**Cost.** One more round for a change that has met a rival. A tester (a model) got 500s with no fault, in `turns/03`, where 0.5.0 gave none. Sparing the calls that have won left 11 in 4,572, so those are probably calls whose heads have lost (`TestARetagThatLosesToAnotherLearnsItsOutcome`, expected to fail). Such a call's row may have been read, so it must not be made again. Nor may it succeed unseen, since its rival may be an abandoned call.
+**Cost.** One more round for a change that has met a rival. A tester (a model) got 500s with no fault, in `turns/03`, where 0.5.0 gave none. Sparing the calls that have won left 11 in 4,572, so those are probably calls whose heads have lost (`TestARetagThatLosesToAnotherLearnsItsOutcome`). Such a call's row may have been read, so it must not be made again. Nor may it succeed unseen, since its rival may be an abandoned call.
 
 **Test.** `TestAHeadThatHasLostUndoesNoTagsByItsRow`, `TestARemovalKeepsTheTagsThatALostHeadHasShown`, `TestARetagThatItsRivalHelpsToWinSucceeds`, and the mutant `t3-trust-any-win`.

@@ -13,6 +13,6 @@
 
 **Cost.** One more query for each change of tags, and 503 if a conditional save or a removal overtakes it. It waits for a long copy, for up to 10 s.
 
-**Left.** The retry of a refused change is a new call, about the new version.
+**Left.** The retry of a refused change is a new call, about the new version. So it [now follows such a save by itself](tags-that-showed-and-went.md).
 
 **Tests.** `TestASaveThatOvertakesARetagKeepsItsOwnTags`, `TestARetagHidesBeneathNoAbandonedSave`, `TestRetagsWaitForALongCopy`, and the mutants `t1-*` and `l5-no-turn-held-beside-tags`.

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -97,6 +99,27 @@ func TestPruningLeavesACopysSourceTheSameAndTagsDoNot(t *testing.T) {
 		if pinned := q.pinOf(read) == q.pinOf(present); (err == nil) != same || pinned != same {
 			t.Errorf("the same file: %t. The condition says %v, and the pin %t", same, err, pinned)
 		}
+	}
+}
+
+func TestACopyOfNullOntoItselfTestsItsRow(t *testing.T) {
+	var ifNull atomic.Value
+	f := start(t, func(f *fixture) {
+		f.backend.write = func(w object.Write) (object.Staged, error) {
+			ifNull.Store(w.IfNull)
+			return f.backend.Backend.Stage(access.Caller{}, w)
+		}
+	})
+	f.put("k", "old")
+	read, err := f.backend.Backend.Read(access.Caller{}, object.Read{Bucket: bucket, Key: "k"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.do(http.MethodPut, "/files/k", "", "X-Amz-Copy-Source: files/k?versionId=null")
+	tagged := read.Record
+	tagged.Meta.Retag("a=b", ballotAt(30))
+	if test := ifNull.Load().(func(*record.Record) error); test == nil || test(&read.Record) != nil || test(&tagged) == nil {
+		t.Error("the copy does not tell the row that it has read from one with other tags")
 	}
 }
 

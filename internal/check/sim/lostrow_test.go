@@ -2,8 +2,8 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
@@ -30,6 +30,19 @@ func TestARemovalKeepsTheTagsThatALostHeadHasShown(t *testing.T) {
 	end := s.begin(removing(v[1]))
 	s.loseRetag(v[0], held)
 	s.block(held, queries().to(s.c))
+	s.expectTags(v[0], "first", "a=1")
+	succeeds(t, end())
+	s.expectTags(v[0], "first", "a=1")
+}
+
+// The removal reads its heir after the head has lost, and no round comes between that and its own.
+func TestARemovalKeepsTheTagsThatAReaderHasFoundSinceItsRead(t *testing.T) {
+	s := newVersionScene(t)
+	v, held := s.save("first", "second"), roundsBeginning().from(s.n)
+	s.loseRetag(v[0])
+	s.block(scans(), held, func(p *world.Packet) bool { return p.To == s.a.name })
+	end := s.begin(removing(v[1]))
+	s.block(scans(), held, queries().to(s.c))
 	s.expectTags(v[0], "first", "a=1")
 	succeeds(t, end())
 	s.expectTags(v[0], "first", "a=1")
@@ -63,11 +76,9 @@ func TestTagsThatALostHeadShowsDuringARemovalDoNotGoBack(t *testing.T) {
 	succeeds(t, end())
 	s.Run(aWhile)
 	s.do(t, s.other, read(&seen[1]))
-	var err error
 	if seen[0] != "" && seen[1] == "" {
-		err = fmt.Errorf("a reader has seen the tags %q, which have gone again", seen[0])
+		t.Errorf("a reader has seen the tags %q, which have gone again", seen[0])
 	}
-	known.Bug(t, err)
 }
 
 // The first call's head reaches one owner. A save's round makes it win, and the second call replaces its tags.
@@ -92,9 +103,47 @@ func TestARetagThatLosesToAnotherLearnsItsOutcome(t *testing.T) {
 	s.block(commits().from(s.n))
 	end := s.begin(tagging(old, "by=first"))
 	s.do(t, s.other, tagging(old, "by=second"))
+	succeeds(t, end())
+	s.expectTags(old, "old", "by=second")
+}
+
+// The abandoned call's round comes after the other's, and its commit first.
+func TestARetagHidesBeneathNoAbandonedOne(t *testing.T) {
+	s := newVersionScene(t)
+	old, held := s.save("old", "new")[0], roundsBeginning().from(s.other)
+	s.block(held)
+	s.on(s.other, func(c *session) { _ = tagging(old, "by=abandoned")(c) })
+	s.Run(2 * coord.Prompt)
+	s.block(held, commits().from(s.n))
+	end := s.begin(tagging(old, "by=later"))
+	s.block(commits().from(s.n))
+	s.Run(time.Second)
 	err := end()
 	if !errors.Is(err, coord.ErrIndeterminate) {
 		succeeds(t, err)
+		s.expectTags(old, "old", "by=later")
 	}
 	known.Bug(t, err)
+}
+
+func TestACopyOfAnOldNullVersionUndoesNoChangeOfItsTags(t *testing.T) {
+	s, null := newVersionScene(t), record.VersionRef{Null: true}
+	s.setMode(record.Suspended)
+	s.save("null")
+	s.setMode(record.Enabled)
+	s.save("current")
+	s.setMode(record.Suspended)
+	untagged := func(row *record.Record) error {
+		if row.Meta.Tags() != "" {
+			return object.ErrPrecondition
+		}
+		return nil
+	}
+	s.block(roundsBeginning().from(s.n))
+	end := s.begin(writeK(object.Write{If: ifAnything, IfNull: untagged}))
+	s.do(t, s.other, tagging(null, "keep=yes"))
+	if err := end(); !errors.Is(err, object.ErrPrecondition) {
+		t.Errorf("the copy ends with %v", err)
+	}
+	s.expectTags(null, "null", "keep=yes")
 }

@@ -81,7 +81,7 @@ func versionMutants() []scriptedMutant {
 		{"v6-remove-at-once", rec, follows, "head 3", one(heads, "old.Cut, old.Gone", "old.Cut, next.Gone")},
 		{"v6-heir-unchecked", sim, "TestARemovalRestoresNoVersionThatIsGone", wrong,
 			append(one("server/object/versions.go", "present.Origin != head.Origin &&", "false &&"),
-				one("server/object/versions.go", "heir != nil && present.Ballot != head.Ballot", "heir != nil && false")...)},
+				one("server/object/versions.go", "w.Removal.Heir; heir != nil {", "w.Removal.Heir; heir != nil && false {")...)},
 		{"v7-no-finish", sim, dies, "is still", one("server/lifecycle/finish.go", "_ = f.Files.Finish(k)", "")},
 		{"v7-forget-unfinished", rec, follows, "head 9", one(heads, " || r.IsUnfinished()", "")},
 		{"v7-forget-marker", rec, follows, "head 8", one(heads, "r.HasVersion() || r.IsUnf", "r.Live || r.IsUnf")},

@@ -71,7 +71,11 @@ func TestASaveThatOvertakesARetagKeepsItsOwnTags(t *testing.T) {
 	for _, s := range scenesOfEachMode(t) {
 		overtakenBy := func(rival func(*session) error) error {
 			s.block(roundsBeginning().from(s.n))
-			end := s.begin(tagging(current, "scan=clean"))
+			end := s.begin(func(c *session) error {
+				inTime := access.Caller{Waited: func() time.Duration { return 0 }}
+				_, err := c.SetTags(inTime, object.Read{Bucket: "b", Key: "k"}, "scan=clean")
+				return err
+			})
 			s.do(t, s.other, rival)
 			return end()
 		}
@@ -81,10 +85,8 @@ func TestASaveThatOvertakesARetagKeepsItsOwnTags(t *testing.T) {
 		if !first.ID.IsZero() {
 			s.expectTags(first, "first", "scan=clean")
 		}
-		if err := overtakenBy(saveK("swap", ifAnything)); !errors.Is(err, coord.ErrUnavailable) {
-			t.Errorf("the swap may have copied the old tags, and their change ends with %v", err)
-		}
-		s.expectTags(current, "swap", "")
+		succeeds(t, overtakenBy(saveK("swap", ifAnything))) // which may have copied the old tags, so the change follows it
+		s.expectTags(current, "swap", "scan=clean")
 	}
 }
 

@@ -118,6 +118,20 @@ func (m *Meta) Retag(tags Tags, by Ballot) {
 	m.Headers = append(slices.Clip(WithTags(m.Headers, tags)), Header{retaggedHeader, by.String()})
 }
 
+// inTimeMark ends the note of a change that was in time in its round.
+const inTimeMark = "+"
+
+// RetagInTime is Retag for a change whose client cannot have left yet.
+func (m *Meta) RetagInTime(tags Tags, by Ballot) {
+	m.Retag(tags, by)
+	m.Headers[len(m.Headers)-1].Value += inTimeMark
+}
+
+// WasRetaggedInTime reports whether the tags are from RetagInTime.
+func (m *Meta) WasRetaggedInTime() bool {
+	return strings.HasSuffix(m.header(retaggedHeader), inTimeMark)
+}
+
 // RetaggedSince reports whether a version's tags have been changed since it had the earlier Meta.
 func (m *Meta) RetaggedSince(earlier *Meta) bool {
 	return m.header(retaggedHeader) > earlier.header(retaggedHeader)

@@ -19,8 +19,11 @@ type Retag struct {
 	Allowed func() error
 	// Follows, when set, reports whether a round's winner may take the place of Seen.
 	Follows func(winner *record.Record) bool
-	// sent has the counters under which the tags have been sent.
+	// InTime, when set, reports whether the tags may be marked as in time (rule T2).
+	InTime func() bool
+	// sent has the counters under which the tags have been sent, and last is what was sent under the last.
 	sent []uint64
+	last record.Meta
 	// RowStands says that the last head to carry the row has won under its own ballot (rule T3).
 	RowStands bool
 	// wonBy, unless it is zero, is a ballot from which on every round has seen a head that carried the row.
@@ -47,8 +50,12 @@ func (r *Retag) apply(version *record.Record, ballot record.Ballot) {
 	assert.True(version.Live && version.Source() == r.Seen.Source(),
 		"tags replace only those that their call has seen in time (rule T2)")
 	ballot = cmp.Or(r.Copy, ballot)
-	version.Meta.Retag(r.Tags, ballot)
-	r.sent = append(r.sent, ballot.Counter)
+	if r.InTime != nil && r.InTime() {
+		version.Meta.RetagInTime(r.Tags, ballot)
+	} else {
+		version.Meta.Retag(r.Tags, ballot)
+	}
+	r.sent, r.last = append(r.sent, ballot.Counter), version.Meta
 }
 
 // rowUnder returns the row that a head carries to change a noncurrent version's tags (rule T3).
@@ -84,6 +91,12 @@ func (w *writer) noteWin(origin record.Ballot, winner *record.Record) {
 // IsFollowedBy reports whether a version has its tags from a change that was made after this one had won.
 func (r *Retag) IsFollowedBy(version *record.Record) bool {
 	return !r.wonBy.IsZero() && !r.wonBy.Above(version.Ballot) && version.Meta.RetaggedAt() >= r.wonBy.Counter
+}
+
+// IsHiddenBy reports whether a change that has been sent can be put just before a version's tags, if it has not taken
+// effect earlier. Their round came after its own, and was in time, so their client had not left before this call began.
+func (r *Retag) IsHiddenBy(version *record.Record) bool {
+	return r.Sent() && version.Meta.RetaggedSince(&r.last) && version.Meta.WasRetaggedInTime()
 }
 
 // markLate notes a late write's place in its version. Every version has a lineage, so that cannot show it.

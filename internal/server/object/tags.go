@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -20,6 +21,7 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 	}
 	t := &tagging{pass: p, file: file, waited: p.Waited()}
 	t.Tags, t.Follows = tags, t.follows
+	t.InTime = func() bool { return s.Config().Format >= format.Six && !coord.Late(t.waited()) }
 	t.Allowed = func() error { return p.AllowsWaiting(t.Key.Bucket, access.Write) }
 	err := untilSteady(p.Records, t.try)
 	switch {
@@ -49,21 +51,12 @@ type tagging struct {
 var (
 	errTagsPassed = errors.New("another change has followed")
 	errFollowed   = errors.New("the change has been made, and another has followed")
-	errOvertaken  = fmt.Errorf("%w: the file was replaced while its tags were being changed", coord.ErrUnavailable)
 )
 
-// isOvertakenBy reports whether a write from after the call's arrival has put another version in place of the call's.
+// isOvertakenBy reports whether a plain save from after the call's arrival has put another version in place of the call's.
+// The call then keeps to the one that it has read (rule T1).
 func (t *tagging) isOvertakenBy(v *record.Record) bool {
-	return t.Seen != nil && v.VersionID() != t.Seen.VersionID() && t.sight.Precedes(v)
-}
-
-// stayBehind keeps the call to the version that it has read, which another has overtaken (rule T1).
-func (t *tagging) stayBehind(v *version) error {
-	if v.Key != t.Key || !t.sight.FitsBefore(&v.Record) {
-		return errOvertaken
-	}
-	t.overtaken = true
-	return errHistoryChanged
+	return t.Seen != nil && v.VersionID() != t.Seen.VersionID() && t.sight.Precedes(v) && t.sight.FitsBefore(v)
 }
 
 // follows reports whether the call may go on with a version that has changed since it was read.
@@ -82,7 +75,7 @@ func (t *tagging) mayReplace(v *record.Record) bool {
 func (t *tagging) see(v *record.Record) error {
 	switch {
 	case t.Seen != nil && v.Source() == t.Seen.Source(), t.IsIn(v):
-	case t.IsFollowedBy(v):
+	case t.IsFollowedBy(v), t.IsHiddenBy(v):
 		return errFollowed
 	case t.Sent():
 		return errTagsPassed // it must not take effect twice
@@ -111,8 +104,9 @@ func (t *tagging) try() (err error) {
 	if err := cmp.Or(err, v.requireFile()); err != nil {
 		return err
 	}
-	if t.isOvertakenBy(&v.Record) {
-		return t.stayBehind(&v)
+	if v.Key == t.Key && t.isOvertakenBy(&v.Record) {
+		t.overtaken = true
+		return errHistoryChanged
 	}
 	t.Key = v.head.Key
 	if err := t.see(&v.Record); err != nil {
@@ -148,7 +142,9 @@ func (t *tagging) tagRow(k record.Key) error {
 			if !row.Record.Live || !head.Head().Covers(row.Record.Origin) {
 				return errHistoryChanged
 			}
-			if err := t.see(&row.Record); err != nil {
+			if err := t.see(&row.Record); errors.Is(err, errFollowed) {
+				return errHistoryChanged // only findVersion shows that the row's tags will last
+			} else if err != nil {
 				return err
 			}
 			return t.Allowed()

@@ -58,6 +58,7 @@ func findVersion(records *coord.Coordinator, key coord.Ref, ref record.VersionRe
 		return v, err
 	}
 	var missedUnder *record.History
+	var lastRow record.Ballot
 	err = untilSteady(records, func() (err error) {
 		if v.head, err = records.Get(key, body); err != nil {
 			return err
@@ -76,13 +77,33 @@ func findVersion(records *coord.Coordinator, key coord.Ref, ref record.VersionRe
 			v.Entry = v.head
 			return nil
 		}
-		if v.Entry, err = records.Get(coord.ByID(v.head.Key.Row(id)), body); err != nil || v.Record.HasVersion() {
+		if v.Entry, err = records.Get(coord.ByID(v.head.Key.Row(id)), body); err != nil {
 			return err
+		}
+		if v.Record.HasVersion() {
+			if v.Record.Ballot == lastRow {
+				return nil // it has outlasted any removal that had read it earlier
+			}
+			lastRow = v.Record.Ballot
+			return v.confirmTags(records)
 		}
 		missedUnder = &head
 		return errHistoryChanged
 	})
 	return v, err
+}
+
+// confirmTags follows the read of a row. Its tags may be those of a head that has lost, which a removal that is under
+// way has not seen (rule T3).
+func (v *version) confirmTags(records *coord.Coordinator) error {
+	if v.Record.Meta.RetaggedAt() == 0 {
+		return nil
+	}
+	head, err := records.Get(coord.ByID(v.head.Key), false)
+	if err == nil && head.Record.Head().Cut != v.head.Record.Head().Cut {
+		return errHistoryChanged
+	}
+	return err
 }
 
 // Removal is a request to take one version out of a key's history.
@@ -182,8 +203,8 @@ func (s *Service) remove(age removalAge, v *version, w coord.Write) (err error) 
 		if head.Head().Null == id && present.Head().Null != id {
 			return errHistoryChanged // a save has replaced it
 		}
-		if heir := w.Removal.Heir; heir != nil && present.Ballot != head.Ballot {
-			// A head that has lost to that round may have left other tags in the row (rule T3).
+		if heir := w.Removal.Heir; heir != nil {
+			// A reader may have found other tags in the row since, which a head that has lost had left (rule T3).
 			row, err := records.Get(coord.ByID(v.head.Key.Row(heir.Origin)), false)
 			if err != nil || row.Record.Source() != heir.Source() {
 				return cmp.Or(err, errHistoryChanged)
