@@ -51,6 +51,7 @@ type request struct {
 	turn    turn
 	arrival *arrival.Request       // nil unless the request is a write
 	tail    func() ([]byte, error) // reads the tail that follows the body, if one does
+	heldUp  bool                   // that tail has a date, since a gateway has got no newer reservation in time
 	dated   *datedWrite            // nil unless the request has come with a date
 	answer  *backlog               // what the client has yet to take of a large document, or nil
 	// answerBegun is set once keepWaiting has sent the status and the XML declaration.

@@ -100,6 +100,10 @@ func (q *request) reserve() error {
 		}
 		t.Source, size = q.pinOf(&file.Record), file.Size
 		q.set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
+		if !q.call("").MayBeRetry() { // or an earlier try may have copied another version
+			q.copied = file.Version
+			q.setSourceVersion()
+		}
 	}
 	if marker, err := q.removesMarker(); err != nil {
 		return err

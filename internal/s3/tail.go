@@ -113,6 +113,7 @@ func (q *request) placeAtLastByte(reserved *coord.Reservation) error {
 	}
 	switch sent, isDate := q.localTime(tail); {
 	case isDate && reserved != nil:
+		q.heldUp = true
 		return q.expireIfPassed(reserved, time.Since(sent))
 	case isDate && q.dated != nil:
 		q.dated.sent.Store(&sent)

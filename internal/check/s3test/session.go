@@ -20,6 +20,13 @@ type Session struct {
 // For returns the session of another caller than the root.
 func (s *Session) For(c access.Caller) *Session { return &Session{s.Service, s.Multipart, c} }
 
+// Outlasting returns the same session for writes that have outlasted their reservations.
+func (s *Session) Outlasting() *Session {
+	c := s.caller
+	c.Outlasted = func() bool { return true }
+	return s.For(c)
+}
+
 // As is For a caller of which only the key is known.
 func (s *Session) As(key *config.Key) *Session { return s.For(access.Caller{Key: key}) }
 

@@ -32,6 +32,8 @@ func gatewayMutants() []scriptedMutant {
 			one("server/object/bucketcall.go", "id <= c.lastBucket", "true")},
 		{"expired-complete-stops-no-other-attempt", "check/sim", "TestAForgottenAttemptAtACompleteDoesNotEndItsUpload",
 			"the third attempt", one("server/upload/complete.go", "m.reopen(found)", "error(nil)")},
+		{"long-copy-keeps-its-date", "check/sim", "TestALongReservedCopyIsDatedAtItsEnd", "is dated",
+			one("server/coord/reservation.go", "!w.Outlasted ||", "true ||")},
 		{"ticket-for-any-range", "s3", tickets, "got 206", one("s3/ticket.go", "t.First <= span.first && ", "")},
 		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ticket.go", "!own && !q.access.ReadsRoutes", "!own && false")},
 	}

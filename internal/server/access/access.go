@@ -38,6 +38,8 @@ type Caller struct {
 	Dated bool
 	// AwaitsClient, when set, reports whether it is the client that keeps the request's body waiting.
 	AwaitsClient func() bool
+	// Outlasted, when set, answers for the field of a coord.Write.
+	Outlasted func() bool
 	// Unmetered exempts the request from quotas. It is for restores and copies, of files that have had their room before.
 	Unmetered bool
 	// Worker is set for the root as a standby's worker, and for the server's own tidying. A standby serves nobody else (rule S1).
@@ -168,6 +170,7 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 	}
 	p.Caller.Keeps.guard(&w)
 	w.OthersFirst = p.Caller.Warrant != nil
+	w.Outlasted = p.Caller.Outlasted != nil && p.Caller.Outlasted()
 	if !p.MayDestroy() {
 		w.Under = requireVersions
 	}

@@ -298,14 +298,29 @@ func (m *multipart) refuse(req *Completion, present *record.Record) error {
 }
 
 // Abort ends an upload. If it returns nil, no file was or will be made of the upload.
+// Every attempt at a call that has a name succeeds if one has, since they end the upload under one id.
 func (s *Service) Abort(c access.Caller, bucket string, u record.Upload) error {
 	pass := s.files.Gate.PassTo(c, access.Write, u.File)
 	waited := pass.Waited()
+	var id record.WriteID
+	if c.Call != "" {
+		id = coord.Call{Name: "abort " + c.Call, Whole: true}.WriteID(nil)
+	}
 	m, found, err := s.findUpload(pass, bucket, u)
 	if err == nil {
-		err = m.checkAbort(&found)
+		err = m.abort(&found, id, waited)
 	}
-	if err != nil {
+	if id == 0 || !errors.Is(err, ErrNoSuchUpload) {
+		return err
+	}
+	if ended, readErr := m.read(m.Name()); readErr != nil || !ended.Live && ended.Origin.Write == id {
+		return readErr
+	}
+	return err
+}
+
+func (m *multipart) abort(found *record.Record, id record.WriteID, waited func() time.Duration) error {
+	if err := m.checkAbort(found); err != nil {
 		return err
 	}
 	seen, err := m.countInTime(m.PartsPrefix(), waited)
@@ -321,7 +336,7 @@ func (s *Service) Abort(c access.Caller, bucket string, u record.Upload) error {
 			return m.awaitClaim(&state)
 		}
 		// A condition is asked after each round's promise, which confirmPart needs. The gate is not asked again once the write is in doubt.
-		end := m.Gated(coord.Write{If: func(*record.Record) error { return m.yieldToParts(m.PartsPrefix(), seen, waited) }})
+		end := m.Gated(coord.Write{ID: id, If: func(*record.Record) error { return m.yieldToParts(m.PartsPrefix(), seen, waited) }})
 		if _, err := m.swap(state.Origin, end); err != nil {
 			return err
 		}
