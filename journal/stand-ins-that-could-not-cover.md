@@ -17,8 +17,10 @@ The tests in `internal/control` were seen to fail without their fixes.
 A tester of these fixes found three gaps. The lifecycle's schedule still went by the floor's owners. `status` counted an unreached server towards the margin.
 A second fault took away one of its two accusers, so it passed for sound again. It now stays unreached until nobody misses it (`TestTheStatusCountsOnNoServerThatItsPeersDoNotReach`).
 
-**Open: `core/02` has come back,** in one run of two. With a cut between two zones, both sides blame each other. If one side's reports come first, the other is found unreached, and now stays so.
-Its stand-ins then put two owners beyond its reach. That cause is from reading. Stand-ins should go only to a server that no credible peer reaches.
+That brought back `core/02`, in one run of two, as a tester found. With a cut between two zones, both sides blame each other. If one side's reports came first, the other was found unreached, and stayed so.
+Its stand-ins then put two owners beyond its reach. A server is now unreached only while no sound fellow owner reaches it, in at least half of its routes. The third zone reaches both sides, whichever reports first
+(`TestNobodyStandsInForEitherSideOfACutBetweenTwoZones`, `TestAnUnreachedServerGetsItsRoutesBackOnceOneZoneReachesIt`). A redeploy that waits beside such a server names it (`TestARedeployNamesAServerThatItsPeersDoNotReach`).
+Asking every server to ping each suspect was turned down: a cut between large zones would have all ping all.
 
 ## Cost
 

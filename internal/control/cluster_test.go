@@ -49,6 +49,7 @@ type cluster struct {
 	migrated map[config.ServerID]bool
 
 	unknownHosts sync.Map // what each server reports of them, by its id
+	unreached    sync.Map // likewise
 }
 
 // withCluster runs a test on servers s1, s2, ... which are dealt into three zones.
@@ -216,6 +217,9 @@ func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wi
 	report.Old = c.oldBytesOf(id)
 	if host, ok := c.unknownHosts.Load(id); ok {
 		report.UnknownHosts = []string{host.(string)}
+	}
+	if missed, ok := c.unreached.Load(id); ok {
+		report.Unreached = missed.([]config.ServerID)
 	}
 	c.answerRollCall(id, &report.Standing)
 	reply := c.call(&wire.Request{From: from, Report: report})

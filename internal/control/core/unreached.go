@@ -34,7 +34,7 @@ func (r *Heartbeats) accusers(health place.Healths) map[config.ServerID][]config
 }
 
 // findUnreached returns the servers that report, and that their peers do not reach. Both sides of a cut blame each other,
-// so only the word of a server with fewer accusers counts. Once found, a server stays so until nobody misses it.
+// so only the word of a server with fewer accusers counts. Once a server is found, any one accuser is enough.
 func (t *Term) findUnreached(health place.Healths, now time.Duration) (ids []config.ServerID) {
 	accusers := t.Heartbeats.accusers(health)
 	for id, by := range accusers {
@@ -44,7 +44,34 @@ func (t *Term) findUnreached(health place.Healths, now time.Duration) (ids []con
 		}
 	}
 	slices.Sort(ids)
-	return ids
+	return t.withoutReached(ids, accusers, health)
+}
+
+// withoutReached drops the suspects that a sound fellow owner reaches in most of their routes, as a third zone reaches both sides
+// of a cut between two. Such a server serves those routes, and stand-ins would put two owners beyond its reach.
+func (t *Term) withoutReached(suspects []config.ServerID, accusers map[config.ServerID][]config.ServerID, health place.Healths) []config.ServerID {
+	if len(suspects) == 0 {
+		return nil
+	}
+	lead := map[config.ServerID]int{} // of the routes in which it is reached, over those in which both fellows miss it
+	for owners, routes := range t.Triples {
+		for _, id := range owners {
+			if _, suspected := slices.BinarySearch(suspects, id); !suspected {
+				continue
+			}
+			misses := func(fellow config.ServerID) bool { return slices.Contains(accusers[id], fellow) }
+			reaches := func(fellow config.ServerID) bool {
+				return fellow != id && health[fellow] == place.Up && len(accusers[fellow]) < leastAccusers && !misses(fellow)
+			}
+			switch {
+			case slices.ContainsFunc(owners[:], reaches):
+				lead[id] += routes
+			case CountFunc(owners[:], misses) == len(owners)-1:
+				lead[id] -= routes
+			}
+		}
+	}
+	return slices.DeleteFunc(suspects, func(id config.ServerID) bool { return lead[id] > 0 })
 }
 
 // Unreached returns the servers that were up at the last round, and that their peers do not reach. Any task may call it.

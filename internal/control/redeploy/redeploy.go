@@ -206,6 +206,8 @@ func (r *rollout) describe() *api.RedeployState {
 	}
 	if stopping := r.at(config.Stopping); len(stopping) > 0 {
 		r.waitFor("%s to restart", r.names(stopping))
+	} else if unreached := r.Term.Unreached(); len(unreached) > 0 && r.state.Waiting != "" {
+		r.waitFor("%s, and for %s, which the other servers do not reach", r.state.Waiting, r.names(unreached))
 	}
 	r.state.Ended = r.Ended
 	return &r.state
