@@ -10,7 +10,7 @@ func planeMutants() []scriptedMutant {
 	const unconfirmed = "have not confirmed, and the command says"
 	return []scriptedMutant{
 		{"config-shown-after-one-receipt", dir, "TestAVersionWaitsForHalfOfTheServers", shown,
-			one(show, "for !canShow(voters, noted) &&", "for !slices.ContainsFunc(voters, noted) &&")},
+			one(show, "for !electors.canShow(noted) &&", "for !slices.ContainsFunc(voters, noted) &&")},
 		{"receipt-counts-for-another-server", dir, "TestAServerNotesNothingForAnotherWhoseAddressItHas", shown,
 			one(show, "case !held.MayBeOf(t.name):", "case false:")},
 		{"fenced-epoch-shows", dir, "TestAnEpochShowsNothingOnceTheNextIsAnnounced", shown,

@@ -47,7 +47,7 @@ func TestNoSingleFaultHoldsAVersionBack(t *testing.T) {
 				places[fault.placeOf(s)] = true
 			}
 			for down := range places {
-				if len(places) >= fault.among && !canShow(servers, func(s *config.Server) bool { return fault.placeOf(s) != down }) {
+				if len(places) >= fault.among && !(electorate{voters: servers}).canShow(func(s *config.Server) bool { return fault.placeOf(s) != down }) {
 					t.Fatalf("%swithout %s", describeFleet(servers), down)
 				}
 			}
@@ -60,10 +60,10 @@ func TestServersThatVouchIncludeOneThatHasNotedEachVersion(t *testing.T) {
 		var showing, vouching []int
 		for set := range 1 << len(servers) {
 			in := func(s *config.Server) bool { return set>>s.ID&1 != 0 }
-			if canShow(servers, in) {
+			if (electorate{voters: servers}).canShow(in) {
 				showing = append(showing, set)
 			}
-			if canStart(servers, in) {
+			if (electorate{voters: servers}).canStart(in) {
 				vouching = append(vouching, set)
 			}
 		}
@@ -80,7 +80,7 @@ func TestTwoHostsOfThreeVouchHoweverLargeTheThirdIs(t *testing.T) {
 	for _, host := range strings.Split("aaabc", "") {
 		servers = append(servers, &config.Server{Address: host + ":1"})
 	}
-	if !canStart(servers, func(s *config.Server) bool { return s.Host() != "a" }) {
+	if !(electorate{voters: servers}).canStart(func(s *config.Server) bool { return s.Host() != "a" }) {
 		t.Error("they do not")
 	}
 }
@@ -141,5 +141,33 @@ func TestAMemberJoinsWhileAVersionWaitsForNotes(t *testing.T) {
 	p.holdBack()
 	p.config = shown
 	p.start(2)
+	p.expectConfig(0, 1, 2)
+}
+
+// The first zone has s1 and s4, and so s2 and s3 outweigh it.
+func TestTheConfigChangesWithOneFaultBesideAServerThatARedeployHasStopped(t *testing.T) {
+	p := runningPlane(t, 3)
+	d := config.Delta{Redeploy: &config.Redeploy{Driver: 1, Turns: []config.Turn{{Server: 2, Stage: config.Stopping, Excused: true}}}}
+	for i, zone := range strings.Split("abca", "") {
+		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1), Zone: zone, Address: p.servers[i].address})
+	}
+	p.appendDelta(d.Encode())
+	p.expectConfig(0, 1, 2)
+	p.teach(0, 1, 2, 3)
+	rollBack := p.save(0, 1, 2)
+	p.stopServers(1, 2)
+	p.append(1)
+	p.expectConfig(0, 1, 2)
+	p.teach(0, 3)
+
+	// The other two know nothing of that version, so they cannot vouch for members with old disks.
+	p.stop(0, 1, 2)
+	rollBack()
+	p.stopServers(0, 3)
+	p.startServer(1)
+	p.startServer(2)
+	p.start(0, 1, 2)
+	p.expectRefusal("most servers must answer")
+	p.startServer(0)
 	p.expectConfig(0, 1, 2)
 }

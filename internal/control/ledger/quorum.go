@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 )
@@ -8,16 +10,33 @@ import (
 // quorumFormat is the first format whose members all keep to canShow. A member of format 4 shows a version after two receipts.
 const quorumFormat = format.Five
 
+// electorate is the servers that note the version after a config.
+type electorate struct {
+	voters []*config.Server
+	// staying leaves out those that a redeploy may have stopped. It is nil if there are none.
+	staying []*config.Server
+}
+
+func electorateOf(c *config.Config) electorate {
+	e := electorate{voters: c.Voters()}
+	// A member of format 5 would start on the word of servers that are none of those.
+	if excused := c.Excused(); len(excused) > 0 && c.Format >= format.Six {
+		e.staying = slices.DeleteFunc(slices.Clone(e.voters), func(s *config.Server) bool { return slices.Contains(excused, s.ID) })
+	}
+	return e
+}
+
 // canShow reports whether enough voters have noted a version for it to be shown: half of them by weight, or all
 // that stand outside one host. Half is enough because canStart needs more than half. So the config still changes
 // without one of two equal zones, or without a zone and one more of six servers.
-func canShow(voters []*config.Server, noted func(*config.Server) bool) bool {
-	return config.Weigh(voters, noted) >= 0 || onOneOfSeveralHosts(voters, not(noted))
+// During a redeploy most of the staying voters are enough too, so a stopped server is no fault.
+func (e electorate) canShow(noted func(*config.Server) bool) bool {
+	return config.Weigh(e.voters, noted) >= 0 || onOneOfSeveralHosts(e.voters, not(noted)) || config.Weigh(e.staying, noted) > 0
 }
 
 // canStart reports whether the voters that answer include one of every set that canShow accepts.
-func canStart(voters []*config.Server, answers func(*config.Server) bool) bool {
-	return !canShow(voters, not(answers))
+func (e electorate) canStart(answers func(*config.Server) bool) bool {
+	return !e.canShow(not(answers))
 }
 
 func not(in func(*config.Server) bool) func(*config.Server) bool {

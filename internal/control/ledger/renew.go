@@ -67,7 +67,7 @@ func (s *session) couldBeFounded(c *config.Config) bool {
 	}) {
 		answers[a.address] = a.err == nil
 	}
-	return canStart(c.Voters(), func(voter *config.Server) bool { return answers[voter.Address] })
+	return electorateOf(c).canStart(func(voter *config.Server) bool { return answers[voter.Address] })
 }
 
 // AwaitRenewal waits until no member that answers has a directory which a secret that it has retired may open.

@@ -222,7 +222,7 @@ func TestAQuorumOfServersWeighsEachZoneTheSame(t *testing.T) {
 			servers = append(servers, &config.Server{Name: zone, Zone: strings.ToUpper(zone), Address: "host:1"})
 		}
 		in := func(s *config.Server) bool { return s.Name == s.Zone }
-		if canShow(servers, in) != want.shows || canStart(servers, in) != want.starts {
+		if (electorate{voters: servers}).canShow(in) != want.shows || (electorate{voters: servers}).canStart(in) != want.starts {
 			t.Errorf("%s: want %+v", fleet, want)
 		}
 	}
