@@ -420,6 +420,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### Drains, redeploys, loans and upgrades
 
 - [A redeploy and one more fault froze the config](a-redeploy-and-a-fault-froze-the-config.md)
+- [The pieces of replaced files held up a redeploy](dead-strays-held-up-a-redeploy.md)
 - [A drained server took files again once it was wiped (K5)](a-wiped-drained-server.md)
 - [An import in format 4 dropped rules or ended the members](an-import-in-format-4.md)
 - [One crash in an upgrade from 0.4.0 refused every team's key](a-waiting-version-in-format-4.md)

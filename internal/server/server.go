@@ -185,7 +185,7 @@ func (s *Server) Boot() error {
 		Runtime: s.Runtime, Tasks: s.tasks, Peers: r.peers, Pieces: s.Pieces, Log: s.Log,
 		Progressed: reporter.Notify, Diskless: s.Diskless, Memory: s.RepairBytes, Page: s.ScanPage,
 		Inventory: storedInventory{s.Store},
-		Judge:     func(held []pieces.Info) (live, dead []record.BlobID, unnamed int64) { return r.reclaim.Judge(held) },
+		Judge:     func(held []pieces.Info) (_, _ []record.BlobID, _, _ int64) { return r.reclaim.Judge(held) },
 	})
 	if err != nil {
 		return err

@@ -16,6 +16,11 @@ import (
 // salvagedHolders gives up on all the holders of a blob, and returns one of them, which is still down.
 func salvagedHolders(t *testing.T) (s restorable, holder *node, blob record.BlobID) {
 	s = newRestorable(t, 6)
+	holder, blob = s.salvageHolders()
+	return s, holder, blob
+}
+
+func (s restorable) salvageHolders() (holder *node, blob record.BlobID) {
 	owners := s.config.Route(1).Last().Owners
 	outlasts := func(owner config.ServerID) bool { return !slices.Contains(s.membersOf(blob), owner) }
 	for i := 0; ; i++ { // until the blob's record will outlast its holders
@@ -23,7 +28,7 @@ func salvagedHolders(t *testing.T) (s restorable, holder *node, blob record.Blob
 		if slices.ContainsFunc(owners[:], outlasts) {
 			break
 		}
-		s.do(t, s.nodes[i%len(s.nodes)], putOf("b", "kept", 20<<10))
+		s.do(s.t, s.nodes[i%len(s.nodes)], putOf("b", "kept", 20<<10))
 		s.Run(10 * time.Second)
 	}
 	var lost []*node
@@ -38,7 +43,7 @@ func salvagedHolders(t *testing.T) (s restorable, holder *node, blob record.Blob
 		return err
 	})
 	s.Run(time.Minute)
-	return s, lost[0], blob
+	return lost[0], blob
 }
 
 func (s *sim) restartControls() {
@@ -72,4 +77,23 @@ func TestADrainOutlastsTheCrashOfASalvagedServerAndOfTheController(t *testing.T)
 	s.kill(back)
 	s.restartControls()
 	succeeds(t, s.orderAndWait(follow))
+}
+
+// The piece is proved dead only under a floor that is fixed after its era has closed, and no renewal is due for an hour.
+func TestThePieceOfAFileThatWasWrittenAgainHoldsUpNoWait(t *testing.T) {
+	s := restorable{sim: scriptedWith(t, 6, config.Settings{LookBack: time.Second, RenewEvery: time.Hour, Grace: 5 * time.Minute, ReplaceAfter: time.Hour}, "b"), t: t}
+	s.do(t, s.nodes[0], putOf("b", "kept", 20<<10))
+	s.Run(time.Second)
+	back, blob := s.salvageHolders()
+	s.do(t, s.nodes[slices.IndexFunc(s.nodes, (*node).serving)], putOf("b", "kept", 20<<10))
+	s.Run(time.Minute)
+	s.boot(back)
+	s.awaitOrFail(t, "the boot", back.serving)
+	succeeds(t, s.orderAndWait(func(c *admin.Client) error {
+		_, err := c.Wait(context.Background(), api.Complete, time.Minute, nil)
+		return err
+	}))
+	if !s.hasPiece(back, blob) {
+		t.Error("the piece has been proved dead, so this shows nothing")
+	}
 }

@@ -31,14 +31,14 @@ func (c *Comparison) IsOver(down []config.ServerID) bool {
 	return len(c.goals) == 0
 }
 
-// harmlessStrays counts a group's surplus pieces that were released after this server had left it. There is no telling
-// while its disks may be backups that a salvage has done without: the record that names one may have yet to come back with them.
+// harmlessStrays counts a group's surplus pieces that were released after this server had left it. If a salvage may have
+// done without its disks, the record that names a piece may have yet to come back with them, until the piece's route has completed.
 func (h *Holder) harmlessStrays(cfg *config.Config, id record.GroupID) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	self, c := cfg.Server(h.Peers.Self), cfg.Group(id)
 	if self.WrittenOff || self.Lost > h.stock.Cleared && (c == nil || c.Salvaged) {
-		return 0
+		return h.shedder.kept[id].final
 	}
 	return h.shedder.kept[id].unnamed
 }

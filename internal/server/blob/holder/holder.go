@@ -42,8 +42,8 @@ type Options struct {
 	// Diskless is told, at every tick, that no disk works. Only a restart can bring one back.
 	Diskless func(error)
 	// Judge says which of some pieces are of blobs that a record names, and which are proven dead. It may leave any open.
-	// unnamed counts the open ones whose owners have answered.
-	Judge func([]pieces.Info) (live, dead []record.BlobID, unnamed int64)
+	// unnamed counts the open ones whose owners have answered, and final those of them that no record from a backup can come to name.
+	Judge func([]pieces.Info) (live, dead []record.BlobID, unnamed, final int64)
 	// Memory bounds the bytes of the pieces that are being fetched, Page the blobs in one answer to a comparison,
 	// and Batch the pieces in one message. Zero is the default.
 	Memory      int64

@@ -110,7 +110,7 @@ func (m *mending) mayBeNeeded(ids []record.BlobID) (suspects []record.BlobID) {
 			stubs = append(stubs, pieces.Info{ID: s.blob, Key: key})
 		}
 	}
-	live, _, _ := m.Judge(stubs)
+	live, _, _, _ := m.Judge(stubs)
 	return append(suspects, slices.DeleteFunc(owed, func(id record.BlobID) bool { return !slices.Contains(live, id.Blob()) })...)
 }
 

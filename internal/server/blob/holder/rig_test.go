@@ -112,7 +112,7 @@ type blob struct {
 }
 
 // judge stands in for the owners of the keys. A record names each blob that has been acknowledged, until it is released.
-func (r *rig) judge(held []pieces.Info) (live, dead []record.BlobID, unnamed int64) {
+func (r *rig) judge(held []pieces.Info) (live, dead []record.BlobID, unnamed, final int64) {
 	for _, p := range held {
 		switch b := r.blobs[slices.IndexFunc(r.blobs, func(b *blob) bool { return b.ID == p.ID.Blob() })]; {
 		case b.ownersDown:
@@ -124,7 +124,7 @@ func (r *rig) judge(held []pieces.Info) (live, dead []record.BlobID, unnamed int
 			dead = append(dead, p.ID)
 		}
 	}
-	return live, dead, unnamed
+	return live, dead, unnamed, 0
 }
 
 func (b *blob) acknowledged() bool {

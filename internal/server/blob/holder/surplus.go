@@ -50,7 +50,8 @@ type keptGroup struct {
 	stranded bool
 	code     config.Code
 	// unnamed counts those that no holder has and no record was found to name. Only the proof is missing, which can take until a renewal.
-	unnamed int64
+	// final counts those of them whose routes take no more records from backups.
+	unnamed, final int64
 }
 
 // Stranded returns the groups that are deleted, sealed or too narrow, and of which this server has a live piece. It does not block.
@@ -219,9 +220,10 @@ func (s *shedding) judge(ids []record.BlobID) (live, dead []record.BlobID) {
 	if len(infos) == 0 {
 		return nil, nil
 	}
-	live, dead, unnamed := s.Judge(infos)
+	live, dead, unnamed, final := s.Judge(infos)
 	if !s.unheard {
 		s.unnamed += unnamed
+		s.final += final
 	}
 	return live, dead
 }
