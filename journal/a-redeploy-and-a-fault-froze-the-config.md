@@ -7,9 +7,10 @@
 **Cause.** A version of the config needs receipts from half of the servers, by the weight of their zones. The stopped server kept its weight.
 
 **Fix.** From format 6, receipts from most of the servers that the redeploy has not excused are enough too. The rule for starting the control plane is the complement of that one, so it follows by itself.
+The script then still got 503 for a new bucket, since no server that was up could stand in for the stopped one. The one that is down now does.
 
 **Cost.** While a server is excused, members that all start afresh need a server of each such set too. Any one server or zone that they could do without before, they still can, unless it is most of the servers that stay.
 
 **Turned down.** The first attempt took excused servers out of the voters. If the largest zone had then been lost, the stopped server could not have booted again, as it can now.
 
-**Test.** `TestTheConfigChangesWithOneFaultBesideAServerThatARedeployHasStopped`.
+**Test.** `TestTheConfigChangesWithOneFaultBesideAServerThatARedeployHasStopped`, `TestBucketsAreMadeWithOneFaultBesideAServerThatARedeployHasStopped`.

@@ -234,6 +234,17 @@ func (d *Draft) staffNewBucket(home config.Owners) (config.Owners, bool) {
 	d.Claimed[id] = struct{}{}
 	first := config.Window{Num: 1, Owners: home, FixedAt: d.Config.Version + 1}
 	owners := d.staff(&config.Route{ID: id, Windows: []config.Window{first}}, home)
+	// With one more fault in a small cluster, only a server that is down is left to stand in. The other two serve.
+	if slot := slices.IndexFunc(owners[:], d.Resting); slot >= 0 {
+		for _, id := range d.Placement().Servers {
+			spare := owners
+			spare[slot] = id
+			if d.Health[id] == place.Down && !d.Resting(id) && !home.Has(id) && !owners.Has(id) && d.writable(spare) >= config.Quorum {
+				owners = spare
+				break
+			}
+		}
+	}
 	if slices.ContainsFunc(owners[:], d.Resting) {
 		return home, false
 	}
