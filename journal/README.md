@@ -476,6 +476,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ### Keys, secrets and signatures
 
+- [A new controller forgot that a server had been replaced](a-new-controller-forgot-a-replacement.md)
 - [A version 2 URL dropped its condition (K12)](a-version-2-url-that-overwrote.md)
 - [`key revoke` succeeded while a former server took the key](a-revocation-and-former-servers.md)
 - [A retired secret still opened the members' disks](a-retired-secret-in-etcd.md)

@@ -115,6 +115,7 @@ func (t *controller) round() {
 	t.noteReaches(d.Draft)
 	t.stepCalendar(d.Draft)
 	d.NoteStrays()
+	d.ForgetFormer()
 
 	began := m.rt.Elapsed()
 	err := m.commit(d.Draft, len(decided) > 0)

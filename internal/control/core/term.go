@@ -11,6 +11,7 @@ import (
 
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -103,8 +104,9 @@ func (t *Term) Observe(next *config.Config, changed []config.RouteID) {
 		if old == nil || old.Zone != s.Zone || old.Address != s.Address || old.Weight != s.Weight || old.Leaves != s.Leaves {
 			t.copysets, t.ServersChanged = nil, now
 		}
-		if old != nil && old.Address != s.Address {
-			t.replacedAt.Store(int64(now))
+		// Before format 6, a new term cannot tell whether its predecessor has just seen that happen.
+		if old != nil && old.Address != s.Address || t.Config.Version == 0 && (s.HasFormer || next.Format < format.Six) {
+			t.replacedAt.Store(int64(max(now, 1)))
 		}
 		if state := &t.Servers[s.ID]; state.boot != s.Boot {
 			// Giving up on a server changes its boot too, but not its log.

@@ -69,6 +69,8 @@ type Delta struct {
 	DropKeys []KeyID `msg:",omitempty"`
 	// TakeRemovals gives a standby's buckets those of their source. They need format 6.
 	TakeRemovals []Removals `msg:",omitempty"`
+	// ForgetFormer clears servers' HasFormer.
+	ForgetFormer []ServerID `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

@@ -229,8 +229,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(55)
-	var zb0001Mask uint64 /* 55 bits */
+	zb0001Len := uint32(56)
+	var zb0001Mask uint64 /* 56 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -443,6 +443,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.TakeRemovals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000000
+	}
+	if z.ForgetFormer == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1125,6 +1129,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 				for za0048 := range z.TakeRemovals[za0047].What {
 					o = msgp.AppendString(o, string(z.TakeRemovals[za0047].What[za0048]))
 				}
+			}
+		}
+		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
+			// string "ForgetFormer"
+			o = append(o, 0xac, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetFormer)))
+			for za0049 := range z.ForgetFormer {
+				o = msgp.AppendUint32(o, uint32(z.ForgetFormer[za0049]))
 			}
 		}
 	}
@@ -3041,6 +3053,33 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "ForgetFormer":
+			var zb0095 uint32
+			zb0095, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForgetFormer")
+				return
+			}
+			if zb0095 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.ForgetFormer) >= int(zb0095) {
+				z.ForgetFormer = (z.ForgetFormer)[:zb0095]
+			} else {
+				z.ForgetFormer = make([]ServerID, zb0095)
+			}
+			for za0049 := range z.ForgetFormer {
+				{
+					var zb0096 uint32
+					zb0096, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ForgetFormer", za0049)
+						return
+					}
+					z.ForgetFormer[za0049] = ServerID(zb0096)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3229,6 +3268,7 @@ func (z *Delta) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(string(z.TakeRemovals[za0047].What[za0048]))
 		}
 	}
+	s += 13 + msgp.ArrayHeaderSize + (len(z.ForgetFormer) * (msgp.Uint32Size))
 	return
 }
 

@@ -56,6 +56,8 @@ type Server struct {
 	GivenUp bool `msg:",omitempty"`
 	// Encryption is that of its latest boot. A boot before format 5 counts as Plain.
 	Encryption Encryption `msg:",omitempty"`
+	// HasFormer is set, from format 6, by a boot at another address, until a process at the old one can no longer trust its keys.
+	HasFormer bool `msg:",omitempty"`
 }
 
 // Encryption says how well a server's folders are protected.
@@ -117,6 +119,7 @@ func (e *editor) boot(b Boot) error {
 	if old := e.ServerNamed(b.Name); old != nil {
 		s = *old
 		s.HasStrays = e.Format >= StraysFormat && e.LeavesAfterSalvage(old)
+		s.HasFormer = old.HasFormer || e.Format >= format.Six && old.Address != b.Address
 	}
 	s.Zone, s.Weight, s.Address, s.Endpoint, s.Domains = b.Zone, b.Weight, b.Address, b.Endpoint, b.Domains
 	s.Build, s.Formats = b.Build, b.Formats
@@ -132,4 +135,8 @@ func (e *editor) boot(b Boot) error {
 	}
 	e.setServer(&s)
 	return cmp.Or(require(b.Name != "", "a server needs a name"), e.checkServer(&s), e.renewGroupsOf(s.ID, b.Intact))
+}
+
+func (e *editor) forgetFormer(id ServerID) error {
+	return cmp.Or(e.editServer(id, func(s *Server) { s.HasFormer = false }), require(e.Format >= format.Six, "that needs format 6"))
 }

@@ -38,8 +38,8 @@ func (z Encryption) Msgsize() (s int) {
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -72,6 +72,10 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Encryption == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.HasFormer == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -171,6 +175,11 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Encryption"
 			o = append(o, 0xaa, 0x45, 0x6e, 0x63, 0x72, 0x79, 0x70, 0x74, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint8(o, uint8(z.Encryption))
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "HasFormer"
+			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
+			o = msgp.AppendBool(o, z.HasFormer)
 		}
 	}
 	return
@@ -369,6 +378,12 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Encryption = Encryption(zb0009)
 			}
+		case "HasFormer":
+			z.HasFormer, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasFormer")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -387,7 +402,7 @@ func (z *Server) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 11 + msgp.Uint8Size
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 11 + msgp.Uint8Size + 10 + msgp.BoolSize
 	return
 }
 

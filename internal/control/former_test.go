@@ -1,0 +1,31 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/wire"
+)
+
+func TestANewControllerKnowsThatAReplacedProcessMayTrustItsKeys(t *testing.T) {
+	withCluster(t, 3, Options{}, func(c *cluster) {
+		trust := func() time.Duration { return must(c.admin.Status())(c).FormerTrust }
+		c.failOver()
+		time.Sleep(time.Second)
+		equal(c, "the trust, with no replacement", trust(), 0)
+
+		c.kill(1)
+		elsewhere := c.registration(1, false)
+		elsewhere.Register.Boot.Address = "elsewhere:1"
+		equal(c, "the boot elsewhere", c.call(elsewhere).Status, wire.OK)
+		c.failOver()
+		time.Sleep(time.Second)
+		equal(c, "a revocation outwaits the replaced process", trust() >= api.KeysTrustedFor-time.Second, true)
+
+		time.Sleep(2 * api.KeysTrustedFor)
+		c.failOver()
+		time.Sleep(time.Second)
+		equal(c, "the trust, long afterwards", trust(), 0)
+	})
+}
