@@ -116,6 +116,7 @@ func (t *controller) round() {
 	t.stepCalendar(d.Draft)
 	d.NoteStrays()
 	d.ForgetFormer()
+	d.NoteRefutations()
 
 	began := m.rt.Elapsed()
 	err := m.commit(d.Draft, len(decided) > 0)

@@ -78,7 +78,7 @@ func (s *Server) checkDisk(cfg *config.Config, before *config.Server, boot *conf
 	if in := s.interim.Load(); in == nil || in.peers.Boot != before.Boot {
 		forgot, err = owner.ForgotAFloor(s.Store, cfg, before)
 	}
-	boot.Intact = !forgot && !slices.ContainsFunc(seen, func(p record.Position) bool { return !s.Store.Continues(p) })
+	boot.Intact = !forgot && !cfg.MustBootAsLost(before) && !slices.ContainsFunc(seen, func(p record.Position) bool { return !s.Store.Continues(p) })
 	boot.InDoubt = boot.Intact && !known && !left && before.Formats.Newest >= leavesProof
 	return err
 }

@@ -21,6 +21,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 	var last *wire.Request
 	var unsent backlog
 	var deposits depositor
+	passed := doubtedBoots{}
 	rollCalls := s.startRollCalls(r, progressed)
 	measured, allLoads := s.Runtime.Elapsed(), true
 	// The next report goes at the next tick, or soon after there is progress.
@@ -76,6 +77,7 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		asked := s.Runtime.Elapsed()
 		report.Clock, report.Time = config.TimeOf(s.Runtime.Now()), s.clock.Read()
 		req := &wire.Request{From: r.peers.Sender(), Report: report}
+		report.Refuting = s.refutations(passed) // by a config that is no older than the stamp says
 		reply, err := s.sendReport(req)
 		if err != nil || reply.Report == nil {
 			all, term = true, 0 // a server that cannot hear is of no use, and must not pass for healthy

@@ -75,21 +75,47 @@ func (s *Server) answeringPeers() *peers.Peers {
 
 // testify adds what this server has saved to the answer from its memory. It needs no boot, since after a power cut all start at once.
 func (s *Server) testify(req *wire.Request, remembered *wire.Reply) *wire.Reply {
-	name := fmt.Sprintf("witness/%08x", req.Witness.Server)
-	var saved wire.Sender
-	values, err := s.Store.Values(name)
-	if err == nil && len(values) > 0 {
-		_, err = saved.UnmarshalMsg(values[0].Data)
-	}
+	saved, err := s.savedStamp(req.Witness.Server)
 	if err == nil && req.Witness.Keep && isFurther(req.From, saved) {
 		stamp := wire.Sender{Server: req.From.Server, Boot: req.From.Boot, Log: req.From.Log}
 		encoded, _ := stamp.MarshalMsg(nil) // it cannot fail
-		err = s.Store.Submit(records.Batch{Values: []records.Value{{Name: name, Data: encoded}}}).Wait()
+		err = s.Store.Submit(records.Batch{Values: []records.Value{{Name: stampName(req.Witness.Server), Data: encoded}}}).Wait()
 	}
 	if err != nil || !isFurther(saved, *cmp.Or(remembered.Witness, &wire.Sender{})) {
 		return remembered
 	}
 	return &wire.Reply{From: remembered.From, Witness: &saved}
+}
+
+func stampName(of config.ServerID) string { return fmt.Sprintf("witness/%08x", of) }
+
+// savedStamp returns zero if this server keeps none.
+func (s *Server) savedStamp(of config.ServerID) (saved wire.Sender, _ error) {
+	values, err := s.Store.Values(stampName(of))
+	if err == nil && len(values) > 0 {
+		_, err = saved.UnmarshalMsg(values[0].Data)
+	}
+	return saved, err
+}
+
+// doubtedBoots remembers the boots that this server has nothing against. It belongs to one task.
+type doubtedBoots map[config.ServerID]config.Version
+
+// refutations returns the stamps that show a disk in doubt to be old. This server may have been down during that disk's check.
+func (s *Server) refutations(passed doubtedBoots) (stamps []wire.Sender) {
+	for other := range s.follower.newest.Current().Servers() {
+		if other.Doubted <= max(other.Lost, other.Refuted, passed[other.ID]) {
+			continue
+		}
+		switch saved, err := s.savedStamp(other.ID); {
+		case err != nil:
+		case other.Refutes(saved.Boot, saved.Log):
+			stamps = append(stamps, saved)
+		default:
+			passed[other.ID] = other.Doubted
+		}
+	}
+	return stamps
 }
 
 func isFurther(a, b wire.Sender) bool {

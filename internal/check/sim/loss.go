@@ -188,6 +188,9 @@ func (t tap) Send(address string, req *wire.Request, timeout time.Duration, done
 	case l != nil && req.Register != nil:
 		t.register(l, req.Register)
 	case req.Register != nil && !req.Register.Boot.Intact && req.Register.Previous == t.s.config.Server(t.n.id).Boot && !t.n.rotten:
+		if t.n.forgotAt != 0 && t.s.config.MustBootAsLost(t.s.config.Server(t.n.id)) {
+			break // an earlier check has missed that it went back
+		}
 		t.s.failf(Restart, "%s failed the disk check, though its disk is whole", t.n.name)
 	}
 	t.next.Send(address, req, timeout, func(reply *wire.Reply, err error) {

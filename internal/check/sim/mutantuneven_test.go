@@ -30,6 +30,8 @@ func unevenMutants() []scriptedMutant {
 			"restart: ", one("server/diskcheck.go", "in == nil || ", "true || ")},
 		{"no-saved-witness", "check/sim", "TestADiskFromAMinuteWithNoControlPlaneIsFoundOutAfterAPowerCut",
 			"value: ", one("server/testimony.go", "req.Witness.Keep && ", "false && ")},
+		{"no-late-witness", "check/sim", "TestResumeHeedsAKeeperThatHasMissedTheDiskCheck",
+			"whose disk has gone back", one("proto/config/refuted.go", "shown.Seq > s.Log.Seq", "false")},
 
 		{"wait-counts-from-a-read", "sys/arrival", "TestABodyThatWasHeldUpIsLateBeforeItsFirstRead", "waited", unaware},
 		{"pause-waits-for-a-beat", "sys/arrival", "TestAPauseCountsBeforeTheHeartbeatHasNoticedIt", "waited", unaware},

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 )
 
@@ -54,6 +55,49 @@ func TestARevocationOutwaitsAFormerServerThatIsCutOff(t *testing.T) {
 		s.revokeBut(t, key)
 		if since := s.Elapsed() - cut; since < api.KeysTrustedFor {
 			t.Errorf("replaced: %v. The revocation is confirmed %v after the cut, when %s still trusts its keys", replaced, since, former.name)
+		}
+	}
+}
+
+func TestResumeHeedsAKeeperThatHasMissedTheDiskCheck(t *testing.T) {
+	for _, wentBack := range []bool{false, true} {
+		s, _, back, third := trio(t)
+		mend := s.stopLedger()
+		backup := back.disk.Clone(s.Rand)
+		for range 6 {
+			s.awaitOK("the put", s.beginPut(back, false))
+			s.wait(10 * time.Second)
+		}
+		for _, n := range s.nodes {
+			s.cutPower(n)
+		}
+		s.changeController()
+		if wentBack {
+			s.replaceDisk(back, backup.Synced(s.Rand))
+		}
+		mend()
+		for _, n := range []*node{back, third} {
+			s.boot(n)
+			s.until("the boot", n.serving)
+		}
+		s.changeController()
+		err := s.orderAndWait(func(c *admin.Client) error {
+			_, err := c.Resume(api.Resume{})
+			return err
+		})
+		if !wentBack {
+			succeeds(t, err)
+			continue
+		}
+		if err == nil {
+			t.Fatal("value: the old disk is trusted")
+		}
+		failsWith(t, err, back.name+" has gone back")
+		s.kill(back)
+		s.boot(back)
+		s.until("the second boot", back.serving)
+		if got := s.config.Server(back.id); got.Lost != got.Boot {
+			t.Error("value: the old disk has passed another check")
 		}
 	}
 }

@@ -2,9 +2,11 @@ package routes
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
@@ -69,6 +71,9 @@ func (d *Draft) Resume(order *api.Resume) (*api.Resumed, error) {
 		return nil, errors.New("the cluster's upgrade to format 5 has not ended: start the servers that are down, " +
 			"even with empty disks, or give them up with `baton salvage`")
 	}
+	if err := d.checkTrust(waiting); err != nil {
+		return nil, err
+	}
 	if !order.DryRun {
 		for _, r := range waiting {
 			d.resume(r)
@@ -77,6 +82,25 @@ func (d *Draft) Resume(order *api.Resume) (*api.Resumed, error) {
 	}
 	slices.Sort(buckets)
 	return &api.Resumed{Waiting: stopped.ForResume, Buckets: slices.Compact(buckets), DryRun: order.DryRun}, nil
+}
+
+// checkTrust refuses to resume routes on a disk that is known to have gone back. It first waits for the word of every server that is up.
+func (d *Draft) checkTrust(routes []*config.Route) error {
+	var doubted config.Version
+	for _, r := range routes {
+		for _, id := range inDoubt(d.Config, r, d.notDown) {
+			s := d.Config.Server(id)
+			if slices.ContainsFunc(r.Consulted(r.Last().Num), func(w config.Window) bool { return s.LacksWritesOf(&w) }) {
+				return fmt.Errorf("the disk of %s has gone back, and may lack writes: start the servers that are down, "+
+					"or restart %[1]s so that it counts as lost, and see `baton status`", s.Name)
+			}
+			doubted = max(doubted, s.Doubted)
+		}
+	}
+	if doubted != 0 && !d.KnowsRefutations(doubted) {
+		return core.ErrUnmeasured
+	}
+	return nil
 }
 
 func (d *Draft) resume(r *config.Route) {
@@ -96,6 +120,10 @@ func (d *Draft) resumeUnasked(r *config.Route) {
 		changed = max(changed, d.Term.Servers[id].Seen, d.Term.Servers[id].DownSince)
 	}
 	if !d.passed(r, changed+wait) {
+		return
+	}
+	if d.checkTrust([]*config.Route{r}) != nil {
+		d.passed(r, d.Elapsed+core.Silence)
 		return
 	}
 	d.resume(r)

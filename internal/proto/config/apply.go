@@ -21,7 +21,7 @@ func (c *Config) Apply(encoded []byte) (*Config, []RouteID, error) {
 	err := cmp.Or(
 		e.raiseFormat(d.Format), e.identify(d.Cluster), e.set(d.Settings), each(d.Strays, e.noteStrays),
 		e.setSite(d.Site), each(d.RevokeTokens, e.revokeToken),
-		each(d.ForgetFormer, e.forgetFormer), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
+		each(d.ForgetFormer, e.forgetFormer), each(d.Refute, e.refute), each(d.Boots, e.boot), each(d.Leave, e.leave), each(d.GiveUp, e.giveUp),
 		each(d.Migrated, e.migrated),
 		each(d.CompleteGroups, e.completeGroup), each(d.CreateGroups, e.createGroup), each(d.WidenGroups, e.widenGroup),
 		each(d.MoveSlots, e.moveSlot),

@@ -71,6 +71,8 @@ type Delta struct {
 	TakeRemovals []Removals `msg:",omitempty"`
 	// ForgetFormer clears servers' HasFormer.
 	ForgetFormer []ServerID `msg:",omitempty"`
+	// Refute sets servers' Refuted.
+	Refute []ServerID `msg:",omitempty"`
 }
 
 // Boot registers a start of a server. A new name joins the cluster.

@@ -229,8 +229,8 @@ func (z *Boot) Msgsize() (s int) {
 func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(56)
-	var zb0001Mask uint64 /* 56 bits */
+	zb0001Len := uint32(57)
+	var zb0001Mask uint64 /* 57 bits */
 	_ = zb0001Mask
 	if z.Cluster.IsZero() {
 		zb0001Len--
@@ -447,6 +447,10 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ForgetFormer == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000000
+	}
+	if z.Refute == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1137,6 +1141,14 @@ func (z *Delta) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ForgetFormer)))
 			for za0049 := range z.ForgetFormer {
 				o = msgp.AppendUint32(o, uint32(z.ForgetFormer[za0049]))
+			}
+		}
+		if (zb0001Mask & 0x100000000000000) == 0 { // if not omitted
+			// string "Refute"
+			o = append(o, 0xa6, 0x52, 0x65, 0x66, 0x75, 0x74, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Refute)))
+			for za0050 := range z.Refute {
+				o = msgp.AppendUint32(o, uint32(z.Refute[za0050]))
 			}
 		}
 	}
@@ -3080,6 +3092,33 @@ func (z *Delta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.ForgetFormer[za0049] = ServerID(zb0096)
 				}
 			}
+		case "Refute":
+			var zb0097 uint32
+			zb0097, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refute")
+				return
+			}
+			if zb0097 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Refute) >= int(zb0097) {
+				z.Refute = (z.Refute)[:zb0097]
+			} else {
+				z.Refute = make([]ServerID, zb0097)
+			}
+			for za0050 := range z.Refute {
+				{
+					var zb0098 uint32
+					zb0098, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Refute", za0050)
+						return
+					}
+					z.Refute[za0050] = ServerID(zb0098)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3268,7 +3307,7 @@ func (z *Delta) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(string(z.TakeRemovals[za0047].What[za0048]))
 		}
 	}
-	s += 13 + msgp.ArrayHeaderSize + (len(z.ForgetFormer) * (msgp.Uint32Size))
+	s += 13 + msgp.ArrayHeaderSize + (len(z.ForgetFormer) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Refute) * (msgp.Uint32Size))
 	return
 }
 

@@ -58,6 +58,8 @@ type Server struct {
 	Encryption Encryption `msg:",omitempty"`
 	// HasFormer is set, from format 6, by a boot at another address, until a process at the old one can no longer trust its keys.
 	HasFormer bool `msg:",omitempty"`
+	// Refuted, from format 6, is the last doubted boot whose disk has since been shown to have gone back. No resume reaches behind it.
+	Refuted Version `msg:",omitempty"`
 }
 
 // Encryption says how well a server's folders are protected.

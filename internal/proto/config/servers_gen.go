@@ -38,8 +38,8 @@ func (z Encryption) Msgsize() (s int) {
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -76,6 +76,10 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.HasFormer == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Refuted == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -180,6 +184,11 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "HasFormer"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
 			o = msgp.AppendBool(o, z.HasFormer)
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "Refuted"
+			o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x74, 0x65, 0x64)
+			o = msgp.AppendUint64(o, uint64(z.Refuted))
 		}
 	}
 	return
@@ -384,6 +393,16 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasFormer")
 				return
 			}
+		case "Refuted":
+			{
+				var zb0010 uint64
+				zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refuted")
+					return
+				}
+				z.Refuted = Version(zb0010)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -402,7 +421,7 @@ func (z *Server) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 11 + msgp.Uint8Size + 10 + msgp.BoolSize
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 11 + msgp.Uint8Size + 10 + msgp.BoolSize + 8 + msgp.Uint64Size
 	return
 }
 

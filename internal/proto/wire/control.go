@@ -80,6 +80,8 @@ type Report struct {
 	Heard []config.ServerID `msg:",omitempty"`
 	// Unreached are the servers that have owed it an answer for UnreachedAfter, though the controller does not call them down.
 	Unreached []config.ServerID `msg:",omitempty"`
+	// Refuting, from format 6, are the positions that it has saved for others, and that their disks in doubt fall short of.
+	Refuting []Sender `msg:",omitempty"`
 }
 
 // UnreachedAfter outlasts a stall of two owners, in which no other server could serve their routes either.

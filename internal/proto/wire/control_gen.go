@@ -694,8 +694,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Groups == nil {
 		zb0001Len--
@@ -736,6 +736,10 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Unreached == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Refuting == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1005,6 +1009,18 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Unreached[za0010].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Unreached", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Refuting"
+			o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x75, 0x74, 0x69, 0x6e, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Refuting)))
+			for za0011 := range z.Refuting {
+				o, err = z.Refuting[za0011].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Refuting", za0011)
 					return
 				}
 			}
@@ -1560,6 +1576,29 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Refuting":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refuting")
+				return
+			}
+			if zb0018 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Refuting) >= int(zb0018) {
+				z.Refuting = (z.Refuting)[:zb0018]
+			} else {
+				z.Refuting = make([]Sender, zb0018)
+			}
+			for za0011 := range z.Refuting {
+				bts, err = z.Refuting[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refuting", za0011)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1621,6 +1660,10 @@ func (z *Report) Msgsize() (s int) {
 	s += 10 + msgp.ArrayHeaderSize
 	for za0010 := range z.Unreached {
 		s += z.Unreached[za0010].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0011 := range z.Refuting {
+		s += z.Refuting[za0011].Msgsize()
 	}
 	return
 }
