@@ -330,6 +330,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ### The control plane
 
+- [Salvaged servers that are left running serve old data (open)](salvaged-servers-that-are-left-running.md)
 - [Repair filled the disks in an outage (K17 and K125)](outages-by-place.md)
 - [A member with a hung disk kept the control plane down](a-stuck-member-held-up-the-epoch.md)
 - [Rolled-back control members forked the config (K42)](rolled-back-control-members.md)
