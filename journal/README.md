@@ -359,6 +359,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ### Disks, pieces and repair
 
+- [A second fault left no group for new files](no-group-after-a-second-fault.md)
 - [M holders were away, and one bit had flipped (K1)](m-holders-away-and-a-flipped-bit.md)
 - [Six procedures did less than the manual said](six-procedures-that-fell-short.md)
 - [Servers that were restored from before the encryption did not start](restored-from-before-encryption.md)

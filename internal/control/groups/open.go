@@ -101,10 +101,12 @@ func (d *survey) usableServers() []bool {
 		full := d.space[id].Full() && d.Elapsed-d.Term.Servers[id].HadRoom >= FullAfter
 		return !dead[id] && !d.isReplaced(id) && !full
 	}
+	unreached := d.Term.Unreached()
 	working := func(id config.ServerID) bool {
-		return lasting(id) && (d.Health[id] != place.Down || d.Elapsed-d.Term.Servers[id].DownSince < avoidAfter)
+		return lasting(id) && !slices.Contains(unreached, id) && (d.Health[id] != place.Down || d.Elapsed-d.Term.Servers[id].DownSince < avoidAfter)
 	}
-	// Short outages change nothing while writers have groups with three holders. In a mass outage two will do.
+	// Short outages change nothing while writers have groups with three holders. In a mass outage two will do,
+	// unless one server is in all of those.
 	need := config.Copies
 	if core.InMassOutage(len(d.sets.Servers), len(d.sets.Servers)-core.CountFunc(d.sets.Servers, working)) ||
 		len(core.Outage(d.Config, d.sets.Servers, func(id config.ServerID) bool { return d.Health[id] == place.Down && !d.isReplaced(id) })) > 0 {
@@ -112,9 +114,13 @@ func (d *survey) usableServers() []bool {
 	}
 	needed := func(id config.ServerID) bool { return !d.isReplaced(id) }
 	tests := []func(config.ServerID) bool{working, lasting, needed, func(config.ServerID) bool { return true }}
-	if slices.ContainsFunc(d.groups, func(g Group) bool {
-		return !g.Closed && core.CountFunc(g.Holders[:config.Copies], working) >= need && (d.sets.SpansZones(g.CopyHolders()) || d.isStandIn(g))
-	}) {
+	var good openSet
+	for _, g := range d.groups {
+		if core.CountFunc(g.Holders[:config.Copies], working) >= need && (d.sets.SpansZones(g.CopyHolders()) || d.isStandIn(g)) {
+			good.add(g.Group, working)
+		}
+	}
+	if good.outlastsAFault() {
 		tests = tests[1:]
 	}
 	for _, test := range tests {
