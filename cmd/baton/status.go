@@ -51,9 +51,12 @@ func showMembers(w io.Writer, members []admin.Member) {
 	var phrases []string
 	for _, m := range members {
 		state := "down"
-		if m.Controller {
+		switch {
+		case m.Controller:
 			state = "leads"
-		} else if m.Up {
+		case m.Problem != "":
+			state = "takes no part (" + m.Problem + ")"
+		case m.Up:
 			state = "up"
 		}
 		phrases = append(phrases, m.Address+" "+state)

@@ -4,15 +4,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/orders"
+	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/control/status"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 // configWait is how long a request waits for this member to read a config that is known to exist.
@@ -143,6 +146,7 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 	case api.CommandKeys:
 		return query(m, payload, orders.ListKeys)
 	case api.CommandStatus:
+		m.awaitHealth(t)
 		return query(m, payload, t.QueryStatus)
 	case api.CommandRoutes:
 		return query(m, payload, func(c *config.Config, query api.RoutesQuery) (*api.RoutesPage, error) {
@@ -156,6 +160,14 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 		return query(m, payload, t.PlanProgress)
 	}
 	return wire.Fail(fmt.Errorf("the controller has no command %q", from.Command))
+}
+
+// awaitHealth waits until a new controller has heard from each server, or found it down. Until then it would count on the dead.
+func (m *Member) awaitHealth(t *controller) {
+	isKnown := func() bool { return !slices.Contains((*t.Health.Load())[1:], place.Unknown) }
+	for !isKnown() && m.rt.Elapsed()-t.Began < core.MeasuredAfter && m.controller.Load() == t {
+		env.Sleep(m.rt, core.Tick)
+	}
 }
 
 // query runs a command that only reads.

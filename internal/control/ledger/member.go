@@ -158,19 +158,19 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		}
 		problem = reply.Problem
 	}
+	if problem == "" && m.hangs() {
+		problem = errHangs.Error()
+	}
 	return wire.PassOn(env.Real(0), m.net, controller, req, problem)
 }
 
 // status fails while the disk hangs, so that the others count this member as absent.
 func (m *member) status(lost []string) (status, error) {
-	if m.archive.hangs() {
+	if m.hangs() {
 		return status{}, errHangs
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.isStuck() {
-		return status{}, errHangs
-	}
 	if len(lost) > 0 && m.waiting != 0 && !slices.Equal(lost, m.lost) {
 		m.Log.Warn("an operator has declared these lost for good", "lost", lost)
 		m.lost, m.declared, m.heardOnce, m.heard = lost, time.Now(), max(m.heardOnce, m.heard), 0
@@ -192,6 +192,15 @@ func (m *member) status(lost []string) (status, error) {
 		Unshown: m.session != nil && m.session.current().shown < c.version(), Encrypted: m.session != nil && !m.session.isPlain(),
 		Retired: m.retired, Stale: m.session != nil && m.session.mayOpenWith(m.retired), Renews: m.renews,
 	}, nil
+}
+
+func (m *member) hangs() bool {
+	if m.archive.hangs() {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.isStuck()
 }
 
 // isStuck reports whether the member has been entering or leaving a session for too long. etcd's own files can hold that up,

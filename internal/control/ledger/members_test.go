@@ -170,6 +170,9 @@ func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
 		return nil
 	})
 	p.append(2)
+	if reply := p.ask(hung.self, &wire.Request{Latest: &wire.Latest{}}); reply.Problem != errHangs.Error() {
+		t.Errorf("to `baton status` it answers %+v", reply)
+	}
 
 	// The other two need no word from it to begin again.
 	others := slices.DeleteFunc([]int{0, 1, 2}, func(i int) bool { return p.members[i].address == hung.self })
