@@ -421,6 +421,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ### Drains, redeploys, loans and upgrades
 
+- [A redeploy rebooted its own machine at every resume](a-redeploy-that-rebooted-itself.md)
 - [A redeploy and one more fault froze the config](a-redeploy-and-a-fault-froze-the-config.md)
 - [The pieces of replaced files held up a redeploy](dead-strays-held-up-a-redeploy.md)
 - [A drained server took files again once it was wiped (K5)](a-wiped-drained-server.md)

@@ -65,6 +65,9 @@ It finds the server in BATON_SERVER, BATON_ZONE, BATON_HOST, BATON_ADDRESS and B
 		if cache, err := os.UserCacheDir(); err == nil {
 			shell.Receipts = filepath.Join(cache, "baton", "restarts")
 		}
+		if id, err := os.ReadFile("/proc/sys/kernel/random/boot_id"); err == nil {
+			shell.BootID = string(id)
+		}
 		order.Succeeded = shell.Succeeded
 		order.Restart, order.Orphans, order.Operator = shell.Restart, shell.Running, fmt.Sprintf("process %d on %s", os.Getpid(), host)
 		order.Machine, order.Progress = host, redeployProgress()

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/sys/durable"
 )
 
 // RestartShell runs the operator's command for one server at a time.
@@ -24,6 +26,15 @@ type RestartShell struct {
 	// Receipts is a directory in which each command that succeeds leaves a file, for a redeploy that resumes.
 	// If it is empty or cannot be written, that redeploy repeats the command.
 	Receipts string
+	// BootID names this machine's present boot, or is empty. A command that reboots the machine can leave no receipt.
+	BootID string
+}
+
+// begun stands in a receipt's place while its command runs.
+type begun struct {
+	Turn, BootID string
+	// AfterReboot says that a reboot has cut short the command before this one.
+	AfterReboot bool
 }
 
 // holdLock keeps the lock in an outer shell, and closes it for the command $1. Otherwise a server that the command starts in
@@ -41,6 +52,7 @@ func (s RestartShell) Restart(t api.Turn) error {
 		return err
 	}
 	defer lock.Close()
+	s.noteBegun(t)
 	cmd := exec.Command("sh", "-c", holdLock, "sh", s.Script, receiptText(t), s.receipt(t))
 	cmd.Env = append(os.Environ(),
 		"BATON_SERVER="+t.Name, "BATON_ZONE="+t.Zone, "BATON_HOST="+host, "BATON_ADDRESS="+t.Address, "BATON_ENDPOINT="+t.Endpoint)
@@ -52,9 +64,36 @@ func (s RestartShell) Restart(t api.Turn) error {
 
 // Succeeded reports whether the command that was to stop a turn's boot has ended well on this machine.
 // A controller of 0.5.0 does not name that boot, so a receipt could be of any earlier redeploy.
+// One reboot during a command may have been a power cut. Two in a row are what the command does.
 func (s RestartShell) Succeeded(t api.Turn) bool {
+	if t.Stopped == 0 {
+		return false
+	}
+	if last, is := s.endedByReboot(t); is {
+		return last.AfterReboot && last.Turn == receiptText(t)
+	}
 	text, err := os.ReadFile(s.receipt(t))
-	return err == nil && t.Stopped != 0 && string(text) == receiptText(t)+"\n"
+	return err == nil && string(text) == receiptText(t)+"\n"
+}
+
+// noteBegun may fail, at the price of a repeat.
+func (s RestartShell) noteBegun(t api.Turn) {
+	if s.Receipts == "" || s.BootID == "" || os.MkdirAll(s.Receipts, 0o700) != nil {
+		return
+	}
+	last, rebooted := s.endedByReboot(t)
+	if text, err := json.Marshal(begun{receiptText(t), s.BootID, rebooted && !last.AfterReboot}); err == nil {
+		_ = durable.WriteFile(s.receipt(t), text)
+	}
+}
+
+// endedByReboot returns a server's last command, if that began in an earlier boot of this machine and has left no receipt.
+func (s RestartShell) endedByReboot(t api.Turn) (last begun, _ bool) {
+	text, err := os.ReadFile(s.receipt(t))
+	if err != nil || json.Unmarshal(text, &last) != nil {
+		return begun{}, false
+	}
+	return last, s.BootID != "" && last.BootID != s.BootID
 }
 
 func (s RestartShell) receipt(t api.Turn) string {
