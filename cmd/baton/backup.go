@@ -86,6 +86,7 @@ func clusterStore(cmd *cobra.Command) (*remote.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	replaceLostEndpoints(cmd, described)
 	return remote.New(described)
 }
 
