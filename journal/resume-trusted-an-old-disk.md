@@ -14,6 +14,6 @@
 The config keeps that verdict. `resume` waits for the word of every server that is up, and refuses such a disk, which counts as lost from its next boot unless its routes have completed by then.
 Having the boot wait for its keepers was turned down: a rebooted server would not start beside dead ones.
 
-**What is left.** Nothing can tell while every server that saved the position is down: that is the assumption which `resume` names. The comparison also misses a disk that has booted twice before any keeper is back, and whose log has grown past the saved position in between.
+**What is left.** Nothing can tell while every server that saved the position is down: that is the assumption which `resume` names. The config keeps a server's last eight doubted boots. The first version kept none, and missed a log that had grown past the saved position before a second boot.
 
 **Tests.** `TestADiskFromAMinuteWithNoControlPlaneIsFoundOutAfterAPowerCut`, `TestResumeHeedsAKeeperThatHasMissedTheDiskCheck`, and the mutants `no-saved-witness` and `no-late-witness`.

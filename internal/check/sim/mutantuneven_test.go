@@ -31,7 +31,7 @@ func unevenMutants() []scriptedMutant {
 		{"no-saved-witness", "check/sim", "TestADiskFromAMinuteWithNoControlPlaneIsFoundOutAfterAPowerCut",
 			"value: ", one("server/testimony.go", "req.Witness.Keep && ", "false && ")},
 		{"no-late-witness", "check/sim", "TestResumeHeedsAKeeperThatHasMissedTheDiskCheck",
-			"whose disk has gone back", one("proto/config/refuted.go", "shown.Seq > s.Log.Seq", "false")},
+			"whose disk has gone back", one("proto/config/refuted.go", "shown.Seq > d.Log", "false")},
 
 		{"wait-counts-from-a-read", "sys/arrival", "TestABodyThatWasHeldUpIsLateBeforeItsFirstRead", "waited", unaware},
 		{"pause-waits-for-a-beat", "sys/arrival", "TestAPauseCountsBeforeTheHeartbeatHasNoticedIt", "waited", unaware},

@@ -10,10 +10,10 @@ import (
 
 // A disk passes its check, in doubt, if no server that knows better answers in time. Such a server may refute it later.
 
-// Refutes reports whether a position that an earlier boot has shown proves that the server's disk went back before its last doubted boot,
+// Refutes reports whether a position that an earlier boot has shown proves that the server's disk went back before a doubted boot,
 // and the config does not say so yet.
 func (s *Server) Refutes(boot Version, shown record.Position) bool {
-	return s.Lost <= boot && boot < s.Doubted && s.Refuted < s.Doubted && shown.Seq > s.Log.Seq
+	return s.Lost <= boot && slices.ContainsFunc(s.Doubts, func(d DoubtedBoot) bool { return max(boot, s.Refuted) < d.Boot && shown.Seq > d.Log })
 }
 
 // LacksWritesOf reports whether the server counts for a window that its disk is known to have lost writes of.

@@ -60,7 +60,18 @@ type Server struct {
 	HasFormer bool `msg:",omitempty"`
 	// Refuted, from format 6, is the last doubted boot whose disk has since been shown to have gone back. No resume reaches behind it.
 	Refuted Version `msg:",omitempty"`
+	// Doubts, from format 6, are its last doubted boots, oldest first.
+	Doubts []DoubtedBoot `msg:",omitempty"`
 }
+
+// DoubtedBoot says where a server's log stood at a boot whose disk was in doubt.
+type DoubtedBoot struct {
+	Boot Version
+	Log  record.Seq
+}
+
+// keptDoubts bounds Server.Doubts.
+const keptDoubts = 8
 
 // Encryption says how well a server's folders are protected.
 type Encryption uint8
@@ -134,6 +145,9 @@ func (e *editor) boot(b Boot) error {
 	}
 	if b.InDoubt {
 		s.Doubted = e.Version
+	}
+	if b.InDoubt && e.Format >= format.Six {
+		s.Doubts = slices.Concat(s.Doubts[max(0, len(s.Doubts)+1-keptDoubts):], []DoubtedBoot{{e.Version, b.Log.Seq}})
 	}
 	e.setServer(&s)
 	return cmp.Or(require(b.Name != "", "a server needs a name"), e.checkServer(&s), e.renewGroupsOf(s.ID, b.Intact))

@@ -7,6 +7,79 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DoubtedBoot) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Boot"
+	o = append(o, 0x82, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+	o = msgp.AppendUint64(o, uint64(z.Boot))
+	// string "Log"
+	o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
+	o, err = z.Log.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Log")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DoubtedBoot) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Boot":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Boot")
+					return
+				}
+				z.Boot = Version(zb0002)
+			}
+		case "Log":
+			bts, err = z.Log.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DoubtedBoot) Msgsize() (s int) {
+	s = 1 + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Encryption) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -38,8 +111,8 @@ func (z Encryption) Msgsize() (s int) {
 func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Domains == nil {
 		zb0001Len--
@@ -80,6 +153,10 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Refuted == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.Doubts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -189,6 +266,24 @@ func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Refuted"
 			o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x74, 0x65, 0x64)
 			o = msgp.AppendUint64(o, uint64(z.Refuted))
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Doubts"
+			o = append(o, 0xa6, 0x44, 0x6f, 0x75, 0x62, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Doubts)))
+			for za0002 := range z.Doubts {
+				// map header, size 2
+				// string "Boot"
+				o = append(o, 0x82, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+				o = msgp.AppendUint64(o, uint64(z.Doubts[za0002].Boot))
+				// string "Log"
+				o = append(o, 0xa3, 0x4c, 0x6f, 0x67)
+				o, err = z.Doubts[za0002].Log.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubts", za0002, "Log")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -403,6 +498,66 @@ func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Refuted = Version(zb0010)
 			}
+		case "Doubts":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubts")
+				return
+			}
+			if zb0011 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Doubts) >= int(zb0011) {
+				z.Doubts = (z.Doubts)[:zb0011]
+			} else {
+				z.Doubts = make([]DoubtedBoot, zb0011)
+			}
+			for za0002 := range z.Doubts {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Doubts", za0002)
+					return
+				}
+				if zb0012 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0012 > 0 {
+					zb0012--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Doubts", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Boot":
+						{
+							var zb0013 uint64
+							zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Doubts", za0002, "Boot")
+								return
+							}
+							z.Doubts[za0002].Boot = Version(zb0013)
+						}
+					case "Log":
+						bts, err = z.Doubts[za0002].Log.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Doubts", za0002, "Log")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Doubts", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -421,7 +576,10 @@ func (z *Server) Msgsize() (s int) {
 	for za0001 := range z.Domains {
 		s += msgp.StringPrefixSize + len(z.Domains[za0001])
 	}
-	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 11 + msgp.Uint8Size + 10 + msgp.BoolSize + 8 + msgp.Uint64Size
+	s += 8 + z.Formats.Msgsize() + 5 + msgp.Uint64Size + 5 + msgp.Uint64Size + 4 + z.Log.Msgsize() + 7 + msgp.Int64Size + 11 + msgp.BoolSize + 11 + msgp.Uint64Size + 9 + msgp.BoolSize + 8 + msgp.Uint64Size + 8 + z.Reached.Msgsize() + 10 + msgp.BoolSize + 8 + msgp.BoolSize + 11 + msgp.Uint8Size + 10 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Doubts {
+		s += 1 + 5 + msgp.Uint64Size + 4 + z.Doubts[za0002].Log.Msgsize()
+	}
 	return
 }
 
