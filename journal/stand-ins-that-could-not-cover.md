@@ -18,7 +18,8 @@ A tester of these fixes found three gaps. The lifecycle's schedule still went by
 A second fault took away one of its two accusers, so it passed for sound again. It now stays unreached until nobody misses it (`TestTheStatusCountsOnNoServerThatItsPeersDoNotReach`).
 
 That brought back `core/02`, in one run of two, as a tester found. With a cut between two zones, both sides blame each other. If one side's reports came first, the other was found unreached, and stayed so.
-Its stand-ins then put two owners beyond its reach. A server is now unreached only while no sound fellow owner reaches it, in at least half of its routes. The third zone reaches both sides, whichever reports first
+Its stand-ins then put two owners beyond its reach. Another tester found worse cases. A cut-off zone that noticed first, or new servers behind a firewall, had the sound servers lent out to themselves. Every route refused, and the last saves were lost with that zone.
+An owner is now unreached only if both other owners miss it, in most of its routes, so one faulty owner of each can accuse nobody (`TestServersThatReachNobodyMakeNoSoundOneAbsent`). The first version of this fix let no accused fellow speak for it, and would not have mended those cases. The third zone reaches both sides, whichever reports first
 (`TestNobodyStandsInForEitherSideOfACutBetweenTwoZones`, `TestAnUnreachedServerGetsItsRoutesBackOnceOneZoneReachesIt`). A redeploy that waits beside such a server names it (`TestARedeployNamesAServerThatItsPeersDoNotReach`).
 Asking every server to ping each suspect was turned down: a cut between large zones would have all ping all.
 

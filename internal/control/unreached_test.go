@@ -46,3 +46,32 @@ func TestARedeployNamesAServerThatItsPeersDoNotReach(t *testing.T) {
 		f.fails(f.restart, "s3, which the other servers do not reach")
 	})
 }
+
+// The accusers are a zone that is cut off and has noticed first, or servers that have just joined behind a firewall.
+func TestServersThatReachNobodyMakeNoSoundOneAbsent(t *testing.T) {
+	for _, accusers := range [][]config.ServerID{{3, 6}, {7, 8}} {
+		for _, buckets := range []int{1, 24} {
+			withFleet(t, 6, buckets, func(f *fleet) {
+				f.boot(7, true)
+				f.boot(8, true)
+				time.Sleep(5 * time.Second)
+				f.miss(accusers, slices.DeleteFunc([]config.ServerID{1, 2, 3, 4, 5, 6}, func(id config.ServerID) bool { return slices.Contains(accusers, id) }))
+				time.Sleep(20 * time.Second)
+				equal(f.cluster, "routes lent", f.routeCounts().Lent, 0)
+				equal(f.cluster, "servers found unreached", len(f.members[0].controller.Load().Unreached()), 0)
+			})
+		}
+	}
+}
+
+func TestAStandInThatOwnsNothingIsReplacedIfNobodyReachesIt(t *testing.T) {
+	withFleet(t, 9, 1, func(f *fleet) {
+		home := f.route().Last().Owners
+		f.kill(home[0])
+		f.awaitStandIns()
+		first := f.route().StandIns()[0]
+		f.miss(home[1:], []config.ServerID{first})
+		time.Sleep(20 * time.Second)
+		equal(f.cluster, "it stands in", slices.Contains(f.route().StandIns(), first), false)
+	})
+}

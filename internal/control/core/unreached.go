@@ -34,44 +34,64 @@ func (r *Heartbeats) accusers(health place.Healths) map[config.ServerID][]config
 }
 
 // findUnreached returns the servers that report, and that their peers do not reach. Both sides of a cut blame each other,
-// so only the word of a server with fewer accusers counts. Once a server is found, any one accuser is enough.
+// so only the word of a server with fewer accusers counts, and an owner is judged by its routes' other owners.
 func (t *Term) findUnreached(health place.Healths, now time.Duration) (ids []config.ServerID) {
 	accusers := t.Heartbeats.accusers(health)
+	if len(accusers) == 0 {
+		return nil
+	}
+	shunned, isWitness := t.shunned(accusers, health), t.witnesses(accusers, health)
 	for id, by := range accusers {
-		credible := CountFunc(by, func(accuser config.ServerID) bool { return len(accusers[accuser]) < len(by) })
-		if credible >= leastAccusers && now-t.Servers[id].flaps.upSince >= reachedWithin || slices.Contains(t.Unreached(), id) {
+		owns := t.Servers[id].Load > 0
+		credible := CountFunc(by, func(accuser config.ServerID) bool {
+			return len(accusers[accuser]) < len(by) && (owns || isWitness(accuser))
+		})
+		isFound := credible >= leastAccusers && now-t.Servers[id].flaps.upSince >= reachedWithin && (!owns || shunned[id] > 0)
+		// A second fault takes away an accuser, and proves nothing.
+		isStill := slices.Contains(t.Unreached(), id) && (owns && shunned[id] >= 0 || !owns && slices.ContainsFunc(by, isWitness))
+		if isFound || isStill {
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)
-	return t.withoutReached(ids, accusers, health)
+	return ids
 }
 
-// withoutReached drops the suspects that a sound fellow owner reaches in most of their routes, as a third zone reaches both sides
-// of a cut between two. Such a server serves those routes, and stand-ins would put two owners beyond its reach.
-func (t *Term) withoutReached(suspects []config.ServerID, accusers map[config.ServerID][]config.ServerID, health place.Healths) []config.ServerID {
-	if len(suspects) == 0 {
-		return nil
-	}
-	lead := map[config.ServerID]int{} // of the routes in which it is reached, over those in which both fellows miss it
+// shunned counts, for each accused server, the routes in which both other owners miss it, less those in which one is up and does not.
+// One faulty owner in each route thus makes no other absent, and nor does a cut between two zones that a third still reaches.
+func (t *Term) shunned(accusers map[config.ServerID][]config.ServerID, health place.Healths) map[config.ServerID]int {
+	counts := map[config.ServerID]int{}
 	for owners, routes := range t.Triples {
 		for _, id := range owners {
-			if _, suspected := slices.BinarySearch(suspects, id); !suspected {
-				continue
-			}
 			misses := func(fellow config.ServerID) bool { return slices.Contains(accusers[id], fellow) }
 			reaches := func(fellow config.ServerID) bool {
-				return fellow != id && health[fellow] == place.Up && len(accusers[fellow]) < leastAccusers && !misses(fellow)
+				return fellow != id && health[fellow] == place.Up && !misses(fellow)
 			}
 			switch {
+			case len(accusers[id]) == 0:
 			case slices.ContainsFunc(owners[:], reaches):
-				lead[id] += routes
+				counts[id] -= routes
 			case CountFunc(owners[:], misses) == len(owners)-1:
-				lead[id] -= routes
+				counts[id] += routes
 			}
 		}
 	}
-	return slices.DeleteFunc(suspects, func(id config.ServerID) bool { return lead[id] > 0 })
+	return counts
+}
+
+// witnesses returns a test for those whose word counts against a server that owns no route, and may yet stand in.
+// They own routes themselves, and miss under half of the servers.
+func (t *Term) witnesses(accusers map[config.ServerID][]config.ServerID, health place.Healths) func(config.ServerID) bool {
+	up, missed := 0, map[config.ServerID]int{}
+	for _, h := range health {
+		up += OneIf(h == place.Up)
+	}
+	for _, by := range accusers {
+		for _, id := range by {
+			missed[id]++
+		}
+	}
+	return func(id config.ServerID) bool { return t.Servers[id].Load > 0 && 2*missed[id] < up }
 }
 
 // Unreached returns the servers that were up at the last round, and that their peers do not reach. Any task may call it.

@@ -152,7 +152,9 @@ func (v *View) Status(c *config.Config) *api.Status {
 		s.Plans = append(s.Plans, api.Plan{Moved: *core.DescribePlan(p), Pending: pending[p.ID], Overdue: overdue[p.ID], Cancelled: p.Cancelled != nil})
 	}
 	// A large PUT on any route needs an open group.
-	answers := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down && !slices.Contains(unreached, id) }
+	answers := func(id config.ServerID) bool {
+		return s.Servers[id-1].Health != api.Down && !slices.Contains(unreached, id)
+	}
 	if slices.ContainsFunc(c.Voters(), func(holder *config.Server) bool { return !answers(holder.ID) }) && !groups.OutlastAFault(c, answers) {
 		s.Routes.Exposed = s.Routes.Total - s.Routes.Refusing
 	}
