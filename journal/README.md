@@ -701,6 +701,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Past runs: 60 and 1,000 machines](runs-on-many-machines.md)
 - [The target on sixty machines](the-target-on-sixty-machines.md)
 - [The goals of scale, and what the sizing rests on](the-goals-of-scale.md)
+- [What format 6's fixes cost together](what-format-6s-fixes-cost.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
 - [Encryption at rest](encryption-at-rest.md)

@@ -8,4 +8,6 @@
 
 **Fix.** It keeps the name from the head under which it has read the version.
 
+**Cost.** None: it asks nobody anything more.
+
 **Test.** `TestARetagOfANullVersionThatASaveOvertakesNamesNull`.
