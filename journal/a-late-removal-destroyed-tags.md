@@ -6,10 +6,10 @@
 
 **Cause.** A removal by id was taken to be safe at any time, since no id comes back.
 
-**Fix** (rule T5). A late removal looks at the version's tags in its round, and is refused if they are dated after it came.
+**Fix** (rule T5). A late removal looks at the version's tags in its round, and is refused unless their ballot is below that of a head which it has seen in time.
 
-**Not used.** Tags that the call has seen in time, as for other late writes. A DeleteObjects cannot read a thousand rows within a second on a busy cluster, and would then be refused for every version that was ever tagged.
+**The first fix** went by the tags' dates, since a DeleteObjects cannot read a thousand rows in time. A jump of the cluster's time then hid the change. But one look at the head does for all its rows.
 
-**Cost.** A late removal reads its rows again if the key has been edited meanwhile. A jump of the cluster's time can still hide the change.
+**Cost.** A late removal reads its rows again if the key has been edited meanwhile. A DeleteObjects makes one more query for each key whose versions it names. If that is late and the key has been written, its versions whose tags were ever changed are refused.
 
-**Test.** `TestAnAbandonedRemovalDestroysNoLaterTags`, and the mutant `t5-remove-later-tags`.
+**Test.** `lateremoval_test.go` in the simulator, and the mutant `t5-remove-later-tags`.

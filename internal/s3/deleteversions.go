@@ -17,7 +17,9 @@ func (k keyToDelete) plainID() (none record.Ballot) {
 
 // removeTogether takes the places of one key's deletes in a request. It removes the noncurrent versions among them, a
 // page in each round, and notes their outcomes. It returns the other places.
-func (q *request) removeTogether(files []keyToDelete, places []int, done []deleted, failures []error) (left []int) {
+func (q *request) removeTogether(
+	files []keyToDelete, writes []object.Write, places []int, done []deleted, failures []error,
+) (left []int) {
 	key := files[places[0]].Key
 	if len(places) == 1 || q.checkDeleted(key) != nil {
 		return places
@@ -26,7 +28,7 @@ func (q *request) removeTogether(files []keyToDelete, places []int, done []delet
 		order := object.Removals{Bucket: q.bucket, Key: key}
 		for _, i := range page {
 			if id := files[i].plainID(); !id.IsZero() {
-				order.IDs = append(order.IDs, id)
+				order.IDs, order.Sight = append(order.IDs, id), writes[i].Sight
 			}
 		}
 		var removed object.Removed

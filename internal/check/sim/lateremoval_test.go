@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
@@ -11,6 +12,7 @@ import (
 )
 
 // The removal is held up before its first read, or before its round. Tags from before it came do not stop it.
+// The date of the later tags is from before the removal.
 func TestAnAbandonedRemovalDestroysNoLaterTags(t *testing.T) {
 	one := func(c *session, caller access.Caller, v record.VersionRef) error {
 		_, err := c.RemoveVersion(caller, object.Removal{Bucket: "b", Key: "k", Version: v})
@@ -27,6 +29,7 @@ func TestAnAbandonedRemovalDestroysNoLaterTags(t *testing.T) {
 		for _, held := range []requests{queries(), roundsBeginning()} {
 			s := newVersionScene(t)
 			v := s.save("file", "file")[test.version]
+			s.Run(time.Minute)
 			holdUp := func() (end func() error) {
 				s.block(held.from(s.n))
 				caller := s.arrive(s.n, nil)
@@ -34,7 +37,10 @@ func TestAnAbandonedRemovalDestroysNoLaterTags(t *testing.T) {
 				return s.begin(func(c *session) error { return test.remove(c, caller, v) })
 			}
 			end := holdUp()
-			s.do(t, s.other, tagging(v, "keep=yes"))
+			s.do(t, s.other, func(c *session) error {
+				c.Records.Now = func() time.Time { return s.Now().Add(-time.Minute) } // as if the clocks then jumped ahead
+				return tagging(v, "keep=yes")(c)
+			})
 			if err := end(); !errors.Is(err, coord.ErrLate) {
 				t.Fatalf("the removal has overlooked later tags, and ends with %v", err)
 			}
@@ -44,4 +50,32 @@ func TestAnAbandonedRemovalDestroysNoLaterTags(t *testing.T) {
 			s.expect("file")
 		}
 	}
+}
+
+// As in a DeleteObjects, whose own removals change the key while it turns late.
+func TestALateRemovalThatHasLookedInTimeTakesOldTags(t *testing.T) {
+	s := newVersionScene(t)
+	v := s.save("1", "2", "3")
+	s.do(t, s.other, tagging(v[0], "old=tags"))
+	caller, removal := s.arrive(s.n, nil), object.Removal{Bucket: "b", Key: "k", Version: v[0]}
+	s.do(t, s.n, func(c *session) (err error) { removal.Sight, err = c.LookPast(caller, "b", "k"); return err })
+	s.Run(2 * coord.Prompt)
+	s.do(t, s.other, removing(v[1]))
+	s.do(t, s.n, func(c *session) error { _, err := c.RemoveVersion(caller, removal); return err })
+	s.expect("3")
+}
+
+func TestAReservedRemovalDestroysOnlyTagsFromBeforeItsReservation(t *testing.T) {
+	s := newVersionScene(t)
+	removal := object.Removal{Bucket: "b", Key: "k", Version: s.save("1", "2")[0], Reserved: new(coord.Reservation)}
+	reserve := func(c *session) (err error) { *removal.Reserved, err = c.Reserve("b", "k"); return err }
+	remove := func(c *session) error { _, err := c.RemoveVersion(access.Caller{}, removal); return err }
+	s.do(t, s.n, reserve)
+	s.do(t, s.other, tagging(removal.Version, "keep=yes"))
+	if err := s.try(s.n, remove); !errors.Is(err, coord.ErrReservationExpired) {
+		t.Fatalf("the removal has overlooked later tags, and ends with %v", err)
+	}
+	s.do(t, s.n, reserve)
+	s.do(t, s.n, remove)
+	s.expect("2")
 }

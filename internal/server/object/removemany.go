@@ -18,8 +18,9 @@ type Removals struct {
 	Bucket, Key string
 	// IDs has at most record.MostGone.
 	IDs []record.Ballot
-	// Reserved is as in a Removal.
+	// Reserved and Sight are as in a Removal.
 	Reserved *coord.Reservation
+	Sight    *coord.Sight
 }
 
 // Removed says of each version that a round has removed whether it was a delete marker.
@@ -31,11 +32,13 @@ func (s *Service) RemoveNoncurrent(c access.Caller, req Removals) (removed Remov
 	if !p.MayDestroy() {
 		return nil, access.ErrNoDestroy
 	}
+	age := ageOfRemoval(p, req.Reserved, req.Sight)
 	err := untilRemoved(p.Records, func() error {
 		head, err := p.Records.Get(coord.Named(req.Bucket, req.Key), false)
 		if err != nil {
 			return err
 		}
+		age.note(&head)
 		rows, err := rowsAmong(p.Records, &head, req.IDs)
 		removed = Removed{}
 		if len(rows) == 0 {
@@ -49,7 +52,7 @@ func (s *Service) RemoveNoncurrent(c access.Caller, req Removals) (removed Remov
 			if !present.VersionID().Above(rows[0].Origin) {
 				return errHistoryChanged
 			}
-			return ageOfRemoval(p, req.Reserved).spareAsOf(present, &head, rows...)
+			return age.spareAsOf(present, &head, rows...)
 		}
 		return s.removeAll(p.Records, head.Key, w, rows)
 	})

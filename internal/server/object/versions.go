@@ -126,7 +126,7 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 		return false, access.ErrNoDestroy
 	}
 	waited, nullInDoubt, asked := p.Waited(), false, req
-	w := removalBy(p, req.Reserved)
+	w, age := removalBy(p, req.Reserved), ageOfRemoval(p, req.Reserved, req.Sight)
 	w.ID = cmp.Or(req.writeID(), w.ID)
 	err := untilRemoved(p.Records, func() error {
 		v, err := findVersion(p.Records, coord.Named(req.Bucket, req.Key), req.Version, false)
@@ -152,7 +152,7 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 			}
 		}
 		marker = v.Record.IsMarker()
-		if err = s.remove(ageOfRemoval(p, req.Reserved), &v, w); errors.Is(err, coord.ErrIndeterminate) {
+		if err = s.remove(age, &v, w); errors.Is(err, coord.ErrIndeterminate) {
 			// From here on it is about one id, so that it can be repeated.
 			nullInDoubt = nullInDoubt || req.Version.Null && req.If != nil
 			req.Version = record.VersionRef{ID: id}
@@ -187,7 +187,8 @@ func untilRemoved(records *coord.Coordinator, remove func() error) error {
 }
 
 // remove is rule V6.
-func (s *Service) remove(age removalAge, v *version, w coord.Write) (err error) {
+func (s *Service) remove(age *removalAge, v *version, w coord.Write) (err error) {
+	age.note(&v.head)
 	records, id, head := age.records, v.Record.VersionID(), &v.head.Record
 	w.Removal = &coord.Removal{IDs: []record.Ballot{id}}
 	if id == head.VersionID() {
