@@ -151,14 +151,15 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 		// Any conditional write during the upload would end its reservation. With a date it outlasts those.
 	case state.sendersOwn || k.removesByID() || extension.InTime(k.sender.Waited()):
 		k.adoptReservation(state, reserving, response, server)
-		if k.query.Has(extension.DeleteParam) && !state.sendersOwn { // for the keys whose reservations are passed
+		// The date is for the keys whose reservations are passed, or for the tags that a late reservation would pass.
+		if !state.sendersOwn && (k.query.Has(extension.DeleteParam) || k.removesByID() && !extension.InTime(k.sender.Waited())) {
 			k.request.Header.Set(extension.TimeHeader, backdated(response.Header.Get(extension.TimeHeader), k.sender.Waited()))
 		}
 	}
 	return nil, nil
 }
 
-// removesByID reports whether a write names the one version that it can affect, so that it undoes nothing however late it is.
+// removesByID reports whether a write names the one version that it can affect, so that it undoes no save however late it is.
 func (k *call) removesByID() bool {
 	version := k.query.Get(versionParam)
 	return k.request.Method == http.MethodDelete && k.reservable() && version != "" && version != "null"

@@ -23,6 +23,9 @@ func TestARemovalWithALateReservationOutlastsItsServer(t *testing.T) {
 		if r.URL.Query().Has(extension.ReserveParam) {
 			time.Sleep(coord.Lenient + 100*time.Millisecond) // the promise's bound
 		}
+		if isWrite(r) && r.Header.Get(extension.TimeHeader) == "" {
+			t.Error("the removal has no date, by which to spare later tags")
+		}
 		if isWrite(r) && lost.CompareAndSwap(false, true) {
 			loseTheAnswer(id, w, r, front)
 		} else {

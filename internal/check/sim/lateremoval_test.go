@@ -76,6 +76,10 @@ func TestAReservedRemovalDestroysOnlyTagsFromBeforeItsReservation(t *testing.T) 
 		t.Fatalf("the removal has overlooked later tags, and ends with %v", err)
 	}
 	s.do(t, s.n, reserve)
+	late := access.Caller{Dated: true, Waited: func() time.Duration { return time.Minute }}
+	if err := s.try(s.n, func(c *session) error { _, err := c.RemoveVersion(late, removal); return err }); !errors.Is(err, coord.ErrLate) {
+		t.Fatalf("the removal has overlooked its date, and ends with %v", err)
+	}
 	s.do(t, s.n, remove)
 	s.expect("2")
 }

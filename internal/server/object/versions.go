@@ -127,6 +127,9 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 	}
 	waited, nullInDoubt, asked := p.Waited(), false, req
 	w, age := removalBy(p, req.Reserved), ageOfRemoval(p, req.Reserved, req.Sight)
+	if c.Dated && !req.Version.Null {
+		age.reserved = nil // it has come late (rule L7)
+	}
 	w.ID = cmp.Or(req.writeID(), w.ID)
 	err := untilRemoved(p.Records, func() error {
 		v, err := findVersion(p.Records, coord.Named(req.Bucket, req.Key), req.Version, false)
