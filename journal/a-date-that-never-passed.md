@@ -10,6 +10,8 @@
 
 **A second bug.** A version that shared its second with the one before it, and was removed while noncurrent, left no mark. If the older one became current, that date passed. A save now marks the row that it carries. A read by a version's id goes by no mark, since its file is always the same.
 
-**Left.** Rows of 0.5.0 have no mark. Nor has a file that was deleted and saved again within its second, if both the marker and that save go while noncurrent. To mark it at the delete would bring the first bug back.
+**A third.** A file that was deleted and saved again within its second had no mark, if both the marker and that save went while noncurrent. To mark it at the delete would bring the first bug back. From format 6 its row says when it was replaced, so a removal marks an heir that was replaced within its second by a version that has gone already. `TestAFileThatWasDeletedAndSavedInItsSecondIsNotRevalidated`
+
+**Left.** Older rows say neither. To mark them all would bring the first bug back for every undelete of an old file.
 
 **Tests.** `TestARemovedVersionIsNotRevalidated`, `TestARemovedVersionOfItsHeirsSecondIsNotRevalidated`, `TestAVersionThatIsCurrentAgainKnowsThatItSharedItsSecond`.

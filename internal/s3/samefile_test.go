@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
@@ -70,6 +71,36 @@ func TestARemovedVersionOfItsHeirsSecondIsNotRevalidated(t *testing.T) {
 	if err := revalidates(top.Removing([]record.Ballot{ballotAt(20)}, twin.Carried(), ballotAt(30)), twin); err != nil {
 		t.Errorf("after a removal from beneath another: %v", err)
 	}
+}
+
+// deletedAndSavedInOneSecond returns the head once the marker, that save and a later one have gone, and the save.
+func deletedAndSavedInOneSecond(note func(head, last, heir *record.Record)) (head record.Record, twin *record.Record) {
+	first := savedAt(10, new(record.Record))
+	follow := func(last *record.Record, after time.Duration, live bool) *record.Record {
+		id := record.Ballot{Window: 1, Counter: first.Origin.Counter + uint64(after)}
+		next := &record.Record{Ballot: id, Origin: id, Live: live, Meta: record.Meta{Modified: id.Date()}}
+		next.History = last.Adding(id, record.Enabled)
+		next.MarkCarriedSecond()
+		note(next, last, nil)
+		return next
+	}
+	marker := follow(first, time.Millisecond, false)
+	twin = follow(marker, 2*time.Millisecond, true)
+	top := follow(twin, time.Minute, true)
+	pruned := top.Removing([]record.Ballot{marker.Origin, twin.Origin}, nil, ballotAt(80))
+	head = pruned.Removing([]record.Ballot{top.Origin}, marker.Carried(), ballotAt(90))
+	note(&head, &pruned, marker.Carried())
+	return head, twin
+}
+
+func TestAFileThatWasDeletedAndSavedInItsSecondIsNotRevalidated(t *testing.T) {
+	if err := revalidates(deletedAndSavedInOneSecond((*record.Record).NoteTenure)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFileThatLostItsTwinBeforeFormat6IsNotRevalidated(t *testing.T) {
+	known.Bug(t, revalidates(deletedAndSavedInOneSecond(func(_, _, _ *record.Record) {})))
 }
 
 func TestAVersionsIDTellsItFromOthersOfItsSecond(t *testing.T) {

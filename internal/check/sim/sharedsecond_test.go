@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -80,4 +82,40 @@ func TestASpilledRivalStillSharesAFilesSecond(t *testing.T) {
 			t.Errorf("with an old token %v, the file's date passes for its own", oldToken)
 		}
 	}
+}
+
+// The rival's clock is behind. Its second ballot is on its way as the file's is announced, and spills before either commits.
+func TestARivalThatSpillsUnheardStillSharesAFilesSecond(t *testing.T) {
+	s := newUnversionedScene(t)
+	third := queries().to(s.c) // so that the same two owners hear every announcement
+	s.block(third)
+	s.awaitNextSecond()
+	s.crowd()
+	second := uint64(s.Now().Truncate(time.Second).UnixNano())
+	s.block(third, func(p *world.Packet) bool {
+		return queries().from(s.other)(p) && p.Request.Query.Ballot.Counter > second
+	})
+	var rival coord.Reservation
+	s.on(s.other, func(c *session) {
+		records := *c.Records
+		records.Now = func() time.Time { return s.Now().Add(-time.Second) }
+		rival, _ = records.Reserve("b", "k", "") // its write fails without it
+	})
+	s.Run(20 * ms)
+	reserved := s.reserveK()
+	s.block(third)
+	s.Run(100 * ms)
+	s.crowd()
+	s.awaitNextSecond()
+	s.crowd()
+	s.block(third, commits().from(s.n))
+	end := s.begin(writeK(object.Write{Reserved: reserved}))
+	s.do(t, s.other, writeK(object.Write{Reserved: &rival}))
+	seen := s.metaOfK()
+	succeeds(t, end())
+	var broken error
+	if now := s.metaOfK(); now.Modified != seen.Modified && uint64(seen.Modified) > second && !now.SharedSecond {
+		broken = errors.New("the file passes for the rival that a reader has seen")
+	}
+	known.Bug(t, broken)
 }

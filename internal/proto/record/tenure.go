@@ -1,6 +1,9 @@
 package record
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 //msgp:vartuple Tenure
 
@@ -44,6 +47,9 @@ func (r *Record) NoteTenure(last, heir *Record) {
 	case heir != nil:
 		was := heir.Tenure()
 		*next = Tenure{Away: cmp.Or(was.Away, was.Until, longAgo), Back: r.Origin.Date(), Born: old.Born}
+		// If it was replaced within its second by a version that has gone already, nothing says what followed that.
+		lostTrack := time.Unix(0, was.Until).Unix() == r.second() && was.Until != last.Source().Origin.Date()
+		r.Meta.SharedSecond = r.Meta.SharedSecond || r.Live && lostTrack
 	default:
 		next.Born = old.Born
 		if row := r.Carried(); row != nil {
