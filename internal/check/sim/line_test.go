@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -91,7 +92,7 @@ func reservedSave(r *coord.Reservation) func(*session) error {
 }
 
 // pauseUnderTwelveClients pauses the owner that has all their calls, after a time. It returns the calls' errors.
-func pauseUnderTwelveClients(t *testing.T, after time.Duration, call func(*modelGateway) error) (failures []error) {
+func pauseUnderTwelveClients(t *testing.T, after, failover time.Duration) (failures []error) {
 	s := newVersionScene(t)
 	s.save("first")
 	s.syncEverywhereIn(5 * ms)
@@ -99,7 +100,7 @@ func pauseUnderTwelveClients(t *testing.T, after time.Duration, call func(*model
 	for range clients {
 		s.outside.Go(func() {
 			for ; busy; env.Sleep(s.outside, 10*ms) {
-				if err := call(g); err != nil {
+				if err := g.write(reservedSave); err != nil {
 					failures = append(failures, err)
 				}
 			}
@@ -109,7 +110,7 @@ func pauseUnderTwelveClients(t *testing.T, after time.Duration, call func(*model
 	s.Run(after)
 	succeeds(t, errors.Join(failures...))
 	s.a.process.Pause()
-	s.Run(failsOverAfter)
+	s.Run(failover)
 	g.server = s.b
 	s.Run(2 * time.Second)
 	busy = false
@@ -120,10 +121,19 @@ func pauseUnderTwelveClients(t *testing.T, after time.Duration, call func(*model
 // The paused server has an attempt of each call in line. The test tries ten instants of the pause.
 func TestABusyVersionedKeyRefusesNoSaveWhenAnOwnerPauses(t *testing.T) {
 	for after := 300 * ms; after < 370*ms; after += 7 * ms {
-		for _, err := range pauseUnderTwelveClients(t, after, func(g *modelGateway) error { return g.write(reservedSave) }) {
+		for _, err := range pauseUnderTwelveClients(t, after, failsOverAfter) {
 			t.Errorf("with a pause after %v, a save ends with %v", after, err)
 		}
 	}
+}
+
+// An overloaded gateway takes longer to fail over than a save is in time.
+func TestABusyVersionedKeyRefusesNoSaveWhenAFailoverIsSlow(t *testing.T) {
+	var refusal error
+	for after := 300 * ms; after < 370*ms && refusal == nil; after += 7 * ms {
+		refusal = errors.Join(pauseUnderTwelveClients(t, after, coord.Lenient+100*ms)...)
+	}
+	known.Bug(t, only(t, coord.ErrLate, refusal))
 }
 
 func TestABurstOfSavesKeepsItsOrder(t *testing.T) {

@@ -3,11 +3,13 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -115,6 +117,20 @@ func TestTheFaultTestsBusiestKeyFailsNoCallOnSlowDisks(t *testing.T) {
 			t.Errorf("seed %d: failed calls %v, and attempts %v", seed, h.calls, h.attempts)
 		}
 	}
+}
+
+// The key gets about as many saves as its disks take syncs, and each that times out is sent again.
+func TestTheFaultTestsBusiestKeyFailsNoCallOnSlowerDisks(t *testing.T) {
+	var broken error
+	for seed := uint64(0); seed < 20 && broken == nil; seed++ {
+		h := newHotKey(t, 3*time.Second, seed)
+		h.load(15*time.Second, 400*ms)
+		h.awaitOrFail(t, "the last call", func() bool { return h.under == 0 })
+		if len(h.calls) > 0 {
+			broken = fmt.Errorf("seed %d: failed calls %v", seed, h.calls)
+		}
+	}
+	known.Bug(t, broken)
 }
 
 // saveWithoutPause has twelve clients save for a while, each with one attempt. It returns how many saves succeeded.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
@@ -245,6 +246,17 @@ func TestASaveThatStraddlesEnablingDestroysNothing(t *testing.T) {
 	s.enable()
 	succeeds(t, end())
 	s.expect("new old")
+}
+
+// Its record has reached one owner, and wins by the pulls of the new window.
+func TestASaveThatStraddlesEnablingLearnsItsOutcome(t *testing.T) {
+	s := newUnversionedScene(t)
+	s.save("old")
+	s.block(commits().from(s.n).notTo(s.a))
+	end := s.begin(saving("k", "new", 1, nil))
+	s.block(commits().from(s.n), queries().from(s.n))
+	s.enable()
+	known.Bug(t, only(t, coord.ErrIndeterminate, end()))
 }
 
 // A plain save has reached one owner when versioning is enabled. The first versioned save reaches only another.
