@@ -131,6 +131,7 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 	if admitted := response.Header[extension.AdmittedHeader]; admitted != nil {
 		k.request.Header[extension.AdmittedHeader], reserving.header[extension.AdmittedHeader] = admitted, admitted
 	}
+	inTime := extension.InTime(k.sender.Waited())
 	switch {
 	case response.StatusCode == http.StatusNotImplemented:
 		return nil, k.awaitDocument()
@@ -149,10 +150,10 @@ func (k *call) reserveByHead(state *writeState) (*http.Response, error) {
 	case response.Header[extension.ReservationHeader] == nil:
 	case !state.sendersOwn && !replayable(k.request) && !k.mayHaveTail(response):
 		// Any conditional write during the upload would end its reservation. With a date it outlasts those.
-	case state.sendersOwn || k.removesByID() || extension.InTime(k.sender.Waited()):
+	case state.sendersOwn || k.removesByID() || inTime:
 		k.adoptReservation(state, reserving, response, server)
 		// The date is for the keys whose reservations are passed, or for the tags that a late reservation would pass.
-		if !state.sendersOwn && (k.query.Has(extension.DeleteParam) || k.removesByID() && !extension.InTime(k.sender.Waited())) {
+		if !state.sendersOwn && (k.query.Has(extension.DeleteParam) || k.removesByID() && !inTime) {
 			k.request.Header.Set(extension.TimeHeader, backdated(response.Header.Get(extension.TimeHeader), k.sender.Waited()))
 		}
 	}

@@ -38,7 +38,7 @@ func keyMutants() []scriptedMutant {
 		{"t3-carry-no-row", sim, removal, wrong, one("server/coord/versions.go", "r.Retag != nil", "false")},
 		{"t3-trust-any-win", sim, "TestAHeadThatHasLostUndoesNoTagsByItsRow", wrong, one(call, "!t.RowStands", "false")},
 		{"t5-remove-later-tags", sim, "TestAnAbandonedRemovalDestroysNoLaterTags", "overlooked",
-			one("server/object/lateremoval.go", "!a.isLate()", "true")},
+			one("server/object/lateremoval.go", "if !a.isLate() {\n\t\treturn nil", "if true {\n\t\treturn nil")},
 		{"t4-overlook-tags", sim, "TestAnAbandonedWriteUndoesNoLaterRetag", wrong,
 			one("server/coord/decide.go", "s.retagged && s.late", "false")},
 		{"t4-reservation-overlooks-tags", sim, "TestARetagOutlivesAnEarlierReservationAndFreesNoBytes", "reserved write ends",
