@@ -416,6 +416,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A further disk panicked its server](a-further-disk-panicked-its-server.md)
 - [Deletes wedged full servers](deletes-wedged-full-servers.md)
 - [Room was kept for segments that did not exist](room-kept-for-segments-that-did-not-exist.md)
+- [The last room of a disk refused write-backs, and a delete on a busy machine](the-last-room-of-a-disk.md)
+- [Unreadable blobs held up coding and repair](unreadable-blobs-held-up-coding.md)
 - [Stand-ins that could not cover](stand-ins-that-could-not-cover.md)
 - [A replaced process counted its own earlier vote](a-vote-from-before-its-successor.md)
 - [A dropped group awaited a dead disk](a-dropped-group-awaited-a-dead-disk.md)

@@ -8,7 +8,7 @@ Below that, markers, write-backs and handovers were refused, and each group of t
 
 **Fix.** The room is that of the live bytes in the fullest segment that exists (`largestMove` in `records/space.go`). It rises as frames are applied, and falls when the compactor plans. Disks of up to 1 GiB keep the same 8 MiB as before.
 
-**Left open.** A store that does have segments of 128 to 256 MiB keeps that much. If another program takes it, write-backs and handovers are refused along with markers, and the journal slows. 0.5.0 went on down to 8 MiB.
+**Left open.** A store that does have segments of 128 to 256 MiB keeps that much. If another program takes it, markers of small files are refused, and the journal slows. 0.5.0 went on down to 8 MiB. [Write-backs and handovers](the-last-room-of-a-disk.md) were later let in.
 
 **Cost.** None beyond that room.
 

@@ -93,7 +93,7 @@ func (o *Owner) merge(u wire.Under, entries []record.Entry, essential bool) *Tic
 			kept = append(kept, e)
 		}
 	}
-	return o.Store.Submit(records.Batch{Merge: kept, Floor: u.Floor, Essential: essential})
+	return o.Store.Submit(records.Batch{Merge: kept, Floor: u.Floor, Essential: essential, ForReads: essential})
 }
 
 // Advance moves a cursor, once all that it stands for is synced here. It reports false if the scan must be discarded.

@@ -66,17 +66,18 @@ func (o *Owner) read(u wire.Under, a admission, err error, fill func(*wire.Reply
 
 // Commit acknowledges once the record, or a higher one, is synced.
 func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
-	if isEssential(c) {
-		o.Store.AwaitEssentialRoom()
-	}
+	givingWay := isEssential(c) && o.Store.AwaitEssentialRoom()
 	a, err := o.enter(c.Under, func(a *admission) *records.Batch {
 		if !a.counts {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
 		o.noteChange(c.Key)
 		entry := record.Entry{Key: c.Key, Record: c.Record, Promise: o.heirOf(c, &a.held.proposals)}
-		return &records.Batch{Commit: &entry, Essential: isEssential(c)}
+		return &records.Batch{Commit: &entry, Essential: isEssential(c), ForReads: c.WriteBack}
 	})
+	if givingWay && errors.Is(err, records.ErrFull) {
+		err = records.ErrBusy // so the coordinator sends it again
+	}
 	if err != nil {
 		return Failure(err)
 	}

@@ -28,8 +28,11 @@ type Batch struct {
 	Floor record.WindowNum
 	// Commit is a merge of a record that is refused if its ballot is below the key's promise.
 	Commit *record.Entry
-	// Essential lets the batch use the reserve, but not compaction's room. It is for what reads wait on, never for new files.
+	// Essential lets the batch use the reserve, but not compaction's room. It is never for new files.
 	Essential bool
+	// ForReads lets an essential batch use compaction's room too, down to what the smallest segment needs. It is for
+	// records that exist already, and without which reads or a handover would fail.
+	ForReads bool
 }
 
 // Value is named state that the layers above keep here, in one order with the records.
@@ -64,7 +67,7 @@ func (s *Store) Submit(b Batch) *Ticket {
 		}
 	}
 	w.optional = w.frame.DataLen > 0 && !b.Essential
-	if w.optional && s.space.refusesInline() || b.Essential && s.space.refusesEssential() {
+	if w.optional && s.space.refusesInline() || b.Essential && s.space.refusesEssential(b.ForReads) {
 		return finished(ErrFull)
 	}
 	return s.journal(w)

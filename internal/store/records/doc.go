@@ -37,7 +37,7 @@
 //   - A failed write or sync: The server exits. It never retries.
 //   - A damaged index, a missing segment, or a bad frame among those to replay: The store is set aside.
 //   - Free space is below the reserve: New files are refused. Other work may use the reserve, but for compaction's
-//     room (lastroom.go).
+//     room (lastroom.go). Write-backs and handovers may use most of that too.
 //   - Something else takes that too: The ballast is deleted. After that, reads go on and writes wait.
 //
 // Damage to a lane's last batch looks like a torn write, until the lane writes another frame 200 ms later. The result is a

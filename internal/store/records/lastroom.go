@@ -32,7 +32,10 @@ type demand struct {
 }
 
 // AwaitEssentialRoom waits a little if an essential batch would be refused, for as long as garbage is giving way.
-func (s *Store) AwaitEssentialRoom() { s.demandRoom(essentialPatience, s.space.crowdsEssential) }
+// It reports whether more is to come, so that a refusal now need not be the last word.
+func (s *Store) AwaitEssentialRoom() (givingWay bool) {
+	return s.demandRoom(essentialPatience, s.space.crowdsEssential)
+}
 
 // yieldToCompaction lets the compactor go before the journal's next group, unless it waits for that very group.
 func (l *lane) yieldToCompaction() {
@@ -41,17 +44,22 @@ func (l *lane) yieldToCompaction() {
 	})
 }
 
-func (s *Store) demandRoom(patience time.Duration, isShort func() bool) {
+// demandRoom reports whether its patience has ended before the compactor's work.
+func (s *Store) demandRoom(patience time.Duration, isShort func() bool) (impatient bool) {
 	if !isShort() {
-		return
+		return false
 	}
 	d := &s.demand
 	unmet, deadline := d.unmet.Load(), s.rt.Elapsed()+patience
-	for isShort() && d.heeded.Load() && d.unmet.Load() == unmet && s.rt.Elapsed() < deadline {
+	for isShort() && d.heeded.Load() && d.unmet.Load() == unmet {
+		if s.rt.Elapsed() >= deadline {
+			return true
+		}
 		d.raised.Store(true)
 		s.wakePack.Notify()
 		env.Sleep(s.rt, demandPoll)
 	}
+	return false
 }
 
 // punchWhile gives the pages of dead bodies back to the device, for as long as that is short of room.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/store/disk"
 )
 
@@ -117,5 +118,92 @@ func TestCompactionKeepsOnlyTheRoomThatItsSegmentsNeed(t *testing.T) {
 		if row.Live > left {
 			t.Fatalf("%d bytes are left to move a segment with %d", left, row.Live)
 		}
+	}
+}
+
+// besideAnotherProgram returns a store whose segments have grown to 256 KiB. Its device has only 150 KiB left.
+func besideAnotherProgram(t *testing.T) (*rig, []file) {
+	r := started(t, 1, func(r *rig) { r.tuning.SegmentSize, r.tuning.Reserve = 16<<10, 4<<20 })
+	files := r.fill(600, 1000)
+	if move := r.space.largestMove(); move < 200<<10 {
+		t.Fatalf("the fullest segment has %d bytes", move)
+	}
+	r.mem.SetCapacity(r.diskUse() + 150<<10)
+	r.Measure()
+	return r, files
+}
+
+func TestWhatReadsWaitForMayUseCompactionsRoom(t *testing.T) {
+	r, files := besideAnotherProgram(t)
+	var err error
+	n := len(files)
+	for ; err == nil; n++ {
+		err = r.wait(r.Submit(Batch{Commit: new(file{n, 1, 1000}.inline()), Essential: true, ForReads: true}))
+	}
+	if taken := n - len(files) - 1; !errors.Is(err, ErrFull) || taken < 50 {
+		t.Fatalf("after %d batches: %v", taken, err)
+	}
+	r.must(r.delete(files[0]))
+}
+
+// rewrite stores a file's body once more, as its delete marker does.
+func (r *rig) rewrite(f *file) (givingWay bool, err error) {
+	next := file{f.n, f.version + 1, f.size}
+	err = r.do(func() error {
+		givingWay = r.AwaitEssentialRoom()
+		return r.Submit(Batch{Commit: new(next.inline()), Essential: true}).Wait()
+	})
+	if err == nil {
+		*f = next
+	} else if !errors.Is(err, ErrFull) {
+		r.must(err)
+	}
+	return givingWay, err
+}
+
+func TestAMarkerIsTakenThoughAnotherProgramHasCompactionsRoom(t *testing.T) {
+	r, files := besideAnotherProgram(t)
+	_, err := r.rewrite(&files[0])
+	known.Bug(t, err)
+}
+
+// What markers may use is under 1% of the records, as it is once those take over 100 GiB. No body fills a page.
+func TestMarkersOfSmallFilesOutlastGarbageThatIsSpreadThin(t *testing.T) {
+	const size = 2000
+	r := started(t, 1, func(r *rig) {
+		r.tuning.SegmentSize, r.tuning.Reserve = 200*size, 800*size
+		r.mem.SetCapacity(12_000 * size)
+	})
+	files := r.fillUp(size)
+	r.mem.SetCapacity(r.diskUse() + r.space.largestMove() - r.tuning.SegmentSize/2 + 20*size)
+	r.Measure()
+	var err error
+	for i := 0; i < len(files) && err == nil; i += 200 {
+		_, err = r.rewrite(&files[i])
+	}
+	known.Bug(t, err)
+}
+
+func TestASlowCompactorIsNoReasonForALastRefusal(t *testing.T) {
+	const size = 4000
+	r := started(t, 1, func(r *rig) {
+		r.tuning.SegmentSize, r.tuning.Reserve = 32*size, 128*size
+		r.mem.SetCapacity(9000 * size)
+	})
+	files := r.fillUp(size)
+	r.mem.SetSyncTime(time.Second)
+	refusals := 0
+	for i := 0; i < len(files); {
+		switch givingWay, err := r.rewrite(&files[i]); {
+		case err == nil:
+			i += 36
+		case givingWay && refusals < len(files):
+			refusals++
+		default:
+			t.Fatalf("file %d: %v", i, err)
+		}
+	}
+	if refusals == 0 {
+		t.Error("the compactor has kept up")
 	}
 }

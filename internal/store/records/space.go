@@ -80,8 +80,12 @@ func (p *space) besideCompaction() int64 {
 }
 
 // refusesEssential keeps half a segment for fences, promises and deletes.
-func (p *space) refusesEssential() bool {
-	return p.leavesUnder(p.besideCompaction(), p.tuning.SegmentSize/2)
+func (p *space) refusesEssential(forReads bool) bool {
+	margin := p.tuning.SegmentSize / 2
+	if forReads {
+		margin -= p.largestMove() - p.tuning.SegmentSize
+	}
+	return p.leavesUnder(p.besideCompaction(), margin)
 }
 
 // crowdsEssential comes before refusesEssential, so that the writes that have waited together all fit.

@@ -45,8 +45,11 @@ var errCodersTurn = errors.New("the group's coder has yet to come to the copy")
 
 // coder is how far this server has come with a group's copies. Holder.mu guards it.
 type coder struct {
-	// cursor is a position among its own arrivals. The copies before it have gone, or are too small to gain.
+	// cursor is a position among its own arrivals. The copies before it have gone, are too small to gain, or
+	// could not be read.
 	cursor record.Position
+	// passed is set while some of those could not be read.
+	passed *passedCopies
 	// oldest is when the copy at the cursor was stored, or zero if there is none.
 	oldest time.Time
 	// head and pieces are what the group had when the last pass began.
@@ -61,6 +64,40 @@ type coder struct {
 	restUntil, restedFor time.Duration
 }
 
+// passedCopies are those that a coder has failed to read. It goes back once fewer of the group's pieces are unreadable.
+type passedCopies struct {
+	from       record.Position // none of them is before it
+	unreadable int64           // the most that the group has had since
+}
+
+// saved returns where the next boot is to begin.
+func (k *coder) saved() record.Position {
+	if k.passed != nil {
+		return k.passed.from
+	}
+	return k.cursor
+}
+
+// passOver keeps a copy that cannot be read from holding up the later ones. It comes before the cursor moves.
+func (h *Holder) passOver(id record.GroupID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if g := h.group(id); g != nil && g.coder.passed == nil {
+		g.coder.passed = &passedCopies{from: g.coder.cursor, unreadable: 1}
+	}
+}
+
+// goBack takes how many of the group's pieces are unreadable now. No pass may be running.
+func (k *coder) goBack(unreadable int64) {
+	switch {
+	case k.passed == nil:
+	case unreadable < k.passed.unreadable:
+		k.cursor, k.head, k.passed = k.passed.from, record.Position{}, nil
+	default:
+		k.passed.unreadable = unreadable
+	}
+}
+
 // startCoding begins a pass if the group has changed, or a copy has become old enough. The caller holds mu.
 func (h *Holder) startCoding(g *group, info *pieces.GroupInfo) {
 	k := &g.coder
@@ -68,6 +105,7 @@ func (h *Holder) startCoding(g *group, info *pieces.GroupInfo) {
 	if !g.config.IsWide() || !g.needs.Has(record.Copy) || g.silent || k.running || rests {
 		return
 	}
+	k.goBack(h.unreadable[g.id])
 	due := !k.oldest.IsZero() && h.isDue(g.config, h.age(k.oldest))
 	if k.head != info.Head || k.pieces != info.Pieces || due && h.mayCode(g.config) {
 		k.head, k.pieces = info.Head, info.Pieces

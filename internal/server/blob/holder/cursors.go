@@ -59,7 +59,8 @@ func (h *Holder) save(g *group) error {
 		h.mu.Unlock()
 		return errNotSaved
 	}
-	stored := []storedCursor{{needsEntry, 0, uint64(g.needs)}, {coderEntry, uint64(g.coder.cursor.Run), uint64(g.coder.cursor.Seq)}}
+	coded := g.coder.saved()
+	stored := []storedCursor{{needsEntry, 0, uint64(g.needs)}, {coderEntry, uint64(coded.Run), uint64(coded.Seq)}}
 	for _, s := range g.sources[:min(len(g.sources), pieces.MaxValueSize/storedCursorSize-len(stored))] {
 		stored = append(stored, storedCursor{uint64(s.member), uint64(s.cursor.Run), uint64(s.cursor.Seq)})
 	}

@@ -29,7 +29,7 @@
 //  3. It tells the three to drop the copies of those blobs for which all have.
 //
 // A coder that has caught up lets copies gather for up to 4 s. It waits for a holder that is slow, and rests only after
-// a call has failed.
+// a call has failed. It passes over a copy that it cannot read, and goes back once that may have changed.
 //
 // Another of the three does the job if a copy is still there 10 s after it was due, and the coder says that it will
 // not, or has coded nothing for a minute. A server checks the library against known answers at every start.
@@ -47,7 +47,7 @@
 //     fetches the piece, or has it rebuilt from a copy or k shards. If the answers are too few while a member is away,
 //     it lists the piece as lost and goes on.
 //   - If the members show a piece and cannot supply it, the cursor stays. The holder repairs later pages all the same,
-//     and asks for up to 512 such pieces again with each.
+//     and asks for up to 512 such pieces again with each. If there were more, it then starts from the cursor again.
 //   - Pieces travel in batches of 256 KiB. The batches of all groups wait in the pacer's queue, those whose blobs
 //     can lose least first, and give way to requests.
 //   - Of the members that have a piece, those that have lately answered slowly are asked last.

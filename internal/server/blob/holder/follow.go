@@ -21,7 +21,7 @@ const (
 	lastRetryIfFull = 4 * time.Second
 	// writerLead is how long a writer has to deliver its third copy, or a coder its shard, before the holder gets one elsewhere.
 	writerLead = 500 * time.Millisecond
-	// maxUnsupplied bounds source.unsupplied. Members that fail to supply more are unlikely to supply later pieces.
+	// maxUnsupplied bounds source.unsupplied.
 	maxUnsupplied = maxPage
 )
 
@@ -34,6 +34,8 @@ type source struct {
 	// are any, comparisons go on from ahead and ask for them again. The cursor stays, and the member does not count as read.
 	unsupplied []record.BlobID
 	ahead      record.Position
+	// overflowed says that there have been more of them. Once the list is empty, comparisons begin at the cursor again.
+	overflowed bool
 	// ripe is a position whose pieces arrived more than writerLead ago. Only the task that follows the member uses it.
 	ripe record.Position
 
@@ -80,6 +82,8 @@ type comparison struct {
 	more bool
 	// retried are the pieces that earlier pages have left unsupplied, and unsupplied those that this one leaves.
 	retried, unsupplied []record.BlobID
+	// overflowed says that it leaves more than those.
+	overflowed bool
 }
 
 // follow runs while the member has not been read as far as was asked. After any failure it compares again from the cursor.
@@ -157,8 +161,8 @@ func (h *Holder) makePieces(c *comparison, page *wire.Arrivals) error {
 // but for c.unsupplied. The last page leaves none unsupplied: it holds up no other, so it fails and is tried again.
 func (h *Holder) restoreListed(c *comparison, ids []record.BlobID) error {
 	o, err := h.repair.restore(c.config, ids)
-	if errors.Is(err, errAbsent) && c.more && len(o.unmade) <= maxUnsupplied {
-		c.unsupplied = o.unmade
+	if errors.Is(err, errAbsent) && c.more {
+		c.unsupplied, c.overflowed = o.unmade[:min(len(o.unmade), maxUnsupplied)], len(o.unmade) > maxUnsupplied
 	} else if err != nil {
 		return err
 	}
@@ -204,8 +208,13 @@ func (h *Holder) endComparison(c comparison, page *wire.Arrivals, err error) {
 		return
 	}
 	s.unsupplied, s.ahead, s.missing = c.unsupplied, page.Next, int64(len(c.unsupplied))
+	s.overflowed = s.overflowed || c.overflowed
 	if len(c.unsupplied) > 0 {
 		assert.That(page.More, "the last page has left %d pieces unsupplied", len(c.unsupplied))
+		return
+	}
+	if s.overflowed {
+		s.overflowed = false
 		return
 	}
 	s.group.unsaved = s.group.unsaved || s.cursor != page.Next

@@ -29,8 +29,8 @@ type job struct {
 	size, shardSize int
 }
 
-// codeAll returns nil once this server has none of the copies, but for those of dead blobs. It begins no batch once
-// one has failed.
+// codeAll returns nil once this server has none of the copies, but for those of dead blobs and those that it cannot
+// read. It begins no batch once one has failed.
 func (h *Holder) codeAll(c *config.Group, jobs []job) (failure error) {
 	most := h.Batch
 	if len(jobs) > 0 && h.isCareful(c) {
@@ -155,9 +155,12 @@ func (h *Holder) encodeAll(c *config.Group, jobs []job, size int) (*stripes, err
 			if err == nil {
 				err = h.encode(c, b, j, copies[i], filled)
 			}
-			if err == nil {
+			switch {
+			case err == nil:
 				filled += j.shardSize
-			} else if !isGone(err) { // if mend brings a copy back, it arrives again
+			case errors.Is(err, pieces.ErrUnreadable):
+				h.passOver(c.ID)
+			case !isGone(err): // if mend brings a copy back, it arrives again
 				failure = cmp.Or(failure, err)
 			}
 		}

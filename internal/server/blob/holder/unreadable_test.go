@@ -2,7 +2,9 @@ package holder
 
 import (
 	"testing"
+	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -114,4 +116,53 @@ func TestAnAuditsRepairGoesOnPastAGroupThatFails(t *testing.T) {
 	if !r.has(c, sound) {
 		t.Error("the second group's blob was not fetched")
 	}
+}
+
+func TestABlobThatNoHolderCanReadHoldsUpNoCoding(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		r := newWideRig(t, 3, 3)
+		unreadable := r.save(1)
+		var mends []func()
+		for slot := range config.Copies {
+			mends = append(mends, r.diskOf(r.holder(slot)).FailReadsOf(unreadable.Data.Bytes()[:32]))
+		}
+		r.save(2 * smallPage)
+		r.codeAfter(time.Second)
+		r.wait(ample) // the shards of those blobs now fill the page
+		last := r.save(1)
+		r.wait(ample + 3*codersPatience)
+		if r.has(r.coder(), last) {
+			t.Fatal("a later blob, which every holder can read, is still in copies")
+		}
+		for slot, mend := range mends {
+			mend()
+			if restart {
+				r.boot(r.holder(slot))
+			}
+		}
+		r.wait(ample + codersPatience)
+		if r.has(r.coder(), unreadable) {
+			t.Errorf("the blob is still in copies, though it can be read again (restart: %v)", restart)
+		}
+	}
+}
+
+func TestVeryManyBlobsThatNoHolderCanReadHoldUpNoOther(t *testing.T) {
+	r, a, b, c := newRig(t)
+	lift := r.block(from(c, comparisons))
+	var mends []func()
+	for range maxUnsupplied + 2*smallPage {
+		_, mend := r.putUnreadable(a, b)
+		mends = append(mends, mend)
+	}
+	last := r.put(a, b)
+	lift()
+	if !r.RunUntil(10*time.Minute, func() bool { return c.holder.Stats().FetchedPieces > 0 }) || !r.has(c, last) {
+		t.Fatal("the third holder lacks a blob which both others can read")
+	}
+	for _, mend := range mends {
+		mend()
+	}
+	r.wait(aWhile)
+	r.finish()
 }
