@@ -567,7 +567,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [XML attributes passed the memory limit (K123)](xml-attributes-and-memory.md)
 - [A server died with the reader of its log (K129)](a-server-died-with-its-log.md)
 - [Carried log lines were removed though their write had failed](carried-lines-and-a-broken-log.md)
-- [A broken log took the count of its lost lines (open)](a-count-that-a-broken-log-took.md)
+- [A broken log took the count of its lost lines](a-count-that-a-broken-log-took.md)
 - [One team's DeleteObjects took every team down](bulk-deletes-took-every-team-down.md)
 - [Strangers held every connection](strangers-held-every-connection.md)
 

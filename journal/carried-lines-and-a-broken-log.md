@@ -6,8 +6,8 @@
 
 **Fix.** Carried lines whose write fails stay in the file, for the next start.
 
-**Still open.** The torn line. A newline at the start of the carried text was tried, but a server logs its first line before it reads that file.
+**The torn line.** A newline at the start of the carried text was tried, but a server logs its first line before it reads that file. So a server that stops within a line leaves an empty file, `unwritten.log.torn`, and the next looks for that before it logs anything. A server that is killed leaves none. A line that any other error tears is ended too, so `TestAFailingLogLosesNoLineInSilence` now demands that newline.
 
 **Cost.** None.
 
-**Test.** `TestCarriedLinesOutlastALogThatFails`. `TestALineThatAFullDiskHasTornIsEndedBeforeTheNext` shows what is left.
+**Test.** `TestCarriedLinesOutlastALogThatFails`, `TestALineThatAFullDiskHasTornIsEndedBeforeTheNext`, `TestATornLineIsEndedBeforeTheLinesThatPrecedeTheCarriedOnes`.

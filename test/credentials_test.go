@@ -93,6 +93,19 @@ func TestEachRoleGivesItsCommandsUnderItsOwnName(t *testing.T) {
 			}
 		}
 	}
+	page, err := os.ReadFile("../docs/operate/access.md")
+	must(t, err)
+	_, exceptions, _ := strings.Cut(string(page), "| `operate` | All but ")
+	exceptions, _, _ = strings.Cut(exceptions, "\n")
+	for _, name := range []string{"credential create", "secret", "import", "control recover", "console", "standby"} {
+		if !strings.Contains(exceptions, "`"+name+"`") {
+			t.Errorf("the table of roles does not say that %s needs the secret", name)
+		}
+	}
+	said, err := exec.CommandContext(t.Context(), binary, "standby", "status", "--to", holders[2].File).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "needs the cluster's secret") {
+		t.Errorf("operate runs standby status: %v: %s", err, said)
+	}
 	by := map[string]string{}
 	for _, change := range slices.Backward(ask[[]api.Change](c, "changes")) {
 		by[strings.Fields(change.Order)[0]] = change.By

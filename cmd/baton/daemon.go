@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
@@ -32,6 +31,7 @@ type daemonFlags struct {
 	plan                memory.Plan    // set by start
 	logQueue            *prompt.Writer // set by start
 	sources             *settings
+	carriedLog          string // the file of carryLog. A server sets it before start.
 }
 
 func (f *daemonFlags) register(cmd *cobra.Command) {
@@ -74,9 +74,14 @@ func (f *daemonFlags) start(role string) (*slog.Logger, *monitor.Monitor, error)
 		return nil, nil, fmt.Errorf("--log-format must be text or json, not %q", f.logFormat)
 	}
 	outliveTheLog()
-	f.logQueue = prompt.NewWriter(os.Stderr, func(lines int64) {
-		f.logTo(os.Stderr).Error("the log's reader fell behind, and lines were dropped", "lines", lines)
+	f.logQueue = prompt.NewWriter(os.Stderr, func(lines int64) []byte {
+		var line bytes.Buffer
+		f.logTo(&line).Error("the log's reader fell behind, and lines were dropped", "lines", lines)
+		return line.Bytes()
 	})
+	if f.carriedLog != "" {
+		f.logQueue.EndTornLine(f.carriedLog)
+	}
 	log := f.logTo(f.logQueue)
 	for _, overridden := range f.sources.overridden {
 		log.Warn("the command line overrides a setting", "setting", overridden)
@@ -122,9 +127,9 @@ func (c logCipher) Open(stored []byte) ([]byte, error) {
 	return stored, nil
 }
 
-// carryLog logs the lines that the last process in a directory could not. It returns what keeps this one's for the next.
-func (f *daemonFlags) carryLog(dir string, cipher logCipher, log *slog.Logger) (keep func() error) {
-	keep, err := f.logQueue.Carry(filepath.Join(dir, "unwritten.log"), cipher)
+// carryLog logs the lines that the last process could not. It returns what keeps this one's for the next.
+func (f *daemonFlags) carryLog(cipher logCipher, log *slog.Logger) (keep func() error) {
+	keep, err := f.logQueue.Carry(f.carriedLog, cipher)
 	if err != nil {
 		log.Error("the lines that the last process could not log cannot be read", "error", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -160,6 +161,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	f.ring = keyfile.RingOf(key, f.plain)
+	f.carriedLog = filepath.Join(f.dirs[0], "unwritten.log")
 	log, watch, err := f.start("server")
 	if err != nil {
 		return err
@@ -199,7 +201,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, st.Close()) }()
-	keepLog := f.carryLog(f.dirs[0], logCipher{f.ring, st.Plain()}, log) // the store's lock covers the file
+	keepLog := f.carryLog(logCipher{f.ring, st.Plain()}, log) // the store's lock covers the file
 	defer func() { err = errors.Join(err, keepLog()) }()
 	erasure := &server.Erasure{}
 	held, err := f.openPieces(rt, log, erasure, st)

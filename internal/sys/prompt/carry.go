@@ -23,10 +23,22 @@ type Cipher interface {
 	Open(stored []byte) ([]byte, error)
 }
 
+// tornSuffix ends the name of an empty file beside that of Carry. It says that the last process has left half a line.
+// A process logs before it can read the carried lines.
+const tornSuffix = ".torn"
+
+// EndTornLine has the next write begin a new line, if the last process that carried lines in path has left half of one.
+func (w *Writer) EndTornLine(path string) {
+	if os.Remove(path+tornSuffix) == nil {
+		w.torn.Store(true)
+	}
+}
+
 // Carry takes the lines that wait from one process to the next, in a file that no other process may use meanwhile.
 // It queues what the last process left, and removes the file once that is written. The caller calls keep as it ends,
 // even after an error. A line may be written twice. The file holds the number of lines dropped, a newline, and the lines that waited.
 func (w *Writer) Carry(path string, cipher Cipher) (keep func() error, err error) {
+	w.EndTornLine(path)
 	var removal sync.Once
 	remove := func() { _ = os.Remove(path) } // if it stays, its lines are only repeated
 	content, err := os.ReadFile(path)
@@ -55,6 +67,9 @@ func (w *Writer) Carry(path string, cipher Cipher) (keep func() error, err error
 			time.Sleep(patience)
 		}
 		removal.Do(func() {}) // no later removal may take the new file
+		if w.torn.Load() {
+			_ = durable.WriteFile(path+tornSuffix, nil) // without it, only that line's successor is harder to read
+		}
 		text, dropped := w.unwritten(), w.dropped.Load()
 		if len(text) == 0 && dropped == 0 {
 			if resumed {

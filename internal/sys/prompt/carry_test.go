@@ -2,7 +2,6 @@ package prompt
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,15 +11,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"baton.example/baton/internal/check/known"
 )
 
 // process logs some lines and ends. A stuck one writes nothing.
 func process(t *testing.T, path string, stuck bool, lines ...string) (logged string, err error) {
 	synctest.Test(t, func(t *testing.T) {
 		to := &gated{open: make(chan struct{})}
-		w := NewWriter(to, func(lines int64) { fmt.Fprintln(to, "dropped", lines) })
+		w := NewWriter(to, gapLine)
 		defer close(w.lines)
 		if stuck {
 			defer close(to.open)
@@ -92,7 +89,7 @@ func (c *cramped) Write(p []byte) (int, error) {
 // crampedProcess starts and ends with a log that fails, and returns what that has taken.
 func crampedProcess(t *testing.T, path string, to *cramped) string {
 	synctest.Test(t, func(t *testing.T) {
-		w := NewWriter(to, func(int64) {})
+		w := NewWriter(to, gapLine)
 		defer close(w.lines)
 		keep, err := w.Carry(path, noCipher{})
 		synctest.Wait()
@@ -131,15 +128,33 @@ func TestCarriedLinesOutlastALogThatFails(t *testing.T) {
 }
 
 func TestALineThatAFullDiskHasTornIsEndedBeforeTheNext(t *testing.T) {
-	var broken error
-	switch got := afterAFailingLog(t, &cramped{room: 2, err: syscall.ENOSPC}); got {
-	case "on\none\ntwo\n":
-	case "onone\ntwo\n":
-		broken = errors.New("the torn line is joined to the next process's first")
-	default:
-		t.Fatalf("the processes logged %q", got)
+	if got := afterAFailingLog(t, &cramped{room: 2, err: syscall.ENOSPC}); got != "on\none\ntwo\n" {
+		t.Errorf("the processes logged %q", got)
 	}
-	known.Bug(t, broken)
+}
+
+func TestATornLineIsEndedBeforeTheLinesThatPrecedeTheCarriedOnes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "unwritten")
+	if _, err := process(t, path, true, "one\n"); err != nil {
+		t.Fatal(err)
+	}
+	log := crampedProcess(t, path, &cramped{room: 2, err: syscall.ENOSPC})
+	log += crampedProcess(t, path, &cramped{err: syscall.ENOSPC}) // this one cannot end it
+	synctest.Test(t, func(t *testing.T) {
+		to := &cramped{room: 100}
+		w := NewWriter(to, gapLine)
+		defer close(w.lines)
+		w.EndTornLine(path)
+		_, _ = io.WriteString(w, "first\n")
+		if _, err := w.Carry(path, noCipher{}); err != nil {
+			t.Error(err)
+		}
+		synctest.Wait()
+		log += string(to.got)
+	})
+	if log != "on\nfirst\none\n" {
+		t.Errorf("the processes logged %q", log)
+	}
 }
 
 func TestACountOfLostLinesOutlastsALogThatFails(t *testing.T) {
@@ -148,7 +163,7 @@ func TestACountOfLostLinesOutlastsALogThatFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		w := NewWriter(&cramped{err: syscall.EPIPE}, func(int64) {})
+		w := NewWriter(&cramped{err: syscall.EPIPE}, gapLine)
 		defer close(w.lines)
 		keep, err := w.Carry(path, noCipher{})
 		synctest.Wait()
@@ -156,14 +171,9 @@ func TestACountOfLostLinesOutlastsALogThatFails(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	var broken error
-	switch got, err := process(t, path, false); {
-	case err != nil || got != "" && got != "dropped 1\n":
-		t.Fatalf("the last process logged %q: %v", got, err)
-	case got == "":
-		broken = errors.New("the count is forgotten")
+	if got, err := process(t, path, false); err != nil || got != "dropped 1\n" {
+		t.Errorf("the last process logged %q: %v", got, err)
 	}
-	known.Bug(t, broken)
 }
 
 type noCipher struct{}

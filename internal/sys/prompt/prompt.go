@@ -29,6 +29,8 @@ type Writer struct {
 	behind  atomic.Bool
 	dropped atomic.Int64
 	bytes   atomic.Int64 // of the lines that wait
+	// torn is set while the destination ends within a line.
+	torn atomic.Bool
 
 	mu      sync.Mutex
 	waiting [][]byte // the texts in lines, after the one that is being written
@@ -41,13 +43,13 @@ type line struct {
 	carried bool // from the last process
 }
 
-// NewWriter returns a Writer that lasts as long as the process. Once it has caught up, it tells gap how many lines it has dropped.
-// gap must write to the destination itself.
-func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
+// NewWriter returns a Writer that lasts as long as the process. Once it has caught up, it writes the line that gap
+// makes of the number that it has dropped.
+func NewWriter(to io.Writer, gap func(lines int64) []byte) *Writer {
 	w := &Writer{lines: make(chan line, mostWaiting)}
 	go func() {
 		for l := range w.lines {
-			err := writeOnceThereIsRoom(to, l.text)
+			err := w.writeLines(to, l.text)
 			if err != nil && l.carried {
 				w.mu.Lock()
 				w.refused = l.text
@@ -57,8 +59,8 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 			}
 			w.dequeue()
 			if len(w.lines) == 0 {
-				if err == nil && w.dropped.Load() > 0 {
-					gap(w.dropped.Swap(0))
+				if n := w.dropped.Load(); err == nil && n > 0 && w.writeLines(to, gap(n)) == nil {
+					w.dropped.Add(-n)
 				}
 				w.behind.Store(false)
 			}
@@ -68,10 +70,21 @@ func NewWriter(to io.Writer, gap func(lines int64)) *Writer {
 	return w
 }
 
+// writeLines first ends a line that an earlier write has torn.
+func (w *Writer) writeLines(to io.Writer, text []byte) error {
+	if w.torn.Load() {
+		text = slices.Concat([]byte("\n"), text)
+	}
+	return w.writeOnceThereIsRoom(to, text)
+}
+
 // writeOnceThereIsRoom takes a full disk for a stuck one.
-func writeOnceThereIsRoom(to io.Writer, text []byte) error {
+func (w *Writer) writeOnceThereIsRoom(to io.Writer, text []byte) error {
 	for {
 		n, err := to.Write(text)
+		if n > 0 {
+			w.torn.Store(n < len(text) && text[n-1] != '\n')
+		}
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}

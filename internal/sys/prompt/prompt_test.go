@@ -25,7 +25,7 @@ func (g *gated) Write(p []byte) (int, error) {
 func TestAStuckLogCostsOneWaitAndCountsTheLinesThatItDrops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		to := &gated{open: make(chan struct{})}
-		w, began := NewWriter(to, func(lines int64) { fmt.Fprintln(to, "dropped", lines) }), time.Now()
+		w, began := NewWriter(to, gapLine), time.Now()
 		defer close(w.lines)
 		var want bytes.Buffer
 		for i := range mostWaiting + 1 {
@@ -51,7 +51,7 @@ func TestAStuckLogCostsOneWaitAndCountsTheLinesThatItDrops(t *testing.T) {
 func TestAStuckLogKeepsABoundedNumberOfBytes(t *testing.T) {
 	reader, stuck := io.Pipe()
 	defer reader.Close()
-	w, long := NewWriter(stuck, func(int64) {}), make([]byte, mostWaitingBytes/4)
+	w, long := NewWriter(stuck, gapLine), make([]byte, mostWaitingBytes/4)
 	for i := range 6 {
 		if _, err := w.Write(long); errors.Is(err, ErrDropped) != (i >= 4) {
 			t.Errorf("line %d: %v", i, err)
@@ -80,10 +80,10 @@ func (f *failing) Write(p []byte) (int, error) {
 }
 
 func TestAFailingLogLosesNoLineInSilence(t *testing.T) {
-	for failure, want := range map[error]string{syscall.ENOSPC: "one\ntwo\nthree\n", syscall.EPIPE: "othree\ndropped 2\n"} {
+	for failure, want := range map[error]string{syscall.ENOSPC: "one\ntwo\nthree\n", syscall.EPIPE: "o\nthree\ndropped 2\n"} {
 		synctest.Test(t, func(t *testing.T) {
 			to := &failing{err: failure}
-			w := NewWriter(to, func(lines int64) { fmt.Fprintln(to, "dropped", lines) })
+			w := NewWriter(to, gapLine)
 			defer close(w.lines)
 			fmt.Fprintln(w, "one")
 			fmt.Fprintln(w, "two")
@@ -100,3 +100,5 @@ func TestAFailingLogLosesNoLineInSilence(t *testing.T) {
 		})
 	}
 }
+
+func gapLine(lines int64) []byte { return fmt.Appendln(nil, "dropped", lines) }
