@@ -18,3 +18,5 @@
 **Cost.** After a wait, one body may go to a holder that refuses it.
 
 **Tests.** `TestRefusalsArePromptBesideATrickleOfDeletes` passes on 151 seeds, with its limits unchanged. `TestRefusalsArePromptBesideATrickleOfDeletesOnSixServers` is expected to fail.
+
+A later trace of such a run showed a blob that was dealt garbage for over a second, which then landed on holders of which no two had enough. So a fix needs the garbage of each holder in the reports, and the controller would still not know which group a writer will choose. It was not built.

@@ -13,4 +13,4 @@
 
 **Not done.** The first version of ListObjects still fills its page. Many of its clients go on from the last key, which an empty page lacks. Charging a Complete by its length before reading the body was turned down: a few slow clients would hold every place.
 
-**Tests.** `TestAPageEndsAfterItsRounds`, `TestAPageThatEndsEarlyIsTruncated`, `TestPassesWaitForMemory`, `TestAPassThatHasNoMemoryLeavesItsOtherChangesToTheNext`, `TestLongListsOfPartsWaitForMemory`.
+**Tests.** `TestAPageEndsAfterItsRounds`, `TestAPageThatEndsEarlyIsTruncated`, `TestPassesWaitForMemory`, `TestAPassThatHasNoMemoryLeavesItsOtherChangesToTheNext`, `TestLongListsOfPartsWaitForMemory`. `TestAPageOfTheFirstListObjectsEndsEarlyToo` is expected to fail.

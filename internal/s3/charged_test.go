@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
@@ -113,5 +115,16 @@ func TestAPageThatEndsEarlyIsTruncated(t *testing.T) {
 	}
 	expect("?list-type=2", "<IsTruncated>true<", "<KeyCount>0<", "<NextContinuationToken>"+pageToken("k")+"<")
 	expect("?list-type=2&continuation-token="+pageToken("k"), "<IsTruncated>false<", "<Key>k<")
-	expect("", "<IsTruncated>false<", "<Key>k<")
+}
+
+func TestAPageOfTheFirstListObjectsEndsEarlyToo(t *testing.T) {
+	f := start(t)
+	f.put("k", "text")
+	h := f.server.Config.Handler.(*handler)
+	h.Backend = shortPages{h.Backend}
+	var broken error
+	if strings.Contains(f.do(http.MethodGet, "/files", "").body, "<Key>k<") {
+		broken = errors.New("the page has no bound on its rounds")
+	}
+	known.Bug(t, broken)
 }
