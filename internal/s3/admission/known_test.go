@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -75,6 +76,25 @@ func TestRequestsThatWaitForAStarvedPeerDoNotShutOutTheRest(t *testing.T) {
 	var broken error
 	if load.refused > 0 {
 		broken = fmt.Errorf("at 30%% of its capacity, the server refused %d requests and served %d", load.refused, len(load.waits))
+	}
+	known.Bug(t, broken)
+}
+
+// A gateway that has just learnt its routes sends a bucket's steady load to the bucket's owners alone.
+func TestASteadyBucketThatArrivesWithNoMoveIsNoFlood(t *testing.T) {
+	busy := &team{first: 1, buckets: 1}
+	m := newModel(busy, everyone(0.01))
+	m.run(20 * second)
+	busy.rate = 0.08 * capacity
+	var broken error
+	for range 6 {
+		m.speed = 0
+		m.run(100 * time.Millisecond)
+		m.speed = 1
+		if m.floods(1) {
+			broken = errors.New("it is held back, at a tenth of the server's capacity")
+		}
+		m.run(second)
 	}
 	known.Bug(t, broken)
 }
