@@ -98,7 +98,7 @@ func (l Leftovers) Phrases() (phrases []string) {
 		phrases = append(phrases, "no other server has taken its notes on replaced files yet")
 	}
 	if l.StraysLeft && l.OnlyMoved {
-		phrases = append(phrases, "it keeps its copies of what has moved until it has proof that nobody needs them")
+		phrases = append(phrases, "it keeps its copies of what has moved until it has proof that they are not the only copies")
 	} else if l.StraysLeft {
 		phrases = append(phrases, "it must run until it has handed over what may be the only copies of files, or be salvaged if it is gone for good")
 	}
