@@ -351,6 +351,9 @@ func (k *call) updateHealth(winner *attempt) {
 	if !winner.aside() {
 		winner.server.served()
 	}
+	if k.key != "" && winner.succeeded() {
+		k.client.servers.served.Store(k.client.servers.instant())
+	}
 	for _, a := range k.attempts[:slices.Index(k.attempts, winner)] {
 		if a.server.heard.Load() < a.started {
 			a.server.penalize()

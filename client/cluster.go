@@ -17,10 +17,15 @@ import (
 // the cluster of its first routes, and names it in every request. To the client, any other's server is one that has failed.
 // It changes clusters only when no server of the old one serves clients, and then to that one's promoted standby,
 // or to the cluster of most of its endpoints. Dead endpoints count against that, or a power cut would lead it to a stranger.
-// A primary that has been deposed may not know that. The client goes back to it only after a later promotion.
+// A primary that has been deposed may not know that. The client leaves it once it serves no file, and goes
+// back to it only after a later promotion.
 
-// reconsiderEvery spaces out the questions that failed calls put to the endpoints.
-const reconsiderEvery = time.Second
+const (
+	// reconsiderEvery spaces out the questions that failed calls put to the endpoints.
+	reconsiderEvery = time.Second
+	// outOfService is how long a deposed primary whose servers say that they are ready must have served no file.
+	outOfService = 10 * time.Second
+)
 
 var errForeign = errors.New("baton: the server belongs to another cluster")
 
@@ -133,16 +138,22 @@ func (p *pool) successor() (_ *cluster, moved bool) {
 	all := p.all
 	p.mu.RUnlock()
 	own := p.cluster.Load()
-	others, stays := poll(own, all[:p.seeds])
+	others, left := poll(own, all[:p.seeds])
 	heir := own.heirAmong(others, p.seeds)
-	if stays || heir == nil {
+	if heir == nil {
 		return nil, false
 	}
-	_, stays = poll(own, all[p.seeds:])
-	if heir.name == "" {
-		return nil, !stays
+	_, learned := poll(own, all[p.seeds:])
+	left = append(left, learned...)
+	if heir.reign > own.reign && slices.Contains(heir.deposed, own.name) {
+		// What is left of a deposed primary may answer probes for good, and serve no file.
+		serves := time.Duration(p.instant()-p.served.Load()) < outOfService
+		return heir, !serves || !slices.Contains(left, http.StatusOK)
 	}
-	return heir, !stays
+	if heir.name == "" {
+		return nil, len(left) == 0
+	}
+	return heir, len(left) == 0
 }
 
 // heirAmong returns the cluster that has taken this one's place, or nil, by the answers that some of the endpoints gave for others.
@@ -167,9 +178,9 @@ func (c *cluster) heirAmong(others []http.Header, endpoints int) (heir *cluster)
 	return heir
 }
 
-// poll returns the answers of other clusters' servers, and reports whether any server is of the given one. Standbys do not count.
+// poll returns the answers of other clusters' servers, and the statuses of the given one's. Standbys do not count.
 // It closes the connections that it uses, since one that stays open hides a change of DNS or of a balancer.
-func poll(own *cluster, servers []*server) (others []http.Header, found bool) {
+func poll(own *cluster, servers []*server) (others []http.Header, statuses []int) {
 	answers := make(chan *http.Response, len(servers))
 	for _, s := range servers {
 		go func() {
@@ -183,10 +194,10 @@ func poll(own *cluster, servers []*server) (others []http.Header, found bool) {
 		case own.disowns(r):
 			others = append(others, r.Header)
 		default:
-			found = true
+			statuses = append(statuses, r.StatusCode)
 		}
 	}
-	return others, found
+	return others, statuses
 }
 
 // startOver forgets all that the pool has learned of its last cluster.

@@ -38,6 +38,7 @@ type pool struct {
 	seeds      int      // how many of all are the endpoints
 	epoch      time.Time
 	cluster    atomic.Pointer[cluster]
+	served     atomic.Int64 // the instant at which a call on a file last succeeded
 
 	mu     sync.RWMutex
 	byHost map[string]*server

@@ -312,6 +312,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A standby after a break](a-standby-after-a-break.md)
 - [A rewind takes an older version for one that has gone](a-rewind-across-a-hole.md)
 - [Uploads that the Go client gave up](uploads-that-the-go-client-gave-up.md)
+- [A slow DeleteObjects refused busy keys, and other calls that a fault failed](a-slow-deleteobjects-refused-busy-keys.md)
 - [A reserved copy was dated at its start](a-reserved-copy-was-dated-at-its-start.md)
 - [A gateway went back to the deposed primary](a-gateway-went-back-to-the-deposed-primary.md)
 - [A busy key starved a reserved Complete, and a part waited for itself](a-busy-key-starved-a-reserved-complete.md)

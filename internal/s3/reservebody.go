@@ -80,6 +80,9 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 		for _, i := range places {
 			reservations[i] = reserved
 			reserved.Ballot.Write++
+			if err == nil && order.Objects[i].VersionID == nullVersion && !order.Quiet {
+				err = q.noteNullMarker(key, &reservations[i])
+			}
 		}
 		return err
 	})
@@ -98,6 +101,17 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 	q.tellTime()
 	q.set(extension.ReservationHeader, token)
 	return q.respond(http.StatusOK)
+}
+
+// nullMarker is the Base.Write of a reservation for the removal of a null version that is a delete marker.
+const nullMarker = 1
+
+func (q *request) noteNullMarker(key string, r *coord.Reservation) error {
+	marker, err := q.isMarker(key, nullVersion)
+	if marker {
+		r.Base.Write = nullMarker
+	}
+	return err
 }
 
 // mayReserveAll is false for a key that has both a removal by id and a plain delete, whose ballot that would pass.

@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 )
@@ -88,4 +91,46 @@ func TestAClientFollowsOneEndpointToARestoredCluster(t *testing.T) {
 		}
 		known.Bug(t, broken)
 	})
+}
+
+// The old primary's servers answer probes. They serve calls only in the last case.
+func TestAClientLeavesWhatIsLeftOfADeposedPrimary(t *testing.T) {
+	for name, test := range map[string]struct {
+		ready   int
+		follows bool
+	}{
+		"its servers have stepped aside": {http.StatusServiceUnavailable, true},
+		"they say that they are ready":   {http.StatusOK, true},
+		"only one key fails":             {http.StatusOK, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inFakeTime(t, func(c *cluster) {
+				c.reconnect(c.servers[4].URL, c.servers[5].URL)
+				west := c.otherSite("secret", 2, promotion(1, 1)...)
+				c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+					switch {
+					case id == 6:
+						west.ServeHTTP(w, r)
+					case r.URL.Path == extension.ReadyPath:
+						w.Header().Set(extension.ClusterHeader, "1")
+						w.Header().Set(extension.TimeHeader, "1")
+						w.WriteHeader(test.ready)
+					case r.Method == http.MethodGet && !test.follows:
+						front.ServeHTTP(w, r)
+					default:
+						answer(http.StatusServiceUnavailable)(id, w, r, front)
+					}
+				})
+				saved := false
+				for i := 0; i < 20 && !saved; i++ {
+					_, _ = c.get("k")
+					saved = c.put("k", strings.NewReader("new")) == nil
+					time.Sleep(time.Second)
+				}
+				if saved != test.follows {
+					t.Errorf("a save has succeeded: %t", saved)
+				}
+			})
+		})
+	}
 }

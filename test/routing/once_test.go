@@ -44,7 +44,8 @@ func TestConditionalWritesAndCopiesTakeEffectOnce(t *testing.T) {
 		"whose condition holds again":     {create, func(c *cluster) { c.remove("new") }, "", client.ErrIndeterminate},
 		"whose condition fails by itself": {create, func(c *cluster) { _ = c.put("new", strings.NewReader("second")) }, "second", client.ErrIndeterminate},
 		"a copy that is replaced":         {copyK, func(c *cluster) { _ = c.put("new", strings.NewReader("second")) }, "second", nil},
-		"a copy whose source is replaced": {copyK, func(c *cluster) { _ = c.put("k", strings.NewReader("second")) }, "old", client.ErrIndeterminate},
+		"a copy whose source is replaced": {copyK, func(c *cluster) { _ = c.put("k", strings.NewReader("second")) }, "old", nil},
+		"a copy whose source is deleted":  {copyK, func(c *cluster) { c.remove("k") }, "old", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startWithoutHedges(t)

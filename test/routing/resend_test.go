@@ -3,6 +3,7 @@ package routing
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/gateway"
 )
 
 // putSeekOnly gives the SDK no retry.
@@ -116,4 +118,23 @@ func TestAnUploadStaysWithAServerThatHasClosedItsPort(t *testing.T) {
 			c.Errorf("sent as %+v, beside %d probes", sent, probes.Load())
 		}
 	})
+}
+
+// The gateway cannot know that the first server has stored nothing, and will not.
+func TestAQuotasRefusalReachesAStockClientThoughAServerHasDied(t *testing.T) {
+	c := startWithoutHedges(t)
+	var puts atomic.Int32
+	c.injectFirst(len(c.servers), http.MethodPut, func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		answer(http.StatusForbidden)(id, w, r, front)
+		if puts.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	err := c.putThroughGateway(gateway.MaxKept, "new")
+	if strings.Contains(fmt.Sprint(err), "StatusCode: 403") {
+		err = nil
+	} else if !strings.Contains(fmt.Sprint(err), "StatusCode: 500") {
+		t.Fatal(err)
+	}
+	known.Bug(t, err)
 }

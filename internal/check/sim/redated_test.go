@@ -76,3 +76,26 @@ func TestEveryAttemptAtAnAbortSucceedsAndNoOtherCall(t *testing.T) {
 		}
 	}
 }
+
+func TestALookAndAReservationRankKeysByTheirLastSave(t *testing.T) {
+	s := newSlowWriter(t)
+	rank := func() (both [2]uint64) {
+		s.do(t, s.n, func(c *session) error {
+			sight, err := c.LookPast(access.Caller{}, "b", "k")
+			r, reserveErr := c.Reserve("b", "k")
+			both = [2]uint64{coord.SavedLately(&r, nil), coord.SavedLately(nil, sight)}
+			return errors.Join(err, reserveErr)
+		})
+		return both
+	}
+	last := rank()
+	for range 2 {
+		s.Run(time.Second)
+		s.do(t, s.n, saveK("save", nil))
+		now := rank()
+		if now[0] != now[1] || now[0] <= last[0] {
+			t.Errorf("a save has taken the ranks from %v to %v", last, now)
+		}
+		last = now
+	}
+}

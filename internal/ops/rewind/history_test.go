@@ -1,9 +1,11 @@
 package rewind
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 )
 
@@ -34,5 +36,22 @@ func TestWhatIsCertainOfVersionsFromBeforeFormatSix(t *testing.T) {
 		if got := h.isCertain(time.Unix(0, to)); got != c.want {
 			t.Errorf("%s: certain is %t", name, got)
 		}
+	}
+}
+
+// In both listings the version of date 9 is missing.
+func TestARewindSeesAHoleFromBeforeFormatSixOrBeforeAStandbysCopy(t *testing.T) {
+	to := time.Unix(0, 10)
+	for name, until := range map[string]int64{"it was replaced before format 6": 0, "a standby has dated it by the next copy": 12} {
+		t.Run(name, func(t *testing.T) {
+			h := history{now: remote.Version{ID: "damage", BatonWritten: 12, IsLatest: true, BatonTenure: remote.Tenure{Cut: 14}}}
+			h.add(&h.now, to)
+			h.add(&remote.Version{ID: "draft", BatonWritten: 8, BatonTenure: remote.Tenure{Until: until}}, to)
+			var broken error
+			if h.isCertain(to) {
+				broken = errors.New("it would put back the " + h.then.ID)
+			}
+			known.Bug(t, broken)
+		})
 	}
 }

@@ -13,6 +13,8 @@ import (
 type rivalDates struct {
 	write  record.WriteID // 0 unless the request is a write
 	latest int64
+	// saved is the latest date of a file that an owner has shown.
+	saved int64
 	// forgotten is set if the write's reservation does not say what its announcement heard.
 	forgotten bool
 	// marked is the origin under which the value was last marked. All that is sent under one origin is the same.
@@ -53,6 +55,9 @@ func (d *rivalDates) recall(r *Reservation) {
 func (d *rivalDates) hear(r *wire.Reply) {
 	stored := &r.Entries[0].Record
 	d.latest = max(d.latest, int64(r.Rival), stored.Origin.Date(), stored.Meta.Modified)
+	if stored.Live {
+		d.saved = max(d.saved, stored.Origin.Date())
+	}
 }
 
 // markDate notes in a file that is about to be sent whether clients, who see whole seconds, may know another by its date.
