@@ -8,11 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
 )
 
 const (
@@ -60,7 +63,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	defer st.lock.Close()
+	defer st.close()
 	f := &follower{Options: o, state: st, warned: time.Now()}
 	for first := true; ; first = false {
 		more, err := f.round(ctx)
@@ -90,18 +93,15 @@ func (f *follower) round(ctx context.Context) (more bool, _ error) {
 	}); err != nil {
 		return false, err
 	}
-	// The logs may no longer have the last deletes of a bucket that has gone, and no route is left to be listed.
-	var farewells []Record
-	for _, name := range f.goneIn(passed) {
-		farewells = append(farewells, resyncRecord(f.Region, name))
-	}
-	if err := f.post(ctx, farewells); err != nil {
-		return false, err
+	for _, id := range f.goneIn(passed) {
+		if err := f.endBucket(ctx, id, passed.Changes); err != nil {
+			return false, err
+		}
 	}
 	if err := f.learnBuckets(passed); err != nil {
 		return false, err
 	}
-	if err := f.post(ctx, f.recordsOf(passed.Changes)); err != nil {
+	if err := f.postChanges(ctx, passed.Changes); err != nil {
 		return false, err
 	}
 	isFirst := len(f.Checkpoint) == 0
@@ -109,6 +109,9 @@ func (f *follower) round(ctx context.Context) (more bool, _ error) {
 	f.owe(passed.Resync)
 	if len(passed.Resync) > 0 {
 		f.Log.Warn("listing files, since the change logs do not reach back far enough", "routes", len(passed.Resync))
+		if err := f.save(); err != nil { // or a later listing would take this one's keys for its own
+			return false, err
+		}
 	}
 	worked := len(passed.Changes)+len(f.Owed) > 0
 	for began := time.Now(); len(f.Owed) > 0 && time.Since(began) < listFor; {
@@ -137,37 +140,71 @@ func (f *follower) round(ctx context.Context) (more bool, _ error) {
 func (f *follower) resync(ctx context.Context) error {
 	owed, page := &f.Owed[0], new(api.Resynced)
 	if err := f.persist(ctx, "list files", func() (err error) {
-		if page, err = f.Feed.Resync(ctx, *owed); remote.HasCode(err, "NoSuchBucket") {
+		if page, err = f.Feed.Resync(ctx, owed.Resync); remote.HasCode(err, "NoSuchBucket") {
 			page, err = new(api.Resynced), nil
 		}
 		return err
 	}); err != nil {
 		return err
 	}
-	f.posted.forget(page.Files) // a listing is posted whole
-	var records []Record
 	if len(owed.From) == 0 {
-		records = append(records, resyncRecord(f.Region, f.buckets[owed.Range.Bucket].Name))
+		if err := f.postResync(ctx, owed.Range.Bucket); err != nil {
+			return err
+		}
 	}
-	if err := f.post(ctx, append(records, f.recordsOf(page.Files)...)); err != nil {
+	f.posted.forget(page.Files) // a listing is posted whole
+	if err := f.postChanges(ctx, page.Files); err != nil {
 		return err
 	}
 	owed.From = page.Next
-	if len(page.Next) == 0 {
-		f.Owed = f.Owed[1:]
+	if len(page.Next) > 0 {
+		return nil
 	}
+	if err := f.postMissedDeletes(ctx, owed.Range, owed.Since); err != nil {
+		return err
+	}
+	f.Owed = f.Owed[1:]
 	return nil
 }
 
-// recordsOf leaves out the changes that have just been posted, and those of files that the webhook cannot know:
-// one that was never stored, or one whose bucket has come and gone between two passes.
-func (f *follower) recordsOf(changes []api.FileChange) (records []Record) {
+// endBucket posts the last events of a deleted bucket, since those of a later one of its name have sequencers of their own.
+// The logs may no longer have its deletes, or may yet bring them, and no route is left to be listed.
+func (f *follower) endBucket(ctx context.Context, id record.BucketID, changes []api.FileChange) error {
+	own := slices.DeleteFunc(slices.Clone(changes), func(c api.FileChange) bool { return c.Bucket != id })
+	if err := f.postChanges(ctx, own); err != nil {
+		return err
+	}
+	if err := f.postMissedDeletes(ctx, api.KeyRange{Bucket: id, To: math.MaxUint64}, math.MaxUint64); err != nil {
+		return err
+	}
+	return f.postResync(ctx, id)
+}
+
+func (f *follower) postResync(ctx context.Context, id record.BucketID) error {
+	return f.post(ctx, []Record{resyncRecord(f.Region, f.buckets[id].Name)})
+}
+
+func (f *follower) postMissedDeletes(ctx context.Context, r api.KeyRange, since uint64) error {
+	return f.known.unseen(r, since, func(deletes []api.FileChange) error { return f.postChanges(ctx, deletes) })
+}
+
+// postChanges leaves out those that have just been posted, those of a bucket that has ended, and those of files that the
+// webhook cannot know: one that was never stored, or one whose bucket has come and gone between two passes.
+func (f *follower) postChanges(ctx context.Context, all []api.FileChange) error {
+	changes := slices.DeleteFunc(slices.Clone(all), func(c api.FileChange) bool { return !f.isLive(c.Bucket) || c.Sequencer == "" })
+	if err := f.known.add(changes, f.Resyncs); err != nil {
+		return err
+	}
+	var records []Record
 	for _, c := range changes {
-		if b, known := f.buckets[c.Bucket]; known && c.Sequencer != "" && f.posted.add(c) {
-			records = append(records, recordOf(f.Region, b.Name, c))
+		if f.posted.add(c) {
+			records = append(records, recordOf(f.Region, f.buckets[c.Bucket].Name, c))
 		}
 	}
-	return records
+	if err := f.post(ctx, records); err != nil {
+		return err
+	}
+	return f.known.remove(changes)
 }
 
 func (f *follower) post(ctx context.Context, records []Record) error {

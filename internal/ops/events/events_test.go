@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -68,7 +69,11 @@ func (f *fixture) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	for _, e := range m.Records {
 		if status == http.StatusNoContent {
-			f.taken = append(f.taken, e.S3.Bucket.Name+"/"+e.S3.Object.Key)
+			line := e.S3.Bucket.Name + "/" + e.S3.Object.Key
+			if e.Name == Removed {
+				line += " deleted " + e.S3.Object.Sequencer
+			}
+			f.taken = append(f.taken, line)
 		}
 	}
 	return &http.Response{StatusCode: status, Header: http.Header{"Location": {"/login"}}, Body: http.NoBody}, nil
@@ -108,7 +113,7 @@ func (f *fixture) mustPost(want ...string) {
 
 func stored(keys ...string) (changes []api.FileChange) {
 	for _, key := range keys {
-		changes = append(changes, api.FileChange{Bucket: 1, Key: key, State: api.FileStored, Sequencer: "01"})
+		changes = append(changes, api.FileChange{Bucket: 1, Key: key, State: api.FileStored, Sequencer: "100"})
 	}
 	return changes
 }
@@ -141,11 +146,33 @@ func TestAResyncRepeatsFilesThatHaveJustBeenPosted(t *testing.T) {
 	f.mustPost("ink/a", "ink/", "ink/a")
 }
 
-func TestADeletedBucketsLastChangesKeepItsName(t *testing.T) {
-	f := newFixture(t, api.Passed{Remaining: []record.BucketID{}})
-	f.mustPost("ink/")
-	f.passes = append(f.passes, api.Passed{Changes: stored("a")})
-	f.mustPost("ink/a")
+func deleted(key string) api.FileChange {
+	return api.FileChange{Bucket: 1, Key: key, State: api.FileDeleted, Sequencer: "200"}
+}
+
+func TestADeletedBucketsLastChangesKeepItsNameAndComeBeforeItsSuccessors(t *testing.T) {
+	anew := api.FileChange{Bucket: 2, Key: "a", State: api.FileStored, Sequencer: "000"}
+	f := newFixture(t, api.Passed{Changes: stored("a", "b")},
+		api.Passed{Created: map[record.BucketID]string{2: "ink"}, Remaining: []record.BucketID{2}, Changes: []api.FileChange{anew, deleted("a")}},
+		api.Passed{Changes: []api.FileChange{deleted("b")}})
+	f.mustPost("ink/a", "ink/b", "ink/a deleted 200", "ink/b deleted 101", "ink/", "ink/a")
+}
+
+func TestADeleteThatTheLogsHaveForgottenGetsItsEvent(t *testing.T) {
+	f := newFixture(t, api.Passed{Changes: stored("gone", "kept", "told")}, api.Passed{Changes: []api.FileChange{deleted("told")}})
+	f.mustPost("ink/gone", "ink/kept", "ink/told", "ink/told deleted 200")
+	all := api.Passed{Resync: []api.KeyRange{{Bucket: 1, To: math.MaxUint64}}}
+	f.passes = append(f.passes, all, api.Passed{Changes: stored("behind the listing")})
+	f.pages = []api.Resynced{{Files: stored("kept"), Next: []byte("1")}, {}}
+	f.refuse("gone", http.StatusBadGateway)
+	f.mustPost("ink/", "ink/kept", "ink/behind+the+listing")
+	f.status = nil
+	f.mustPost("ink/behind+the+listing", "ink/gone deleted 101")
+	f.mustPost()
+
+	hash := record.Hash("kept")
+	f.passes, f.pages = append(f.passes, api.Passed{Resync: []api.KeyRange{{Bucket: 1, From: hash, To: hash}}}), []api.Resynced{{}}
+	f.mustPost("ink/", "ink/kept deleted 101")
 }
 
 func TestAnOutageIsOutlastedAndARefusalEndsTheRun(t *testing.T) {

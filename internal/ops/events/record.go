@@ -62,7 +62,7 @@ const (
 	Created = "ObjectCreated:Put"
 	Removed = "ObjectRemoved:Delete"
 	Marked  = "ObjectRemoved:DeleteMarkerCreated"
-	// Resync has no file. It says that deletes in a bucket may have been missed, and that files will be posted again.
+	// Resync has no file. It says that files will be posted again, and that a delete may be missed if its file had no event.
 	Resync = "Baton:Resync"
 )
 

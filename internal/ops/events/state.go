@@ -20,7 +20,7 @@ const (
 	placeFile = "checkpoint.json"
 	// bucketsFile is apart because it is large and seldom changes. It is written first, so it is never the older.
 	bucketsFile = "buckets.json"
-	// deletedFor is how long the name of a deleted bucket is kept, for the deletes that the logs still hold.
+	// deletedFor is how long a bucket is remembered as deleted.
 	deletedFor = 24 * time.Hour
 )
 
@@ -28,15 +28,24 @@ const (
 type state struct {
 	place
 	buckets map[record.BucketID]bucket
+	known   knownFiles
 	dir     string
 	lock    io.Closer
 }
 
 // place is a checkpoint whose events have all been posted, but for the listings that are owed.
 type place struct {
-	Follows    api.Follow   `json:"follows"`
-	Checkpoint []byte       `json:"checkpoint"`
-	Owed       []api.Resync `json:"owed,omitempty"`
+	Follows    api.Follow `json:"follows"`
+	Checkpoint []byte     `json:"checkpoint"`
+	Owed       []listing  `json:"owed,omitempty"`
+	// Resyncs counts the passes that have asked for listings.
+	Resyncs uint64 `json:"resyncs,omitempty"`
+}
+
+type listing struct {
+	api.Resync
+	// Since is what Resyncs became when the listing was asked for.
+	Since uint64 `json:"since,omitempty"`
 }
 
 type bucket struct {
@@ -62,11 +71,16 @@ func openState(dir string, follow api.Follow) (*state, error) {
 	default:
 		err = s.read(bucketsFile, &s.buckets)
 	}
+	if err == nil {
+		s.known, err = openKnown(dir)
+	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return s, nil
 }
+
+func (s *state) close() error { return errors.Join(s.known.db.Close(), s.lock.Close()) }
 
 func (s *state) read(name string, into any) error {
 	path := filepath.Join(s.dir, name)
@@ -110,18 +124,24 @@ func (s *state) learnBuckets(p *api.Passed) error {
 	return s.write(bucketsFile, s.buckets)
 }
 
-// goneIn returns the names of the buckets that a pass is the first to lack, in order.
-func (s *state) goneIn(p *api.Passed) (names []string) {
+// goneIn returns the buckets that a pass is the first to lack, in order.
+func (s *state) goneIn(p *api.Passed) (ids []record.BucketID) {
 	if p.Remaining == nil {
 		return nil
 	}
-	for id, b := range s.buckets {
-		if _, remains := slices.BinarySearch(p.Remaining, id); !remains && b.Deleted.IsZero() {
-			names = append(names, b.Name)
+	for id := range s.buckets {
+		if _, remains := slices.BinarySearch(p.Remaining, id); !remains && s.isLive(id) {
+			ids = append(ids, id)
 		}
 	}
-	slices.Sort(names)
-	return names
+	slices.Sort(ids)
+	return ids
+}
+
+// isLive reports whether a pass has named a bucket, and none has lacked it since.
+func (s *state) isLive(id record.BucketID) bool {
+	b, isNamed := s.buckets[id]
+	return isNamed && b.Deleted.IsZero()
 }
 
 func (s *state) allDeleted() bool {
@@ -133,14 +153,17 @@ func (s *state) allDeleted() bool {
 	return true
 }
 
-// owe adds listings. One of the same range that is under way begins again.
+// owe adds listings, and drops those of deleted buckets. One of the same range that is under way begins again.
 func (s *state) owe(ranges []api.KeyRange) {
 	again := map[api.KeyRange]bool{}
 	for _, r := range ranges {
 		again[r] = true
 	}
-	s.Owed = slices.DeleteFunc(s.Owed, func(r api.Resync) bool { return again[r.Range] })
+	s.Owed = slices.DeleteFunc(s.Owed, func(l listing) bool { return again[l.Range] || !s.isLive(l.Range.Bucket) })
+	if len(ranges) > 0 {
+		s.Resyncs++
+	}
 	for _, r := range ranges {
-		s.Owed = append(s.Owed, api.Resync{Range: r, Prefix: s.Follows.Prefix})
+		s.Owed = append(s.Owed, listing{api.Resync{Range: r, Prefix: s.Follows.Prefix}, s.Resyncs})
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strings"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
@@ -77,6 +78,9 @@ type FileChange struct {
 	// Source is only for a standby's workers. It is the same at both sites exactly if the copy is current.
 	Source string `json:"source,omitempty"`
 }
+
+// SequencerOfDelete returns the least that a delete can have after a file's or a marker's. Their last digit is zero.
+func SequencerOfDelete(after string) string { return strings.TrimSuffix(after, "0") + "1" }
 
 // Resync asks for a page of the files in a range, from a name on.
 type Resync struct {
