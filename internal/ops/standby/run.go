@@ -57,6 +57,7 @@ type worker struct {
 type view struct {
 	*teams
 	sight
+	backlog  backlog
 	trust    api.Trust
 	released time.Time // the pairing's
 	// inTheClear stops all copies while the source is encrypted and the standby is not.
@@ -69,6 +70,13 @@ func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
 		Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: release, Break: v.lastBreak(), OfSource: v.Break,
 		Cleared: v.Standby.Site.Accepted, CanMend: v.Standby.Format >= format.Six,
 	}
+}
+
+// noteTeams follows a look that began at a time.
+func (v *view) noteTeams(began time.Time) {
+	var until time.Time
+	v.backlog, until = v.backlog.after(v.teams, began)
+	v.hasTeams, v.teamsUntil = v.Whole, later(v.teamsUntil, until)
 }
 
 func (v *view) lastBreak() config.Version {
@@ -163,10 +171,8 @@ func (w *worker) look(ctx context.Context) error {
 	next.trust = api.Trust{Point: next.Source.Point(), Accepted: next.Source.Version}
 	next.keptBuckets, next.inTheClear = next.Kept, w.checkEncryption(next.Source, next.Standby)
 	next.endedRestores = next.EndedRestores
-	next.breaks, next.hasTeams, next.demoted = breaksOf(next.teams), next.Whole && len(next.Gone) == 0, 0
-	if next.hasTeams {
-		next.teamsUntil = began
-	}
+	next.breaks, next.demoted = breaksOf(next.teams), 0
+	next.noteTeams(began)
 	if next.Source.Site.Standby && next.Source.RoleHasSettled() {
 		next.demoted = next.Source.Site.RoleAt
 	}

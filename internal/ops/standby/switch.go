@@ -23,11 +23,13 @@ func (s *Site) config(ctx context.Context) (*config.Config, error) {
 	return own, s.failure(err)
 }
 
+// configs reads the standby first. Otherwise a worker could note a later point of the source in between, and that
+// would look as if the source had gone back.
 func (p Pair) configs(ctx context.Context) (from, to *config.Config, err error) {
-	if from, err = p.From.config(ctx); err != nil {
+	if to, err = p.To.config(ctx); err != nil {
 		return nil, nil, err
 	}
-	if to, err = p.To.config(ctx); err == nil && from.Cluster.Random == to.Cluster.Random {
+	if from, err = p.From.config(ctx); err == nil && from.Cluster.Random == to.Cluster.Random {
 		err = fmt.Errorf("%s and %s are the same cluster", p.From.Name, p.To.Name)
 	}
 	return from, to, err

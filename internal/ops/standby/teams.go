@@ -33,8 +33,11 @@ type teams struct {
 	Gone []*config.Bucket
 	// EndedRestores are the source's buckets whose copies keep a restore's mark until they have its versions.
 	EndedRestores []record.BucketID
+	// Unsettled are the source's buckets that are not among Copies.
+	Unsettled []record.BucketID
 	// Whole says that the standby has the teams of Source but for those marks, and no others.
-	Whole bool
+	// Carried says the same, but for the buckets that are Gone or Unsettled.
+	Whole, Carried bool
 	// Break is that of the source's history (rule S4). While it is Broken, Kept has the buckets that would be Gone.
 	Break config.Break
 	Kept  []*config.Bucket
@@ -79,7 +82,7 @@ func (p Pair) carryTeams(ctx context.Context, last *teams) (*teams, error) {
 		}
 		last, _ = t.next(source, own, page.oldestSecret)
 		last.noted = time.Now()
-		if last.Whole {
+		if last.Carried {
 			return last, nil
 		}
 	}
@@ -136,17 +139,18 @@ func (t *teams) next(source, own *config.Config, oldestSecret uint64) (*teams, *
 	// Until the standby has noted a point after the source's last change, a paused worker could still undo that.
 	isFenced := own.Site.Source.Version >= source.Site.TeamsAt
 	if t.Whole && !isBroken && t.Source.Site.TeamsAt == source.Site.TeamsAt && sameTeams(t.Standby, own) {
-		n.Whole, n.EndedRestores = isFenced, t.EndedRestores
+		n.Whole, n.Carried, n.EndedRestores = isFenced, isFenced, t.EndedRestores
 		return n, d
 	}
 	d.findRevocations(source, own)
 	d.findLostKeys(source, own)
-	settled := n.matchBuckets(d)
+	n.matchBuckets(d)
 	d.findKeys(source, own)
 	if isBroken {
 		n.Kept, n.Gone = n.Gone, nil
 	}
-	n.Whole = !isBroken && isFenced && settled && d.bytes+len(n.Gone) == 0
+	n.Carried = !isBroken && isFenced && d.bytes == 0
+	n.Whole = n.Carried && len(n.Unsettled)+len(n.Gone) == 0
 	return n, d
 }
 
@@ -204,9 +208,8 @@ func (t *teams) removalsToCarry(b *config.Bucket) []config.Removable {
 	return t.Source.RemovalsOf(b.Name)
 }
 
-// matchBuckets fills in Copies, Gone and EndedRestores, and reports whether each of the source's buckets is among Copies.
-func (t *teams) matchBuckets(d *differences) bool {
-	all := true
+// matchBuckets fills in Copies, Unsettled, Gone and EndedRestores.
+func (t *teams) matchBuckets(d *differences) {
 	t.Copies = map[record.BucketID]*config.Bucket{}
 	for b := range t.Source.Buckets() {
 		if b.Name == config.StandbyBucket {
@@ -228,7 +231,7 @@ func (t *teams) matchBuckets(d *differences) bool {
 		if matches && copied.Versioning == b.Versioning && t.Standby.ModeHasSettled(copied, t.Standby.Version) {
 			t.Copies[b.ID] = copied
 		} else {
-			all = false
+			t.Unsettled = append(t.Unsettled, b.ID)
 		}
 	}
 	for b := range t.Standby.Buckets() {
@@ -236,7 +239,6 @@ func (t *teams) matchBuckets(d *differences) bool {
 			t.Gone = append(t.Gone, b)
 		}
 	}
-	return all
 }
 
 // findRevocations comes first, so that nothing holds up a revocation.
