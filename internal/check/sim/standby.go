@@ -24,12 +24,13 @@ const (
 	standbyChecked  Mark = "write found at the standby in a storm"
 	lateCopyRefused Mark = "paused worker's write refused"
 	copyRemoved     Mark = "version removed at the standby"
+	copyFilled      Mark = "version put beneath newer ones at the standby"
 	copyRetagged    Mark = "version retagged at the standby"
 )
 
 // ExpectedOfStandby returns the marks that a batch of RunStandby must reach.
 func ExpectedOfStandby() []Mark {
-	return []Mark{sitesSwitched, standbyForced, standbyResynced, standbyChecked, lateCopyRefused, copyRemoved, copyRetagged}
+	return []Mark{sitesSwitched, standbyForced, standbyResynced, standbyChecked, lateCopyRefused, copyRemoved, copyRetagged, copyFilled}
 }
 
 // pair is two clusters in one world. Each has its own network, faults and clocks.

@@ -2,13 +2,12 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -271,21 +270,86 @@ func TestADoubtLooksBeneathEqualHeads(t *testing.T) {
 }
 
 func TestAHoleIsFilledBeneathTheNewerVersions(t *testing.T) {
-	var broken error
+	for _, size := range []int{100, 30_000} {
+		for writes := 1; writes <= 3; writes++ {
+			scriptTwoSites(t, true, func(s twoSites) {
+				_, err := s.save(s.from, copiedKey, size)
+				s.put()
+				s.must(errors.Join(err, s.copyNow(), s.loseARow()))
+				before, written := s.view(s.to), 0
+				s.hasLost = true
+				_ = s.copy(copiedKey, func(isWrite bool) bool { // the source is lost after some writes
+					if isWrite {
+						written++
+					}
+					return written > writes
+				})
+				if after := s.view(s.to); !slices.Contains(after, before[len(before)-1]) {
+					s.to.failf(Standby, "the only copy is gone: the standby had %q, and has %q", before, after)
+				}
+				s.mustAgree()
+			})
+		}
+	}
+}
+
+// The holes are of a large file, a delete marker and the null version. A worker has paused at each step of filling them.
+func TestFilledHolesAreFoundByTheirIDsAndOutlastTheSweep(t *testing.T) {
 	scriptTwoSites(t, true, func(s twoSites) {
 		s.put()
+		_, err := s.save(s.from, copiedKey, 30_000)
+		s.must(errors.Join(err, s.delete(s.from, copiedKey), setMode(s.from, record.Suspended)))
 		s.put()
-		s.must(errors.Join(s.copyNow(), s.loseARow()))
-		before, hasWritten := s.view(s.to), false
+		s.must(setMode(s.from, record.Enabled))
+		last := s.put()
+		s.must(errors.Join(s.copyNow(), s.loseARow(), s.loseARow(), s.loseARow()))
 		s.hasLost = true
-		_ = s.copy(copiedKey, func(writes bool) (pauses bool) { // the source is lost after one write
-			pauses, hasWritten = hasWritten, hasWritten || writes
-			return pauses
-		})
-		if after := s.view(s.to); !slices.Contains(after, before[len(before)-1]) {
-			broken = fmt.Errorf("the standby had %q, and has %q", before, after)
+		for writes := range 3 {
+			_ = s.copy(copiedKey, func(isWrite bool) bool {
+				if isWrite {
+					writes--
+				}
+				return writes < 0
+			})
 		}
+		s.must(s.copyNow())
+		for range 3 { // each comparison raises the floor
+			s.mustAgree()
+			env.Sleep(s.outside, 35*time.Second)
+		}
+		for _, w := range s.acknowledged {
+			s.must(s.checkHas(w))
+		}
+		s.must(errors.Join(s.removeVersion(s.from, last), s.copyNow()))
 		s.mustAgree()
 	})
-	known.Bug(t, broken)
+}
+
+// The write of the row reaches only its own server, and loses. The source then removes the version.
+func TestAFillThatHasLostBringsNoVersionBack(t *testing.T) {
+	scriptTwoSites(t, true, func(s twoSites) {
+		first, _ := s.put(), s.put()
+		s.must(errors.Join(s.copyNow(), s.loseARow()))
+		s.hasLost = true
+		var lone *node
+		s.to.net.Meddle = func(p *world.Packet) {
+			s.to.meddle(p)
+			if c := p.Request.Commit; lone == nil && c != nil && c.Record.Carried() != nil {
+				lone = s.to.nodeNamed(p.From)
+			}
+			if lone != nil && (p.From == lone.name) != (p.To == lone.name) {
+				p.Reset = true
+			}
+		}
+		s.outside.Go(func() { _ = s.copyNow() })
+		s.sleepUntil(func() bool { return lone != nil })
+		env.Sleep(s.outside, 200*ms)
+		s.to.kill(lone)
+		s.to.net.Meddle = s.to.meddle
+		s.must(s.removeVersion(s.from, first))
+		s.insist(s.copyNow)
+		s.to.boot(lone)
+		env.Sleep(s.outside, 20*time.Second)
+		s.mustAgree()
+	})
 }

@@ -231,6 +231,7 @@ func (c *keyCopy) Transfer(slot *remote.Slot, original *remote.Original) error {
 	if r.Live {
 		w.Body, w.Size = blob.From(original), r.Size
 	}
+	c.to.reachIf(copyFilled, !w.Placing.Fills.IsZero())
 	meta := r.Meta
 	meta.Headers = record.WithTags(meta.Headers, meta.Tags())
 	_, err := at(c.to, func(n *node) (record.Ballot, error) { return store(n.coord, asWorker(), w, meta) })

@@ -56,7 +56,7 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	if a.showsLoss(&slot.Present, &head.Record) {
 		return errKept
 	}
-	c.State, c.Intact, c.Released = head.Record.State(), head.Intact, c.isReleased
+	c.State, c.Intact, c.Released, c.CanFill = head.Record.State(), head.Intact, c.isReleased, a.CanMend
 	if c.State != (record.Source{}) && c.State == slot.Present.State() && c.isUndamaged() {
 		return nil
 	}
@@ -76,7 +76,7 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	return errKept
 }
 
-// mendLost puts back the bytes of noncurrent versions, so that no newer one need be cleared. It leaves files of parts to the plan.
+// mendLost puts back the bytes of noncurrent versions, in one write each. It leaves files of parts to the plan.
 func (c *versionCopy) mendLost() error {
 	lost := map[record.Ballot]*record.Listed{}
 	for i, v := range c.Have {
@@ -188,6 +188,12 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 			return err
 		}
 	}
+	// An abandoned fill leaves the next head unfinished. That must not be the last, or an owner's would follow it.
+	if c.Intact && !c.slot.Present.Head().Awaits.IsZero() {
+		if err := c.edit(api.VersionEdit{}); err != nil {
+			return err
+		}
+	}
 	if err := c.proveReplaceable(plan); err != nil {
 		return err
 	}
@@ -198,6 +204,11 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 	}
 	if err := c.remove(plan.Clear, record.Ballot{}); err != nil {
 		return err
+	}
+	for _, hole := range plan.Fill {
+		if err := c.fill(hole); err != nil {
+			return err
+		}
 	}
 	var whole record.Ballot
 	if !plan.Kept {
@@ -238,7 +249,11 @@ func (c *versionCopy) proveReplaceable(plan record.VersionPlan) error {
 	for _, v := range plan.Clear {
 		cleared[v.Source.Origin] = true
 	}
-	for _, v := range plan.Append {
+	copies := slices.Clone(plan.Append)
+	for _, hole := range plan.Fill {
+		copies = append(copies, hole.Listed)
+	}
+	for _, v := range copies {
 		if !cleared[v.Source.Origin] {
 			continue
 		}
@@ -329,6 +344,33 @@ func (c *versionCopy) add(v *reading, placing record.Placing) error {
 		return isNew && present.Source().Origin == v.Source.Origin
 	}
 	return nil
+}
+
+// fill puts a version beneath newer ones. Its id is first decided by a head of its own, so that the row of a write which
+// loses is never shown.
+func (c *versionCopy) fill(hole record.Hole) error {
+	id := hole.Place
+	id.Write = record.WriteID(c.Runtime.Uint64())
+	if err := c.edit(api.VersionEdit{Placing: record.Placing{Fills: id}}); err != nil {
+		return err
+	}
+	if err := c.reserveNext(); err != nil {
+		return err
+	}
+	original, err := c.Original(record.VersionRef{ID: hole.ID}, record.Source{})
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	if !original.Record.HasVersion() {
+		return remote.ErrChanged
+	}
+	original.Record.Place(record.Placing{Null: hole.Null, CopiedAfter: uint64(c.Break), Fills: id, Tenure: original.Record.Head().Tenure})
+	awaiting := c.slot.Present.Origin
+	c.isOurs = func(present *record.Record) bool {
+		return present.Head().Covers(id) && present.Head().CopyOf.IsZero() && slices.Index(present.Lineage, awaiting) == 0
+	}
+	return c.Transfer(c.slot, original)
 }
 
 // remove takes the oldest first, so the current version changes only once.

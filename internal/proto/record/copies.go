@@ -11,17 +11,20 @@ type Placing struct {
 	// These are for the new head's History.
 	CopyOf      Ballot
 	CopiedAfter uint64
+	// Fills, unless it is zero, is the id that an edit's head awaits, or under which a copy becomes a row with the Tenure.
+	Fills  Ballot `json:",omitzero"`
+	Tenure Tenure `json:",omitzero"`
 }
 
 // Placing returns what Place has noted.
 func (r *Record) Placing() Placing {
 	h := r.Head()
-	return Placing{Null: h.ID == h.Null, CopyOf: h.CopyOf, CopiedAfter: h.CopiedAfter}
+	return Placing{Null: h.ID == h.Null, CopyOf: h.CopyOf, CopiedAfter: h.CopiedAfter, Fills: h.Awaits, Tenure: h.Tenure}
 }
 
 // Place notes a Placing in an original that is on its way to a standby.
 func (r *Record) Place(p Placing) {
-	r.History = &History{ID: r.VersionID(), CopyOf: p.CopyOf, CopiedAfter: p.CopiedAfter}
+	r.History = &History{ID: r.VersionID(), CopyOf: p.CopyOf, CopiedAfter: p.CopiedAfter, Awaits: p.Fills, Tenure: p.Tenure}
 	if p.Null {
 		r.History.Null = r.History.ID
 	}
@@ -70,18 +73,29 @@ type Histories struct {
 	Intact bool
 	// Released reports whether an operator has let one of the standby's versions go.
 	Released func(Listed) bool
+	// CanFill says that the standby takes a version beneath newer ones, as it does from format 6.
+	CanFill bool
 }
 
 // VersionPlan has the steps that make a standby's key equal to its source's, in their order. Each list is oldest first.
 type VersionPlan struct {
 	// Retag has the source's versions under the standby's ids.
 	Retag []Listed
-	// Clear makes way for an older version, since a key takes new ones only on top. Only a loss or a fail-back needs that.
-	Clear  []Listed
+	// Clear has the versions that are copied again, and a null version that makes way for another.
+	// Without CanFill it has all that are newer than a missing one. Only a loss or a fail-back needs either.
+	Clear []Listed
+	// Fill has the missing versions that go beneath newer ones.
+	Fill   []Hole
 	Append []Listed
 	Remove []Listed
 	// Kept says that the key will still differ, by rule S4.
 	Kept bool
+}
+
+// Hole is one of the source's versions, and its place among the standby's ids. The worker draws the place's Write.
+type Hole struct {
+	Listed
+	Place Ballot
 }
 
 // Plan is rule S7.
@@ -123,6 +137,8 @@ func (h *Histories) Plan() (p VersionPlan) {
 		case held[v.Source.Origin], v.Lost && v.Date() < newest:
 		case v.Date() <= pinned:
 			p.Kept = true
+		case h.CanFill && p.fill(h.Have, h.Want[i:], held):
+			return p
 		default:
 			isOlder := func(other Listed) bool { return other.Date() < v.Date() }
 			p.Append, p.Clear = h.Want[i:], slices.DeleteFunc(slices.Clone(h.Have), isOlder)
@@ -131,6 +147,48 @@ func (h *Histories) Plan() (p VersionPlan) {
 		}
 	}
 	return p
+}
+
+// fill plans the copies of the versions from the first missing one on, and clears no other for them. It changes nothing,
+// and reports false, if the standby's ids or its null version leave no room.
+func (p *VersionPlan) fill(have, want []Listed, held map[Ballot]bool) bool {
+	newest := int64(0)
+	if len(have) > 0 {
+		newest = have[len(have)-1].Date()
+	}
+	missing := slices.DeleteFunc(slices.Clone(want), func(v Listed) bool { return held[v.Source.Origin] || v.Lost && v.Date() < newest })
+	isMissing, lacksNull := map[Ballot]bool{}, false
+	for _, v := range missing {
+		isMissing[v.Source.Origin], lacksNull = true, lacksNull || v.Null && v.Date() <= newest
+	}
+	isCleared := func(v Listed) bool {
+		return isMissing[v.Source.Origin] || v.Null && lacksNull && slices.Contains(p.Remove, v)
+	}
+	rest := slices.DeleteFunc(slices.Clone(have), isCleared)
+	if lacksNull && slices.ContainsFunc(rest, func(v Listed) bool { return v.Null }) {
+		return false
+	}
+	var holes []Hole
+	var below uint64 // the counter of the last id that is older than the hole
+	for i, v := range missing {
+		for len(rest) > 0 && rest[0].Date() < v.Date() {
+			below, rest = rest[0].ID.Counter, rest[1:]
+		}
+		if len(rest) == 0 {
+			break
+		}
+		// An id is dated no earlier than its source's, and leaves room for the holes that follow.
+		from, above := max(below, v.Source.Origin.Counter), rest[0].ID
+		if from+1 >= above.Counter {
+			return false
+		}
+		below = from + max(1, (above.Counter-from)/uint64(len(missing)-i+1))
+		holes = append(holes, Hole{v, Ballot{Window: above.Window, Counter: below}})
+	}
+	p.Fill, p.Append = holes, missing[len(holes):]
+	p.Clear = slices.DeleteFunc(slices.Clone(have), func(v Listed) bool { return !isCleared(v) })
+	p.Remove = slices.DeleteFunc(slices.Clone(p.Remove), isCleared)
+	return true
 }
 
 // showsRemoval is rule S4 for a version that the source lacks. A head from before the version has not removed it.

@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Histories) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Have"
-	o = append(o, 0x84, 0xa4, 0x48, 0x61, 0x76, 0x65)
+	o = append(o, 0x85, 0xa4, 0x48, 0x61, 0x76, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Have)))
 	for za0001 := range z.Have {
 		o, err = z.Have[za0001].MarshalMsg(o)
@@ -43,6 +43,9 @@ func (z *Histories) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Intact"
 	o = append(o, 0xa6, 0x49, 0x6e, 0x74, 0x61, 0x63, 0x74)
 	o = msgp.AppendBool(o, z.Intact)
+	// string "CanFill"
+	o = append(o, 0xa7, 0x43, 0x61, 0x6e, 0x46, 0x69, 0x6c, 0x6c)
+	o = msgp.AppendBool(o, z.CanFill)
 	return
 }
 
@@ -152,6 +155,12 @@ func (z *Histories) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Intact")
 				return
 			}
+		case "CanFill":
+			z.CanFill, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CanFill")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -174,7 +183,80 @@ func (z *Histories) Msgsize() (s int) {
 	for za0002 := range z.Want {
 		s += z.Want[za0002].Msgsize()
 	}
-	s += 6 + 1 + z.State.Origin.Msgsize() + msgp.Uint64Size + 7 + msgp.BoolSize
+	s += 6 + 1 + z.State.Origin.Msgsize() + msgp.Uint64Size + 7 + msgp.BoolSize + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Hole) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Listed"
+	o = append(o, 0x82, 0xa6, 0x4c, 0x69, 0x73, 0x74, 0x65, 0x64)
+	o, err = z.Listed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Listed")
+		return
+	}
+	// string "Place"
+	o = append(o, 0xa5, 0x50, 0x6c, 0x61, 0x63, 0x65)
+	o, err = z.Place.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Hole) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 > zf88ce922limitMaps {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Listed":
+			bts, err = z.Listed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Listed")
+				return
+			}
+		case "Place":
+			bts, err = z.Place.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Place")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Hole) Msgsize() (s int) {
+	s = 1 + 7 + z.Listed.Msgsize() + 6 + z.Place.Msgsize()
 	return
 }
 
@@ -323,9 +405,9 @@ func (z *Listed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Placing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Null"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x75, 0x6c, 0x6c)
+	o = append(o, 0x85, 0xa4, 0x4e, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendBool(o, z.Null)
 	// string "CopyOf"
 	o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x79, 0x4f, 0x66)
@@ -337,6 +419,20 @@ func (z *Placing) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CopiedAfter"
 	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x41, 0x66, 0x74, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.CopiedAfter)
+	// string "Fills"
+	o = append(o, 0xa5, 0x46, 0x69, 0x6c, 0x6c, 0x73)
+	o, err = z.Fills.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fills")
+		return
+	}
+	// string "Tenure"
+	o = append(o, 0xa6, 0x54, 0x65, 0x6e, 0x75, 0x72, 0x65)
+	o, err = z.Tenure.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tenure")
+		return
+	}
 	return
 }
 
@@ -380,6 +476,18 @@ func (z *Placing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CopiedAfter")
 				return
 			}
+		case "Fills":
+			bts, err = z.Fills.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fills")
+				return
+			}
+		case "Tenure":
+			bts, err = z.Tenure.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tenure")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -394,16 +502,16 @@ func (z *Placing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Placing) Msgsize() (s int) {
-	s = 1 + 5 + msgp.BoolSize + 7 + z.CopyOf.Msgsize() + 12 + msgp.Uint64Size
+	s = 1 + 5 + msgp.BoolSize + 7 + z.CopyOf.Msgsize() + 12 + msgp.Uint64Size + 6 + z.Fills.Msgsize() + 7 + z.Tenure.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Retag"
-	o = append(o, 0x85, 0xa5, 0x52, 0x65, 0x74, 0x61, 0x67)
+	o = append(o, 0x86, 0xa5, 0x52, 0x65, 0x74, 0x61, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Retag)))
 	for za0001 := range z.Retag {
 		o, err = z.Retag[za0001].MarshalMsg(o)
@@ -422,23 +530,43 @@ func (z *VersionPlan) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Fill"
+	o = append(o, 0xa4, 0x46, 0x69, 0x6c, 0x6c)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fill)))
+	for za0003 := range z.Fill {
+		// map header, size 2
+		// string "Listed"
+		o = append(o, 0x82, 0xa6, 0x4c, 0x69, 0x73, 0x74, 0x65, 0x64)
+		o, err = z.Fill[za0003].Listed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fill", za0003, "Listed")
+			return
+		}
+		// string "Place"
+		o = append(o, 0xa5, 0x50, 0x6c, 0x61, 0x63, 0x65)
+		o, err = z.Fill[za0003].Place.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Fill", za0003, "Place")
+			return
+		}
+	}
 	// string "Append"
 	o = append(o, 0xa6, 0x41, 0x70, 0x70, 0x65, 0x6e, 0x64)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Append)))
-	for za0003 := range z.Append {
-		o, err = z.Append[za0003].MarshalMsg(o)
+	for za0004 := range z.Append {
+		o, err = z.Append[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Append", za0003)
+			err = msgp.WrapError(err, "Append", za0004)
 			return
 		}
 	}
 	// string "Remove"
 	o = append(o, 0xa6, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Remove)))
-	for za0004 := range z.Remove {
-		o, err = z.Remove[za0004].MarshalMsg(o)
+	for za0005 := range z.Remove {
+		o, err = z.Remove[za0005].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Remove", za0004)
+			err = msgp.WrapError(err, "Remove", za0005)
 			return
 		}
 	}
@@ -516,49 +644,105 @@ func (z *VersionPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Append":
+		case "Fill":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Append")
+				err = msgp.WrapError(err, "Fill")
 				return
 			}
 			if zb0004 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Append) >= int(zb0004) {
-				z.Append = (z.Append)[:zb0004]
+			if cap(z.Fill) >= int(zb0004) {
+				z.Fill = (z.Fill)[:zb0004]
 			} else {
-				z.Append = make([]Listed, zb0004)
+				z.Fill = make([]Hole, zb0004)
 			}
-			for za0003 := range z.Append {
-				bts, err = z.Append[za0003].UnmarshalMsg(bts)
+			for za0003 := range z.Fill {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Append", za0003)
+					err = msgp.WrapError(err, "Fill", za0003)
+					return
+				}
+				if zb0005 > zf88ce922limitMaps {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Fill", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Listed":
+						bts, err = z.Fill[za0003].Listed.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fill", za0003, "Listed")
+							return
+						}
+					case "Place":
+						bts, err = z.Fill[za0003].Place.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fill", za0003, "Place")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fill", za0003)
+							return
+						}
+					}
+				}
+			}
+		case "Append":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Append")
+				return
+			}
+			if zb0006 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Append) >= int(zb0006) {
+				z.Append = (z.Append)[:zb0006]
+			} else {
+				z.Append = make([]Listed, zb0006)
+			}
+			for za0004 := range z.Append {
+				bts, err = z.Append[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Append", za0004)
 					return
 				}
 			}
 		case "Remove":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Remove")
 				return
 			}
-			if zb0005 > zf88ce922limitArrays {
+			if zb0007 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Remove) >= int(zb0005) {
-				z.Remove = (z.Remove)[:zb0005]
+			if cap(z.Remove) >= int(zb0007) {
+				z.Remove = (z.Remove)[:zb0007]
 			} else {
-				z.Remove = make([]Listed, zb0005)
+				z.Remove = make([]Listed, zb0007)
 			}
-			for za0004 := range z.Remove {
-				bts, err = z.Remove[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Remove {
+				bts, err = z.Remove[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Remove", za0004)
+					err = msgp.WrapError(err, "Remove", za0005)
 					return
 				}
 			}
@@ -590,13 +774,17 @@ func (z *VersionPlan) Msgsize() (s int) {
 	for za0002 := range z.Clear {
 		s += z.Clear[za0002].Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize
-	for za0003 := range z.Append {
-		s += z.Append[za0003].Msgsize()
+	s += 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Fill {
+		s += 1 + 7 + z.Fill[za0003].Listed.Msgsize() + 6 + z.Fill[za0003].Place.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0004 := range z.Remove {
-		s += z.Remove[za0004].Msgsize()
+	for za0004 := range z.Append {
+		s += z.Append[za0004].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0005 := range z.Remove {
+		s += z.Remove[za0005].Msgsize()
 	}
 	s += 5 + msgp.BoolSize
 	return

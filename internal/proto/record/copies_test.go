@@ -6,20 +6,26 @@ import (
 	"testing"
 )
 
-// listed reads versions such as "1 2t 3L": a date, with t for newer tags, and L for lost bytes.
+// listed reads versions such as "1 2t 3L": a date, with t for newer tags, L for lost bytes, and n for null.
 func listed(text string) (versions []Listed) {
 	for word := range strings.FieldsSeq(text) {
 		source := Source{Origin: Ballot{Counter: uint64(word[0] - '0')}, Tagged: uint64(strings.Count(word, "t"))}
-		versions = append(versions, Listed{Source: source, Lost: strings.Contains(word, "L")})
+		versions = append(versions, Listed{
+			ID: Ballot{Counter: 10 * source.Origin.Counter}, Source: source, Lost: strings.Contains(word, "L"), Null: strings.Contains(word, "n"),
+		})
 	}
 	return versions
 }
 
 func describePlan(p VersionPlan) string {
 	var steps []string
-	for i, versions := range [][]Listed{p.Retag, p.Clear, p.Append, p.Remove} {
+	var filled []Listed
+	for _, hole := range p.Fill {
+		filled = append(filled, hole.Listed)
+	}
+	for i, versions := range [][]Listed{p.Retag, p.Clear, filled, p.Append, p.Remove} {
 		for _, v := range versions {
-			steps = append(steps, fmt.Sprint([]string{"tag", "clear", "add", "remove"}[i], v.Date()))
+			steps = append(steps, fmt.Sprint([]string{"tag", "clear", "fill", "add", "remove"}[i], v.Date()))
 		}
 	}
 	if p.Kept {
@@ -56,6 +62,35 @@ func TestThePlanForAStandbysVersions(t *testing.T) {
 		}
 		if got := describePlan(h.Plan()); got != c.want {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+	}
+}
+
+func TestAPlanThatCanFillClearsNoVersionForAnother(t *testing.T) {
+	for _, c := range []struct{ standby, source, want string }{
+		{"1 2", "2 3 4", "add3 add4 remove1"},
+		{"1 4", "1 2 3 4 5", "fill2 fill3 add5"},
+		{"3", "1 2L 3", "fill1"},
+		{"1 2L 3", "1 2 3", "clear2 fill2"},
+		{"1 2L", "1 2", "clear2 add2"},
+		{"1 9", "1 3", "fill3 remove9"},
+		{"1n 3", "2n 3", "clear1 fill2"},
+		{"1n", "2n", "add2 remove1"},
+	} {
+		h := Histories{
+			Have: listed(c.standby), Want: listed(c.source), State: listed("5")[0].Source, Intact: true, CanFill: true,
+			Released: func(Listed) bool { return true },
+		}
+		plan := h.Plan()
+		if got := describePlan(plan); got != c.want {
+			t.Errorf("from %q to %q: got %q, want %q", c.standby, c.source, got, c.want)
+		}
+		for _, hole := range plan.Fill {
+			for _, v := range h.Have {
+				if v.Date() != hole.Date() && v.Date() < hole.Date() != hole.Place.Above(v.ID) {
+					t.Errorf("from %q to %q: version %d is on the wrong side of %d", c.standby, c.source, hole.Date(), v.Date())
+				}
+			}
 		}
 	}
 }

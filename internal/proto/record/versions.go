@@ -76,6 +76,9 @@ type History struct {
 	HasCopies bool
 
 	Tenure Tenure
+	// Awaits is from format 6: the id under which the next head of a standby may put a row beneath newer ones (rule S7).
+	// Any other next head has it in Gone, since one that has lost may have left that row.
+	Awaits Ballot
 }
 
 // VersionID returns the id of the version that the record holds, or zero.
@@ -120,7 +123,9 @@ func (r *Record) Head() History {
 }
 
 // Covers reports whether a row that holds a version is part of this head's history (rule V9).
-func (h History) Covers(id Ballot) bool { return h.ID.Above(id) && !slices.Contains(h.Gone, id) }
+func (h History) Covers(id Ballot) bool {
+	return h.ID.Above(id) && id != h.Awaits && !slices.Contains(h.Gone, id)
+}
 
 // Adding returns the History of a new version that follows this head.
 func (r *Record) Adding(id Ballot, mode Versioning) *History {
@@ -155,6 +160,18 @@ func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
 	return value
 }
 
+// Filling returns the head that follows this one under an origin, and carries the copy that it awaits.
+func (r *Record) Filling(row Record, p Placing, origin Ballot) Record {
+	value := r.Removing(nil, nil, origin)
+	next, id := value.History, r.History.Awaits
+	row.Ballot, row.Origin, row.History = origin, id, &History{ID: id, Tenure: p.Tenure}
+	next.Gone, next.Carried, next.HasCopies = nil, &row, true
+	if p.Null {
+		next.Null = id
+	}
+	return value
+}
+
 // MarkCarriedSecond notes in the row that a new head carries whether the head's file has the same date. The row may
 // become current again, and that file may have gone by then without a trace.
 func (r *Record) MarkCarriedSecond() {
@@ -171,6 +188,9 @@ func (r *Record) handOver(next *History, origin Ballot) *History {
 	old := r.Head()
 	next.Cut, next.Buried = old.Cut, old.Gone
 	next.Edited, next.HasCopies = old.Edited, old.HasCopies
+	if !old.Awaits.IsZero() {
+		next.Gone = append(slices.Clip(next.Gone), old.Awaits)
+	}
 	if len(next.Gone) > 0 || !r.HasVersion() {
 		next.Edited = origin.Date()
 		next.Cut = origin
@@ -180,6 +200,7 @@ func (r *Record) handOver(next *History, origin Ballot) *History {
 		// written.
 		row := *r
 		row.Origin, row.Lineage, row.Blind, row.History = old.ID, nil, false, &History{ID: old.ID}
+		row.Seams = nil
 		next.Carried = &row
 	}
 	return next

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -68,6 +68,11 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Tenure.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tenure")
+		return
+	}
+	o, err = z.Awaits.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Awaits")
 		return
 	}
 	return
@@ -231,6 +236,14 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Awaits.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -259,7 +272,7 @@ func (z *History) Msgsize() (s int) {
 	for za0002 := range z.Buried {
 		s += z.Buried[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Tenure.Msgsize()
+	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Tenure.Msgsize() + z.Awaits.Msgsize()
 	return
 }
 

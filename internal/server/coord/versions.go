@@ -21,6 +21,8 @@ type Removal struct {
 	HasRow bool
 	// Retag, when set, is of a noncurrent version. Its Seen must be the whole row, as of the winner.
 	Retag *Retag
+	// fill, when set, is the value of a copy that becomes a row.
+	fill *record.Record
 }
 
 func (o *op) versioned() bool {
@@ -130,7 +132,12 @@ func (w *writer) succeed(winner *record.Record) {
 	origin := w.Value.Origin
 	w.replaced = nil
 	if r := w.Removal; r != nil {
-		w.Value = winner.Removing(r.IDs, r.Heir, origin)
+		if r.fill != nil {
+			w.Value = winner.Filling(*r.fill, w.Placing, origin)
+		} else {
+			w.Value = winner.Removing(r.IDs, r.Heir, origin)
+			w.Value.History.Awaits = w.Placing.Fills
+		}
 		w.Value.History.CopyOf, w.Value.History.CopiedAfter = w.Placing.CopyOf, w.Placing.CopiedAfter
 		if r.Retag != nil {
 			w.Value.History.Carried = r.Retag.rowUnder(origin)
