@@ -28,8 +28,8 @@ func TestADeletedFilesPartsMakeRoomUnderAQuotaAtOnce(t *testing.T) {
 		}
 	}
 	s.do(t, n, putOf("b", "k", -1))
-	refusal := s.try(n, putOf("b", "next", 1000))
+	refusal := s.try(n, putOf("b", "next", size/2))
 	s.Run(10 * time.Second)
-	s.do(t, n, putOf("b", "next", 1000))
+	s.do(t, n, putOf("b", "next", size/2))
 	known.Bug(t, only(t, quota.ErrOverQuota, refusal))
 }
