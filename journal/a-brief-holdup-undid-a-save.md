@@ -11,6 +11,7 @@
 | A save of a versioned key, on slow disks | Its first bid waited for a sync, and it was then too late for a ticket. | It announces its ballot first. |
 | A change of tags with no rival | Any late read refused it. | It goes by its look, as other writes do. |
 | One key of a DeleteObjects (`late/02`) | A save that was under way at its look could be neither replaced nor hidden beneath. | The look announces a ballot above that save. |
+| A new file that waited for its quota (`TestTeams`, seed 345) | The owners' marks had passed its look. | It has a pulse. |
 | A write with a date, from a gateway or the Go client (`gateway/05`) | Its sender had already spent part of the time. | It keeps 1 s, as its sender does. |
 | A call on a bucket, an Abort, a new reservation for a stream | They cannot tell whether they have a rival. | They keep 1 s. The controller orders calls on buckets by date within it. |
 

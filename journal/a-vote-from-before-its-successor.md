@@ -14,3 +14,5 @@ A paused owner answered 300 ms later. The old process acknowledged the delete, w
 **Cost.** Writes that are under way in such a process get 500, even if two other servers have them.
 
 **Tests.** `TestAReplacedProcessAcknowledgesNoWriteThatItHadBegun`, and the mutant `deposed-acknowledges`. The mutant `deposed-counts-itself` now breaks both guards.
+
+A tester (a model) then read that a change of tags lacked the check. It has it now. `TestAReplacedProcessAcknowledgesNoTagsThatItHadBegun`

@@ -14,7 +14,9 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/identity"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/records"
 )
@@ -296,6 +298,24 @@ func TestAReplacedProcessAcknowledgesNoWriteThatItHadBegun(t *testing.T) {
 	s.wait(time.Minute)
 	if put.Outcome == history.OK {
 		t.Error("identity: a replaced process has acknowledged a write")
+	}
+}
+
+func TestAReplacedProcessAcknowledgesNoTagsThatItHadBegun(t *testing.T) {
+	s, a, _, _ := trio(t)
+	s.do(t, a, putOf(filesBucket, "tagged", 1))
+	held, acknowledged := true, false
+	s.net.Meddle = func(p *world.Packet) { p.Reset = p.Reset || held && p.Request.Commit != nil }
+	s.on(a, func(c *session) {
+		_, err := c.SetTags(access.Caller{}, object.Read{Bucket: filesBucket, Key: "tagged"}, "a=1")
+		acknowledged = err == nil
+	})
+	s.wait(50 * ms)
+	a.coord.Records.Peers.Boot-- // as if it had heard of a later boot
+	held = false
+	s.wait(500 * ms)
+	if acknowledged {
+		t.Error("identity: a replaced process has acknowledged a change of tags")
 	}
 }
 

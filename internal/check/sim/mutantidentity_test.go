@@ -30,6 +30,8 @@ func identityMutants() []scriptedMutant {
 		{"deposed-counts-itself", dir, "TestAReplacedProcessDoesNotCountItsOwnDisk", "synced: ",
 			append(one("server/deposed.go", "case self.Boot == r.peers.Boot:", "case self.Boot >= r.peers.Boot:"), acknowledges...)},
 		{"deposed-acknowledges", dir, "TestAReplacedProcessAcknowledgesNoWriteThatItHadBegun", "(identity|synced): ", acknowledges},
+		{"deposed-acknowledges-tags", dir, "TestAReplacedProcessAcknowledgesNoTagsThatItHadBegun", "(identity|synced): ",
+			one("server/coord/tags.go", "c.Peers.IsReplaced()", "false")},
 		{"boot-deposes-the-living", dir, "TestASecondProcessWaitsWhileTheFirstReports", "identity: ",
 			one("control/register.go", "s.Address != boot.Address &&", "false &&")},
 

@@ -50,6 +50,8 @@ func lateMutants() []scriptedMutant {
 
 		{"l5-delete-forgotten", sim, "TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile", "held up",
 			one(pulse, "p.hidden || hidden", "hidden")},
+		{"l5-no-pulse-while-waiting-for-room", sim, "TestANewFileThatWaitsForRoomOutlastsRenewals", "held up",
+			one("server/object/write.go", "Take(c.keepPlace)", "Take(c.look)")},
 		{"l5-no-proof", sim, longCopy, undone, one(decide, "s.trail.follows(s.winner.Origin)", "true")},
 		{"l5-late-answer-starts-a-trail", sim, "TestALongCopyUndoesNoConditionalWrite", undone,
 			one(pulse, "case !Late(waited):", "case !Late(waited) || true:")},

@@ -153,7 +153,7 @@ func (c *Coordinator) RetagHead(r *Retag) (head record.Record, err error) {
 		})
 		return err
 	})
-	return head, err
+	return head, cmp.Or(err, c.refuseIfReplaced())
 }
 
 // RetagRow commits a standby's row with the tags, under the ballot of RetagHead's round.
@@ -179,5 +179,13 @@ func (c *Coordinator) RetagRow(r *Retag, ballot record.Ballot) (done bool, err e
 		done = row.Meta.RetaggedSince(&r.Seen.Meta)
 		return o.recommit(row)
 	})
-	return done, err
+	return done, cmp.Or(err, c.refuseIfReplaced())
+}
+
+// refuseIfReplaced follows a commit, which may have counted disks that nobody reads any more (rule D1).
+func (c *Coordinator) refuseIfReplaced() error {
+	if c.Peers.IsReplaced() {
+		return ErrUnavailable
+	}
+	return nil
 }
