@@ -14,4 +14,6 @@ An owner keeps change times in sets of 16, each with a tag of its key. Another k
 
 **Left open.** A call that has queued for over 1 s is still refused if one of its routes has changed hands or been renewed meanwhile, or after some 50,000 other writes at an owner. With retries, all 100 calls succeeded in 44 s. While other work overloaded the machine, only 65 and 85 did within a minute, and none at the worst of that load.
 
+**Then.** A key with no record, or with one from before its route's floor, needs no change time: it is as old as that floor. So only files of the last hour or two are still refused after 50,000 other writes. `TestAKeyFromBeforeTheFloorKeepsItsAgeHoweverManyOthersChange`
+
 **Test.** `TestABucketsBulkDeletesShareAPool`, `TestBulkLooksAndReservationsShareAPool`, `TestAFanOutEndsWithItsRequestOrItsFirstFailure`, `TestAThousandKeysKeepTheirAgeWhileManyOthersChange`, `TestAChangeTimeIsNeverTooOld`, `TestAnUploadThatWasHeldUpIsNotRefusedForTheSaveOfAnotherKey`.

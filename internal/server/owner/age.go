@@ -60,8 +60,13 @@ func (c *changeTimes) last(k record.Key) time.Duration {
 // noteChange must come before a record is handed to the store. The caller holds the lock.
 func (o *Owner) noteChange(k record.Key) { o.changed.note(k, o.Runtime.Elapsed()) }
 
-// age returns a reply's Age. It must be called after the record has been read.
-func (o *Owner) age(k record.Key, a *admission) time.Duration {
-	age := o.Runtime.Elapsed() - max(o.changed.last(k), a.floorSince)
+// age returns a reply's Age. It must be called after the entry has been read. A record from before the request's floor,
+// or none at all, is no younger than that floor, however many other keys have changed since.
+func (o *Owner) age(e *record.Entry, floor record.WindowNum, a *admission) time.Duration {
+	since := a.floorSince
+	if e.Record.Stamp >= floor {
+		since = max(since, o.changed.last(e.Key))
+	}
+	age := o.Runtime.Elapsed() - since
 	return max(age-age/clockRateError, 0)
 }

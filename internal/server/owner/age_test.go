@@ -1,11 +1,16 @@
 package owner
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/env"
 )
 
 func numberedKey(i int) record.Key { return record.Key{Bucket: 1, Name: fmt.Sprint("job/", i)} }
@@ -36,4 +41,38 @@ func TestAChangeTimeIsNeverTooOld(t *testing.T) {
 			t.Fatalf("key %d changed at %v, and seems to have at %v", i, changed, last)
 		}
 	}
+}
+
+// keepsAgeBesideManyChanges returns whether a key seems old. Other DeleteObjects go first while one waits for its turn.
+func keepsAgeBesideManyChanges(t *testing.T) func(name string) bool {
+	r := newRig(t)
+	r.want(r.commit(r.under(""), "old", 1), wire.OK)
+	next := r.fix(config.Owners{1, 2, 3})
+	r.do(func() { r.Finished(next) })
+	r.complete(next)
+	u := r.under("")
+	r.want(r.commit(u, "recent", 2), wire.OK)
+	r.do(func() { env.Sleep(r.Runtime, 30*time.Second) })
+	r.want(r.commit(u, "new", 3), wire.OK)
+	for i := range 500_000 {
+		r.changed.note(numberedKey(i), r.Runtime.Elapsed())
+	}
+	return func(name string) bool { return r.query(u, name).Age > 20*time.Second }
+}
+
+func TestAKeyFromBeforeTheFloorKeepsItsAgeHoweverManyOthersChange(t *testing.T) {
+	seemsOld := keepsAgeBesideManyChanges(t)
+	for name, old := range map[string]bool{"old": true, "absent": true, "new": false} {
+		if seemsOld(name) != old {
+			t.Errorf("the key %q seems old: %t", name, !old)
+		}
+	}
+}
+
+func TestARecentKeyKeepsItsAgeHoweverManyOthersChange(t *testing.T) {
+	var broken error
+	if !keepsAgeBesideManyChanges(t)("recent") {
+		broken = errors.New("the key seems to have changed")
+	}
+	known.Bug(t, broken)
 }

@@ -33,7 +33,7 @@ func (o *Owner) query(q *wire.Query) *wire.Reply {
 	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
 		reply.Proposed, reply.Rival = proposed, o.rival(q)
 		e, err := o.Store.Get(q.Key, q.Inline)
-		reply.Entries, reply.NoRoom, reply.Age = []record.Entry{e}, o.Store.Full(), o.age(q.Key, &a)
+		reply.Entries, reply.NoRoom, reply.Age = []record.Entry{e}, o.Store.Full(), o.age(&e, q.Under.Floor, &a)
 		if q.Intent != wire.Look && e.Record.Ballot.Write == q.Ballot.Write {
 			o.committed(q.Under.Route, q.Key, e.Record.Ballot, e.Record.Stamp) // the commit has overtaken this query
 		}
