@@ -25,7 +25,7 @@ func lateMutants() []scriptedMutant {
 		{"l1-repair-leaves-the-age", sim, "TestAnOwnerThatMissedALaterSaveDoesNotCallItOld", undone,
 			one("server/owner/merge.go", "o.noteChange(e.Key)", "")},
 		{"l1-floor-leaves-the-age", sim, "TestAWriteThatWasHeldUpPastTwoMovesBringsNoFileBack", undone,
-			one("server/owner/age.go", "a.floorSince", "0")},
+			one("server/owner/age.go", "a.floorSince", "time.Duration(0)")},
 		{"l1-look-passes-nothing", sim, lookPast, "held up", one(late, "s.value = s.value.Max(ballot)", "")},
 		{"l1-look-passes-late", sim, lookPast, "ends with <nil>", one(late, "err == nil && !Late(waited())", "err == nil")},
 

@@ -331,7 +331,7 @@ func (s *situation) replace() decision {
 		d.move, d.outcome = end, ErrLate
 	case !s.late, s.shared != nil: // judge has held the winner to a shared reservation
 	case s.trail.follows(s.winner.Origin): // rule L5
-		if s.floor > s.trail.asked {
+		if !s.winner.Live && s.floor > s.trail.asked {
 			d.deletesFrom = s.trail.asked
 		}
 	case !s.place.follows(s.winner.Origin):
