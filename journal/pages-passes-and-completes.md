@@ -11,6 +11,8 @@
 
 **Cost.** A client that ignores `IsTruncated` can take a folder with some 250,000 deleted files at its start for empty. S3 may answer so too.
 
+**A regression.** At first every round counted. An owner that had missed deletes filled each answer with one of them, so a tester (a model) got empty pages after 1,000 deletes. Such a round counts no more (`TestAnOwnerThatHasMissedDeletesEndsNoPageEarly`, which failed before).
+
 **Not done.** The first version of ListObjects still fills its page. Many of its clients go on from the last key, which an empty page lacks. Charging a Complete by its length before reading the body was turned down: a few slow clients would hold every place.
 
 **Tests.** `TestAPageEndsAfterItsRounds`, `TestAPageThatEndsEarlyIsTruncated`, `TestPassesWaitForMemory`, `TestAPassThatHasNoMemoryLeavesItsOtherChangesToTheNext`, `TestLongListsOfPartsWaitForMemory`. `TestAPageOfTheFirstListObjectsEndsEarlyToo` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -37,6 +38,20 @@ func TestAPageEndsAfterItsRounds(t *testing.T) {
 	if !slices.Equal(names, []string{folderName(0), folderName(deleted)}) {
 		t.Errorf("the pages have %q", names)
 	}
+}
+
+// Such an owner fills each of its answers with one deleted file, so a round passes next to nothing.
+func TestAnOwnerThatHasMissedDeletesEndsNoPageEarly(t *testing.T) {
+	const deleted = 20
+	f := newBigFolder(t, 3)
+	f.store(0, deleted+1, true)
+	f.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || scans()(p) }
+	all := f.nodes
+	f.nodes = all[1:]
+	f.store(0, deleted, false)
+	f.nodes = all
+	f.kill(all[2])
+	f.page(all[0], coord.Selection{Limit: 1, Rounds: 2}, deleted)
 }
 
 func TestAPassThatHasNoMemoryLeavesItsOtherChangesToTheNext(t *testing.T) {

@@ -17,6 +17,8 @@ type candidate struct {
 	confirmed bool
 	// lastHeard means that some server has left out the rest of its folder.
 	lastHeard bool
+	// offered means that some server takes it for a file of the listing.
+	offered bool
 }
 
 // shown is an entry in one server's answer.
@@ -56,6 +58,7 @@ func (s *survey) weigh(entries []shown, t *findings) (c candidate) {
 	r, anyLive := s.routeOf(c.Name), false
 	for _, e := range entries {
 		anyLive = anyLive || e.Record.IsKept()
+		c.offered = c.offered || s.list.Shows(c.Name, &e.Record)
 		c.lastHeard = c.lastHeard || s.list.Passes(e.Entry) != ""
 		if i := slices.IndexFunc(r.voters, func(v config.Voter) bool { return v.Server == e.server }); i >= 0 {
 			t.add(r.voters[i], e.Entry)

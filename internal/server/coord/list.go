@@ -56,6 +56,8 @@ type lister struct {
 	askAll bool
 	// misses counts the surveys in a row that needed an owner who did not answer. After each, as many ask for every tombstone.
 	misses, plainLeft int
+	// rounds counts the surveys that have moved the page on.
+	rounds int
 }
 
 func (o *op) list(s Selection) (page Page, err error) {
@@ -68,7 +70,7 @@ func (o *op) list(s Selection) (page Page, err error) {
 
 func (o *op) fillPage(s Selection) (Page, error) {
 	l := lister{op: o, Selection: s, routes: map[config.RouteID]*op{}}
-	for rounds := 0; !l.page.Last && len(l.page.Files) < l.Limit && (l.Rounds == 0 || rounds < l.Rounds); {
+	for !l.page.Last && len(l.page.Files) < l.Limit && (l.Rounds == 0 || l.rounds < l.Rounds) {
 		var s *survey
 		err := o.run(func() (err error) {
 			s, err = l.survey()
@@ -76,7 +78,6 @@ func (o *op) fillPage(s Selection) (Page, error) {
 		})
 		if err == nil && l.accept(s) {
 			err = l.collect(s)
-			rounds++
 		}
 		if err != nil {
 			return Page{}, err
@@ -108,6 +109,7 @@ func (l *lister) accept(s *survey) bool {
 // since that server might hold a higher ballot of it, or a tombstone.
 func (l *lister) collect(s *survey) error {
 	next, last := s.reach()
+	lags := false
 	for c := range s.candidates() {
 		if c.Name < l.From {
 			continue // its folder has been shown
@@ -122,7 +124,9 @@ func (l *lister) collect(s *survey) error {
 		if err := l.confirm(&c); err != nil {
 			return err
 		}
-		if s.list.Shows(c.Name, &c.Record) {
+		shows := s.list.Shows(c.Name, &c.Record)
+		lags = lags || c.offered && !shows
+		if shows {
 			if err := l.add(c.Listed); err != nil {
 				return err
 			}
@@ -135,6 +139,9 @@ func (l *lister) collect(s *survey) error {
 		}
 	}
 	l.From, l.page.Last = max(l.From, next), last
+	if !lags { // an owner that has missed deletes fills its answer with them, and so ends a round that has passed few
+		l.rounds++
+	}
 	return nil
 }
 
