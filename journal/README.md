@@ -623,6 +623,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 ### Status and waiting
 
 - [The status counted on dead servers and hung members](a-status-that-looked-too-good.md)
+- [A slow status never arrived, and reports walked every route](a-slow-status.md)
 - [Margins left out the records (K4)](margins-without-records.md)
 - [A server that reached few others stayed ready (K25)](a-stranded-server.md)
 - [Erasing could be late while status said nothing (K39)](erasing-late-in-silence.md)

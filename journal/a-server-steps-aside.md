@@ -77,4 +77,4 @@ At first a server checked every 60 ms for as long as its lag was over 20 ms. Wit
 Rests that grew with the lag, up to a second, were tried in three forms. Each left the told lags stale, and in the simulator one of two equally stranded servers then stepped aside. So an overloaded server still checks up to ten times a second.
 
 A server with clients sends about 30 pings a second, and an idle one sends one. Each message has one more byte. The two old tests took 161 lines, and the new rules take 330.
-A server with a narrow link and no delay is well again once its clients have left, so it comes and goes about once a second.
+A server with a narrow link and no delay is well again once its clients have left, so it comes and goes about once a second. `TestAServerWithANarrowLinkStaysAside` shows that, and is expected to fail. A hold that grows with each return was not tried.

@@ -1,7 +1,7 @@
 # Five failures of load and scale, in small
 
 **Problem.** Five known issues had no test, since each was seen only on many or full cores. Each now has one in fake time.
-**Each test shows a real defect, and none shows that this defect caused the failure that was seen.** None of the five is fixed.
+**Each test shows a real defect, and none shows that this defect caused the failure that was seen.**
 
 | Issue | What its test shows | What to try |
 |---|---|---|
@@ -9,7 +9,7 @@
 | [Slow clients get 503](the-goals-of-waits-and-cpu.md#10000-slow-clients) | An upload that was held up is refused for the save of another key, with which it shares one of an owner's 131,072 change times. | Give each key two slots, and take the older time. |
 | [Three starved servers of sixty](the-target-on-sixty-machines.md#what-the-code-suggests) | A server at 30% of its capacity refuses 31% of its requests, once a third of them wait 0.5 s for a peer. | A limit that grows while cores and disks are idle |
 | [A lost zone beside starved hosts](the-target-on-sixty-machines.md#1020-servers) | Behind 20 silent sources, a page from one that answers in 0.5 s takes 18.5 s. | Give a source that is known to be down the least turn. |
-| [A restart with 200,000 routes](an-overload-must-not-feed-itself.md#founders-that-fenced-each-other) | A status that takes 4 s never arrives. Each report from a disk in doubt walks all routes. | Wait longer for a controller that is alive. Walk only after a change. |
+| [A restart with 200,000 routes](an-overload-must-not-feed-itself.md#founders-that-fenced-each-other) | A status that takes 4 s never arrives. Each report from a disk in doubt walks all routes. | Both have been [fixed since](a-slow-status.md). |
 
 ## Guesses that were partly wrong
 

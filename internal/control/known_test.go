@@ -1,12 +1,15 @@
 package control
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/admin"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -40,35 +43,52 @@ func TestARouteThatSwampsItsOwnersSwampsNoOthersAsItSpreads(t *testing.T) {
 	known.Bug(t, broken)
 }
 
-// slowAnswers is the way to a controller that takes some time for each answer.
-type slowAnswers struct {
+// auditedServers is a member's way to servers that find nothing in an audit, if it reaches them.
+type auditedServers struct {
 	*cluster
-	takes time.Duration
+	reached bool
+	pages   *atomic.Int64
 }
 
-func (n slowAnswers) Send(address string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
-	n.cluster.Send(address, req, timeout, func(reply *wire.Reply, err error) {
-		if reply.Status == wire.OK && req.Admin != nil {
-			time.Sleep(min(n.takes, timeout))
-			if n.takes > timeout {
-				reply, err = nil, wire.ErrTimeout
+func (n auditedServers) Send(address string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	switch {
+	case address == "0" || address == "1":
+		n.cluster.Send(address, req, timeout, done)
+	case n.reached:
+		n.pages.Add(1)
+		go done(&wire.Reply{Audit: &wire.AuditPage{Last: true}}, nil)
+	default:
+		time.AfterFunc(timeout, func() { done(nil, wire.ErrTimeout) })
+	}
+}
+
+// The servers' reports arrive, as they do when another member passes them on. The audit's calls have no such way.
+func TestAWantedAuditRunsThoughTheControllerReachesNoServer(t *testing.T) {
+	var pages atomic.Int64
+	var controllers atomic.Pointer[admin.Client]
+	var broken error
+	opts := Options{Audit: func(abandoned func() bool) (*api.Audited, error) { return controllers.Load().AuditAll(abandoned) }}
+	withCluster(t, 3, opts, func(c *cluster) {
+		client := func(reaches bool) *admin.Client {
+			return admin.NewClient(c.rt, auditedServers{c, reaches, &pages}, []string{"0", "1"})
+		}
+		c.start(&fakeLedger{fakeLog: c.log}, Options{Audit: client(true).AuditAll})
+		c.create(1)
+		c.silence(true, 1)
+		audits := func(controllerReaches bool) bool {
+			controllers.Store(client(controllerReaches))
+			files := wire.FileReport{WantsAudit: config.TimeOf(time.Now())}
+			for range 2 * time.Minute / reportEvery {
+				time.Sleep(reportEvery)
+				from := wire.Sender{Server: 1, Boot: c.config().Server(1).Boot}
+				c.call(&wire.Request{From: from, Report: &wire.Report{Term: 1, Clock: config.TimeOf(time.Now()), Files: files}})
 			}
+			return pages.Load() > 0
 		}
-		done(reply, err)
-	})
-}
-
-// A status walks every route, which can take seconds on a controller that is short of CPU. Fake time charges nothing for
-// work, so the network adds those seconds. The client gives each walk up, and orders another.
-func TestAStatusThatTakesTheControllerFourSecondsArrives(t *testing.T) {
-	var err error
-	withCluster(t, 3, Options{}, func(c *cluster) {
-		status := func(takes time.Duration) error {
-			_, err := admin.NewClient(c.rt, slowAnswers{c, takes}, []string{"0", "1"}).Status()
-			return err
+		if !audits(false) {
+			broken = errors.New("no file has been checked in two minutes, though another member reaches every server")
 		}
-		equal(c, "the error of a quicker status", status(2*time.Second), nil)
-		err = status(4 * time.Second)
+		equal(c, "whether a controller that reaches the servers audits", audits(true), true)
 	})
-	known.Bug(t, err)
+	known.Bug(t, broken)
 }

@@ -21,6 +21,7 @@ import (
 const (
 	attempt      = 3 * time.Second  // for one member or server to answer
 	patience     = 15 * time.Second // for the members to elect a controller
+	longAttempt  = 12 * time.Second // for a controller that has just answered to walk every route
 	waitPoll     = 100 * time.Millisecond
 	followPoll   = 250 * time.Millisecond
 	rollCallTime = 3 * time.Second
@@ -54,23 +55,29 @@ var questions = []string{
 }
 
 func call[Result, Args any](c *Client, command string, args Args, patience time.Duration) (*Result, error) {
+	result, doubt, err := ask[Result](c, command, args, attempt, patience)
+	if doubt && !slices.Contains(questions, command) {
+		return nil, fmt.Errorf("%w\n%s", err, inDoubt)
+	}
+	return result, err
+}
+
+// ask also reports whether it has failed after an attempt that the controller may have received, and has not answered.
+func ask[Result, Args any](c *Client, command string, args Args, attempt, patience time.Duration) (_ *Result, doubt bool, _ error) {
 	payload, err := json.Marshal(args)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	req := &wire.Request{Admin: &wire.Admin{Command: command, By: c.by}, Attachment: payload}
 	reply, doubt, err := c.plane.Order(req, attempt, patience)
 	if err = refusal(reply, err); err != nil {
-		if doubt && !slices.Contains(questions, command) && !errors.As(err, new(Refusal)) {
-			return nil, fmt.Errorf("%w\n%s", err, inDoubt)
-		}
-		return nil, err
+		return nil, doubt && !errors.As(err, new(Refusal)), err
 	}
 	result := new(Result)
 	if err := json.Unmarshal(reply.Attachment, result); err != nil {
-		return nil, fmt.Errorf("the controller's answer to %s: %w", command, err)
+		return nil, false, fmt.Errorf("the controller's answer to %s: %w", command, err)
 	}
-	return result, nil
+	return result, false, nil
 }
 
 // Refusal is an answer that asking again will not change.
@@ -115,12 +122,29 @@ func (c *Client) cancel(plan string) (*api.Cancelled, error) {
 
 // Status describes a config that is no older than the call.
 func (c *Client) Status() (*api.Status, error) {
-	return call[api.Status](c, api.CommandStatus, struct{}{}, patience)
+	return c.status(api.StatusQuery{}, patience)
+}
+
+// status gives a controller longer only once it has answered a cheap question. So one that is short of CPU can finish
+// its walk of the routes, and one that is paused holds nobody up for more than the usual attempt.
+func (c *Client) status(query api.StatusQuery, patience time.Duration) (*api.Status, error) {
+	for until := c.rt.Elapsed() + patience; ; env.Sleep(c.rt, waitPoll) {
+		status, unanswered, err := ask[api.Status](c, api.CommandStatus, query, attempt, attempt)
+		if unanswered {
+			_, err = call[[]api.Change](c, api.CommandChanges, api.ChangesQuery{Last: 1}, max(until-c.rt.Elapsed(), time.Second))
+			if err == nil {
+				status, _, err = ask[api.Status](c, api.CommandStatus, query, longAttempt, 0)
+			}
+		}
+		if err == nil || errors.As(err, new(Refusal)) || c.rt.Elapsed() >= until {
+			return status, err
+		}
+	}
 }
 
 // pollStatus is Status for a caller that asks again anyway, so it does not wait out an election.
 func (c *Client) pollStatus() (*api.Status, error) {
-	return call[api.Status](c, api.CommandStatus, struct{}{}, attempt)
+	return c.status(api.StatusQuery{}, attempt)
 }
 
 // Routes lists the routes of a bucket, or of all buckets if it is empty, in order of bucket name.
@@ -153,7 +177,7 @@ func (c *Client) Wait(ctx context.Context, until api.State, timeout time.Duratio
 	var query api.StatusQuery
 	for began := c.rt.Elapsed(); ctx.Err() == nil; env.Sleep(c.rt, waitPoll) {
 		waited, limit := c.rt.Elapsed()-began, timeout
-		status, err := call[api.Status](c, api.CommandStatus, query, attempt)
+		status, err := c.status(query, attempt)
 		if err == nil {
 			if progress != nil {
 				progress(status)

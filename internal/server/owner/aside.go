@@ -68,13 +68,14 @@ func (o *Owner) keepsTombstoneOf(k record.Key) bool {
 // Backups returns the routes of which this server has records from before it failed the disk check, for a salvage to choose from.
 // It is called often, and so also ends the wait of the records that are aside.
 func (o *Owner) Backups() (backups []wire.Backup) {
-	if !o.mayHaveBackups.Load() {
+	version := uint64(o.Feed.Current().Version)
+	if !o.mayHaveBackups.Load() || o.noBackupsIn.Load() == version {
 		return nil
 	}
 	for _, id := range o.Held() {
 		o.ApplyConfig(id) // so that the first report has the halves of routes that have been split
 	}
-	left := false
+	left, watched := false, false
 	for _, id := range o.Held() {
 		o.mu.Lock()
 		v := o.applyConfig(id)
@@ -82,14 +83,18 @@ func (o *Owner) Backups() (backups []wire.Backup) {
 			left = true
 			// What a disk in doubt still uses is no backup: its server is one of the route's survivors.
 			isBackup := v.aside || v.route.Windows[0].FixedAt <= v.config.Server(o.Self).Lost
+			watched = watched || isBackup
 			if files, _ := o.Store.Size(h.Span.Bucket); files > 0 && isBackup {
 				backups = append(backups, wire.Backup{Route: id, Finished: h.Finished, Files: files})
 			}
 		} else if v.route == nil {
-			left = true // it may have been split, and the next call finds its halves
+			left, watched = true, true // it may have been split, and the next call finds its halves
 		}
 		o.mu.Unlock()
 	}
 	o.mayHaveBackups.Store(left)
+	if !watched {
+		o.noBackupsIn.Store(version)
+	}
 	return backups
 }

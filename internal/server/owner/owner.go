@@ -57,6 +57,8 @@ type Owner struct {
 	rivalries rivalries
 	// mayHaveBackups is cleared for good once no route has records from before a lost disk.
 	mayHaveBackups atomic.Bool
+	// noBackupsIn is a config under which no route is aside or a backup. Only another config can change that.
+	noBackupsIn atomic.Uint64
 	// syncs is how long queries and commits wait for what they write.
 	syncs env.Usual
 	// served is the sum of the holdings' own.

@@ -1,10 +1,8 @@
 package owner
 
 import (
-	"errors"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 )
 
@@ -23,14 +21,17 @@ func TestAReportFromADiskInDoubtWalksNoRoutesWhileNothingChanges(t *testing.T) {
 		if backups := r.Backups(); len(backups) > 0 || len(r.Held()) == 0 {
 			t.Fatalf("the server holds the routes %v, and has the backups %v", r.Held(), backups)
 		}
-		return testing.AllocsPerRun(1000, func() { r.Backups() }) > 0
+		allocations := testing.AllocsPerRun(1000, func() { r.Backups() })
+		r.change(config.Delta{Boots: []config.Boot{{Name: "s1"}}})
+		if backups := r.Backups(); inDoubt && len(backups) != 1 {
+			t.Errorf("once its disk counts as lost, the server has the backups %v", backups)
+		}
+		return allocations > 0
 	}
 	if walks(false) {
 		t.Fatal("each report from a proven disk walks all its routes")
 	}
-	var broken error
 	if walks(true) {
-		broken = errors.New("each report walks all the server's routes")
+		t.Error("each report walks all the server's routes")
 	}
-	known.Bug(t, broken)
 }
