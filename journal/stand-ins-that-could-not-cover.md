@@ -21,6 +21,9 @@ That brought back `core/02`, in one run of two, as a tester found. With a cut be
 Its stand-ins then put two owners beyond its reach. Another tester found worse cases. A cut-off zone that noticed first, or new servers behind a firewall, had the sound servers lent out to themselves. Every route refused, and the last saves were lost with that zone.
 An owner is now unreached only if both other owners miss it, in most of its routes, so one faulty owner of each can accuse nobody (`TestServersThatReachNobodyMakeNoSoundOneAbsent`). The first version of this fix let no accused fellow speak for it, and would not have mended those cases. The third zone reaches both sides, whichever reports first
 (`TestNobodyStandsInForEitherSideOfACutBetweenTwoZones`, `TestAnUnreachedServerGetsItsRoutesBackOnceOneZoneReachesIt`). A redeploy that waits beside such a server names it (`TestARedeployNamesAServerThatItsPeersDoNotReach`).
+A third tester found two more gaps. The count went by the owners once every plan has run, so a server beside a dead one had a single fellow, and one with a planned drain had none, and was not even pinged.
+It now goes by the present owners, and a stand-in speaks for the one that is down (`TestAServerThatIsCutOffBesideADeadOneGetsStandIns`, `TestAServerWithAPlannedDrainGetsAStandInIfItIsCutOff`).
+And groups that were opened without an unreached server were spread back onto it, until the bound on groups left no spare one. No slot moves to such a server now (`TestNoGroupMovesToAServerThatItsPeersDoNotReach`).
 Asking every server to ping each suspect was turned down: a cut between large zones would have all ping all.
 
 ## Cost

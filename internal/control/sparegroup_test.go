@@ -64,3 +64,16 @@ func TestALostZoneLeavesAGroupWithoutAnotherZonesOnlyServer(t *testing.T) {
 		equal(c, "the config's version, once all is calm", c.config().Version, version)
 	})
 }
+
+// The server is its zone's only one, so the groups that are opened without it could be spread only by moving back to it.
+func TestNoGroupMovesToAServerThatItsPeersDoNotReach(t *testing.T) {
+	withFleet(t, 4, 8, func(f *fleet) {
+		time.Sleep(5 * time.Second)
+		f.miss([]config.ServerID{1, 3, 4}, []config.ServerID{2})
+		time.Sleep(10 * time.Second)
+		version := f.config().Version
+		time.Sleep(30 * time.Second)
+		equal(f.cluster, "the config's version, once all is calm", f.config().Version, version)
+		f.expectGroupsOnceCovered(2)
+	})
+}

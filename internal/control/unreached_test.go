@@ -75,3 +75,17 @@ func TestAStandInThatOwnsNothingIsReplacedIfNobodyReachesIt(t *testing.T) {
 		equal(f.cluster, "it stands in", slices.Contains(f.route().StandIns(), first), false)
 	})
 }
+
+// The dead server is its zone's only one, and so has a place in every route.
+func TestAServerThatIsCutOffBesideADeadOneGetsStandIns(t *testing.T) {
+	withFleet(t, 5, 12, func(f *fleet) {
+		f.kill(3)
+		f.awaitStandIns()
+		f.miss([]config.ServerID{1, 4, 5}, []config.ServerID{2})
+		time.Sleep(10 * time.Second)
+		version := f.config().Version
+		time.Sleep(20 * time.Second)
+		equal(f.cluster, "it has routes", slices.ContainsFunc(f.routes(), func(r *config.Route) bool { return r.Last().Owners.Has(2) }), false)
+		equal(f.cluster, "the config's version, once all is calm", f.config().Version, version)
+	})
+}

@@ -54,3 +54,14 @@ func TestTheStatusCountsOnNoServerThatItsPeersDoNotReach(t *testing.T) {
 		t.Errorf("with another dead, the status has %+v", routes)
 	}
 }
+
+func TestAServerWithAPlannedDrainGetsAStandInIfItIsCutOff(t *testing.T) {
+	s := newScript(t)
+	a, _, _ := s.owners()
+	s.put()
+	s.drain(a, time.Hour)
+	s.net.Meddle = func(p *world.Packet) {
+		p.Lost = p.Lost || s.nodeNamed(p.From) != nil && s.nodeNamed(p.To) != nil && (p.From == a.name) != (p.To == a.name)
+	}
+	s.awaitStandIn(a)
+}

@@ -50,6 +50,7 @@ type Term struct {
 	Servers  []serverState         // indexed by id
 	Pending  map[config.PlanID]int // planned windows
 	Triples  map[config.Owners]int // how many routes each sorted triple will own once every plan has run
+	crews    map[crew]int          // how many routes each has now
 	copysets *place.Copysets       // nil until needed, and again when the servers change
 	Driver   DriverState           // of the redeploy
 	// ServersChanged is when a server last joined, moved, or changed its weight or its time to leave.
@@ -73,6 +74,7 @@ type serverState struct {
 	presence   Presence
 	flaps      flaps
 	loop       crashLoop
+	homes      int           // how many routes it owns now, lent or not
 	Lent       int           // in how many routes another stands in for it
 	Borrowed   int           // in how many it stands in for another
 	Routes     RouteSet      // those that name it in any window, fixed or planned
@@ -86,7 +88,7 @@ func NewTerm(rt env.Runtime, log *slog.Logger, beats *Heartbeats) *Term {
 	return &Term{
 		Rt: rt, log: log, ID: rt.Uint64() | 1, Heartbeats: beats, Time: newTimekeeper(rt), Config: &config.Config{},
 		Servers: make([]serverState, 1), Pending: map[config.PlanID]int{}, Triples: map[config.Owners]int{}, Dirty: RouteSet{},
-		rolls: rollCalls{returned: map[config.ServerID]RollCall{}, vacated: map[config.ServerID]RollCall{}},
+		crews: map[crew]int{}, rolls: rollCalls{returned: map[config.ServerID]RollCall{}, vacated: map[config.ServerID]RollCall{}},
 	}
 }
 
@@ -156,6 +158,7 @@ func (t *Term) index(r *config.Route, sign int) {
 	for _, id := range r.StandIns() {
 		t.Servers[id].Borrowed += sign
 	}
+	t.indexCrew(r, sign)
 	owners := place.Sorted(OwnersAt(r, EndOfTime))
 	for _, id := range owners {
 		t.Servers[id].Load += sign

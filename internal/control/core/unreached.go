@@ -17,6 +17,20 @@ const (
 	reachedWithin = 2 * time.Second
 )
 
+// crew is a route's present owners, and those who serve it, stand-ins included. Both are sorted.
+type crew struct{ home, serving config.Owners }
+
+func (t *Term) indexCrew(r *config.Route, sign int) {
+	c := crew{place.Sorted(r.Home()), place.Sorted(r.Last().Owners)}
+	for _, id := range c.home {
+		t.Servers[id].homes += sign
+	}
+	t.crews[c] += sign
+	if t.crews[c] == 0 {
+		delete(t.crews, c)
+	}
+}
+
 // accusers returns, for each server that is up, the others that are up and get no answer from it.
 func (r *Heartbeats) accusers(health place.Healths) map[config.ServerID][]config.ServerID {
 	isUp := func(id config.ServerID) bool { return int(id) < len(health) && health[id] == place.Up }
@@ -42,7 +56,7 @@ func (t *Term) findUnreached(health place.Healths, now time.Duration) (ids []con
 	}
 	shunned, isWitness := t.shunned(accusers, health), t.witnesses(accusers, health)
 	for id, by := range accusers {
-		owns := t.Servers[id].Load > 0
+		owns := t.Servers[id].homes > 0
 		credible := CountFunc(by, func(accuser config.ServerID) bool {
 			return len(accusers[accuser]) < len(by) && (owns || isWitness(accuser))
 		})
@@ -59,19 +73,21 @@ func (t *Term) findUnreached(health place.Healths, now time.Duration) (ids []con
 
 // shunned counts, for each accused server, the routes in which both other owners miss it, less those in which one is up and does not.
 // One faulty owner in each route thus makes no other absent, and nor does a cut between two zones that a third still reaches.
+// The stand-in of an owner that is down speaks in its place, but two stand-ins alone accuse nobody.
 func (t *Term) shunned(accusers map[config.ServerID][]config.ServerID, health place.Healths) map[config.ServerID]int {
 	counts := map[config.ServerID]int{}
-	for owners, routes := range t.Triples {
-		for _, id := range owners {
+	for c, routes := range t.crews {
+		for _, id := range c.home {
 			misses := func(fellow config.ServerID) bool { return slices.Contains(accusers[id], fellow) }
 			reaches := func(fellow config.ServerID) bool {
 				return fellow != id && health[fellow] == place.Up && !misses(fellow)
 			}
 			switch {
 			case len(accusers[id]) == 0:
-			case slices.ContainsFunc(owners[:], reaches):
+			case slices.ContainsFunc(c.home[:], reaches):
 				counts[id] -= routes
-			case CountFunc(owners[:], misses) == len(owners)-1:
+			case CountFunc(c.home[:], misses) == len(c.home)-1,
+				slices.ContainsFunc(c.home[:], misses) && c.serving.Has(id) && CountFunc(c.serving[:], misses) == len(c.serving)-1:
 				counts[id] += routes
 			}
 		}
@@ -91,7 +107,7 @@ func (t *Term) witnesses(accusers map[config.ServerID][]config.ServerID, health 
 			missed[id]++
 		}
 	}
-	return func(id config.ServerID) bool { return t.Servers[id].Load > 0 && 2*missed[id] < up }
+	return func(id config.ServerID) bool { return t.Servers[id].homes > 0 && 2*missed[id] < up }
 }
 
 // Unreached returns the servers that were up at the last round, and that their peers do not reach. Any task may call it.

@@ -263,7 +263,11 @@ func (m *slotMover) groupLayout() *place.Layout {
 	if m.layout != nil {
 		return m.layout
 	}
-	placer := place.NewPlacer(m.sets, m.Placeable(), m.Config.Version)
+	health := m.Placeable()
+	for _, id := range m.Term.Unreached() {
+		health[id] = place.Down // it could fetch nothing, and groups are opened to do without it
+	}
+	placer := place.NewPlacer(m.sets, health, m.Config.Version)
 	for s := range m.Config.Servers() {
 		if m.space[s.ID].Known {
 			placer.Room[s.ID] = m.room(s.ID)

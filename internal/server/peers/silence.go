@@ -42,7 +42,7 @@ func (p *Peers) watch() {
 			if now-k.unansweredSince < pingAfter {
 				continue
 			}
-			if now-k.pinged >= pingEvery && s.Leaves == 0 && !slices.Contains(down, s.ID) {
+			if now-k.pinged >= pingEvery && p.shouldAnswer(s, down) {
 				k.pinged, doubted = now, append(doubted, s.ID)
 			}
 		}
@@ -53,6 +53,15 @@ func (p *Peers) watch() {
 	}
 }
 
+// shouldAnswer reports whether the controller does not call a server down. It needs mu. One that is to be drained may
+// still own routes, and is never in the fleet's list.
+func (p *Peers) shouldAnswer(s *config.Server, down []config.ServerID) bool {
+	if s.Leaves != 0 {
+		down = p.named
+	}
+	return !slices.Contains(down, s.ID)
+}
+
 // Unreached returns the servers that have long been pinged in vain. It does not block.
 func (p *Peers) Unreached() (ids []config.ServerID) {
 	p.watch()
@@ -60,7 +69,7 @@ func (p *Peers) Unreached() (ids []config.ServerID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for s := range cfg.Servers() {
-		if k := p.known[s.ID]; k != nil && k.silence >= unreachedAfter && s.Leaves == 0 && !slices.Contains(down, s.ID) {
+		if k := p.known[s.ID]; k != nil && k.silence >= unreachedAfter && p.shouldAnswer(s, down) {
 			ids = append(ids, s.ID)
 		}
 	}
