@@ -23,7 +23,8 @@ An owner is now unreached only if both other owners miss it, in most of its rout
 (`TestNobodyStandsInForEitherSideOfACutBetweenTwoZones`, `TestAnUnreachedServerGetsItsRoutesBackOnceOneZoneReachesIt`). A redeploy that waits beside such a server names it (`TestARedeployNamesAServerThatItsPeersDoNotReach`).
 A third tester found two more gaps. The count went by the owners once every plan has run, so a server beside a dead one had a single fellow, and one with a planned drain had none, and was not even pinged.
 It now goes by the present owners, and a stand-in speaks for the one that is down (`TestAServerThatIsCutOffBesideADeadOneGetsStandIns`, `TestAServerWithAPlannedDrainGetsAStandInIfItIsCutOff`).
-And groups that were opened without an unreached server were spread back onto it, until the bound on groups left no spare one. No slot moves to such a server now (`TestNoGroupMovesToAServerThatItsPeersDoNotReach`).
+And groups that were opened without an unreached server were spread back onto it, until the bound on groups left no spare one. No slot moves to such a server now.
+That was not enough: after a second fault those groups were closed as crowded, though no other had a quorum. Beside two dead servers of four only the frozen config had hidden that. They now stay open (`TestNoGroupMovesToAServerThatItsPeersDoNotReach`).
 Asking every server to ping each suspect was turned down: a cut between large zones would have all ping all.
 
 ## Cost

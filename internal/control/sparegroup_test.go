@@ -75,5 +75,10 @@ func TestNoGroupMovesToAServerThatItsPeersDoNotReach(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		equal(f.cluster, "the config's version, once all is calm", f.config().Version, version)
 		f.expectGroupsOnceCovered(2)
+
+		f.kill(3)
+		time.Sleep(30 * time.Second)
+		takesBlobs := func(g *config.Group) bool { return !g.Closed && g.HasHolder(1) && g.HasHolder(4) }
+		equal(f.cluster, "a group is open after a second fault", slices.ContainsFunc(slices.Collect(f.config().Groups()), takesBlobs), true)
 	})
 }

@@ -31,7 +31,7 @@ const (
 // openGroups keeps each server in its share of the open groups. It copies no bytes: it opens, closes and creates groups,
 // and moves only those that are empty.
 func (d *survey) openGroups() {
-	usable := d.usableServers()
+	usable, isLastResort := d.usableServers()
 	if usable == nil {
 		return
 	}
@@ -50,6 +50,8 @@ func (d *survey) openGroups() {
 			d.SetClosed(g, true)
 		case !mix.AllUsable(holders):
 			// Writers pass it over, but for when they have no better one.
+		case !mix.Separated(holders) && isLastResort(holders) && g.Bytes < d.sizeLimit(g):
+			// The groups that are spread better may have no quorum, and no other can be opened.
 		case !g.IsWide() && !mix.IsCopyset(holders) && d.Term.Triples[holders] == 0 && d.movesForFree(g):
 			spare = append(spare, g)
 		case !mix.Separated(holders):
@@ -95,7 +97,8 @@ func (d *survey) plannedSpace() []float64 {
 }
 
 // usableServers says, by server id, which servers new groups may be on. It is nil if there are too few.
-func (d *survey) usableServers() []bool {
+// isLastResort reports whether too few servers work for a whole group, and a quorum of them are among some holders.
+func (d *survey) usableServers() (_ []bool, isLastResort func(config.Owners) bool) {
 	_, dead := d.Departures()
 	lasting := func(id config.ServerID) bool {
 		full := d.space[id].Full() && d.Elapsed-d.Term.Servers[id].HadRoom >= FullAfter
@@ -105,6 +108,8 @@ func (d *survey) usableServers() []bool {
 	working := func(id config.ServerID) bool {
 		return lasting(id) && !slices.Contains(unreached, id) && (d.Health[id] != place.Down || d.Elapsed-d.Term.Servers[id].DownSince < avoidAfter)
 	}
+	tooFew := core.CountFunc(d.sets.Servers, working) < config.Copies
+	isLastResort = func(holders config.Owners) bool { return tooFew && core.CountFunc(holders[:], working) >= config.Quorum }
 	// Short outages change nothing while writers have groups with three holders. In a mass outage two will do,
 	// unless one server is in all of those.
 	need := config.Copies
@@ -131,9 +136,9 @@ func (d *survey) usableServers() []bool {
 		for _, id := range d.sets.Servers {
 			usable[id] = test(id)
 		}
-		return usable
+		return usable, isLastResort
 	}
-	return nil
+	return nil, isLastResort
 }
 
 // isReplaced reports whether a server is down, and no group needs it any more.
