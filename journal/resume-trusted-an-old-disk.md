@@ -14,6 +14,8 @@
 The config keeps that verdict. `resume` waits for the word of every server that is up, and refuses such a disk, which counts as lost from its next boot unless its routes have completed by then.
 Having the boot wait for its keepers was turned down: a rebooted server would not start beside dead ones.
 
+A keeper that waited for its own boot could have its proof overwritten by the old disk's next position, as a tester found. It now holds one position for each of eight boots (`TestAKeeperHoldsItsProofBesideTheNextBootsPosition`).
+
 **What is left.** Nothing can tell while every server that saved the position is down: that is the assumption which `resume` names. The config keeps a server's last eight doubted boots. The first version kept none, and missed a log that had grown past the saved position before a second boot.
 
 **Tests.** `TestADiskFromAMinuteWithNoControlPlaneIsFoundOutAfterAPowerCut`, `TestResumeHeedsAKeeperThatHasMissedTheDiskCheck`, and the mutants `no-saved-witness` and `no-late-witness`.

@@ -21,6 +21,8 @@ const (
 	// depositAfter is longer than the controller takes to put a position into the config.
 	depositAfter = 6 * time.Second
 	mostKeepers  = 8
+	// keptStamps is of how many boots of one server a keeper holds a position.
+	keptStamps = 8
 )
 
 // keepers returns the servers that save a server's position. They are spread over the ids, so that few share its fate.
@@ -75,11 +77,13 @@ func (s *Server) answeringPeers() *peers.Peers {
 
 // testify adds what this server has saved to the answer from its memory. It needs no boot, since after a power cut all start at once.
 func (s *Server) testify(req *wire.Request, remembered *wire.Reply) *wire.Reply {
-	saved, err := s.savedStamp(req.Witness.Server)
+	stamps, err := s.savedStamps(req.Witness.Server)
+	var saved wire.Sender
+	if len(stamps) > 0 {
+		saved = stamps[0]
+	}
 	if err == nil && req.Witness.Keep && isFurther(req.From, saved) {
-		stamp := wire.Sender{Server: req.From.Server, Boot: req.From.Boot, Log: req.From.Log}
-		encoded, _ := stamp.MarshalMsg(nil) // it cannot fail
-		err = s.Store.Submit(records.Batch{Values: []records.Value{{Name: stampName(req.Witness.Server), Data: encoded}}}).Wait()
+		err = s.saveStamp(req.Witness.Server, req.From, stamps)
 	}
 	if err != nil || !isFurther(saved, *cmp.Or(remembered.Witness, &wire.Sender{})) {
 		return remembered
@@ -89,13 +93,31 @@ func (s *Server) testify(req *wire.Request, remembered *wire.Reply) *wire.Reply 
 
 func stampName(of config.ServerID) string { return fmt.Sprintf("witness/%08x", of) }
 
-// savedStamp returns zero if this server keeps none.
-func (s *Server) savedStamp(of config.ServerID) (saved wire.Sender, _ error) {
+// savedStamps returns the furthest position of each boot that this server has saved, newest first.
+func (s *Server) savedStamps(of config.ServerID) (stamps []wire.Sender, _ error) {
 	values, err := s.Store.Values(stampName(of))
-	if err == nil && len(values) > 0 {
-		_, err = saved.UnmarshalMsg(values[0].Data)
+	if err != nil || len(values) == 0 {
+		return nil, err
 	}
-	return saved, err
+	for rest := values[0].Data; len(rest) > 0; {
+		var stamp wire.Sender
+		if rest, err = stamp.UnmarshalMsg(rest); err != nil {
+			return nil, err
+		}
+		stamps = append(stamps, stamp)
+	}
+	return stamps, nil
+}
+
+// saveStamp keeps those of earlier boots too. One may refute the new boot, and this server may have yet to report that.
+func (s *Server) saveStamp(of config.ServerID, from wire.Sender, saved []wire.Sender) error {
+	stamps := slices.Concat([]wire.Sender{{Server: from.Server, Boot: from.Boot, Log: from.Log}}, saved)
+	stamps = slices.CompactFunc(stamps, func(a, b wire.Sender) bool { return a.Boot == b.Boot })
+	var encoded []byte
+	for _, stamp := range stamps[:min(len(stamps), keptStamps)] {
+		encoded, _ = stamp.MarshalMsg(encoded) // it cannot fail
+	}
+	return s.Store.Submit(records.Batch{Values: []records.Value{{Name: stampName(of), Data: encoded}}}).Wait()
 }
 
 // doubtedBoots remembers the boots that this server has nothing against. It belongs to one task.
@@ -107,10 +129,15 @@ func (s *Server) refutations(passed doubtedBoots) (stamps []wire.Sender) {
 		if other.Doubted <= max(other.Lost, other.Refuted, passed[other.ID]) {
 			continue
 		}
-		switch saved, err := s.savedStamp(other.ID); {
+		saved, err := s.savedStamps(other.ID)
+		// A stamp from before the last verdict has been weighed, if a later one has been saved.
+		refutes := func(stamp wire.Sender) bool {
+			return (stamp.Boot == saved[0].Boot || stamp.Boot >= other.Refuted) && other.Refutes(stamp.Boot, stamp.Log)
+		}
+		switch i := slices.IndexFunc(saved, refutes); {
 		case err != nil:
-		case other.Refutes(saved.Boot, saved.Log):
-			stamps = append(stamps, saved)
+		case i >= 0:
+			stamps = append(stamps, saved[i])
 		default:
 			passed[other.ID] = other.Doubted
 		}

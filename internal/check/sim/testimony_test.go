@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/wire"
 )
 
 func TestADiskFromAMinuteWithNoControlPlaneIsFoundOutAfterAPowerCut(t *testing.T) {
@@ -100,4 +101,44 @@ func TestResumeHeedsAKeeperThatHasMissedTheDiskCheck(t *testing.T) {
 			t.Error("value: the old disk has passed another check")
 		}
 	}
+}
+
+// The keeper starts while the control plane is down again, so it is sent the old disk's new position before it can report.
+func TestAKeeperHoldsItsProofBesideTheNextBootsPosition(t *testing.T) {
+	s, _, back, third := trio(t)
+	mend := s.stopLedger()
+	backup := back.disk.Clone(s.Rand)
+	for range 6 {
+		s.awaitOK("the put", s.beginPut(back, false))
+		s.wait(10 * time.Second)
+	}
+	for _, n := range s.nodes {
+		s.cutPower(n)
+	}
+	s.changeController()
+	s.replaceDisk(back, backup.Synced(s.Rand))
+	mend()
+	s.boot(back)
+	s.until("the boot", back.serving)
+	mend = s.stopLedger()
+	s.boot(third)
+	s.wait(5 * time.Second)
+	self, saved := s.config.Server(back.id), false
+	deposit := &wire.Request{From: wire.Sender{Server: self.ID, Boot: self.Boot, Log: self.Log}, Witness: &wire.Witness{Server: self.ID, Keep: true}}
+	s.net.From(s.outside).Send(third.name, deposit, aWhile, func(_ *wire.Reply, err error) { saved = err == nil })
+	s.until("saving the position", func() bool { return saved })
+	if third.serving() {
+		t.Fatal("the script needs the keeper to wait for its boot")
+	}
+	mend()
+	s.until("the keeper's boot", third.serving)
+	s.changeController()
+	err := s.orderAndWait(func(c *admin.Client) error {
+		_, err := c.Resume(api.Resume{})
+		return err
+	})
+	if err == nil {
+		t.Fatal("value: the old disk is trusted")
+	}
+	failsWith(t, err, back.name+" has gone back")
 }
