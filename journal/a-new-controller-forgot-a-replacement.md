@@ -6,8 +6,8 @@
 
 **Cause.** The command outwaits such a process, but only the controller's memory knew of it.
 
-**Fix.** A boot at another address marks its server in the config. A controller clears the mark once it has known of it for 22 s, so no clocks are compared.
+**Fix.** A boot at another address marks its server in the config. A controller clears the mark once it has known of it for 22 s, so no clocks are compared. The rise to format 6 marks every server, since a tester found that a boot just before it was forgotten.
 
 **Cost.** Format 6, and one more version of the config for each such boot. Before format 6, `key revoke` returns no sooner than 22 s after a change of controller.
 
-**Test.** `TestANewControllerKnowsThatAReplacedProcessMayTrustItsKeys`.
+**Test.** `TestANewControllerKnowsThatAReplacedProcessMayTrustItsKeys`, `TestTheReplacementThatEndsAnUpgradeOutlastsItsController`.

@@ -28,6 +28,13 @@ func (e *editor) raiseFormat(level format.Level) error {
 	if e.Version == 1 && level >= FoundedFormat {
 		e.Founded = level
 	}
+	if e.Format < format.Six && level >= format.Six {
+		for s := range e.Servers() { // any of them may just have booted at another address
+			marked := *s
+			marked.HasFormer = true
+			e.setServer(&marked)
+		}
+	}
 	e.Format = level
 	return checkKnown(level)
 }

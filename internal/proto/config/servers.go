@@ -56,7 +56,7 @@ type Server struct {
 	GivenUp bool `msg:",omitempty"`
 	// Encryption is that of its latest boot. A boot before format 5 counts as Plain.
 	Encryption Encryption `msg:",omitempty"`
-	// HasFormer is set, from format 6, by a boot at another address, until a process at the old one can no longer trust its keys.
+	// HasFormer is set by the rise to format 6, and then by a boot at another address, until a process at the old one can no longer trust its keys.
 	HasFormer bool `msg:",omitempty"`
 	// Refuted, from format 6, is the last doubted boot whose disk has since been shown to have gone back. No resume reaches behind it.
 	Refuted Version `msg:",omitempty"`
