@@ -11,6 +11,8 @@ The script then still got 503 for a new bucket, since no server that was up coul
 
 **Cost.** While a server is excused, members that all start afresh need a server of each such set too. Any one server or zone that they could do without before, they still can, unless it is most of the servers that stay.
 
+**What is left.** The redeploy that leads to format 6 has the old rule, since a member of format 5 may return, and would start on the word of servers that had noted nothing. `TestTheConfigChangesWithOneFaultBesideTheRedeployThatUpgrades` is expected to fail.
+
 **Turned down.** The first attempt took excused servers out of the voters. If the largest zone had then been lost, the stopped server could not have booted again, as it can now.
 
 **Test.** `TestTheConfigChangesWithOneFaultBesideAServerThatARedeployHasStopped`, `TestBucketsAreMadeWithOneFaultBesideAServerThatARedeployHasStopped`.
