@@ -109,7 +109,9 @@ func (d *survey) usableServers() (_ []bool, isLastResort func(config.Owners) boo
 		return lasting(id) && !slices.Contains(unreached, id) && (d.Health[id] != place.Down || d.Elapsed-d.Term.Servers[id].DownSince < avoidAfter)
 	}
 	tooFew := core.CountFunc(d.sets.Servers, working) < config.Copies
-	isLastResort = func(holders config.Owners) bool { return tooFew && core.CountFunc(holders[:], working) >= config.Quorum }
+	isLastResort = func(holders config.Owners) bool {
+		return tooFew && core.CountFunc(holders[:], working) >= config.Quorum
+	}
 	// Short outages change nothing while writers have groups with three holders. In a mass outage two will do,
 	// unless one server is in all of those.
 	need := config.Copies
