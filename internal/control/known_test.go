@@ -92,3 +92,18 @@ func TestAWantedAuditRunsThoughTheControllerReachesNoServer(t *testing.T) {
 	})
 	known.Bug(t, broken)
 }
+
+// Each route then depends on its owner in the third zone.
+func TestACutBetweenTwoZonesShowsRoutesAsExposed(t *testing.T) {
+	var broken error
+	withFleet(t, 6, 12, func(f *fleet) {
+		near, far := []config.ServerID{1, 4}, []config.ServerID{2, 5}
+		f.miss(near, far)
+		f.miss(far, near)
+		time.Sleep(30 * time.Second)
+		if f.routeCounts().Exposed == 0 {
+			broken = errors.New("no route shows as exposed, though two of each one's owners do not reach each other")
+		}
+	})
+	known.Bug(t, broken)
+}
