@@ -9,4 +9,4 @@
 | `f2-config-after-the-logs` | Its script caught it on five seeds of eight, and had been reshuffled. | The script runs eight schedules. |
 | `round-skips-its-turn` | Fifteen minutes of races no longer hid an outcome. That was not traced. | It is aimed at the test of turns on slow disks, where nearly every write then fails. |
 
-**Cost.** Nothing now shows that either of the first two guards is needed by itself, or that `TestWithNoStallAConditionalWriteLearnsItsOutcome` notices a round with no turn.
+**Cost.** Nothing now shows that a download's `If-Match`, or a removal's check of its head, is needed by itself, or that `TestWithNoStallAConditionalWriteLearnsItsOutcome` notices a round with no turn.

@@ -85,7 +85,7 @@ func TestASwapWithNoRivalTakesAsManyTripsAsASave(t *testing.T) {
 // A bid gets a promise from the one owner that has not heard of a lower round. Repair must not carry that to the
 // other two before the round's commit.
 func TestALostBidRefusesNoCommitAndLeavesNoPromise(t *testing.T) {
-	for phase := 0 * ms; phase < coord.Prompt; phase += 100 * ms {
+	for phase := 0 * ms; phase < time.Second; phase += 100 * ms {
 		s := newSlowWriter(t)
 		s.do(t, s.n, saveK("old", nil))
 		s.Run(phase + 100*ms)

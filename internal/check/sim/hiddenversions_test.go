@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -51,6 +52,32 @@ func TestARuleRemovesNoMarkerOverVersionsThatItHasSkipped(t *testing.T) {
 	s.expect("- 2")
 }
 
+// hideVersionsUnder takes a marker for a lone one, as a rule of 0.5.0 could.
+func (s *versionScene) hideVersionsUnder(marker record.VersionRef) {
+	s.do(s.t, s.n, func(c *session) error {
+		noHeir := coord.Write{Removal: &coord.Removal{IDs: []record.Ballot{marker.ID}}, If: ifAnything}
+		_, err := c.Records.Put(coord.ByID(s.key()), noHeir)
+		return err
+	})
+	s.expect("")
+}
+
+// The owner in charge has yet to search for them.
+func TestABucketWithOnlyHiddenVersionsIsNotEmpty(t *testing.T) {
+	s, marker := newVersionScene(t), record.VersionRef{}
+	s.save("1")
+	s.do(t, s.n, saving("k", "", -1, &marker))
+	s.Run(aWhile)
+	s.hideVersionsUnder(marker)
+	var broken error
+	if err := s.try(s.n, func(c *session) error { return c.DeleteBucket("b") }); err == nil {
+		broken = errors.New("the bucket has been deleted, with a version that nobody has removed")
+	} else if !errors.Is(err, coord.ErrBucketNotEmpty) {
+		t.Fatal(err)
+	}
+	known.Bug(t, broken)
+}
+
 func TestVersionsUnderNoHeadComeBack(t *testing.T) {
 	for _, mode := range []record.Versioning{record.Enabled, record.Suspended} {
 		s, marker := newUnversionedScene(t), record.VersionRef{}
@@ -60,12 +87,7 @@ func TestVersionsUnderNoHeadComeBack(t *testing.T) {
 		s.do(t, s.n, saving("k", "", -1, &marker))
 		s.setMode(mode)
 		s.Run(aWhile)
-		s.do(t, s.n, func(c *session) error {
-			noHeir := coord.Write{Removal: &coord.Removal{IDs: []record.Ballot{marker.ID}}, If: ifAnything}
-			_, err := c.Records.Put(coord.ByID(s.key()), noHeir)
-			return err
-		})
-		s.expect("")
+		s.hideVersionsUnder(marker)
 		inCharge := s.node(s.config.InCharge(s.key()))
 		s.kill(inCharge)
 		s.boot(inCharge)

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/upload"
 )
@@ -55,40 +56,61 @@ func TestARemovedRuleDeletesNothing(t *testing.T) {
 // Edits fill only a part of a chain with their fences. Past that, a rule's write has still had its promise since before it
 // last looked at the rules, so whoever sees the file shuts that write out.
 func TestARemovedRuleDeletesNoFileThatIsSeenAfterManyEdits(t *testing.T) {
-	for _, scene := range []func(*testing.T) *versionScene{newUnversionedScene, newVersionScene} {
-		for _, byListing := range []bool{false, true} {
-			s := scene(t)
-			s.save("1")
-			inCharge, down, sent := s.node(s.config.InCharge(s.key())), s.a, false
-			if down == inCharge {
-				down = s.b
-			}
-			s.kill(down)
-			for i := range int32(20) {
-				s.setRules(config.LifecycleRule{Days: 100 + i})
-			}
-			s.net.Meddle = func(p *world.Packet) {
-				if p.Reply == nil && commits().from(inCharge)(p) {
-					sent, p.Delay = true, aWhile
+	for name, test := range map[string]struct {
+		scene         func(*testing.T) *versionScene
+		rule          config.LifecycleRule
+		expiring      int
+		kept, expired string
+	}{
+		"a file":            {newUnversionedScene, config.LifecycleRule{Days: 1}, 1, "2", ""},
+		"a current version": {newVersionScene, config.LifecycleRule{Days: 1}, 1, "2 1", "- 2 1"},
+		"an old version":    {newVersionScene, config.LifecycleRule{NoncurrentDays: 1}, 0, "2 1", "2"},
+	} {
+		for _, seenBy := range []string{"nobody", "a read", "a listing", "a listing of versions"} {
+			t.Run(name+" is seen by "+seenBy, func(t *testing.T) {
+				s := test.scene(t)
+				v, want := s.save("1", "2")[test.expiring], test.kept
+				s.removeUnfenced(test.rule)
+				switch seenBy {
+				case "nobody":
+					want = test.expired
+				case "a read":
+					s.do(t, s.other, reading(v))
+				case "a listing":
+					s.do(t, s.other, func(c *session) error { _, err := c.List("b", coord.Selection{Limit: 1}); return err })
+				default:
+					s.expect(want)
 				}
-			}
-			s.setRules(config.LifecycleRule{Days: 1})
-			if !s.RunUntil(3*s.config.Settings.DayLength(), func() bool { return sent }) {
-				t.Fatal("the rule has deleted nothing")
-			}
-			if s.config.HasRoomToFenceRules(s.config.BucketNamed("b")) {
-				t.Fatal("the removal would be fenced")
-			}
-			s.setRules()
-			if byListing {
-				s.expect("1")
-			} else {
-				s.do(t, s.other, getOf("b", "k"))
-			}
-			s.Run(3 * aWhile)
-			s.expect("1")
+				s.Run(3 * aWhile)
+				s.expect(want)
+			})
 		}
 	}
+}
+
+// removeUnfenced sets a rule after many edits with an owner down, and removes it while its first write is on its way.
+func (s *versionScene) removeUnfenced(rule config.LifecycleRule) {
+	inCharge, down, sent := s.node(s.config.InCharge(s.key())), s.a, false
+	if down == inCharge {
+		down = s.b
+	}
+	s.kill(down)
+	for i := range int32(20) {
+		s.setRules(config.LifecycleRule{Days: 100 + i})
+	}
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Reply == nil && commits().from(inCharge)(p) {
+			sent, p.Delay = true, aWhile
+		}
+	}
+	s.setRules(rule)
+	if !s.RunUntil(3*s.config.Settings.DayLength(), func() bool { return sent }) {
+		s.t.Fatal("the rule has deleted nothing")
+	}
+	if s.config.HasRoomToFenceRules(s.config.BucketNamed("b")) {
+		s.t.Fatal("the removal would be fenced")
+	}
+	s.setRules()
 }
 
 func TestARemovedRulesWriteThatWasOnItsWayIsFenced(t *testing.T) {

@@ -27,6 +27,8 @@ func identityMutants() []scriptedMutant {
 
 		{"deposed-ends-its-answers", dir, "TestASecondProcessWaitsWhileTheFirstReports", "identity: ",
 			one("server/deposed.go", "if err = s.Deposed(); err == nil {", "if true {")},
+		{"deposed-answers", dir, "TestASecondProcessWaitsWhileTheFirstReports", "identity: ",
+			one("server/deposed.go", "case self.Boot == r.peers.Boot:", "case self.Boot >= r.peers.Boot:")},
 		{"deposed-counts-itself", dir, "TestAReplacedProcessDoesNotCountItsOwnDisk", "synced: ",
 			append(one("server/deposed.go", "case self.Boot == r.peers.Boot:", "case self.Boot >= r.peers.Boot:"), acknowledges...)},
 		{"deposed-acknowledges", dir, "TestAReplacedProcessAcknowledgesNoWriteThatItHadBegun", "(identity|synced): ", acknowledges},

@@ -120,6 +120,8 @@ func scriptedMutants() []scriptedMutant {
 		{"client-resumes-any-version", "../test/routing", "TestADownloadGoesOnFromAnotherServer", `got "3456.* 1048577 bytes in all, <nil>`,
 			append(one("../client/resume.go", ` "If-Match": {d.etag},`, ""),
 				one("../client/resume.go", "partial && d.save.is(saveOf(response))", "partial")...)},
+		{"client-resumes-any-save", "../test/routing", "TestADownloadSplicesNoTwoSavesThatShareAnETag", "bytes of the second save",
+			one("../client/resume.go", "partial && d.save.is(saveOf(response))", "partial")},
 	})
 }
 

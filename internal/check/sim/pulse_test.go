@@ -173,7 +173,7 @@ func TestSwapsWaitForALongCopy(t *testing.T) {
 func TestALongCopyOutlastsSwapsAtFormat4(t *testing.T) {
 	s := newSlowWriterAtFormat4(t)
 	for range 3 {
-		succeeds(t, s.copyBesideSwaps(2*coord.Prompt))
+		succeeds(t, s.copyBesideSwaps(2*time.Second))
 	}
 }
 

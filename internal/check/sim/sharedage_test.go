@@ -25,7 +25,7 @@ func TestAnUploadThatWasHeldUpIsNotRefusedForTheSaveOfAnotherKey(t *testing.T) {
 		s := newSlowWriter(t)
 		s.do(t, s.n, saveK("first", nil))
 		caller := s.arrive(s.n, nil)
-		s.Run(3 * coord.Prompt)
+		s.Run(3 * coord.Lenient)
 		s.do(t, s.n, putOf("b", other, 1))
 		return s.tryFor(s.n, caller, saveK("late", nil))
 	}

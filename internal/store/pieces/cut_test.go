@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/tip"
 )
@@ -114,4 +115,22 @@ func TestAWriteThatWasTornUnderFormat4IsNoCut(t *testing.T) {
 		}
 		r.getFails(ErrNotFound, last)
 	}
+}
+
+// The disk looks as after a torn write, but its machine has not lost power.
+func TestACutOfTheLastPieceOfFormat4IsNoticed(t *testing.T) {
+	r, last := started(t, 1), piece(1, 2, 9000)
+	r.put(piece(1, 1, 9000))
+	r.put(last)
+	mark, data := r.Shelves()[0].Mark, &r.volumes[0].data
+	frames, err := data.readLog()
+	old := lastOf(frames)
+	old.LengthSynced = false
+	must(t, errors.Join(err, data.writeFrame(old), data.files[0].Truncate(r.firstPage(last).bytes()), r.boot()))
+	r.getFails(ErrNotFound, last)
+	var broken error
+	if r.Shelves()[0].Continues(mark) {
+		broken = errors.New("the disk has lost an acknowledged piece, and passes for whole")
+	}
+	known.Bug(t, broken)
 }
