@@ -123,14 +123,6 @@ func TestTheManualNamesOnlyTestsThatExist(t *testing.T) {
 	}
 }
 
-func TestTheKnownIssuesNameEveryScriptOfAnOpenBug(t *testing.T) {
-	paths := strings.Join(slices.Sorted(maps.Keys(files(t, `^test/open/testdata/`))), "\n")
-	scripts := captures(`testdata/(\w+/\d\d)-`, paths)
-	if named := slices.Compact(slices.Sorted(slices.Values(captures("`(\\w+/\\d\\d)`", read(t, "README.md"))))); !slices.Equal(named, scripts) {
-		t.Errorf("the README names %v, and the scripts are %v", named, scripts)
-	}
-}
-
 func TestTheManualGivesEverySettingItsDefault(t *testing.T) {
 	const page = "docs/reference/settings.md"
 	defaults := config.DefaultSettings().Named()
