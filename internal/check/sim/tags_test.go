@@ -71,7 +71,11 @@ func TestASaveThatOvertakesARetagKeepsItsOwnTags(t *testing.T) {
 	for _, s := range scenesOfEachMode(t) {
 		overtakenBy := func(rival func(*session) error) error {
 			s.block(roundsBeginning().from(s.n))
-			end := s.begin(tagging(current, "scan=clean"))
+			end := s.begin(func(c *session) error {
+				inTime := access.Caller{Waited: func() time.Duration { return 0 }}
+				_, err := c.SetTags(inTime, object.Read{Bucket: "b", Key: "k"}, "scan=clean")
+				return err
+			})
 			s.do(t, s.other, rival)
 			return end()
 		}
