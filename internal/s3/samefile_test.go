@@ -94,7 +94,7 @@ func deletedAndSavedInOneSecond(note func(head, last, heir *record.Record)) (hea
 }
 
 func TestAFileThatWasDeletedAndSavedInItsSecondIsNotRevalidated(t *testing.T) {
-	if err := revalidates(deletedAndSavedInOneSecond((*record.Record).NoteTenure)); err != nil {
+	if err := revalidates(deletedAndSavedInOneSecond(func(head, last, heir *record.Record) { head.NoteTenure(last, heir, false) })); err != nil {
 		t.Error(err)
 	}
 }

@@ -32,7 +32,7 @@ func TestASlowDeleteObjectsDeletesAKeyThatIsSavedMeanwhile(t *testing.T) {
 	s := newVersionScene(t)
 	s.save("first")
 	caller := s.arrive(s.n, nil)
-	caller.Bulk = true
+	caller.Dated = true // as through a gateway
 	w := object.Write{Bucket: "b", Key: "k"}
 	s.do(t, s.n, func(c *session) (err error) {
 		w.Sight, err = c.LookPast(caller, "b", "k")

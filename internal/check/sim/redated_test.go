@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -97,5 +98,23 @@ func TestALookAndAReservationRankKeysByTheirLastSave(t *testing.T) {
 			t.Errorf("a save has taken the ranks from %v to %v", last, now)
 		}
 		last = now
+	}
+}
+
+func TestARestoredKeyMayHaveHadAFileAtAnyTime(t *testing.T) {
+	for _, restores := range []bool{false, true} {
+		s := newVersionScene(t)
+		s.do(t, s.n, func(c *session) error {
+			_, err := c.Records.Put(coord.Named("b", "k"), coord.Write{Value: record.Record{Live: true}, Restores: restores})
+			return err
+		})
+		s.save("later")
+		s.do(t, s.n, func(c *session) error {
+			head, err := c.Records.Get(coord.Named("b", "k"), false)
+			if born := head.Record.Tenure().Born; (born == 1) != restores {
+				t.Errorf("the key has had versions since %d", born)
+			}
+			return err
+		})
 	}
 }

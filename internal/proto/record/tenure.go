@@ -34,12 +34,14 @@ func (r *Record) Tenure() Tenure {
 }
 
 // NoteTenure dates a head that has just been made to follow the last, and the row that it carries.
-// heir is as in Removing.
-func (r *Record) NoteTenure(last, heir *Record) {
+// heir is as in Removing. A restored version had a past elsewhere, which its date does not show.
+func (r *Record) NoteTenure(last, heir *Record, restored bool) {
 	old, next := last.Tenure(), &r.History.Tenure
 	written := r.Source().Origin.Date()
 	switch {
 	case !r.HasVersion():
+	case !last.HasVersion() && restored:
+		next.Born = longAgo
 	case !last.HasVersion():
 		next.Born = written
 	case r.VersionID() == last.VersionID():

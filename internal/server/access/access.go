@@ -36,8 +36,6 @@ type Caller struct {
 	Age, Waited func() time.Duration
 	// Dated says that Waited counts from a date that the request has come with.
 	Dated bool
-	// Bulk says that the request writes more keys than it can at once.
-	Bulk bool
 	// AwaitsClient, when set, reports whether it is the client that keeps the request's body waiting.
 	AwaitsClient func() bool
 	// Outlasted, when set, answers for the field of a coord.Write.
@@ -171,7 +169,7 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 		return p.Allows(bucket, Write)
 	}
 	p.Caller.Keeps.guard(&w)
-	w.OthersFirst = p.Caller.Warrant != nil
+	w.OthersFirst, w.Restores = p.Caller.Warrant != nil, p.Caller.Fills
 	w.Outlasted = p.Caller.Outlasted != nil && p.Caller.Outlasted()
 	if !p.MayDestroy() {
 		w.Under = requireVersions
@@ -213,9 +211,8 @@ func requireVersions(mode record.Versioning) error {
 }
 
 // Allowance is how much longer than others the call is in time. A date's sender has a gateway's bound (rule L7).
-// So has a call on many keys, whose first looks would otherwise leave its last no time.
 func (p *Pass) Allowance() time.Duration {
-	if p.Caller.Dated || p.Caller.Bulk {
+	if p.Caller.Dated {
 		return coord.Lenient - coord.Prompt
 	}
 	return 0

@@ -163,7 +163,7 @@ func (w *writer) succeed(winner *record.Record) {
 
 func (w *writer) noteTenure(winner, heir *record.Record) {
 	if w.config.Format >= format.Six {
-		w.Value.NoteTenure(winner, heir)
+		w.Value.NoteTenure(winner, heir, w.Restores)
 	}
 }
 
