@@ -12,13 +12,16 @@
 | A change of tags with no rival | Any late read refused it. | It goes by its look, as other writes do. |
 | One key of a DeleteObjects (`late/02`) | A save that was under way at its look could be neither replaced nor hidden beneath. | The look announces a ballot above that save. |
 | A new file that waited for its quota (`TestTeams`, seed 345) | The owners' marks had passed its look. | It has a pulse. |
+| A large PUT, a copy or a Complete beside plain saves of a versioned key, on slow disks (`fresh/01`, `fresh/04`, from a tester) | Its own syncs made it late before it had a ticket. | Its pulse holds the turn, so those saves wait for it. |
+| A change of tags there | It met the save that had been under way at its look. | Its look announces a ballot above that. |
+| One in eight racing creates on slow disks | It waited in line, and a later delete left its condition true. It must not undo that. | It waits for the rival that is under way, and gets 412. As many writes succeed either way. |
 | A write with a date, from a gateway or the Go client (`gateway/05`) | Its sender had already spent part of the time. | It keeps 1 s, as its sender does. |
 | A call on a bucket, an Abort, a new reservation for a stream | They cannot tell whether they have a rival. | They keep 1 s. The controller orders calls on buckets by date within it. |
 
 **Cost.** One more round trip for a plain save of a versioned key, and for a change of tags by id. A long call queries its key every 75 ms, and not 250.
 A write that has a rival, or whose route is renewed, gets 503 after a shorter stall.
 
-**Tests.** `briefholdup_test.go`, `TestALateRetagSucceedsOnlyIfItHasNoRival`, `TestAVersionedKeyKeepsUpOnSlowDisks` and `TestACallOnABucketThatIsHeldUpBrieflySucceedsOnlyIfItHasNoRival`.
+**Tests.** `briefholdup_test.go`, `slowsaves_test.go`, `TestConditionalWritersTakeTurnsOnSlowDisks`, `TestALateRetagSucceedsOnlyIfItHasNoRival`, `TestAVersionedKeyKeepsUpOnSlowDisks` and `TestACallOnABucketThatIsHeldUpBrieflySucceedsOnlyIfItHasNoRival`.
 The older tests hold writes for the bound, so for 300 ms again.
 
 ## What is left

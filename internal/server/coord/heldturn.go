@@ -18,6 +18,19 @@ const (
 	renewEvery = 50 * time.Millisecond
 )
 
+// holdBeside says for how long a call may hold a key's turn. With versions it cannot hide beneath a plain save either,
+// so those wait too, but only for as long as a few syncs of the call's own may take.
+func (o *op) holdBeside(winner *record.Record) time.Duration {
+	const syncs = 4
+	switch {
+	case isContested(winner):
+		return longestHold
+	case o.versioned():
+		return min(Lenient+syncs*o.commits.Time(), longestHold)
+	}
+	return 0
+}
+
 func (p *Pulse) isRunningLate() bool {
 	return p.waited() >= pulseRest && p.works() && !p.inRound.Load()
 }
@@ -31,11 +44,16 @@ func (p *Pulse) makeWay() {
 
 // holdTurn announces a ballot again and again, for as long as the call needs it.
 func (p *Pulse) holdTurn(c *Coordinator) {
-	o, id := c.newOp(ByID(p.first.key)).within(longestHold), c.newWriteID()
+	o, id, began := c.newOp(ByID(p.first.key)).within(longestHold), c.newWriteID(), c.Runtime.Elapsed()
 	o.asksAll = true
+	attempt := uint32(blindMark)
+	if p.id != 0 {
+		id, attempt = p.id, attempt|uint32(id) // other attempts may have the same id
+	}
+	wanted := func() bool { return c.Runtime.Elapsed()-began < p.hold && !o.expired() }
 	var ballot record.Ballot
 	announce := func() (err error) {
-		ballot, _, err = o.announce(id, (&writer{op: o, attempt: blindMark}).markedAttempt(), question{})
+		ballot, _, err = o.announce(id, (&writer{op: o, attempt: attempt}).markedAttempt(), question{})
 		if err == nil && Late(p.waited()) {
 			return ErrLate
 		} else if err == nil {
@@ -51,7 +69,7 @@ func (p *Pulse) holdTurn(c *Coordinator) {
 		return err
 	}
 	err := o.run(announce)
-	for err == nil && !o.expired() && !p.stopped.Wait(c.Runtime, renewEvery) && p.isRunningLate() {
+	for err == nil && wanted() && !p.stopped.Wait(c.Runtime, renewEvery) && p.isRunningLate() {
 		_ = p.ask(c) // the next one covers the gap
 		err = o.run(renew)
 	}
@@ -95,6 +113,23 @@ func (p *Pulse) setTurn(ballot record.Ballot) (held record.Ballot) {
 	return held
 }
 
+// Below returns a Coordinator whose ballots are dated before the turn that a Pulse holds, if that is high enough.
+func (c *Coordinator) Below(p *Pulse) *Coordinator {
+	if p == nil {
+		return c
+	}
+	below := *c
+	below.Now = func() time.Time {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.turn.IsZero() {
+			return c.Now()
+		}
+		return time.Unix(0, p.turn.Date()).Add(-time.Millisecond)
+	}
+	return &below
+}
+
 // adoptTurn gives a write the ballot that its Pulse holds, if any.
 func (w *writer) adoptTurn() {
 	p := w.Pulse
@@ -103,6 +138,10 @@ func (w *writer) adoptTurn() {
 	}
 	ballot := p.setTurn(record.Ballot{})
 	if ballot.IsZero() {
+		return
+	}
+	if !ballot.Above(w.Above) {
+		p.setTurn(ballot) // the Pulse gives it up once the write begins a round
 		return
 	}
 	p.Stop()

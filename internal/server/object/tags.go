@@ -90,7 +90,7 @@ func (t *tagging) try() (err error) {
 	records, key := t.pass.Records, coord.Named(t.file.Bucket, t.file.Key)
 	if t.Seen == nil {
 		// A late look leaves a call by id the versions whose tags have never changed.
-		if t.sight, err = records.Look(key, t.waited); err != nil && !errors.Is(err, coord.ErrLate) {
+		if t.sight, err = records.LookPast(key, t.waited); err != nil && !errors.Is(err, coord.ErrLate) {
 			return err
 		}
 	}

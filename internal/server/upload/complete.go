@@ -33,6 +33,8 @@ type Completion struct {
 	Since     *coord.Reservation
 	Copy      *record.Source
 	Placing   record.Placing
+
+	pulse *coord.Pulse
 }
 
 var (
@@ -61,6 +63,10 @@ func (s *Service) Complete(c access.Caller, req Completion) (file record.Record,
 			}
 			return waited()
 		})
+	}
+	if err == nil && !reserved && req.If == nil && req.Copy == nil {
+		req.pulse = m.Records.PulseInLine(sight, waited, m.writeID(req.ETag)) // the claim takes two syncs
+		defer req.pulse.Stop()
 	}
 	if err == nil && !reserved {
 		seen, err = m.countInTime(m.PartsPrefix(), waited)
@@ -139,7 +145,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 		return record.Record{}, err
 	}
 	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.First, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
-	w.Sight, w.Blind = sight, req.If == nil
+	w.Sight, w.Pulse, w.Blind = sight, req.pulse, req.If == nil
 	w.Value.From, w.Copy, w.Placing = req.Copy, req.Copy != nil, req.Placing
 	w.Call.First = true // whether another attempt has made the file is for the condition to say
 	w.If = func(present *record.Record) error {
@@ -252,8 +258,16 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 	if err := m.checkParts(&file); err != nil {
 		return file, held, err
 	}
-	held, err = m.takeClaim(held, req, present.Ballot)
+	held, err = m.below(req.pulse).takeClaim(held, req, present.Ballot)
 	return file, held, err
+}
+
+// below returns a handle whose claim leaves the file free to take the turn that a Pulse holds.
+func (m *multipart) below(p *coord.Pulse) *multipart {
+	handle, pass := *m, *m.Pass
+	pass.Records = pass.Records.Below(p)
+	handle.Pass = &pass
+	return &handle
 }
 
 // metered returns a handle that counts the records which it lists, and tells listed, unless that is nil.
