@@ -687,6 +687,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Two sites' clocks and windows were compared](two-sites-clocks-and-windows.md)
 - [A doubt let the standby delete its last copies](a-doubt-that-cost-the-last-copies.md)
 - [A write after a rollback replaced the standby's last copy](a-write-that-hid-a-rollback.md)
+- [Five gaps in imports, backups, the mirror and a switch](five-gaps-in-second-copies.md)
 - [A standby removed newer versions to put back an old one](a-hole-beneath-newer-versions.md)
 - [Changing buckets held up a standby's lag and its switch](buckets-that-held-up-a-switch.md)
 - [Events missed deletes, and mixed two buckets of one name](deletes-that-events-missed.md)

@@ -1,13 +1,18 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/url"
 	"slices"
 	"syscall"
 	"testing"
 
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/ops/standby"
 )
 
@@ -51,4 +56,29 @@ func TestAStandbyPutsBackOldVersionsBeneathTheNewerOnes(t *testing.T) {
 	for i, id := range ids[:len(ids)-1] {
 		must(t, errors.Join(u.removeVersion("ink", "draft", id), u.expect("ink", "draft", bodies[i+1])))
 	}
+}
+
+func TestAnUploadThatASwitchHasEndedIsAbortedAtTheOldSite(t *testing.T) {
+	share(t)
+	east, west := startSites(t, local.Options{Servers: 3}, local.Options{Servers: 3})
+	u := east.user("s1")
+	must(t, u.createBucket("ink"))
+	_, err := u.sendParts("ink", "a b+é", []byte("part"))
+	must(t, err)
+	west.startWorker(east)
+	west.awaitCurrent()
+	_, err = askStandby[any](t.Context(), "switch", "--from", east.File, "--to", west.File)
+	must(t, err)
+	east.startWorker(west)
+	east.eventually(func() error {
+		answer, err := east.inside.Do(t.Context(), remote.Call{Method: http.MethodGet, Bucket: "ink", Query: url.Values{"uploads": {""}}})
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if body, err := io.ReadAll(answer.Body); err != nil || bytes.Contains(body, []byte("<Upload>")) {
+			return errors.Join(err, fmt.Errorf("the standby lists %s", body))
+		}
+		return nil
+	})
 }

@@ -161,7 +161,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 	v.Groups.CountGroups(s, c, needed)
 	s.Storage.AddRecords(recordBytes, recordMargin)
 	v.countFiles(s, c)
-	s.Standby = v.describeStandby(c, s.Time, s.Lost)
+	s.Standby, s.Term = v.describeStandby(c, s.Time, s.Lost), c.Term()
 	for i, p := range slices.Collect(c.Plans()) {
 		s.Plans[i].Complete = pending[p.ID] == 0 && !underWay[p.ID] && !holdsUpPlan(c, p, needed)
 		s.Plans[i].Undone = p.Cancelled == nil && c.IsUndone(p)

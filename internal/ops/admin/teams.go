@@ -69,11 +69,15 @@ func (t Teams) KeysOfRetiredSecrets() ([]api.Key, error) {
 
 // Export leaves out the keys whose buckets have all been deleted, and those that have ended with their secret.
 func (t Teams) Export() (*api.Export, error) {
+	status, err := t.Client.Status() // first, so that nothing in the export is from before its term
+	if err != nil {
+		return nil, err
+	}
 	keys, err := t.keys()
 	if err != nil {
 		return nil, err
 	}
-	export, exists := &api.Export{Format: api.ExportFormat, Buckets: []api.Bucket{}}, map[string]bool{}
+	export, exists := &api.Export{Format: api.ExportFormat, Buckets: []api.Bucket{}, Term: status.Term}, map[string]bool{}
 	for query := (api.BucketsQuery{}); ; {
 		page, err := call[[]api.Bucket](t.Client, api.CommandBuckets, query, patience)
 		if err != nil {

@@ -2,11 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	knownbug "baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 )
 
@@ -57,4 +60,49 @@ func TestAComparisonNamesAnOldVersionThatHasLostItsTags(t *testing.T) {
 		must(t, err)
 		same(t, "the failures if the tags were "+name, len(tally.Failed), test.named)
 	}
+}
+
+func TestAComparisonWithAnOldSnapshotNamesLostTags(t *testing.T) {
+	s, etag, taken := newSite(t), strings.Repeat("a", 32), time.Unix(10_000, 0)
+	e := &entry{Key: "k", ETag: etag, Modified: 1, Tags: "hold"}
+	for name, test := range map[string]struct {
+		tags    string
+		changed time.Time
+		named   int
+	}{
+		"never set": {"", time.Unix(1, 5), 1}, "set earlier": {"draft", time.Unix(50, 0), 1},
+		"kept": {"hold", time.Unix(60, 0), 0}, "changed since": {"", taken.Add(time.Second), 0},
+	} {
+		var present listed
+		present.Look, present.Changed = remote.Look{ETag: etag, Modified: 1, Tags: test.tags}, test.changed.UnixNano()
+		tally, err := s.vault(nil).run(t.Context(), s.options(Shard{}), func(ctx context.Context, j *job) error {
+			r := &restoration{job: j, snapshot: &contents{head: &head{Snapshot: Snapshot{Name: "old", Time: taken}}}}
+			(&filling{restoration: r, state: remote.RestoreState{Snapshot: "another"}}).compare(ctx, e, present)
+			return nil
+		})
+		must(t, err)
+		same(t, "the failures if the tags were "+name, len(tally.Failed), test.named)
+	}
+}
+
+func TestAComparisonNamesAHistoryThatWasRestoredTwice(t *testing.T) {
+	s, etag := newSite(t), func(digit rune) string { return strings.Repeat(string(digit), 32) }
+	e := entryOf([]entry{{Key: "k", Version: "first", ETag: etag('1')}, {Key: "k", Version: "second", ETag: etag('2')}})
+	var present listed
+	for i, digit := range "1212" {
+		version := remote.Version{ID: fmt.Sprint(i), ETag: etag(digit), LastModified: time.Unix(100, 0)}
+		version.XMLName.Local = "Version"
+		present.versions = slices.Insert(present.versions, 0, version)
+	}
+	present.Look = present.versions[0].Look()
+	tally, err := s.vault(nil).run(t.Context(), s.options(Shard{}), func(ctx context.Context, j *job) error {
+		(&filling{restoration: &restoration{job: j, snapshot: &contents{head: new(head)}}}).compare(ctx, e, present)
+		return nil
+	})
+	must(t, err)
+	var broken error
+	if len(tally.Failed) == 0 {
+		broken = errors.New("a key that has each version twice is not named")
+	}
+	knownbug.Bug(t, broken)
 }

@@ -267,3 +267,22 @@ func TestCreateRefuses(t *testing.T) {
 	_, err = hiding.Create(t.Context(), Create{Cluster: s.cluster.client(nil), Name: "hidden"}, Options{})
 	fails(t, err, "does not list")
 }
+
+func TestABackupDuringARestoreKeepsWhatHasYetToCome(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 5)
+	s.create("whole")
+	for _, path := range []string{"a/00000", "a/00002", "a/00004"} {
+		s.cluster.remove(path)
+	}
+	s.cluster.restoring["a"] = true
+	s.cluster.save("a/00001", "saved since")
+	s.cluster.save("a/00002x", "new")
+	s.fill("foreign", 1)
+	s.cluster.restoring["foreign"] = true
+	same(t, "the failures", named(s.create("during").Failed), []string{"foreign/"})
+	same(t, "the snapshot", s.contents("during"), map[string]string{
+		"a/00000": "a0", "a/00001": "saved since", "a/00002": "a2", "a/00002x": "new", "a/00003": "a3", "a/00004": "a4",
+		"foreign/00000": "foreign0",
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
@@ -251,11 +252,21 @@ func (f *filling) nameLacked(ctx context.Context, versions []entry) {
 	}
 }
 
-// hasLostTags reports whether a listed version is the entry's, and lacks a change of tags that the entry has.
-func (e *entry) hasLostTags(v remote.Version) bool {
-	has, want := v.Look(), e.look()
-	isIt := v.ID == cmp.Or(e.Version, remote.NullVersion) && has.HasBytesOf(want) && has.Modified == want.Modified
-	return isIt && has.Tags != want.Tags && 0 < v.BatonChanged && v.BatonChanged <= e.Changed
+// mostSkew is how far the clock that has dated a snapshot can be from the cluster's, which has taken its signatures.
+const mostSkew = 15 * time.Minute
+
+// hasLostTags reports whether a listed file has the entry's bytes and date, and lacks a change of tags that the entry has.
+// An entry of 0.5.0 has no date for that. The file's tags must then be its first, or be from before the snapshot.
+func (f *filling) hasLostTags(e *entry, has remote.Look, changed int64) bool {
+	want := e.look()
+	switch at := time.Unix(0, changed); {
+	case !has.HasBytesOf(want) || has.Modified != want.Modified || has.Tags == want.Tags || changed <= 0:
+		return false
+	case e.Changed != 0:
+		return changed <= e.Changed
+	default:
+		return !e.Unripe && at.Unix() <= has.Modified || at.Before(f.snapshot.Time.Add(-mostSkew))
+	}
 }
 
 // nameOlderTags is for the versions that are not current at the cluster.
@@ -266,7 +277,7 @@ func (f *filling) nameOlderTags(ctx context.Context, e *entry, present listed) {
 	saved := byVersion([]*entry{e})
 	saved[remote.NullVersion] = saved[""]
 	for _, v := range present.versions[1:] {
-		if slices.ContainsFunc(saved[v.ID], func(want *entry) bool { return want.hasLostTags(v) }) {
+		if slices.ContainsFunc(saved[v.ID], func(want *entry) bool { return f.hasLostTags(want, v.Look(), v.BatonChanged) }) {
 			f.failFile(ctx, api.File{Bucket: f.bucket.Name, Key: e.Key, Version: v.ID},
 				fmt.Errorf("its version %s has older tags than the snapshot's: put them again", v.ID))
 		}

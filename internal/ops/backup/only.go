@@ -139,7 +139,7 @@ func (f *filling) restoreKey(ctx context.Context, w remote.Write, e *entry, buff
 // leaveSelected judges a file as a comparison does. Only a listing has the date of a change of tags.
 func (f *filling) leaveSelected(ctx context.Context, e *entry, look remote.Look) error {
 	present := remote.Listed{Look: look}
-	if look != e.look() && e.Changed != 0 {
+	if look != e.look() {
 		for page, err := range f.Cluster.Pages(ctx, remote.Listing{Bucket: f.bucket.Name, Prefix: e.Key}) {
 			if err != nil {
 				return fmt.Errorf("listing it: %w", err)

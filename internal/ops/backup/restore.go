@@ -220,7 +220,7 @@ func (f *filling) leave(ctx context.Context, e *entry, present remote.Listed) {
 	} else if f.isOwn() { // its date is by another cluster's clock
 		return
 	}
-	if e.isLaterThan(present) {
+	if e.isLaterThan(present) || e.Changed == 0 && f.hasLostTags(e, present.Look, present.Changed) {
 		f.fail(ctx, f.bucket.Name, e.Key, errors.New("the cluster's version is older than the snapshot's: "+
 			"to get the snapshot's, delete the file and list its key in --only"))
 	}

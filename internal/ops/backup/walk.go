@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"path"
 	"strings"
 	"sync/atomic"
@@ -89,15 +90,31 @@ func (w *walk) has(key string) bool { return w.span.has(extension.KeyHash(key)) 
 
 func (w *walk) visitAll(ctx context.Context) error {
 	var last string
+	state, err := w.Cluster.RestoreState(ctx, w.bucket)
+	switch {
+	case err != nil && remote.StatusOf(err) == 0:
+		return err
+	case err != nil && remote.StatusOf(err) != http.StatusNotFound:
+		w.fail(ctx, w.bucket, "", fmt.Errorf("%w; its keys are as in the snapshot before", err))
+		return w.keepBetween(ctx, "", "")
+	case state.Restoring && len(w.ofBase) == 0:
+		w.fail(ctx, w.bucket, "", errRestoring)
+	case state.Restoring:
+		w.say("%s is being restored, so this snapshot has what it lacks as the snapshot before has", w.bucket)
+	}
 	for file, err := range listing(ctx, w.Cluster, w.bucket, "") {
 		switch {
 		case remote.HasCode(err, "NoSuchBucket"):
 			return errBucketDeleted
 		case remote.StatusOf(err) != 0:
 			w.fail(ctx, w.bucket, "", fmt.Errorf("%w; the keys above %q are as in the snapshot before", err, last))
-			return w.keepRest(ctx, last)
+			return w.keepBetween(ctx, last, "")
 		case err != nil:
 			return err
+		case state.Restoring:
+			if err := w.visitRestored(ctx, last, file); err != nil {
+				return err
+			}
 		case w.has(file.Key):
 			if err := w.visit(ctx, file); err != nil {
 				return err
@@ -105,7 +122,36 @@ func (w *walk) visitAll(ctx context.Context) error {
 		}
 		last = file.Key
 	}
+	if state.Restoring {
+		return w.keepBetween(ctx, last, "")
+	}
 	return nil
+}
+
+var errRestoring = errors.New("it is being restored, and no earlier snapshot has what it lacks: finish the restore")
+
+// visitRestored is visit for a bucket that takes no deletes yet. A key that it lacks has yet to come, and so may a key's
+// newer versions, since only the restore writes those.
+func (w *walk) visitRestored(ctx context.Context, last string, file listed) error {
+	if err := w.keepBetween(ctx, last, file.Key); err != nil || !w.has(file.Key) {
+		return err
+	}
+	for _, c := range w.ofBase {
+		e, err := c.peek(ctx, file.Key)
+		if err != nil {
+			return err
+		}
+		if e != nil && e.Key == file.Key && file.lacksSomeOf(e) {
+			w.keep(ctx, e)
+			return nil
+		}
+	}
+	return w.visit(ctx, file)
+}
+
+func (w *walk) keep(ctx context.Context, e *entry) {
+	w.countKept(e.versions()...)
+	w.list.add(ctx, e)
 }
 
 // earlier returns the key's entries that this run may reuse (rule V1): its own first, and then the base's.
@@ -166,8 +212,8 @@ func (w *walk) visit(ctx context.Context, file listed) error {
 	return nil
 }
 
-// keepRest takes over the base's entries above a key, for a bucket that the cluster has refused to list further.
-func (w *walk) keepRest(ctx context.Context, last string) error {
+// keepBetween takes over the base's entries above one key and below the next, which is empty for no end.
+func (w *walk) keepBetween(ctx context.Context, last, next string) error {
 	for {
 		var lowest *entry
 		for _, c := range w.ofBase {
@@ -179,13 +225,12 @@ func (w *walk) keepRest(ctx context.Context, last string) error {
 				lowest = e
 			}
 		}
-		if lowest == nil {
+		if lowest == nil || next != "" && lowest.Key >= next {
 			return nil
 		}
 		last = lowest.Key
 		if w.has(last) {
-			w.countKept(lowest.versions()...)
-			w.list.add(ctx, lowest)
+			w.keep(ctx, lowest)
 		}
 	}
 }

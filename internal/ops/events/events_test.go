@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
@@ -213,4 +214,18 @@ func TestAnEventHasS3sForm(t *testing.T) {
 	if string(got) != want || err != nil {
 		t.Errorf("the event is %s, with the error %v", got, err)
 	}
+}
+
+func TestAnEventIsNotRepeatedAfterARestart(t *testing.T) {
+	f := newFixture(t, api.Passed{Changes: stored("a")})
+	f.mustPost("ink/a")
+	f.passes, f.taken = append(f.passes, api.Passed{Changes: stored("a")}), nil // a move has brought its hint again
+	if err := f.run(); err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if len(f.taken) > 0 {
+		broken = fmt.Errorf("the webhook has taken %q again", f.taken)
+	}
+	known.Bug(t, broken)
 }

@@ -209,8 +209,9 @@ func (s *fake) list(w io.Writer, query url.Values, files map[string]*fakeFile) {
 		spell = url.QueryEscape
 	}
 	for _, key := range keys[min(from, to):to] {
-		fmt.Fprintf(w, "<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified></Contents>",
+		fmt.Fprintf(w, "<Contents><Key>%s</Key><ETag>%s</ETag><Size>%d</Size><LastModified>%s</LastModified>",
 			spell(key), files[key].etag, len(files[key].bytes()), savedAt().Format(time.RFC3339))
+		fmt.Fprintf(w, "<BatonTags>%s</BatonTags></Contents>", files[key].header.Get("X-Amz-Tagging"))
 	}
 	fmt.Fprint(w, "</ListBucketResult>")
 }

@@ -109,9 +109,13 @@ func TestARunWithNoChangeOnlyListsOnceTheFilesAreRipe(t *testing.T) {
 		return serve()
 	}
 	v.to.meddle = v.from.meddle
-	v.run("0 copied, 2 unchanged, 0 deleted")
+	v.run("0 copied, 2 unchanged, 0 deleted", func(m *Mirror) { m.Delete = false })
 	if calls.Load() != 0 {
 		t.Errorf("%d calls were about single files", calls.Load())
+	}
+	v.run("0 copied, 2 unchanged, 0 deleted")
+	if calls.Load() != 3 {
+		t.Errorf("%d calls were about single files, want one for the right to read tags, and one for each file's", calls.Load())
 	}
 }
 

@@ -27,13 +27,21 @@ func (j *job) update(ctx context.Context, file api.File, p pair) (outcome, error
 		return uncounted, err
 	}
 	isAsKnown := known.Original == p.From && known.Copy.Look == p.To
-	if isAsKnown && known.WithTags {
+	mayBeRetagged := j.Delete && !j.fromBaton // only Baton lists tags
+	if isAsKnown && known.WithTags && !mayBeRetagged {
 		return unchanged, nil
 	}
 	if err := j.askForTags(ctx, file.Key); err != nil {
 		return uncounted, err
 	}
-	mayLackTags := !known.WithTags && j.tags.granted.Load()
+	mayLackTags := (!known.WithTags || mayBeRetagged) && j.tags.granted.Load()
+	if isAsKnown && known.WithTags && mayLackTags && j.state.cluster != "" {
+		original, err := headWithTags(ctx, j.From, file.Bucket, file.Key)
+		if err != nil {
+			return uncounted, fmt.Errorf("reading: %w", err)
+		}
+		mayLackTags = original.Look != known.Original || storedHeaders(original).Get("X-Amz-Tagging") != p.To.Tags
+	}
 	switch {
 	case isAsKnown && !mayLackTags:
 		return unchanged, nil

@@ -128,3 +128,22 @@ func TestAStateThatHasLostItsMarkerIsNotTakenForANewOne(t *testing.T) {
 		t.Error("it has opened")
 	}
 }
+
+func TestTheLastRunFindsAChangeOfTagsAlone(t *testing.T) {
+	v := newMove(t, "a")
+	v.from.meddle = func(r *http.Request, serve func() *http.Response) *http.Response {
+		if isOfTags(r) {
+			return answerOf(http.StatusOK, "<Tagging><TagSet><Tag><Key>k</Key><Value>v</Value></Tag></TagSet></Tagging>")
+		}
+		return serve()
+	}
+	v.run("1 copied, 0 unchanged, 0 deleted")
+	for _, change := range []struct{ count, want string }{{"1", "k=v"}, {"0", ""}} {
+		v.from.buckets[bucket]["a"].header.Set("X-Amz-Tagging-Count", change.count)
+		v.run("1 copied, 0 unchanged, 0 deleted")
+		if tags := v.to.buckets[bucket]["a"].header.Get("X-Amz-Tagging"); tags != change.want {
+			t.Errorf("the copy's tags are %q, want %q", tags, change.want)
+		}
+		v.run("0 copied, 1 unchanged, 0 deleted")
+	}
+}

@@ -121,6 +121,7 @@ func (p Pair) Run(ctx context.Context, copies int, log *slog.Logger) error {
 		log.Info("following the changes", "worker", w.name)
 		tasks.Go(func() { w.watchLeases(ctx, &tasks) })
 		tasks.Go(func() { w.dropBuckets(ctx) })
+		tasks.Go(func() { w.endClientsUploads(ctx) })
 	})
 	for ; ctx.Err() == nil; pause(ctx, teamsEvery) {
 		switch err := w.look(ctx); {

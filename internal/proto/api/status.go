@@ -65,6 +65,8 @@ type Status struct {
 	Encryption  Encryption    `json:"encryption"`
 	// Standby is nil at a primary.
 	Standby *Standby `json:"standby,omitempty"`
+	// Term is empty unless the site has been promoted. An export notes it.
+	Term config.Term `json:"term,omitempty"`
 }
 
 // Encryption says which folders are encrypted at rest.

@@ -1,8 +1,10 @@
 package config
 
 import (
+	"errors"
 	"testing"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
@@ -49,4 +51,32 @@ func TestAFormerStandbyDoesNotKnowWhatItsSourceHadRemoved(t *testing.T) {
 	if c.KnowsEveryRemoval() || !c.HasRemoved(ItsPolicy, "revived") || !c.HasRemoved(ItsLifecycle, "revived") {
 		t.Error("an import could bring back what the other site had removed")
 	}
+}
+
+func TestARemovalOutlastsARestoreOfFormat5(t *testing.T) {
+	var err error
+	c, owners := new(Config), Owners{1, 2, 3}
+	apply := func(d Delta) {
+		if c, _, err = c.Apply(d.Encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	apply(Delta{Format: format.Five, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}}})
+	apply(Delta{CreateBuckets: []NewBucket{{Name: "ink", Owners: owners}}})
+	for _, rules := range [][]LifecycleRule{{{}}, nil} {
+		var d Delta
+		d.ChangeOptions(c, c.BucketNamed("ink"), ItsLifecycle, func(o *Options) { o.Lifecycle = rules })
+		apply(d)
+	}
+	if !c.HasRemoved(ItsLifecycle, "ink") {
+		t.Fatal("the removal was never recorded")
+	}
+	apply(Delta{DeleteBuckets: []record.BucketID{1}})
+	apply(Delta{CreateBuckets: []NewBucket{{Name: "ink", Owners: owners, Restoring: true}}})
+	apply(Delta{Format: format.Six})
+	var broken error
+	if !c.HasRemoved(ItsLifecycle, "ink") {
+		broken = errors.New("an import would bring the rule back")
+	}
+	known.Bug(t, broken)
 }
