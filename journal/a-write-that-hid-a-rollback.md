@@ -18,3 +18,7 @@
 **Cost.** Once a cluster has had a doubt, each record that is written has about 25 bytes more, and up to 200 if its key has been written between eight doubts. No write gains a message or sync. A key that meets eight doubts before the workers compare it needs `accept`.
 
 **Tests.** `TestADoubtLetsNoLaterWriteHideALoss` and `TestADoubtLetsNoChangeOfTagsHideALoss` put the simulated disks back, and have four mutants. They and `TestADoubtTakesWritesThatFollowTheCopy` replace two tests that only told the workers of a doubt. `TestADoubtSoonAfterASwitchTakesConditionalWrites` now cuts the power too.
+
+**The first fix trusted window numbers.** A tester hid a loss in two ways: a rollback across a handover gave the lost window's number out again, and after a switch a file's window was the other site's. A copy now counts as later only if its date is also within 500 ms before the seam, or after it. Two first saves that overlap and are dated further apart can so need `accept`. `TestOnlyACopyFromWithinASeamIsLost`
+
+**A loss that outlived its doubt.** The same tester removed a version just as a doubt ended. A worker judged that by its old view, and the next power cut was a break with nothing kept. The finding now names the doubts that had ended, and is void once another has. `TestAComparisonSettlesADoubt`

@@ -36,7 +36,7 @@ func backupMutants() []scriptedMutant {
 			" && !e.Unripe", ""),
 		of("unreadable-file-dropped", unreadable, "the snapshot: ", "versions.go", "h.failed = true", "h.earlier = nil"),
 		of("unlisted-files-dropped", unreadable, "the snapshot: ", "walk.go",
-			"return w.keepRest(ctx, last)", "return nil"),
+			"\t\t\treturn w.keepBetween(ctx, last, \"\")", "return nil"),
 		of("large-file-unchecked", unreadable, "the failures: ", "copy.go", "tagger.ETag() != e.ETag", "false"),
 		of("first-shard-ends-the-restore", "TestShardsShareUnequalBucketsEvenlyInAnyOrder", "refuses deletes",
 			"fill.go", "if !f.lacking.Load() {", "if alone && !f.lacking.Load() {"),

@@ -13,7 +13,10 @@ import (
 func (s *Site) settleDoubt(v *view, all [partitions]summary) error {
 	site := v.Standby.Site
 	order := api.CarriedTeams{Base: site, Source: site.Source}
-	foundLoss := func(s summary) bool { return s.Breaks.Accepted == site.AcceptedAt && s.FoundLoss }
+	foundLoss := func(s summary) bool {
+		isStale := s.LossAfter != 0 && s.LossAfter < site.Accepted
+		return s.Breaks.Accepted == site.AcceptedAt && s.FoundLoss && !isStale
+	}
 	isBusy := func(s summary) bool { return s.Breaks != v.breaks || !s.Compared }
 	switch {
 	case v.Break != config.Doubted:

@@ -19,10 +19,11 @@ func TestAComparisonSettlesADoubt(t *testing.T) {
 		last func(*summary)
 		want config.Break
 	}{
-		"nothing lost":      {func(*summary) {}, config.Unbroken},
-		"still comparing":   {func(s *summary) { s.Compared = false }, config.Doubted},
-		"before this doubt": {func(s *summary) { s.Breaks.Source-- }, config.Doubted},
-		"a loss":            {func(s *summary) { s.FoundLoss = true }, config.Broken},
+		"nothing lost":                      {func(*summary) {}, config.Unbroken},
+		"still comparing":                   {func(s *summary) { s.Compared = false }, config.Doubted},
+		"before this doubt":                 {func(s *summary) { s.Breaks.Source-- }, config.Doubted},
+		"a loss":                            {func(s *summary) { s.FoundLoss = true }, config.Broken},
+		"a removal as the last doubt ended": {func(s *summary) { s.FoundLoss, s.LossAfter = true, 1 }, config.Unbroken},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withControlPair(t, func(p *controlPair) {

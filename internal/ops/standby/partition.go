@@ -259,7 +259,9 @@ func (p *partition) copy(ctx context.Context, f *owedFile) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.FoundLoss = p.FoundLoss || errors.Is(err, errKept) && v.Break == config.Doubted && v.breaks.Accepted >= p.Breaks.Accepted
+	if errors.Is(err, errKept) && v.Break == config.Doubted && v.breaks.Accepted >= p.Breaks.Accepted {
+		p.FoundLoss, p.LossAfter = true, max(p.LossAfter, v.Standby.Site.Accepted)
+	}
 	f.waits = errors.Is(err, errRemoved) && v.breaks == p.Breaks
 	if p.drops(err) {
 		err = nil

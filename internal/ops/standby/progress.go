@@ -51,6 +51,9 @@ type summary struct {
 	Compared bool `json:"compared,omitempty"`
 	// FoundLoss says that a key has shown a doubt to be a loss. Only an operator's accept ends it.
 	FoundLoss bool `json:"found_loss,omitempty"`
+	// LossAfter is the version up to which the source's doubts had ended by then. If that has risen, the worker was
+	// judging a write by a doubt that was already over.
+	LossAfter config.Version `json:"loss_after,omitempty"`
 }
 
 // breaks names the latest of the events after which everything must be listed again.

@@ -1,6 +1,9 @@
 package record
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 //msgp:vartuple Seam
 
@@ -10,6 +13,10 @@ import "slices"
 // mostSeams covers a power cut after which the servers return one by one, each with a doubt of its own.
 const mostSeams = 8
 
+// rivalsWithin is how much earlier than a seam a copy may be dated, and pass for a concurrent write that found the same.
+// No cluster restarts so fast.
+const rivalsWithin = 500 * time.Millisecond
+
 // Seam is where a key's first write after a doubt has joined what the disks had kept. Later writes hand it on.
 type Seam struct {
 	// Doubt is the version of the config that has last put two owners in doubt.
@@ -17,7 +24,7 @@ type Seam struct {
 	// Found is the Counter of the state that the write has replaced, or zero. Next is the date of the write.
 	Found uint64
 	Next  int64
-	// Window is the one under which the write was committed. It is later than that of any write which the doubt has cost.
+	// Window is the one under which the write was committed.
 	Window WindowNum
 }
 
@@ -36,8 +43,9 @@ func (r *Record) SeamsOfNext(doubt uint64, origin Ballot, window WindowNum) []Se
 func (r *Record) MayHaveLost(copied *Record, cleared uint64) bool {
 	have := copied.Source()
 	for i, s := range r.Seams {
-		cameAfter := have.Origin.Date() == s.Next || int64(have.Tagged) >= s.Next ||
-			copied.From != nil && have.Origin.Window >= s.Window
+		// A window alone proves nothing: it may be the other site's, or one whose number a rollback has given out again.
+		isLater := copied.From != nil && have.Origin.Window >= s.Window && int64(have.Counter()) >= s.Next-int64(rivalsWithin)
+		cameAfter := isLater || have.Origin.Date() == s.Next || int64(have.Tagged) >= s.Next
 		switch {
 		case s.Doubt <= cleared:
 		case have.Counter() > s.Found && !cameAfter:
