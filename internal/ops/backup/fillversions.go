@@ -258,8 +258,8 @@ const mostSkew = 15 * time.Minute
 // hasLostTags reports whether a listed file has the entry's bytes and date, and lacks a change of tags that the entry has.
 // An entry of 0.5.0 has no date for that. The file's tags must then be its first, or be from before the snapshot.
 func (f *filling) hasLostTags(e *entry, has remote.Look, changed int64) bool {
-	want := e.look()
-	switch at := time.Unix(0, changed); {
+	want, at := e.look(), time.Unix(0, changed)
+	switch {
 	case !has.HasBytesOf(want) || has.Modified != want.Modified || has.Tags == want.Tags || changed <= 0:
 		return false
 	case e.Changed != 0:
