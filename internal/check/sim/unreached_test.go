@@ -44,7 +44,7 @@ func TestTheStatusCountsOnNoServerThatItsPeersDoNotReach(t *testing.T) {
 	s, a, b, c := trio(t)
 	s.net.Cut(a.name, b.name)
 	s.net.Cut(a.name, c.name)
-	s.wait(25 * time.Second) // idle owners call each other only every 10 s
+	s.wait(17 * time.Second) // idle owners call each other only every 10 s
 	if status := s.shown(t); status.Routes.Exposed != 1 || !status.Servers[a.id-1].MissesFiles() {
 		t.Errorf("with one server out of reach, the status has %+v", status.Routes)
 	}
