@@ -15,6 +15,7 @@
 | A large PUT, a copy or a Complete beside plain saves of a versioned key, on slow disks (`fresh/01`, `fresh/04`, from a tester) | Its own syncs made it late before it had a ticket. | Its pulse holds the turn, so those saves wait for it. |
 | A change of tags there | It met the save that had been under way at its look. | Its look announces a ballot above that. |
 | One in eight racing creates on slow disks | It waited in line, and a later delete left its condition true. It must not undo that. | It waits for the rival that is under way, and gets 412. As many writes succeed either way. |
+| The first save in a new bucket, on slow disks (`TestTheFirstSaveInABucketIsNotLateOnSlowDisks`) | Its owners learnt of the bucket after it had arrived. | It keeps 1 s, as calls on buckets do. |
 | A write with a date, from a gateway or the Go client (`gateway/05`) | Its sender had already spent part of the time. | It keeps 1 s, as its sender does. |
 | A call on a bucket, an Abort, a new reservation for a stream | They cannot tell whether they have a rival. | They keep 1 s. The controller orders calls on buckets by date within it. |
 
