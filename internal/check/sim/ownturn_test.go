@@ -24,7 +24,7 @@ func TestALongPutWaitsForNoTurnOfItsOwn(t *testing.T) {
 	}
 }
 
-// A save gets in line behind the PUT, and passes it. The PUT's next ballot is then above any that its Pulse could hold.
+// A swap gets in line behind the PUT, and passes it. The PUT's next ballot is then above any that its Pulse could hold.
 func TestALongPutThatLosesItsPlaceWaitsForNoTurnOfItsOwn(t *testing.T) {
 	s := newVersionScene(t)
 	s.do(t, s.other, saveK("swap", ifAnything))
@@ -32,7 +32,7 @@ func TestALongPutThatLosesItsPlaceWaitsForNoTurnOfItsOwn(t *testing.T) {
 	began := s.Elapsed()
 	s.on(s.other, func(c *session) {
 		env.Sleep(s.other.process, 50*ms)
-		succeeds(t, saveK("rival", nil)(c))
+		succeeds(t, saveK("rival", ifAnything)(c))
 	})
 	end := s.begin(saving("k", "large", record.MaxBlobSize+1, nil))
 	s.Run(500 * ms)
