@@ -11,11 +11,11 @@ import (
 	"baton.example/baton/internal/server/upload"
 )
 
-// The parts are freed after the delete has been acknowledged. Here that takes a second.
+// The parts are freed after the delete has been acknowledged. Here their commits are lost for a while.
 func TestADeletedFilesPartsMakeRoomUnderAQuotaAtOnce(t *testing.T) {
 	const size = 2*record.MaxBlobSize + 1
 	s := splitWithQuota(t, 0, 0, size)
-	n := s.nodes[0]
+	n := s.nonOwners()[0] // an owner would free the parts on its own disk at once
 	var u record.Upload
 	s.do(t, n, uploadOf("b", 1, &u))
 	s.do(t, n, func(c *session) error {
@@ -24,11 +24,12 @@ func TestADeletedFilesPartsMakeRoomUnderAQuotaAtOnce(t *testing.T) {
 	})
 	s.net.Meddle = func(p *world.Packet) {
 		if c := p.Request.Commit; c != nil && p.Reply == nil && record.IsPart(c.Key.Name) {
-			p.Delay += time.Second
+			p.Lost = true
 		}
 	}
 	s.do(t, n, putOf("b", "k", -1))
 	refusal := s.try(n, putOf("b", "next", size/2))
+	s.net.Meddle = nil
 	s.Run(10 * time.Second)
 	s.do(t, n, putOf("b", "next", size/2))
 	known.Bug(t, only(t, quota.ErrOverQuota, refusal))
