@@ -24,15 +24,20 @@ func TestALongPutWaitsForNoTurnOfItsOwn(t *testing.T) {
 	}
 }
 
-// A swap gets in line behind the PUT, and passes it. The PUT's next ballot is then above any that its Pulse could hold.
+// A rival gets in line behind the PUT, and passes it. The PUT's next ballot is then above any that its Pulse could hold.
 func TestALongPutThatLosesItsPlaceWaitsForNoTurnOfItsOwn(t *testing.T) {
+	loseAPlaceTo(t, saveK("rival", ifAnything))
+	loseAPlaceTo(t, saveK("rival", nil))
+}
+
+func loseAPlaceTo(t *testing.T, rival func(*session) error) {
 	s := newVersionScene(t)
 	s.do(t, s.other, saveK("swap", ifAnything))
 	s.block(roundsBeginning().from(s.n))
 	began := s.Elapsed()
 	s.on(s.other, func(c *session) {
 		env.Sleep(s.other.process, 50*ms)
-		succeeds(t, saveK("rival", ifAnything)(c))
+		succeeds(t, rival(c))
 	})
 	end := s.begin(saving("k", "large", record.MaxBlobSize+1, nil))
 	s.Run(500 * ms)
