@@ -183,15 +183,8 @@ func (d *Draft) ImportKey(order *api.ImportKey) (*api.Imported, error) {
 	result, rights := &api.Imported{}, order.Order()
 	deleted := func(bucket string) bool { return d.Config.HasRemoved(config.WholeBucket, bucket) }
 	if all := slices.Concat(rights.Read, rights.Write); len(all) > 0 {
-		// A bucket that is older than the key is the one that it was given, whatever has been removed at the other site.
-		isOlder := func(name string) bool {
-			b := d.Config.BucketNamed(name)
-			return b != nil && b.Identity() != 0 && b.Identity().Std().Before(order.Created)
-		}
-		if unsure := slices.DeleteFunc(slices.Clone(all), isOlder); len(unsure) > 0 {
-			if err := d.checkKnowsRemovals(order.Term, "a bucket of "+id.String(), unsure...); err != nil {
-				return nil, err
-			}
+		if err := d.checkKnowsRemovals(order.Term, "a bucket of "+id.String(), all...); err != nil {
+			return nil, err
 		}
 		if slices.ContainsFunc(all, deleted) {
 			result.Left = []string{fmt.Sprintf("the key %s (%q) gets no right to the buckets that were deleted", id, order.Name)}

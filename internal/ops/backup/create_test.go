@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	knownbug "baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 )
@@ -285,4 +287,33 @@ func TestABackupDuringARestoreKeepsWhatHasYetToCome(t *testing.T) {
 		"a/00000": "a0", "a/00001": "saved since", "a/00002": "a2", "a/00002x": "new", "a/00003": "a3", "a/00004": "a4",
 		"foreign/00000": "foreign0",
 	})
+}
+
+func TestEveryBackupFailsWhileItLacksWhatHasYetToBeRestored(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 1)
+	s.cluster.restoring["a"] = true
+	same(t, "the failures", named(s.create("first").Failed), []string{"a/"})
+	var broken error
+	if len(s.create("second").Failed) == 0 {
+		broken = errors.New("the second snapshot passes for whole")
+	}
+	knownbug.Bug(t, broken)
+}
+
+func TestABackupDuringARestoreHasTheSavesThatItsBaseLacks(t *testing.T) {
+	etag := func(digit rune) string { return strings.Repeat(string(digit), 32) }
+	e := entryOf([]entry{{Key: "k", Version: "first", ETag: etag('1')}, {Key: "k", Version: "second", ETag: etag('2')}})
+	for history, keepsBase := range map[string]bool{"1": true, "12": false, "3": false, "13": false, "23": false} {
+		var present listed
+		for i, digit := range history {
+			version := remote.Version{ID: fmt.Sprint(i), ETag: etag(digit)}
+			version.XMLName.Local = "Version"
+			present.versions = slices.Insert(present.versions, 0, version)
+		}
+		present.Look = present.versions[0].Look()
+		same(t, "whether the base stands in for "+history, present.awaitsRestOf(e), keepsBase)
+		present.versions = nil
+		same(t, "whether it stands in for a file without versions", present.awaitsRestOf(e), false)
+	}
 }

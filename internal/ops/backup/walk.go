@@ -130,8 +130,10 @@ func (w *walk) visitAll(ctx context.Context) error {
 
 var errRestoring = errors.New("it is being restored, and no earlier snapshot has what it lacks: finish the restore")
 
+var errOtherBase = errors.New("it is being restored, and may lack versions, but the snapshot before has another history: finish the restore")
+
 // visitRestored is visit for a bucket that takes no deletes yet. A key that it lacks has yet to come, and so may a key's
-// newer versions, since only the restore writes those.
+// newer versions. The base's entry stands in for a key only if it has all that the key has.
 func (w *walk) visitRestored(ctx context.Context, last string, file listed) error {
 	if err := w.keepBetween(ctx, last, file.Key); err != nil || !w.has(file.Key) {
 		return err
@@ -141,12 +143,32 @@ func (w *walk) visitRestored(ctx context.Context, last string, file listed) erro
 		if err != nil {
 			return err
 		}
-		if e != nil && e.Key == file.Key && file.lacksSomeOf(e) {
+		if e == nil || e.Key != file.Key {
+			continue
+		}
+		if file.awaitsRestOf(e) {
 			w.keep(ctx, e)
 			return nil
 		}
+		if file.versions != nil && file.lacksSomeOf(e) {
+			w.fail(ctx, w.bucket, file.Key, errOtherBase)
+		}
 	}
 	return w.visit(ctx, file)
+}
+
+// awaitsRestOf reports whether a key has some of an entry's versions, and no file besides.
+func (l *listed) awaitsRestOf(e *entry) bool {
+	files := 0
+	for _, v := range l.versions {
+		if v.Look().Exists() {
+			files++
+		}
+	}
+	versions := e.versions()
+	_, ok := l.restoredOf(versions)
+	had, _ := l.split(versions)
+	return ok && len(had) == files && l.lacksSomeOf(e)
 }
 
 func (w *walk) keep(ctx context.Context, e *entry) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	knownbug "baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 )
@@ -31,13 +32,31 @@ func TestAPromotedSiteImportsOnlyItsOwnExportsSinceThen(t *testing.T) {
 	})
 }
 
-func TestAFormerStandbyImportsAKeyOnlyForTheBucketThatItWasGiven(t *testing.T) {
+func TestAFormerStandbyImportsAKeyThatItsSourceHadLost(t *testing.T) {
 	withControlPair(t, func(p *controlPair) {
-		p.a.create("ink", "reused")
+		p.a.create("ink")
 		disks := p.a.ledger.all()
 		lost := p.a.createKey("ink")
-		ofLost := api.ExportOf(p.a.config(), p.a.Secret.Digest())
+		export := api.ExportOf(p.a.config(), p.a.Secret.Digest())
 		p.a.startFrom(disks)
+		p.expectEqual()
+		site := p.b
+		site.check(site.Admin.Promote(site.config()))
+		site.Secret = p.a.Secret
+		err := site.importing(export)
+		if err == nil {
+			p.expect(site.config().Key(lost) != nil, "the import has passed over the key")
+		} else if !strings.Contains(err.Error(), "does not know all that has been removed") {
+			p.Fatal(err)
+		}
+		knownbug.Bug(p.T, err)
+	})
+}
+
+func TestAFormerStandbyImportsAKeyOnlyForTheBucketThatItWasGiven(t *testing.T) {
+	withControlPair(t, func(p *controlPair) {
+		p.a.create("reused")
+		disks := p.a.ledger.all()
 		former := p.a.createKey("reused")
 		ofFormer := api.ExportOf(p.a.config(), p.a.Secret.Digest())
 		p.a.startFrom(disks)
@@ -48,9 +67,23 @@ func TestAFormerStandbyImportsAKeyOnlyForTheBucketThatItWasGiven(t *testing.T) {
 		site := p.b
 		site.check(site.Admin.Promote(site.config()))
 		site.Secret = p.a.Secret
-		site.check(site.importing(ofLost))
-		p.expect(site.config().Key(lost) != nil, "the rollback's key stays lost")
 		p.expect(site.importing(ofFormer) != nil && site.config().Key(former) == nil, "a key gets another team's bucket")
+	})
+}
+
+func TestAStandbyThatHasMissedABucketsDeletionGivesItToNoLaterKey(t *testing.T) {
+	withControlPair(t, func(p *controlPair) {
+		p.a.create("reused")
+		p.expectEqual()
+		p.a.remove("reused")
+		time.Sleep(time.Minute)
+		p.a.create("reused")
+		later := p.a.createKey("reused")
+		export := api.ExportOf(p.a.config(), p.a.Secret.Digest())
+		site := p.b
+		site.check(site.Admin.Promote(site.config()))
+		site.Secret = p.a.Secret
+		p.expect(site.importing(export) != nil && site.config().Key(later) == nil, "a key gets another team's bucket")
 	})
 }
 
