@@ -100,7 +100,7 @@ var errBusyKey = errors.New("the key's next write would end the reservation")
 // refuseBusyKey spares a Complete a reservation that would only make it late, if its client can do without one.
 // Its attempts take effect once by their claim on the upload.
 func (q *request) refuseBusyKey(present *record.Record) error {
-	if q.r.Header[extension.RepeatableHeader] != nil && isBusy(present, q.Now()) {
+	if q.r.Header[extension.MayRepeatHeader] != nil && isBusy(present, q.Now()) {
 		return errBusyKey
 	}
 	return nil

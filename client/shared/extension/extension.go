@@ -25,8 +25,11 @@ const (
 	// the form of a query, what the write has and that request lacks: method, content-length and transfer-encoding.
 	SignedAsHeader = "X-Baton-Signed-As"
 	// RepeatableHeader comes instead of a token, for a write that needs none: an Abort, or a call on a bucket itself.
-	// Its attempts share one TimeHeader. In the request for a Complete's reservation, it says that the client would take that answer.
+	// Its attempts share one TimeHeader.
 	RepeatableHeader = "X-Baton-Repeatable"
+	// MayRepeatHeader comes with the request for a Complete's reservation, if its client would take RepeatableHeader instead.
+	// Its name lacks the usual start, since servers refuse a header of that kind which they do not know.
+	MayRepeatHeader = "Baton-May-Repeat"
 	// OnceHeader comes with a reservation that only one server will ever get. It then outlasts handovers.
 	OnceHeader = "X-Baton-Once"
 	// CallHeader has the same random text in all of one write's requests with ReserveParam. They are then not each other's rivals.
