@@ -554,6 +554,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A lost zone held up live pulls](a-lost-zone-held-up-live-pulls.md)
 - [A save in doubt from before versioning](a-save-in-doubt-from-before-versioning.md)
 - [Two messages hid their point](two-messages-that-hid-their-point.md)
+- [A stray outlived its proof](a-stray-that-outlived-its-proof.md)
 - [Large requests killed a console (K24)](a-console-out-of-memory.md)
 - [Lines of the log were lost in silence (K115)](log-lines-lost-in-silence.md)
 - [Deletions went unlogged while the log's disk was full](a-log-on-a-full-disk.md)

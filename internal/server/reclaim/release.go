@@ -129,11 +129,35 @@ func (r *Reclaimer) settle(page []owner.Note) error {
 		case tryAgain:
 		}
 	}
+	if err := r.dropStrays(condemned); err != nil {
+		return err
+	}
 	gone, left := r.drop(condemned)
 	if len(deleted)+len(gone)+len(written)+len(left) == 0 {
 		return nil
 	}
 	return r.Owner.UpdateNotes(append(deleted, gone...), append(written, left...))
+}
+
+// dropStrays drops this server's copies of swept blobs whose groups it has left (rule D4). Only members are told of a drop,
+// and the holder's own test can miss the part of each floor's life in which the proof can be had.
+func (r *Reclaimer) dropStrays(notes []owner.Note) error {
+	cfg := r.Feed.Current()
+	var strays []record.BlobID
+	for _, n := range notes {
+		for _, id := range n.Blobs {
+			if g := cfg.Group(id.Group()); n.State != record.Swept || g == nil || g.HasMember(r.Self) {
+				continue
+			}
+			if _, err := r.Pieces.Stat(id); err == nil {
+				strays = append(strays, id)
+			}
+		}
+	}
+	if len(strays) == 0 {
+		return nil
+	}
+	return r.Pieces.Drop(strays...).Wait()
 }
 
 // drop tells every member that the notes' blobs are dead, in one message to each server. It returns the notes that are
