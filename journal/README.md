@@ -332,6 +332,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ### The control plane
 
+- [A control member gave an outdated reason](a-member-gave-an-outdated-reason.md)
 - [Salvaged servers that are left running serve old data (open)](salvaged-servers-that-are-left-running.md)
 - [Repair filled the disks in an outage (K17 and K125)](outages-by-place.md)
 - [A member with a hung disk kept the control plane down](a-stuck-member-held-up-the-epoch.md)

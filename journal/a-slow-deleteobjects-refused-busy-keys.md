@@ -9,6 +9,8 @@
 | A DeleteObjects whose answer was lost did not say that a null version had been a delete marker. | The reservation noted that only of versions with ids. | It notes it of null too. |
 | After two of three zones were lost and the standby was promoted, a gateway stayed at 503. No release had this. | The last server still answered its probes. | A client follows a later reign unless some old server is ready, and a file has been served in the last 10 s. |
 
+**Cost.** A DeleteObjects sorts its keys, and an attempt at a copy that cannot use its source looks up its own key. Neither was timed by itself.
+
 **Turned down,** from reading. Keeping every key's turn until its delete would take some 20,000 queries a second, and two such calls would wait for each other.
 
 **A wrong try.** A call of over 32 keys was given a gateway's bound of 1 s at a server too. Four runs at a load of 150 then refused no key, but a tester (a model) held such a call for 0.6 s, and it deleted a later save, 6 times of 6. That was undone.

@@ -8,6 +8,8 @@
 
 **Fix.** A route takes up records from backups only until it completes after its salvage. From then on, a piece that its key's confirmed record does not name holds nothing up, as on any other server. It is still kept until it is proved dead.
 
+**Cost.** None was measured. No byte is dropped sooner.
+
 **Turned down.** Renewing the routes would still have waited for `grace`, and the controller does not know which routes the pieces belong to.
 
 **Test.** `TestThePieceOfAFileThatWasWrittenAgainHoldsUpNoWait`.

@@ -158,7 +158,7 @@ func (m *member) handle(req *wire.Request) *wire.Reply {
 		}
 		problem = reply.Problem
 	}
-	if problem == "" && m.hangs() {
+	if problem != wire.WriteInDoubt && m.hangs() {
 		problem = errHangs.Error()
 	}
 	return wire.PassOn(env.Real(0), m.net, controller, req, problem)

@@ -50,15 +50,22 @@ func (m *member) seek() *session {
 		if errors.Is(err, format.ErrUnsupported) {
 			m.fail(err) // so that a member that can read the config founds the epoch
 		}
-		m.mu.Lock()
-		m.problem = err.Error()
-		m.mu.Unlock()
+		m.noteProblem(err)
 		if time.Since(began) > quietWait && err.Error() != logged && m.ctx.Err() == nil {
 			logged = err.Error()
 			m.Log.Warn("waiting to enter the control plane", "reason", logged)
 		}
 		// An attempt can decode the whole config, so a slow one is followed by a longer rest.
 		sleep(m.ctx, min(max(pollEvery, time.Since(attempt)), time.Second))
+	}
+}
+
+// noteProblem keeps the reason for a wait, unless a founder has ended that wait during the attempt.
+func (m *member) noteProblem(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.session == nil {
+		m.problem = err.Error()
 	}
 }
 
