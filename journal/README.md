@@ -257,6 +257,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The manual had files deleted that the backup had (K68)](unreachable-files-in-a-restore.md)
 - [A restore overwrote new saves (K94)](a-restore-over-new-saves.md)
 - [A daily backup emptied the vault during a restore (K95)](a-backup-during-a-restore.md)
+- [A second backup during a restore passed for whole](a-second-backup-during-a-restore.md)
 - [An export that import refused (K102)](an-export-that-import-refused.md)
 - [A backup that had lost its state emptied the vault](a-backup-with-no-state.md)
 - [After a salvage, a backup replaced a file that had been busy](a-backup-of-a-file-that-was-being-saved.md)

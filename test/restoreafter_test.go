@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"os/exec"
 	"testing"
 
 	"baton.example/baton/internal/ops/backup"
@@ -19,6 +21,25 @@ func TestTheDailyBackupRunsWhileVersionsAreRestored(t *testing.T) {
 	daily := c.namedBy(writeStoreFile(t, tempFile(t, nil), key, c.Endpoints()[0]))
 	ask[backup.Created](daily, "backup", "create", vault, "--snapshot=daily")
 	same(t, "a plain read", errorCode(c.as(key).user("s1").expect("ink", "b", nil)), "BucketIsBeingRestored")
+}
+
+func TestARestoreThatNeverEndsKeepsItsSnapshot(t *testing.T) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("ink"), u.put("ink", "a", []byte("1")), u.put("ink", "b", []byte("rot"))))
+	whole := c.backUpTo(vault).Snapshot
+	must(t, errors.Join(u.delete("ink", "a"), u.delete("ink", "b"), u.deleteBucket("ink")))
+	c.backUpTo(vault)
+	loseFromVault(t, vault, "rot")
+	c.backupFails("failures: 1", "restore", whole, vault, "--bucket=ink")
+	for range 2 {
+		c.backupFails("failures: 1", "create", vault)
+	}
+	c.backupFails("was being restored", "prune", vault, "--keep=0s")
+	c.backupFails("failures: 1", "restore", whole, vault, "--bucket=ink", "--accept-loss")
+	c.backUpTo(vault)
+	must(t, exec.CommandContext(t.Context(), binary, "backup", "prune", vault, "--keep=0s").Run())
 }
 
 func TestARevivedBucketHasASettingThatWasRemovedAndSetAgain(t *testing.T) {

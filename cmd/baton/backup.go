@@ -210,6 +210,9 @@ func stateText(s backup.Snapshot) string {
 	if s.Failed > 0 {
 		state += ", with " + plural(s.Failed, "failure")
 	}
+	if s.Restoring != "" {
+		state += ", during a restore of " + s.Restoring
+	}
 	if s.Break != "" {
 		state += ", after a break: " + s.Break
 	}
@@ -252,14 +255,15 @@ func backupPruneCommand() *cobra.Command {
 		Use:   "prune",
 		Short: "Remove old snapshots, and the files that only they have",
 		Long: `It is the only command that removes anything from a vault. It keeps the newest snapshot, each one that was
-the newest within --keep, and each unfinished run with its base. It stops at a break in the cluster's history.`,
+the newest within --keep, and each unfinished run with its base. It stops at a break in the cluster's history,
+and once a snapshot has met a restore that has not ended.`,
 		Example: "  baton backup prune --vault vault.json --keep 30d",
 		Args:    cobra.NoArgs,
 	}
 	var order backup.Prune
 	o := backupOptions(cmd, "deletes")
 	cmd.Flags().DurationVar(&order.Keep, "keep", 0, "how far back to keep snapshots")
-	cmd.Flags().BoolVar(&order.AcceptLoss, "accept-loss", false, "let the last snapshot before a break expire too")
+	cmd.Flags().BoolVar(&order.AcceptLoss, "accept-loss", false, "let snapshots expire in spite of a break or an unfinished restore")
 	cmd.Flags().StringSliceVar(&order.Abandon, "abandon", nil, "remove this unfinished `RUN` for good")
 	return onVault(cmd, func(vault *backup.Vault, _ []string) (*backup.Pruned, error) {
 		if !cmd.Flags().Changed("keep") {

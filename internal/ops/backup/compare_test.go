@@ -54,7 +54,7 @@ func TestAComparisonNamesAnOldVersionThatHasLostItsTags(t *testing.T) {
 		}
 		present.Look = present.versions[0].Look()
 		tally, err := s.vault(nil).run(t.Context(), s.options(Shard{}), func(ctx context.Context, j *job) error {
-			(&filling{restoration: &restoration{job: j}}).compare(ctx, e, present)
+			(&filling{restoration: &restoration{job: j, snapshot: &contents{head: new(head)}}}).compare(ctx, e, present)
 			return nil
 		})
 		must(t, err)

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	knownbug "baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 )
@@ -277,7 +276,7 @@ func TestABackupDuringARestoreKeepsWhatHasYetToCome(t *testing.T) {
 	for _, path := range []string{"a/00000", "a/00002", "a/00004"} {
 		s.cluster.remove(path)
 	}
-	s.cluster.restoring["a"] = true
+	s.cluster.restoring["a"], s.cluster.snapshots["a"] = true, "whole"
 	s.cluster.save("a/00001", "saved since")
 	s.cluster.save("a/00002x", "new")
 	s.fill("foreign", 1)
@@ -287,18 +286,6 @@ func TestABackupDuringARestoreKeepsWhatHasYetToCome(t *testing.T) {
 		"a/00000": "a0", "a/00001": "saved since", "a/00002": "a2", "a/00002x": "new", "a/00003": "a3", "a/00004": "a4",
 		"foreign/00000": "foreign0",
 	})
-}
-
-func TestEveryBackupFailsWhileItLacksWhatHasYetToBeRestored(t *testing.T) {
-	s := newSite(t)
-	s.fill("a", 1)
-	s.cluster.restoring["a"] = true
-	same(t, "the failures", named(s.create("first").Failed), []string{"a/"})
-	var broken error
-	if len(s.create("second").Failed) == 0 {
-		broken = errors.New("the second snapshot passes for whole")
-	}
-	knownbug.Bug(t, broken)
 }
 
 func TestABackupDuringARestoreHasTheSavesThatItsBaseLacks(t *testing.T) {

@@ -1,7 +1,7 @@
 // Package backup keeps snapshots of a cluster in a vault, which is one bucket of any S3 store.
 //
 // A run only adds objects, under new names. Only Prune removes any, and only by age. So no fault of the cluster,
-// and no guess about one, can cost the vault a file. docs/internals/vault.md has the layout and the rules V1 to V5.
+// and no guess about one, can cost the vault a file. docs/internals/vault.md has the layout and the rules V1 to V6.
 //
 // Create walks the cluster's listing beside the lists of the newest snapshot, its base. It reuses each equal entry,
 // and copies every other file. Restore and Verify read the lists back. None of them keeps local state,

@@ -58,8 +58,8 @@ func (f *filling) begin(ctx context.Context) (err error) {
 	return nil
 }
 
-// isOwn reports whether this snapshot's restore has created the bucket. The mark of 0.5.0 has only the snapshot's name.
-func (f *filling) isOwn() bool { return f.state.Snapshot == f.mark() || f.state.Snapshot == f.Snapshot }
+// isOwn reports whether this snapshot's restore has created the bucket.
+func (f *filling) isOwn() bool { return f.snapshot.hasMark(f.state.Snapshot) }
 
 // refuseOtherSnapshot keeps another snapshot's files from passing for users' saves.
 // Only a snapshot of this very bucket has come after them.

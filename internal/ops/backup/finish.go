@@ -50,6 +50,9 @@ func (h *head) add(r *receipt) {
 	h.Break, h.SpansBreak = cmp.Or(h.Break, r.Break), h.SpansBreak || r.SpansBreak
 	h.Export = cmp.Or(h.Export, r.Export)
 	h.Count = h.plus(countOf(r.Stripes))
+	for _, s := range r.Stripes {
+		h.noteRestore(s)
+	}
 }
 
 func countOf(stripes []stripe) (total Count) {

@@ -86,6 +86,8 @@ type Snapshot struct {
 	Failed int `json:"failures"`
 	// Break says why the cluster may have lost files since the base.
 	Break string `json:"break,omitempty"`
+	// Restoring names one of the buckets whose restore had not ended.
+	Restoring string `json:"restoring,omitempty"`
 	// MissingShards have yet to end.
 	MissingShards []string `json:"missing_shards,omitempty"`
 }
@@ -101,6 +103,8 @@ type head struct {
 	Receipts []string `json:"receipts"`
 	// SpansBreak is set if any receipt's is. The snapshot may then have the only copies of lost files.
 	SpansBreak bool `json:"spans_break,omitempty"`
+	// Sources name the snapshots that were being restored.
+	Sources []string `json:"sources,omitempty"`
 }
 
 // stripe is the files of a bucket whose keys' hashes are in a span.
@@ -109,6 +113,11 @@ type stripe struct {
 	span
 	Count
 	Index object `json:"index,omitzero"` // a list of segment; zero if there are no files
+	// Restoring says that the bucket's restore had not ended. Mark is that restore's, if it has one.
+	// Covers says that the stripe has all that was yet to come.
+	Restoring bool   `json:"restoring,omitempty"`
+	Mark      string `json:"mark,omitempty"`
+	Covers    bool   `json:"covers,omitempty"`
 }
 
 // object names something in the vault. SHA256 is empty only where nothing records it.

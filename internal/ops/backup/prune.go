@@ -14,7 +14,7 @@ import (
 // Prune orders the removal of old snapshots, and of what only they name.
 type Prune struct {
 	Keep time.Duration
-	// AcceptLoss lets the last snapshot before a break expire too.
+	// AcceptLoss lets the last snapshot before a break expire too, and those before a restore that has not ended.
 	AcceptLoss bool
 	// Abandon names unfinished runs.
 	Abandon []string
@@ -66,10 +66,15 @@ func (v *Vault) Prune(ctx context.Context, order Prune, o Options) (*Pruned, err
 	return result, cmp.Or(err, stopped)
 }
 
-// choose returns the snapshots to remove. Beside an error they are those before the break at which it has stopped.
+// choose returns the snapshots to remove. Beside an error they are those before the one at which it has stopped.
 func (p Prune) choose(s *survey, now time.Time) ([]*head, error) {
 	old := expired(s.snapshots, now, p.Keep)
 	for i, h := range old {
+		if met := restoreNeeding(s.snapshots, h); met != nil && !p.AcceptLoss {
+			return old[:i], fmt.Errorf("stopped at %s, which may have the last copy of files that are not back yet, "+
+				"since %s found that the bucket %s was being restored: finish the restore and make a snapshot with no failure, "+
+				"or else add --accept-loss", h.Name, met.Name, met.Restoring)
+		}
 		if later := breakAfter(s.snapshots, h); later != nil && !p.AcceptLoss {
 			return old[:i], fmt.Errorf("stopped at %s, which may have the last copy of lost files, "+
 				"since %s found that %s: restore what you need, and then add --accept-loss",

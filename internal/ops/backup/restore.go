@@ -50,7 +50,6 @@ type restoration struct {
 	Restore
 	*job
 	snapshot  *contents
-	planID    string
 	differing atomic.Int64
 	// foreign says that the snapshot is of another cluster.
 	foreign bool
@@ -65,11 +64,6 @@ func (v *Vault) Restore(ctx context.Context, order Restore, o Options) (_ *Resto
 	if r.snapshot, err = v.open(ctx, order.Snapshot); err != nil {
 		return nil, err
 	}
-	first, err := load[receipt](ctx, v, object{Name: r.snapshot.Receipts[0]})
-	if err != nil {
-		return nil, err
-	}
-	r.planID = first.Plan
 	if order.Bucket != "" {
 		if r.snapshot.buckets[order.Bucket] == nil {
 			return nil, fmt.Errorf("the snapshot %s has no bucket %s", order.Snapshot, order.Bucket)
@@ -148,14 +142,8 @@ func (r *restoration) createBuckets(ctx context.Context, batches ...[]string) (m
 	return r.createBuckets(ctx, batches[1:]...)
 }
 
-// markSeparator is in no snapshot's name.
-const markSeparator = "@"
-
-// mark is what a bucket keeps of the snapshot that fills it. Two vaults may have snapshots of one name.
-func (r *restoration) mark() string { return r.Snapshot + markSeparator + r.planID }
-
 func (r *restoration) createBucket(ctx context.Context, name string) {
-	switch err := r.Cluster.BeginRestore(ctx, name, r.mark(), r.Revive || r.Bucket != ""); {
+	switch err := r.Cluster.BeginRestore(ctx, name, r.snapshot.mark(), r.Revive || r.Bucket != ""); {
 	case remote.HasCode(err, extension.BucketWasDeletedCode) && r.NoFiles: // the import says that it stays deleted
 	case remote.HasCode(err, extension.BucketWasDeletedCode):
 		r.fail(ctx, name, "", errors.New("this cluster may have deleted the bucket: "+

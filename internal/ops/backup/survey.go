@@ -155,6 +155,7 @@ type contents struct {
 	*head
 	buckets map[string][]stripe
 	ends    []history // of each shard
+	planID  string    // empty unless every receipt has been read
 }
 
 // open reads a snapshot by its name.
@@ -180,10 +181,13 @@ func (v *Vault) open(ctx context.Context, name string) (*contents, error) {
 // contentsOf returns what it has read so far beside an error.
 func (v *Vault) contentsOf(ctx context.Context, h *head) (*contents, error) {
 	c := &contents{head: h, buckets: map[string][]stripe{}}
-	for _, name := range h.Receipts {
+	for i, name := range h.Receipts {
 		r, err := load[receipt](ctx, v, object{Name: name})
 		if err != nil {
 			return c, err
+		}
+		if i == len(h.Receipts)-1 {
+			c.planID = r.Plan
 		}
 		c.ends = append(c.ends, r.History)
 		for _, s := range r.Stripes {

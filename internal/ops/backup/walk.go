@@ -27,6 +27,9 @@ type walk struct {
 	// inVault has the bucket's chunks that the vault lists. hasLacked is set once one that an entry names is lost.
 	inVault   chunkSet
 	hasLacked bool
+	// lacksBase is set once the walk has had to do without some of the base's entries.
+	lacksBase bool
+	state     remote.RestoreState
 }
 
 // run returns the zero stripe if the bucket has been deleted.
@@ -44,8 +47,14 @@ func (w *walk) run(ctx context.Context, open chan struct{}) (stripe, error) {
 	if deleted {
 		return stripe{}, err
 	}
-	return stripe{w.bucket, w.span, count, index}, err
+	s := stripe{Bucket: w.bucket, span: w.span, Count: count, Index: index, Restoring: w.state.Restoring}
+	if s.Restoring {
+		s.Mark, s.Covers = w.state.Snapshot, w.coversRestore()
+	}
+	return s, err
 }
+
+func (w *walk) coversRestore() bool { return !w.lacksBase && w.base.covers(w.bucket, w.state.Snapshot) }
 
 var errBucketDeleted = errors.New("the bucket has been deleted")
 
@@ -62,6 +71,7 @@ func (w *walk) openBaseLists(ctx context.Context) error {
 		} else if err := w.doWithout(err); err != nil {
 			return err
 		}
+		w.lacksBase = w.lacksBase || err != nil
 		w.ofBase = append(w.ofBase, &cursor{vault: w.vault, segments: segments, whole: &w.list.reusable})
 	}
 	return nil
@@ -91,13 +101,14 @@ func (w *walk) has(key string) bool { return w.span.has(extension.KeyHash(key)) 
 func (w *walk) visitAll(ctx context.Context) error {
 	var last string
 	state, err := w.Cluster.RestoreState(ctx, w.bucket)
+	w.state = state
 	switch {
 	case err != nil && remote.StatusOf(err) == 0:
 		return err
 	case err != nil && remote.StatusOf(err) != http.StatusNotFound:
 		w.fail(ctx, w.bucket, "", fmt.Errorf("%w; its keys are as in the snapshot before", err))
 		return w.keepBetween(ctx, "", "")
-	case state.Restoring && len(w.ofBase) == 0:
+	case state.Restoring && !w.coversRestore():
 		w.fail(ctx, w.bucket, "", errRestoring)
 	case state.Restoring:
 		w.say("%s is being restored, so this snapshot has what it lacks as the snapshot before has", w.bucket)
@@ -128,7 +139,7 @@ func (w *walk) visitAll(ctx context.Context) error {
 	return nil
 }
 
-var errRestoring = errors.New("it is being restored, and no earlier snapshot has what it lacks: finish the restore")
+var errRestoring = errors.New("it is being restored, and the snapshot before may not have what it lacks: finish the restore")
 
 var errOtherBase = errors.New("it is being restored, and may lack versions, but the snapshot before has another history: finish the restore")
 
@@ -152,6 +163,7 @@ func (w *walk) visitRestored(ctx context.Context, last string, file listed) erro
 		}
 		if file.versions != nil && file.lacksSomeOf(e) {
 			w.fail(ctx, w.bucket, file.Key, errOtherBase)
+			w.lacksBase = true
 		}
 	}
 	return w.visit(ctx, file)

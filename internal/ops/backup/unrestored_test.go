@@ -1,0 +1,77 @@
+package backup
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// halfRestore leaves the bucket as a restore of the snapshot does that is cut short.
+func (s *site) halfRestore(snapshot string) {
+	delete(s.cluster.buckets, "a")
+	s.restore(s.cluster, Restore{Snapshot: snapshot, NoFiles: true}, Shard{})
+	s.cluster.save("a/00000", "a0")
+}
+
+func TestEveryBackupFailsWhileItLacksWhatHasYetToBeRestored(t *testing.T) {
+	for name, damage := range map[string]func(*fakeStore){
+		"the bucket was deleted": func(c *fakeStore) { delete(c.buckets, "a") },
+		"files were deleted":     func(c *fakeStore) { c.remove("a/00003") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.fill("a", 5)
+			want := s.cluster.files()
+			s.create("whole")
+			damage(s.cluster)
+			s.create("damaged")
+			s.halfRestore("whole")
+			for i := range 3 {
+				same(t, "the failures", named(s.create(fmt.Sprint("during", i)).Failed), []string{"a/"})
+				_, err := s.prune(Prune{})
+				fails(t, err, "was being restored")
+			}
+			must(t, s.restore(s.cluster, Restore{Snapshot: "whole"}, Shard{}).Failed.Err())
+			must(t, s.create("after").Failed.Err())
+			pruned, err := s.prune(Prune{})
+			must(t, err)
+			same(t, "kept", pruned.Kept, []string{"after"})
+			same(t, "the snapshot", s.contents("after"), want)
+		})
+	}
+}
+
+func TestBackupsGoOnFromTheSnapshotThatIsBeingRestored(t *testing.T) {
+	s := newSite(t)
+	s.fill("a", 50)
+	want := s.cluster.files()
+	s.create("whole")
+	s.halfRestore("whole")
+	for shards := 1; shards <= 3; shards++ {
+		name := fmt.Sprint("during", shards)
+		for i := range shards {
+			must(t, s.createShard(name, Shard{i, shards}, nil).Failed.Err())
+		}
+		same(t, "the snapshot", s.contents(name), want)
+	}
+	_, err := s.prune(Prune{}) // the restore can go on with no other snapshot
+	fails(t, err, "was being restored")
+	pruned, err := s.prune(Prune{AcceptLoss: true})
+	must(t, err)
+	same(t, "kept", pruned.Kept, []string{"during3"})
+}
+
+// Each letter is a snapshot: r meets a restore, f has a failure, b finds a break, and w is whole.
+func TestARestoresSourceStaysUntilItsClusterHasAWholeSnapshot(t *testing.T) {
+	for story, want := range map[string]bool{
+		"wfb": false, "wr": true, "wrw": false, "wrf": true, "wrfw": false, "wrbw": true, "wrwb": false, "wbrw": false, "wrwr": true,
+	} {
+		var snapshots []*head
+		for i, letter := range strings.Split(story, "") {
+			kinds := map[string]Snapshot{"r": {Restoring: "a"}, "f": {Failed: 1}, "b": {Break: "this is another cluster"}}
+			snapshots = append(snapshots, &head{Snapshot: kinds[letter], Number: i, Sources: []string{"source"}})
+		}
+		source := &head{Snapshot: Snapshot{Name: "source"}}
+		same(t, "whether the source stays after "+story, restoreNeeding(snapshots, source) != nil, want)
+	}
+}
