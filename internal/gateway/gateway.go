@@ -18,6 +18,7 @@ import (
 
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/proxies"
 )
@@ -75,7 +76,7 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetHTTP1(true)
 	return &http.Server{
 		Handler: g, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: headerWait, IdleTimeout: keepAlive,
+		ReadHeaderTimeout: headerWait, IdleTimeout: keepAlive, ConnState: arrival.Track,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, c)
 		},

@@ -23,6 +23,7 @@ import (
 const corkBytes = 66 << 10
 
 // Listener wraps a TCP listener, under any TLS. Its connections date their requests, and each is a *cork.Conn.
+// Its server's ConnState must be Track.
 func Listener(l net.Listener) net.Listener {
 	return cork.NewBuffers(corkBytes).Listener(datingListener{nonblock.Listener(l), watchStalls()})
 }
@@ -40,7 +41,10 @@ type Request struct {
 // Watch follows a request that this process first saw at some time. length is that of its body, or -1.
 // The caller must call Stop.
 func Watch(conn net.Conn, seen time.Time, length int64) *Request {
-	r := &Request{conn: conn, Began: time.Now().Add(-max(layUnread(conn), time.Since(seen)))}
+	r := &Request{conn: conn, Began: seen}
+	if c := dated(conn); c != nil {
+		r.Began = earlier(seen, c.pipeline.dateOfHeader())
+	}
 	if length < 0 || length > smallBody {
 		r.holdup = newHoldup(r.Began)
 	}
@@ -119,9 +123,7 @@ func layUnread(conn net.Conn) time.Duration {
 	if c == nil {
 		return 0
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Since(c.came)
+	return time.Since(c.pipeline.date())
 }
 
 // dated returns nil unless the connection is from a Listener.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -68,10 +67,11 @@ type datedConn struct {
 	segments uint32
 	// backlog is set while the bytes that are read may be part of what had to wait.
 	backlog bool
+	// came is no later than the bytes that were last read did, if their client waits for each answer.
+	came time.Time
 
 	answered, timedOut atomic.Bool
-	mu                 sync.Mutex
-	came               time.Time // no later than the bytes that were last read did
+	pipeline           pipeline
 }
 
 func (c *datedConn) Read(p []byte) (int, error) {
@@ -81,9 +81,11 @@ func (c *datedConn) Read(p []byte) (int, error) {
 		now := time.Now()
 		if !isReady(fd, unix.POLLIN) {
 			empty = now
+			c.pipeline.sawEmpty(now)
 			return false
 		}
 		c.date(fd, empty)
+		c.pipeline.noteRead(c.came, !empty.IsZero())
 		c.read = now // a pause after the bytes are read must show as a lull
 		return true
 	})
@@ -112,8 +114,6 @@ func (c *datedConn) date(fd uintptr, empty time.Time) {
 	}
 	c.backlog = now.Sub(came) > lull
 	c.answered.Store(false)
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.came = came
 }
 
@@ -128,12 +128,16 @@ func later(a, b time.Time) time.Time {
 
 func (c *datedConn) Write(p []byte) (int, error) {
 	c.answered.Store(true)
+	c.pipeline.beginWrite(c.raw)
+	defer c.pipeline.endWrite()
 	return c.tcpConn.Write(p)
 }
 
 // TryWriteParts implements cork.PartsWriter.
 func (c *datedConn) TryWriteParts(parts [][]byte) int {
 	c.answered.Store(true)
+	c.pipeline.beginWrite(c.raw)
+	defer c.pipeline.endWrite()
 	return nonblock.TryWriteParts(c.raw, parts)
 }
 

@@ -30,7 +30,14 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	limit = min(limit, maxConnections)
 	c := &connections{limit: int64(limit), strangers: make(chan struct{}, limit/2), seats: newSeats(limit)}
 	handler := server.Handler
-	server.ConnState, server.ErrorLog = c.track, spare(server.ErrorLog)
+	server.ErrorLog = spare(server.ErrorLog)
+	innerState := server.ConnState
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if innerState != nil {
+			innerState(conn, state)
+		}
+		c.track(conn, state)
+	}
 	inner := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if inner != nil {
