@@ -37,6 +37,7 @@ func (w *Writer) EndTornLine(path string) {
 // Carry takes the lines that wait from one process to the next, in a file that no other process may use meanwhile.
 // It queues what the last process left, and removes the file once that is written. The caller calls keep as it ends,
 // even after an error. A line may be written twice. The file holds the number of lines dropped, a newline, and the lines that waited.
+// In case the process dies instead, the lines also go to a spill as they begin to wait.
 func (w *Writer) Carry(path string, cipher Cipher) (keep func() error, err error) {
 	w.EndTornLine(path)
 	var removal sync.Once
@@ -46,9 +47,21 @@ func (w *Writer) Carry(path string, cipher Cipher) (keep func() error, err error
 		content, err = cipher.Open(content)
 	}
 	resumed := err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	count, text, _ := bytes.Cut(content, []byte("\n"))
+	dropped, _ := strconv.ParseInt(string(count), 10, 64) // the lines matter more than a damaged count
+	store := func(text []byte, dropped int64) error {
+		return durable.WriteFile(path, cipher.Seal(append(fmt.Appendln(nil, dropped), text...)))
+	}
+	s := &spill{path: path + spillSuffix, cipher: cipher}
+	if spilled, lost := s.read(); err == nil && (len(spilled) > 0 || lost > 0) {
+		text, dropped, resumed = append(text, spilled...), dropped+lost, true
+		s.exists = store(text, dropped) != nil || os.Remove(s.path) != nil
+	}
+	w.setSpill(s)
 	if resumed {
-		count, text, _ := bytes.Cut(content, []byte("\n"))
-		dropped, _ := strconv.ParseInt(string(count), 10, 64) // the lines matter more than a damaged count
 		w.dropped.Add(dropped)
 		l := line{text: text, written: make(chan struct{}), carried: true}
 		if resumed = w.queue(l, mostWaitingBytes+int64(len(text))); resumed {
@@ -59,8 +72,6 @@ func (w *Writer) Carry(path string, cipher Cipher) (keep func() error, err error
 				}
 			}()
 		}
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
 	}
 	return func() error {
 		for began := time.Now(); w.bytes.Load() > 0 && time.Since(began) < lastWait; {
@@ -70,16 +81,16 @@ func (w *Writer) Carry(path string, cipher Cipher) (keep func() error, err error
 		if w.torn.Load() {
 			_ = durable.WriteFile(path+tornSuffix, nil) // without it, only that line's successor is harder to read
 		}
+		w.setSpill(nil)
 		text, dropped := w.unwritten(), w.dropped.Load()
-		if len(text) == 0 && dropped == 0 {
-			if resumed {
-				remove()
+		if len(text) > 0 || dropped > 0 {
+			if err := store(text, dropped); err != nil {
+				return fmt.Errorf("the log is stuck, and %d of its lines are lost: %w", dropped+linesIn(text), err)
 			}
-			return nil
+		} else if resumed {
+			remove()
 		}
-		if err := durable.WriteFile(path, cipher.Seal(append(fmt.Appendln(nil, dropped), text...))); err != nil {
-			return fmt.Errorf("the log is stuck, and %d of its lines are lost: %w", dropped+linesIn(text), err)
-		}
+		_ = os.Remove(s.path) // if it stays, its lines are only repeated
 		return nil
 	}, err
 }
@@ -87,7 +98,17 @@ func (w *Writer) Carry(path string, cipher Cipher) (keep func() error, err error
 func (w *Writer) unwritten() []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.Concat(w.refused, bytes.Join(w.waiting, nil))
+	text := slices.Clone(w.refused)
+	for _, l := range w.waiting {
+		text = append(text, l.text...)
+	}
+	return text
+}
+
+func (w *Writer) setSpill(s *spill) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.spill = s
 }
 
 func linesIn(text []byte) int64 { return int64(bytes.Count(text, []byte("\n"))) }

@@ -33,8 +33,10 @@ type Writer struct {
 	torn atomic.Bool
 
 	mu      sync.Mutex
-	waiting [][]byte // the texts in lines, after the one that is being written
-	refused []byte   // the carried lines, if their write has failed
+	waiting []line // those in lines, after the one that is being written
+	passed  progress
+	spill   *spill // nil unless lines are carried
+	refused []byte // the carried lines, if their write has failed
 }
 
 type line struct {
@@ -102,10 +104,12 @@ func (w *Writer) Write(p []byte) (int, error) {
 	if !behind {
 		select {
 		case <-l.written:
+			return len(p), nil
 		case <-time.After(patience):
 			w.behind.Store(true)
 		}
 	}
+	w.awaitSpill()
 	return len(p), nil
 }
 
@@ -123,7 +127,7 @@ func (w *Writer) queue(l line, mostBytes int64) bool {
 	}
 	select {
 	case w.lines <- l:
-		w.waiting = append(w.waiting, l.text)
+		w.waiting = append(w.waiting, l)
 		w.bytes.Add(int64(len(l.text)))
 		return true
 	default:
@@ -134,7 +138,12 @@ func (w *Writer) queue(l line, mostBytes int64) bool {
 func (w *Writer) dequeue() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.bytes.Add(-int64(len(w.waiting[0])))
-	w.waiting[0] = nil
+	size := int64(len(w.waiting[0].text))
+	w.bytes.Add(-size)
+	w.passed = progress{w.passed.lines + 1, w.passed.bytes + size}
+	w.waiting[0] = line{}
 	w.waiting = w.waiting[1:]
+	if w.spill != nil && w.spill.exists {
+		w.wantPass(w.spill)
+	}
 }
