@@ -76,3 +76,17 @@ func TestARecentKeyKeepsItsAgeHoweverManyOthersChange(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+// A job that deletes fast enough to queue also makes its route split.
+func TestAKeyKeepsItsAgeThroughASplit(t *testing.T) {
+	r := newRig(t)
+	r.want(r.commit(r.under("old"), "old", 1), wire.OK)
+	r.do(func() { env.Sleep(r.Runtime, 30*time.Second) })
+	r.want(r.commit(r.under("new"), "new", 2), wire.OK)
+	r.change(config.Delta{Split: []config.RouteID{1}})
+	for name, old := range map[string]bool{"old": true, "absent": true, "new": false} {
+		if age := r.query(r.under(name), name).Age; age > 20*time.Second != old {
+			t.Errorf("the key %q has the age %v", name, age)
+		}
+	}
+}

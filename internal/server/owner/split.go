@@ -34,6 +34,7 @@ func (o *Owner) inherit(c *config.Config, bucket record.BucketID) {
 		for _, child := range children {
 			child.saved = saved
 			o.add(child)
+			child.floorSince = parent.floorSince // or every key would seem to have just changed, and late calls be refused
 			o.unreported.Insert(child.Route)
 		}
 	}
