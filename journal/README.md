@@ -531,6 +531,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
 - [A call on a bucket took effect twice](a-call-on-a-bucket-took-effect-twice.md)
 - [A TLS goodbye made an abandoned write prompt](a-goodbye-made-a-write-young.md)
+- [A pipelined write took a later request's date](a-pipelined-write.md)
+- [A split refused every DeleteObjects that was waiting](a-split-made-keys-young.md)
 - [B1: an abandoned long copy undid later conditional writes](a-long-copy-undid-swaps.md)
 - [Busy versioned keys lost their order](a-place-in-line.md)
 - [A write that was held up briefly undid a later one](a-brief-holdup-undid-a-save.md)
@@ -575,6 +577,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A broken log took the count of its lost lines](a-count-that-a-broken-log-took.md)
 - [One team's DeleteObjects took every team down](bulk-deletes-took-every-team-down.md)
 - [Strangers held every connection](strangers-held-every-connection.md)
+- [A team with several keys held every connection](a-team-held-every-connection.md)
+- [A crash lost the lines that waited for the log](log-lines-lost-at-a-crash.md)
 
 ### Multipart uploads
 
@@ -644,6 +648,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 - [One zone in several spellings (K9)](zones-as-typed.md)
 - [A slow PUT landed in a bucket that was made again (K11)](a-slow-put-into-a-new-bucket.md)
+- [Seven bugs at the front door that stay open, or are none](what-stays-open-at-the-front-door.md)
 - [Forms that S3 takes were refused (K16)](forms-that-s3-takes.md)
 - [Stalls under overload (open) (K27, K28 and K45)](stalls-under-overload.md)
 - [A write under an unknown host reached another bucket (K47)](a-host-under-no-domain.md)

@@ -55,6 +55,16 @@ func TestALifecycleRuleIsTakenWholeOrRefused(t *testing.T) {
 	}
 }
 
+// OpenTofu adds this size to an and block. In S3 it spares empty files, so to ignore it would expire too many.
+func TestALifecycleRuleForFilesOfOverZeroBytesIsRefused(t *testing.T) {
+	got := start(t).do(http.MethodPut, "/files?lifecycle", "<LifecycleConfiguration><Rule><Status>Enabled</Status>"+
+		"<Filter><And><ObjectSizeGreaterThan>0</ObjectSizeGreaterThan><Prefix>tmp/</Prefix></And></Filter>"+
+		"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
+	if got.status != http.StatusNotImplemented || !strings.Contains(got.body, "ObjectSizeGreaterThan") {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
+}
+
 func TestLifecycleRulesReadBackAsTheyWerePut(t *testing.T) {
 	const (
 		old    = "<NoncurrentVersionExpiration><NoncurrentDays>30</NoncurrentDays><NewerNoncurrentVersions>10</NewerNoncurrentVersions></NoncurrentVersionExpiration>"

@@ -98,3 +98,22 @@ func TestASteadyBucketThatArrivesWithNoMoveIsNoFlood(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+// Each slow client has one transfer at a time, so their load falls as they wait. But once the cores are full, those that
+// are between two transfers stand in the queue, and a long standing queue counts as an overload.
+func TestThousandsOfClientsThatFillTheCoresAreOnlyKeptWaiting(t *testing.T) {
+	few, many := &team{first: 1, buckets: 1, clients: longQueue}, &team{first: 1, buckets: 1, clients: 2000}
+	for _, load := range []*team{few, many} {
+		m := newModel(load)
+		m.speed = 0.2 // the rest of the cores go to transfers that have given up their turns
+		m.run(15 * second)
+	}
+	if few.refused > 0 {
+		t.Fatalf("%d requests of %d clients were refused", few.refused, few.clients)
+	}
+	var broken error
+	if many.refused > 0 {
+		broken = fmt.Errorf("%d requests were refused, which would each have waited for a second", many.refused)
+	}
+	known.Bug(t, broken)
+}
