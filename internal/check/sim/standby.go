@@ -82,7 +82,7 @@ func drawSiteProfile(w *world.World) profile {
 // newPair starts a primary for each profile, with one bucket.
 func newPair(w *world.World, profiles ...profile) *pair {
 	p := &pair{World: w, outside: w.NewProcess("outside"), reached: Reached{}}
-	p.refusing, p.doubted = map[*sim]time.Duration{}, map[string]int{}
+	p.refusing = map[*sim]time.Duration{}
 	for _, profile := range profiles {
 		s := newSim(w, profile)
 		s.net.Meddle, s.outside, s.reached = s.meddle, p.outside, p.reached

@@ -23,10 +23,7 @@ type clients struct {
 	serial       history.Value
 	acknowledged []savedFile
 	// unsafe has each key and version that a call has begun to delete. The version is zero in a bucket without any.
-	unsafe []object.Read
-	// doubted has the keys on which a change of tags has failed, or has yet to end. One that reaches a row and not the
-	// head leaves no hint.
-	doubted  map[string]int
+	unsafe   []object.Read
 	refusing map[*sim]time.Duration // since when a site's demotion has settled
 }
 
@@ -125,11 +122,7 @@ func (p *pair) removeVersion(s *sim, v object.Read) error {
 func (p *pair) retag(s *sim, v object.Read) error {
 	p.serial++
 	tags := record.Tags(fmt.Sprintf("n=%d", p.serial))
-	p.doubted[v.Key]++
 	_, err := at(s, func(n *node) (record.VersionRef, error) { return n.coord.SetTags(access.Caller{}, v, tags) })
-	if !errors.Is(err, errNoAnswer) && !errors.Is(err, coord.ErrIndeterminate) {
-		p.doubted[v.Key]--
-	}
 	p.Logf("site %d: tag %s %v with %s: %v", slices.Index(p.sites, s), v.Key, v.Version, tags, err)
 	return err
 }
@@ -197,9 +190,7 @@ func (p *pair) describeVersion(on *session, v *object.Version) (string, error) {
 	} else if err != nil {
 		return "", err
 	}
-	if !p.versioned || p.doubted[v.Name] == 0 {
-		line += " " + string(file.Meta.Tags())
-	}
+	line += " " + string(file.Meta.Tags())
 	body, err := bytesOf(file)
 	return fmt.Sprintf("%s: %x", line, crc32.ChecksumIEEE(body)), err
 }

@@ -61,7 +61,8 @@ type Totals struct{ Files, Versions, VersionBytes, Uploads atomic.Int64 }
 // Start begins the work in the background.
 func Start(o Options) {
 	e := &expirer{Options: o}
-	for _, pass := range []func() error{(&finisher{Options: o}).pass, (&uncoverer{Options: o}).pass, e.pass} {
+	passes := []func() error{(&finisher{Options: o}).pass, (&uncoverer{Options: o}).pass, e.pass, o.announceLoneTags}
+	for _, pass := range passes {
 		o.Tasks.Go(func() {
 			for o.Tasks.Tick(tick) {
 				if err := pass(); err != nil && !o.Tasks.Stopped() {

@@ -178,6 +178,9 @@ func (t *txn) applyBatch(op *journalOp, f *seglog.Frame) (refused bool) {
 		t.merge(old, e, op.body(i, f), seq, op.Floor)
 		if record.IsRow(e.Key.Name) && e.Record.HasVersion() {
 			t.noteLoneRow(e.Key)
+			if bringsLoneTags(&old.Record, &e.Record, op.Floor) {
+				t.noteLoneTags(e)
+			}
 		}
 	}
 	if op.Forget != nil {
