@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
@@ -79,6 +80,9 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 	if slices.ContainsFunc(order.Lifecycle, func(r config.LifecycleRule) bool { return !r.IsValid() }) {
 		return nil, fmt.Errorf("a lifecycle rule of %s has a number that is out of range", b.Name)
 	}
+	if lifecycle && config.HasDate(order.Lifecycle) && !d.Timed {
+		return nil, core.ErrUnmeasured
+	}
 	if cors || lifecycle {
 		bulk := config.BulkOf(order.Rules()) + config.BulkOfLifecycle(order.Lifecycle)
 		if err := d.Config.CheckBulk(&d.Delta, bulk); err != nil {
@@ -92,8 +96,7 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 		}
 	}
 	if lifecycle {
-		d.Delta.ChangeOptions(d.Config, b, config.ItsLifecycle,
-			func(o *config.Options) { o.Lifecycle = order.Lifecycle })
+		d.Delta.SetLifecycle(d.Config, b, order.Lifecycle, d.Now)
 	}
 	if quota {
 		if _, err := d.SetQuota(&api.SetQuota{Bucket: b.Name, Bytes: &order.MaxBytes, Files: &order.MaxFiles}); err != nil {

@@ -190,6 +190,9 @@ func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Rep
 	if d.Config.CheckBulk(&d.Delta, config.BulkOfLifecycle(req.Lifecycle)-config.BulkOfLifecycle(b.Lifecycle)) != nil {
 		return &wire.Reply{Status: wire.Full}
 	}
+	if config.HasDate(req.Lifecycle) && !d.Timed {
+		return nil
+	}
 	// Rule V18.
 	if config.WithdrawsRules(b.Lifecycle, req.Lifecycle) && d.Config.HasRoomToFenceRules(b) {
 		if !d.Timed {
@@ -197,7 +200,7 @@ func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Rep
 		}
 		d.renewAll(OfBucket(d.Config, b))
 	}
-	d.Delta.ChangeOptions(d.Config, b, config.ItsLifecycle, func(o *config.Options) { o.Lifecycle = req.Lifecycle })
+	d.Delta.SetLifecycle(d.Config, b, req.Lifecycle, d.Now)
 	return &wire.Reply{}
 }
 

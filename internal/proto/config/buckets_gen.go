@@ -10,8 +10,8 @@ import (
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -41,20 +41,24 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Tags.IsZero() {
+	if z.RulesOffset == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Policy == nil {
+	if z.Tags.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.PublicBlock == nil {
+	if z.Policy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.PublicBlock == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -140,6 +144,11 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "RulesOffset"
+			o = append(o, 0xab, 0x52, 0x75, 0x6c, 0x65, 0x73, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
+			o = msgp.AppendInt64(o, int64(z.RulesOffset))
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Tags"
 			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
 			o, err = z.Tags.MarshalMsg(o)
@@ -148,7 +157,7 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Policy"
 			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
 			if z.Policy == nil {
@@ -163,7 +172,7 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "PublicBlock"
 			o = append(o, 0xab, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 			if z.PublicBlock == nil {
@@ -393,6 +402,16 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RulesOffset":
+			{
+				var zb0011 int64
+				zb0011, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RulesOffset")
+					return
+				}
+				z.RulesOffset = Time(zb0011)
+			}
 		case "Tags":
 			bts, err = z.Tags.UnmarshalMsg(bts)
 			if err != nil {
@@ -410,35 +429,35 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Policy == nil {
 					z.Policy = new(Policy)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Policy")
 					return
 				}
-				for zb0011 > 0 {
+				for zb0012 > 0 {
 					z.Policy.Text, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Policy", "Text")
 						return
 					}
-					if zb0011--; zb0011 == 0 {
+					if zb0012--; zb0012 == 0 {
 						break
 					}
-					var zb0012 uint32
-					zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0013 uint32
+					zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Policy", "Public")
 						return
 					}
-					if zb0012 > zf88ce922limitArrays {
+					if zb0013 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.Policy.Public) >= int(zb0012) {
-						z.Policy.Public = (z.Policy.Public)[:zb0012]
+					if cap(z.Policy.Public) >= int(zb0013) {
+						z.Policy.Public = (z.Policy.Public)[:zb0013]
 					} else {
-						z.Policy.Public = make([]string, zb0012)
+						z.Policy.Public = make([]string, zb0013)
 					}
 					for za0004 := range z.Policy.Public {
 						z.Policy.Public[za0004], bts, err = msgp.ReadStringBytes(bts)
@@ -447,10 +466,10 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
-					if zb0011--; zb0011 == 0 {
+					if zb0012--; zb0012 == 0 {
 						break
 					}
-					for ; zb0011 > 0; zb0011-- {
+					for ; zb0012 > 0; zb0012-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -490,7 +509,7 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bucket) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (len(z.Routes) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + msgp.Uint64Size + 7 + msgp.Int64Size + 6 + 1 + msgp.Int64Size + msgp.Int64Size + 5 + msgp.ArrayHeaderSize
+	s = 3 + 3 + z.ID.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (len(z.Routes) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + 6 + msgp.Uint64Size + 7 + msgp.Int64Size + 6 + 1 + msgp.Int64Size + msgp.Int64Size + 5 + msgp.ArrayHeaderSize
 	for za0002 := range z.CORS {
 		s += z.CORS[za0002].Msgsize()
 	}
@@ -498,7 +517,7 @@ func (z *Bucket) Msgsize() (s int) {
 	for za0003 := range z.Lifecycle {
 		s += z.Lifecycle[za0003].Msgsize()
 	}
-	s += 5 + z.Tags.Msgsize() + 7
+	s += 12 + msgp.Int64Size + 5 + z.Tags.Msgsize() + 7
 	if z.Policy == nil {
 		s += msgp.NilSize
 	} else {

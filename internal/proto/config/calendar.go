@@ -68,6 +68,15 @@ func (c *Calendar) WithoutJumps(now Time, span, tick time.Duration) Time {
 	return min(now, c.Cutoff(span, tick)+Time(span+3*tick))
 }
 
+// CountedFrom returns the time that follows from an offset by counting alone. Zero stands for the calendar's first.
+// c may be nil.
+func (c *Calendar) CountedFrom(offset Time, tick time.Duration) Time {
+	if c == nil {
+		return 0
+	}
+	return cmp.Or(offset, c.Stretches[0].Offset) + Time(c.Counted-tick)
+}
+
 // WentBack reports whether a step would show that the cluster's time has. c may be nil.
 func (c *Calendar) WentBack(step CalendarStep, tick time.Duration) bool {
 	return c != nil && c.jump(step) < -tick

@@ -1,6 +1,10 @@
 package config
 
-import "slices"
+import (
+	"slices"
+
+	"baton.example/baton/internal/proto/format"
+)
 
 //msgp:vartuple LifecycleRule
 
@@ -41,6 +45,20 @@ const (
 
 // Has reports whether a flag is set.
 func (s Spelling) Has(flag Spelling) bool { return s&flag != 0 }
+
+// HasDate reports whether any of some rules has a Date.
+func HasDate(rules []LifecycleRule) bool {
+	return slices.ContainsFunc(rules, func(r LifecycleRule) bool { return r.Date != 0 })
+}
+
+// SetLifecycle adds a bucket's new rules to a delta that is to follow c. If any has a Date, now is the cluster's time.
+func (d *Delta) SetLifecycle(c *Config, b *Bucket, rules []LifecycleRule, now Time) {
+	var offset Time
+	if HasDate(rules) && c.Format >= format.Six && c.Calendar != nil {
+		offset = now - Time(c.Calendar.Counted)
+	}
+	d.ChangeOptions(c, b, ItsLifecycle, func(o *Options) { o.Lifecycle, o.RulesOffset = rules, offset })
+}
 
 // BulkOfLifecycle returns what lifecycle rules add to a config's.
 func BulkOfLifecycle(rules []LifecycleRule) (n int) {

@@ -22,6 +22,8 @@ type Options struct {
 	// Versioning is the mode of the windows that are fixed from now on.
 	Versioning record.Versioning `msg:",omitempty"`
 	Lifecycle  []LifecycleRule   `msg:",omitempty"`
+	// RulesOffset, from format 6, is the cluster's time less the calendar's count when rules with a Date were set.
+	RulesOffset Time `msg:",omitempty"`
 
 	Tags        record.Tags  `msg:",omitzero"`
 	Policy      *Policy      `msg:",omitempty"`

@@ -214,8 +214,8 @@ func (z *CORSRule) Msgsize() (s int) {
 func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Quota == (Quota{}) {
 		zb0001Len--
@@ -237,17 +237,21 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Tags.IsZero() {
+	if z.RulesOffset == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Policy == nil {
+	if z.Tags.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.PublicBlock == nil {
+	if z.Policy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.PublicBlock == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -304,6 +308,11 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "RulesOffset"
+			o = append(o, 0xab, 0x52, 0x75, 0x6c, 0x65, 0x73, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
+			o = msgp.AppendInt64(o, int64(z.RulesOffset))
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Tags"
 			o = append(o, 0xa4, 0x54, 0x61, 0x67, 0x73)
 			o, err = z.Tags.MarshalMsg(o)
@@ -312,7 +321,7 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Policy"
 			o = append(o, 0xa6, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
 			if z.Policy == nil {
@@ -327,7 +336,7 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "PublicBlock"
 			o = append(o, 0xab, 0x50, 0x75, 0x62, 0x6c, 0x69, 0x63, 0x42, 0x6c, 0x6f, 0x63, 0x6b)
 			if z.PublicBlock == nil {
@@ -462,6 +471,16 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RulesOffset":
+			{
+				var zb0005 int64
+				zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RulesOffset")
+					return
+				}
+				z.RulesOffset = Time(zb0005)
+			}
 		case "Tags":
 			bts, err = z.Tags.UnmarshalMsg(bts)
 			if err != nil {
@@ -479,35 +498,35 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Policy == nil {
 					z.Policy = new(Policy)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Policy")
 					return
 				}
-				for zb0005 > 0 {
+				for zb0006 > 0 {
 					z.Policy.Text, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Policy", "Text")
 						return
 					}
-					if zb0005--; zb0005 == 0 {
+					if zb0006--; zb0006 == 0 {
 						break
 					}
-					var zb0006 uint32
-					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Policy", "Public")
 						return
 					}
-					if zb0006 > zf88ce922limitArrays {
+					if zb0007 > zf88ce922limitArrays {
 						err = msgp.ErrLimitExceeded
 						return
 					}
-					if cap(z.Policy.Public) >= int(zb0006) {
-						z.Policy.Public = (z.Policy.Public)[:zb0006]
+					if cap(z.Policy.Public) >= int(zb0007) {
+						z.Policy.Public = (z.Policy.Public)[:zb0007]
 					} else {
-						z.Policy.Public = make([]string, zb0006)
+						z.Policy.Public = make([]string, zb0007)
 					}
 					for za0003 := range z.Policy.Public {
 						z.Policy.Public[za0003], bts, err = msgp.ReadStringBytes(bts)
@@ -516,10 +535,10 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
-					if zb0005--; zb0005 == 0 {
+					if zb0006--; zb0006 == 0 {
 						break
 					}
-					for ; zb0005 > 0; zb0005-- {
+					for ; zb0006 > 0; zb0006-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -567,7 +586,7 @@ func (z *Options) Msgsize() (s int) {
 	for za0002 := range z.Lifecycle {
 		s += z.Lifecycle[za0002].Msgsize()
 	}
-	s += 5 + z.Tags.Msgsize() + 7
+	s += 12 + msgp.Int64Size + 5 + z.Tags.Msgsize() + 7
 	if z.Policy == nil {
 		s += msgp.NilSize
 	} else {

@@ -106,7 +106,7 @@ func policyOf(cfg *config.Config, id record.BucketID) *policy {
 	p := &policy{calendar: cfg.Calendar, settings: cfg.Settings}
 	// A standby removes what its source has removed, and nothing else (rule S7).
 	if b := cfg.Bucket(id); b != nil && !b.Restoring && !cfg.Site.Standby {
-		p.rules = b.Lifecycle
+		p.rules, p.offset = b.Lifecycle, b.RulesOffset
 	}
 	return p
 }

@@ -29,6 +29,7 @@ type schedule struct {
 // basis is what a schedule was worked out from.
 type basis struct {
 	rules  []config.LifecycleRule
+	offset config.Time
 	day    time.Duration
 	places []place // in each route
 }
@@ -53,7 +54,7 @@ func placeIn(r *config.Route, self config.ServerID) place {
 }
 
 func basisOf(cfg *config.Config, b *config.Bucket, self config.ServerID) basis {
-	on := basis{rules: b.Lifecycle, day: cfg.Settings.DayLength()}
+	on := basis{rules: b.Lifecycle, offset: b.RulesOffset, day: cfg.Settings.DayLength()}
 	for _, ref := range b.Routes {
 		on.places = append(on.places, placeIn(cfg.Route(ref.ID), self))
 	}
@@ -61,7 +62,7 @@ func basisOf(cfg *config.Config, b *config.Bucket, self config.ServerID) basis {
 }
 
 func (b basis) equal(o basis) bool {
-	return b.day == o.day && slices.Equal(b.rules, o.rules) && slices.Equal(b.places, o.places)
+	return b.day == o.day && b.offset == o.offset && slices.Equal(b.rules, o.rules) && slices.Equal(b.places, o.places)
 }
 
 func newSchedule(on basis) *schedule { return &schedule{basis: on, runs: []run{{}}} }

@@ -13,11 +13,14 @@ import (
 // This file has every decision that something has expired. It sends nothing, and reads no clock.
 
 // jumpDays is how long the cluster's time must have stood after a jump before a rule's Date goes by it.
+// It never goes by one from after the rule was set.
 const jumpDays = 7
 
 // policy is a bucket's rules under one config.
 type policy struct {
-	rules    []config.LifecycleRule
+	rules []config.LifecycleRule
+	// offset is the bucket's RulesOffset.
+	offset   config.Time
 	calendar *config.Calendar
 	settings config.Settings
 }
@@ -48,7 +51,8 @@ func (p *policy) untilExpiry(r *config.LifecycleRule, date int64) time.Duration 
 	case r.Days > 0:
 		return p.untilOld(date, r.Days)
 	case r.Date != 0:
-		return p.untilOld(int64(r.Date), jumpDays) - p.span(jumpDays)
+		counted := p.calendar.CountedFrom(p.offset, p.settings.CalendarTick())
+		return max(p.untilOld(int64(r.Date), jumpDays)-p.span(jumpDays), time.Duration(r.Date-counted))
 	}
 	return env.Forever
 }

@@ -63,3 +63,13 @@ func TestWhatExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestAJumpThatLastsAWeekReachesNoDate(t *testing.T) {
+	const day, born = 24 * time.Hour, config.Time(1e18)
+	p := &policy{calendar: &config.Calendar{
+		Counted: 9 * day, Stretches: []config.Stretch{{Offset: born}, {From: day, Offset: born + config.Time(365*day)}},
+	}}
+	if left := p.untilExpiry(&config.LifecycleRule{Date: born + config.Time(100*day)}, 0); left/day != 91 {
+		t.Errorf("a date that is 91 days away is reached in %v", left)
+	}
+}
