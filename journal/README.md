@@ -710,6 +710,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [After a drill, no lost key could be restored](keys-lost-after-a-drill.md)
 - [Tags whose head had lost never reached the standby](tags-whose-head-had-lost.md)
 - [Clocks that stayed ahead for a week reached a rule's date](a-jump-that-reached-a-date.md)
+- [A killed worker's uploads outlasted a promotion](a-killed-workers-uploads.md)
 
 ## Past runs
 

@@ -154,7 +154,7 @@ It first prints what may be missing. Keep clients away from the first site until
 	show := textOrJSON(cmd)
 	return onStandby(cmd, func(s *standby.Site) error {
 		outcome := s.Name + " is the primary."
-		if err := s.Promote(cmd.Context(), func(status *standby.Status) error {
+		if err := s.Promote(cmd.Context(), stepsTo(cmd), func(status *standby.Status) error {
 			if status.Resolved != nil {
 				outcome += " It has every write that was acknowledged before " + timeText(*status.Resolved) + "."
 			}

@@ -49,7 +49,10 @@ func (s *Site) demote(ctx context.Context, own, source *config.Config) (*config.
 	return own, s.failure(err)
 }
 
-func (s *Site) promote(ctx context.Context, own *config.Config) error {
+func (s *Site) promote(ctx context.Context, own *config.Config, say func(string)) error {
+	if err := s.endWorkersUploads(ctx, own); err != nil { // that must not keep a site from serving
+		say(fmt.Sprintf("uploads that a killed worker had open may stay until they expire: %v", err))
+	}
 	err := s.Admin.Promote(own)
 	if err == nil {
 		_, err = s.Admin.AwaitRole(ctx)
@@ -150,7 +153,7 @@ func (p Pair) Switch(ctx context.Context, say func(string)) error {
 			"or go back with baton standby promote --to %s --accept-loss", err, p.From.Name)
 	}
 	say("promoting " + p.To.Name)
-	if err = p.To.promote(ctx, to); err == nil {
+	if err = p.To.promote(ctx, to, say); err == nil {
 		// A write that was in doubt at the demotion may yet show at From, with a later date than To's file.
 		err = Pair{From: p.To, To: p.From}.release(ctx, from, to)
 	}
@@ -252,7 +255,7 @@ func (p Pair) awaitDrained(ctx context.Context, demoted, term config.Version) er
 }
 
 // Promote makes a standby the primary without its source. It first shows what may be lost, and stops if show fails.
-func (s *Site) Promote(ctx context.Context, show func(*Status) error) error {
+func (s *Site) Promote(ctx context.Context, say func(string), show func(*Status) error) error {
 	own, err := s.standbyConfig(ctx)
 	if err != nil {
 		return err
@@ -264,7 +267,7 @@ func (s *Site) Promote(ctx context.Context, show func(*Status) error) error {
 	if err := show(status); err != nil {
 		return err
 	}
-	return s.promote(ctx, own)
+	return s.promote(ctx, own, say)
 }
 
 // Accept lets the standby become equal to a source whose history has had a break (rule S4).

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/config"
 )
 
 // openUpload is one that a site lists.
@@ -56,12 +57,13 @@ func (w *worker) endClientsUploads(ctx context.Context) {
 	if v.released.IsZero() { // it has never served
 		return
 	}
+	isLater := func(u openUpload) bool { return !u.Initiated.Before(v.released) }
 	var group errgroup.Group
 	group.SetLimit(listingsAtOnce)
 	for b := range v.Standby.Buckets() {
 		group.Go(func() error {
 			for failures := 0; ctx.Err() == nil; failures++ {
-				err := w.abortBefore(ctx, job{Bucket: b.Name, Term: w.term}, v.released)
+				err := w.abortAll(ctx, job{Bucket: b.Name, Term: w.term}, isLater)
 				if err == nil || errors.Is(err, errNoBucket) || remote.HasCode(err, "NoSuchBucket") {
 					break
 				}
@@ -74,8 +76,31 @@ func (w *worker) endClientsUploads(ctx context.Context) {
 	_ = group.Wait() // each has gone on until it has succeeded
 }
 
-// abortBefore ends the uploads of a job's bucket that began before a time.
-func (p Pair) abortBefore(ctx context.Context, j job, before time.Time) error {
+// sweepFor bounds how long endWorkersUploads holds up a promotion.
+const sweepFor = 2 * time.Second
+
+// endWorkersUploads aborts those that killed workers have left. It comes just before a promotion, since afterwards
+// only their dates would tell them from clients' uploads. A site that has not been paired has had no worker, and its
+// clients may go on with theirs.
+func (s *Site) endWorkersUploads(ctx context.Context, own *config.Config) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepFor)
+	defer cancel()
+	var has pairing
+	if _, err := s.load(ctx, pairingFile, &has); err != nil || has.Term != own.Site.RoleAt {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(listingsAtOnce)
+	for b := range own.Buckets() {
+		group.Go(func() error {
+			return Pair{To: s}.abortAll(ctx, job{Bucket: b.Name, Term: has.Term}, func(openUpload) bool { return false })
+		})
+	}
+	return group.Wait()
+}
+
+// abortAll ends the uploads of a job's bucket, but for those that it spares.
+func (p Pair) abortAll(ctx context.Context, j job, spares func(openUpload) bool) error {
 	for query := (url.Values{}); ; {
 		page, more, err := p.To.uploads(ctx, j.Bucket, query)
 		if err != nil || len(page) == 0 {
@@ -83,7 +108,7 @@ func (p Pair) abortBefore(ctx context.Context, j job, before time.Time) error {
 		}
 		last := page[len(page)-1]
 		query = url.Values{"key-marker": {last.Key}, "upload-id-marker": {last.ID}}
-		err = p.abort(ctx, j, slices.DeleteFunc(page, func(u openUpload) bool { return !u.Initiated.Before(before) }))
+		err = p.abort(ctx, j, slices.DeleteFunc(page, spares))
 		if err != nil || !more {
 			return err
 		}
