@@ -711,6 +711,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Tags whose head had lost never reached the standby](tags-whose-head-had-lost.md)
 - [Clocks that stayed ahead for a week reached a rule's date](a-jump-that-reached-a-date.md)
 - [A killed worker's uploads outlasted a promotion](a-killed-workers-uploads.md)
+- [The first start after 0.4.0 took a cut for a torn write](a-cut-after-0.4.0.md)
 
 ## Past runs
 

@@ -36,6 +36,8 @@ func piecesMutants() []scriptedMutant {
 			one(length, "v.data.length() >= last.Written", "true")},
 		{"disks-take-an-old-torn-write-for-a-cut", pkg, "TestAWriteThatWasTornUnderFormat4IsNoCut", "whole: false",
 			one(length, "endsAfterPieces(last.Ops)", "endsAfterPieces(nil)")},
+		{"disks-take-an-old-cut-for-a-torn-write", pkg, "TestACutOfTheLastPieceOfFormat4IsNoticed", "passes for whole",
+			one(length, "!v.tipShows(last)", "true")},
 		{"disks-grow-over-a-cut", pkg, "TestNoLaterPutHidesACut", "80000 bytes, the disk passes for whole",
 			one(length, "err := d.check()", "err := error(nil)")},
 		{"disks-log-pieces-beyond-the-synced-length", pkg, "TestNoPowerLossPassesForACut", "history has ended",

@@ -117,20 +117,40 @@ func TestAWriteThatWasTornUnderFormat4IsNoCut(t *testing.T) {
 	}
 }
 
-// The disk looks as after a torn write, but its machine has not lost power.
+// The disk looks as after a torn write, but its machine has not lost power. So that still has the tip, which 0.4.0 set too.
 func TestACutOfTheLastPieceOfFormat4IsNoticed(t *testing.T) {
-	r, last := started(t, 1), piece(1, 2, 9000)
-	r.put(piece(1, 1, 9000))
-	r.put(last)
-	mark, data := r.Shelves()[0].Mark, &r.volumes[0].data
-	frames, err := data.readLog()
-	old := lastOf(frames)
-	old.LengthSynced = false
-	must(t, errors.Join(err, data.writeFrame(old), data.files[0].Truncate(r.firstPage(last).bytes()), r.boot()))
-	r.getFails(ErrNotFound, last)
+	if passesForWholeInFormat4(t, func(_, _ *tipInMemory) {}) {
+		t.Error("the disk has lost an acknowledged piece, and passes for whole")
+	}
+}
+
+func TestAFrameOfFormat4ThatTheTipLacksMayBeTorn(t *testing.T) {
+	if !passesForWholeInFormat4(t, func(machine, before *tipInMemory) { *machine = *before }) {
+		t.Error("a write that was never synced ends the disk's history")
+	}
+}
+
+func TestACutOfTheLastPieceOfFormat4IsNoticedAfterAReboot(t *testing.T) {
 	var broken error
-	if r.Shelves()[0].Continues(mark) {
+	if passesForWholeInFormat4(t, func(machine, _ *tipInMemory) { *machine = tipInMemory{} }) {
 		broken = errors.New("the disk has lost an acknowledged piece, and passes for whole")
 	}
 	known.Bug(t, broken)
+}
+
+// passesForWholeInFormat4 cuts off a disk's last piece. meanwhile also gets the tip from before that piece.
+func passesForWholeInFormat4(t *testing.T, meanwhile func(machine, before *tipInMemory)) bool {
+	machine, last := new(tipInMemory), piece(1, 2, 9000)
+	r := started(t, 1, func(r *rig) { r.tipOf = func(string) Tip { return machine } })
+	r.put(piece(1, 1, 9000))
+	before, mark := *machine, r.Shelves()[0].Mark
+	r.put(last)
+	data := &r.volumes[0].data
+	frames, err := data.readLog()
+	old := lastOf(frames)
+	old.LengthSynced = false
+	meanwhile(machine, &before)
+	must(t, errors.Join(err, data.writeFrame(old), data.files[0].Truncate(r.firstPage(last).bytes()), r.boot()))
+	r.getFails(ErrNotFound, last)
+	return r.Shelves()[0].Continues(mark)
 }

@@ -48,6 +48,11 @@ func (v *volume) noteTip(f frame) {
 	}
 }
 
+// tipShows reports whether this machine has seen the sync of a frame's puts, each of which moves the head.
+func (v *volume) tipShows(f frame) bool {
+	return v.tip != nil && f.Head != 0 && v.tip.Last() == tip.Mark{Run: v.data.Salt, Step: uint64(f.Head)}
+}
+
 // checkTip ends the history if this machine has seen the disk go further than its last frame.
 // The tip is next set after a checkpoint, so after a crash the next start does the same.
 func (v *volume) checkTip(last frame) error {

@@ -84,9 +84,9 @@ func (d *dataFiles) lengthBy(size func(*dataFile) int64) (pages page) {
 // so the index is rebuilt, and that ends the disk's history.
 func (v *volume) checkLength(last frame) error {
 	whole, err := v.data.length() >= last.Written, error(nil)
-	if !last.LengthSynced {
+	if !last.LengthSynced && !v.tipShows(last) {
 		whole, err = v.endsAfterPieces(last.Ops)
-	} else if whole { // one file's growth could make up for another's cut
+	} else if whole || !last.LengthSynced { // one file's growth could make up for another's cut
 		whole, err = v.endsAfterPieces(nil)
 	}
 	if err == nil && !whole {
