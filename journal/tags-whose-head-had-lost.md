@@ -6,7 +6,7 @@
 
 **Cause.** The head that carries the row reaches one owner, and loses. Its row stays, and spreads by repair or by a read. Hints, resyncs and workers all go by heads.
 
-**Fix.** Rule T4. An owner that gets new tags in a row without a head stores a note in the same step. It then confirms the row, and commits a head that changes nothing but says that versions were edited.
+**Fix.** Rule T6. An owner that gets new tags in a row without a head stores a note in the same step. It then confirms the row, and commits a head that changes nothing but says that versions were edited.
 
 **Not built.** Hints for rows would need a new message and a new kind of job, and a resync would still miss the tags. Comparing a row's date with the head's `Edited` needs no note, but misses a row that has lost to a removal.
 
