@@ -1,14 +1,17 @@
-//go:build faults && known
+//go:build faults
 
 package test
 
 import (
+	"errors"
 	"fmt"
-	"strings"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
-	"time"
 
-	"baton.example/baton/internal/check/known"
+	"golang.org/x/sys/unix"
+
 	"baton.example/baton/internal/ops/local"
 )
 
@@ -16,29 +19,37 @@ import (
 func TestAControlMemberOutlastsAFullDisk(t *testing.T) {
 	share(t)
 	const victim = "c1"
-	o := placeCluster(t, local.Options{Servers: 3, Adjust: func(p *local.Process) {
+	c := startCluster(t, local.Options{Servers: 3, Adjust: func(p *local.Process) {
 		if p.Name == victim {
 			const script = `mkdir -p "$0" && mount -t tmpfs -o size=200m tmpfs "$0" && exec "$@"`
 			p.Command = append([]string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, p.Dir}, p.Command...)
 		}
 	}})
-	died := make(chan error, 6)
-	o.Died = func(err error) { died <- err }
-	running, err := local.Start(t.Context(), o)
-	must(t, err)
-	t.Cleanup(running.Stop)
-	c := connect(t, running)
-	defer c.fillDisk(victim).Close()
-	for i := 0; i < 100 && len(died) == 0; i++ { // more than the archive's last page holds
-		_ = c.user("s1").createBucket(fmt.Sprintf("%063d", i)) // it may fail with its controller
+	dir, buckets := c.dirOnSmallDisk(victim), 0
+	createBucket := func() error {
+		buckets++
+		return c.user("s1").createBucket(fmt.Sprintf("%063d", buckets))
 	}
-	var broken error
-	select {
-	case broken = <-died:
-		if !strings.HasPrefix(broken.Error(), victim+" ") {
-			t.Fatal(broken)
-		}
-	case <-time.After(patience):
+	// Room that is set aside for one of the two leaves the failure to the other. It must be too little to return with.
+	for _, spared := range []string{"etcd/member/snap/db", "config"} {
+		c.awaitStatus(c.Process(victim).Monitor+"/-/ready", http.StatusOK)
+		file, err := os.OpenFile(filepath.Join(dir, spared), os.O_WRONLY, 0)
+		must(t, err)
+		must(t, errors.Join(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, 4<<20), file.Close()))
+		hog := c.fillDisk(victim)
+		c.eventually(func() error {
+			for range 10 {
+				_ = createBucket() // it may fail with its controller
+			}
+			if _, err := os.Stat(filepath.Join(dir, "etcd")); err == nil {
+				return errors.New("the member has not left the control plane")
+			}
+			return nil
+		})
+		c.eventually(createBucket)
+		must(t, hog.Close())
 	}
-	known.Bug(t, broken)
+	c.awaitStatus(c.Process(victim).Monitor+"/-/ready", http.StatusOK)
+	c.kill("c2")
+	c.eventually(createBucket)
 }
