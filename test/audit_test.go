@@ -72,6 +72,22 @@ func (c *cluster) rot(bucket, key string, body []byte, offset int64, copies int)
 	}
 }
 
+// readDamagedCopy lets a holder find the damage, and no owner.
+func (c *cluster) readDamagedCopy(server, bucket, key string, size int) {
+	t := c.t
+	id, err := hex.DecodeString(c.locate(bucket, key).Blobs[0].ID)
+	must(t, err)
+	shared, err := secret.Load(c.SecretFile)
+	must(t, err)
+	network := rpc.NewClient(shared.TLS())
+	defer network.Close()
+	read := &wire.Request{GetCopy: &wire.GetCopy{Blob: record.BlobID(id), To: int64(size)}}
+	reply, err := wire.Call(env.Real(0), network, c.Process(server).Address, read, patience)
+	if err != nil || reply.Status != wire.Absent {
+		t.Fatalf("reading the damaged copy gave %+v, %v", reply, err)
+	}
+}
+
 func (c *cluster) awaitLost(files int64) {
 	c.t.Helper()
 	c.eventually(func() error {
@@ -145,17 +161,7 @@ func TestABlobWithThreeDamagedCopiesIsFoundAndIsNeverCalledComplete(t *testing.T
 	must(t, errors.Join(u.createBucket("bucket"), u.put("bucket", "file", body)))
 	c.awaitComplete()
 	c.rot("bucket", "file", body, 1000, 3)
-	id, err := hex.DecodeString(c.locate("bucket", "file").Blobs[0].ID)
-	must(t, err)
-	key, err := secret.Load(c.SecretFile)
-	must(t, err)
-	network := rpc.NewClient(key.TLS())
-	defer network.Close()
-	read := &wire.Request{GetCopy: &wire.GetCopy{Blob: record.BlobID(id), To: int64(len(body))}}
-	reply, err := wire.Call(env.Real(0), network, c.Process("s1").Address, read, patience)
-	if err != nil || reply.Status != wire.Absent {
-		t.Fatalf("reading the damaged copy gave %+v, %v", reply, err)
-	}
+	c.readDamagedCopy("s1", "bucket", "file", len(body))
 
 	isComplete := func(s *api.Status) bool { return s.Awaited.GroupsComplete == 0 && !s.Auditing && s.Lost == 0 }
 	noticed := false

@@ -183,10 +183,7 @@ func TestTheControllerAloneIsCutOffFromServers(t *testing.T) {
 			links := &network{t: t}
 			c := startCluster(t, local.Options{Servers: 6, Adjust: links.adopt})
 			l, tr, controller := c.startLoad(), &trail{c: c}, c.controller()
-			only := map[string]func() int{}
-			for _, name := range c.serversBut()[:far] {
-				only[name] = func() int { return c.PID(name) }
-			}
+			only := c.pidsOf(c.serversBut()[:far]...)
 			heal := links.partition(&cut{victim: controller, pid: c.PID(controller), deaf: true, mute: true, only: only})
 			defer heal()
 			must(t, c.user("s1").createBucket("first"))

@@ -96,7 +96,7 @@ func (f *controlFlags) run(ctx context.Context) error {
 	f.Serve = func(l control.Ledger) (wire.Handler, func()) {
 		member := control.Start(control.Options{
 			Runtime: rt, Ledger: l, Members: f.Members, Overrides: overrides, Log: f.Log, Unsupported: exitWith(log),
-			Audit: admin.NewClient(rt, network, f.Members).AuditAll,
+			Audit: admin.NewClient(rt, network, f.Members).AuditAll, Servers: network,
 		})
 		serving.Store(member)
 		watch.Ready.Store(true)

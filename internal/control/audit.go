@@ -1,11 +1,13 @@
 package control
 
 import (
+	"errors"
 	"time"
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	lossesReported = 2 * time.Second
 	// auditRetry is the least pause after an audit that failed, or could not decide on every file.
 	auditRetry = 30 * time.Second
+	// auditPassedOnFor is how long a server may take to answer a call that is passed on. It is what the caller allows.
+	auditPassedOnFor = 3 * time.Second
 )
 
 // auditWhenWanted runs an audit whenever a holder has lost a piece that no other member has. The holder cannot tell
@@ -54,4 +58,17 @@ func (t *controller) wantsAudit(c *config.Config) (latest config.Time) {
 		}
 	}
 	return latest
+}
+
+// passOnAudit takes one call of an audit to its server. The address is the config's, so a call can go nowhere else.
+func (m *Member) passOnAudit(req *wire.Request) *wire.Reply {
+	s := m.Config().Server(req.To)
+	if s == nil || m.opts.Servers == nil {
+		return wire.Fail(errors.New("this member has no way to that server"))
+	}
+	reply, err := wire.Call(m.rt, m.opts.Servers, s.Address, &wire.Request{To: s.ID, Audit: req.Audit}, auditPassedOnFor)
+	if err != nil {
+		return wire.Fail(err)
+	}
+	return reply
 }

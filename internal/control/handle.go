@@ -28,6 +28,8 @@ func (m *Member) Handle(req *wire.Request) *wire.Reply {
 	switch t := m.controller.Load(); {
 	case req.Watch != nil:
 		return m.feed.Answer(req.Watch)
+	case req.Audit != nil:
+		return m.passOnAudit(req)
 	case t == nil:
 		return notLeader()
 	case req.Report != nil:

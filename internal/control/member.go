@@ -16,6 +16,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -45,6 +46,8 @@ type Options struct {
 	Unsupported func(error)
 	// Audit, if set, checks every file. The controller calls it when a server asks for an audit.
 	Audit func(abandoned func() bool) (*api.Audited, error)
+	// Servers, if set, is the way by which this member passes on the calls of an audit whose controller reaches no server.
+	Servers wire.Network
 }
 
 // Member is one member of the control plane.

@@ -89,3 +89,32 @@ func TestAServerThatIsCutOffBesideADeadOneGetsStandIns(t *testing.T) {
 		equal(f.cluster, "the config's version, once all is calm", f.config().Version, version)
 	})
 }
+
+// Each route then depends on its owner in the third zone. Peers that run 0.5.0 do not say whom they miss, so one side's word must do.
+func TestACutBetweenTwoZonesShowsRoutesAsExposed(t *testing.T) {
+	withFleet(t, 6, 12, func(f *fleet) {
+		near, far := []config.ServerID{1, 4}, []config.ServerID{2, 5}
+		expect := func(when string, exposed int) {
+			time.Sleep(30 * time.Second)
+			counts := f.routeCounts()
+			equal(f.cluster, "exposed, refusing and lent "+when, [3]int{counts.Exposed, counts.Refusing, counts.Lent}, [3]int{exposed, 0, 0})
+		}
+		f.miss(near, far)
+		expect("by one side's word", 12)
+		f.miss(far, near)
+		expect("by both sides'", 12)
+		f.miss(slices.Concat(near, far), nil)
+		expect("after the cut", 0)
+	})
+}
+
+// Its word that it misses all others must not keep the operator waiting.
+func TestNoRouteIsExposedOnceACutOffServerHasStandIns(t *testing.T) {
+	withFleet(t, 6, 12, func(f *fleet) {
+		cut, others := []config.ServerID{1}, []config.ServerID{2, 3, 4, 5, 6}
+		f.miss(cut, others)
+		f.miss(others, cut)
+		time.Sleep(30 * time.Second)
+		equal(f.cluster, "routes exposed", f.routeCounts().Exposed, 0)
+	})
+}

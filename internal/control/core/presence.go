@@ -60,6 +60,7 @@ func (t *Term) checkPresence(health place.Healths, now time.Duration) {
 	}
 	unreached := t.findUnreached(health, now)
 	t.unreached.Store(&unreached)
+	t.missed.Store(new(t.findMissed(health, unreached)))
 	for s := range t.Config.Servers() {
 		state := &t.Servers[s.ID]
 		state.presence = Unsteady

@@ -42,6 +42,7 @@ type Term struct {
 	Health     atomic.Pointer[place.Healths] // as of the last round
 	Frozen     atomic.Pointer[string]        // why the config cannot change; nil while it can
 	unreached  atomic.Pointer[[]config.ServerID]
+	missed     atomic.Pointer[[]config.ServerID]
 	rolls      rollCalls
 	// replacedAt is when a server last booted at another address, as a time.Duration, or 0.
 	replacedAt atomic.Int64

@@ -117,3 +117,24 @@ func (t *Term) Unreached() []config.ServerID {
 	}
 	return nil
 }
+
+// findMissed returns the servers that are up, and give no answer to some owner of a route whose own peers reach it.
+// That owner's calls cannot count on them. Both sides of a cut may be among them, so only the status goes by this.
+func (t *Term) findMissed(health place.Healths, unreached []config.ServerID) (ids []config.ServerID) {
+	counts := func(id config.ServerID) bool { return t.Servers[id].homes > 0 && !slices.Contains(unreached, id) }
+	for id, by := range t.Heartbeats.accusers(health) {
+		if slices.ContainsFunc(by, counts) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// Missed returns what findMissed did at the last round. Any task may call it.
+func (t *Term) Missed() []config.ServerID {
+	if ids := t.missed.Load(); ids != nil {
+		return *ids
+	}
+	return nil
+}

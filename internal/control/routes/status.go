@@ -75,7 +75,8 @@ func CountAwaited(s *api.Status, c *config.Config, r *config.Route, unpulled []c
 }
 
 // CountRisks needs s.Servers in order of id. mute are servers that are up, and answer no request for the route.
-func CountRisks(s *api.Status, c *config.Config, r *config.Route, mute []config.ServerID) {
+// Those that are missed answer only some servers, whose calls the next fault would stop.
+func CountRisks(s *api.Status, c *config.Config, r *config.Route, mute []config.ServerID, missed func(config.ServerID) bool) {
 	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
 	answers := func(id config.ServerID) bool { return alive(id) && !slices.Contains(mute, id) }
 	whole := func(id config.ServerID) bool { return answers(id) && !s.Servers[id-1].MissesFiles() }
@@ -97,7 +98,7 @@ func CountRisks(s *api.Status, c *config.Config, r *config.Route, mute []config.
 	}
 	if !canServe(c, r, answers) {
 		s.Routes.Refusing++
-	} else if !canSpareAny(c, r, answers) {
+	} else if !canSpareAny(c, r, func(id config.ServerID) bool { return answers(id) && !missed(id) }) {
 		s.Routes.Exposed++
 	}
 }

@@ -89,6 +89,11 @@ func (v *View) Status(c *config.Config) *api.Status {
 			sound[server.ID] = c.Version
 		}
 	}
+	allMissed := v.Missed()
+	missed := func(id config.ServerID) bool {
+		_, found := slices.BinarySearch(allMissed, id)
+		return found
+	}
 	zones := zonesOf(c)
 	recordBytes, recordMargin := int64(0), len(config.Owners{})-1
 	for r := range c.Routes() {
@@ -110,8 +115,10 @@ func (v *View) Status(c *config.Config) *api.Status {
 				}
 			}
 			routes.CountAwaited(s, c, r, unpulled)
-			routes.CountRisks(s, c, r, slices.Concat(unpulled, unreached))
+			routes.CountRisks(s, c, r, slices.Concat(unpulled, unreached), missed)
 			recordMargin = min(recordMargin, routes.Margin(s, c, r, unpulled))
+		} else if slices.ContainsFunc(r.Last().Owners[:], missed) {
+			s.Routes.Exposed++
 		}
 		for i := range r.Windows {
 			if i > 0 {
@@ -153,7 +160,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 	}
 	// A large PUT on any route needs an open group.
 	answers := func(id config.ServerID) bool {
-		return s.Servers[id-1].Health != api.Down && !slices.Contains(unreached, id)
+		return s.Servers[id-1].Health != api.Down && !slices.Contains(unreached, id) && !missed(id)
 	}
 	if slices.ContainsFunc(c.Voters(), func(holder *config.Server) bool { return !answers(holder.ID) }) && !groups.OutlastAFault(c, answers) {
 		s.Routes.Exposed = s.Routes.Total - s.Routes.Refusing

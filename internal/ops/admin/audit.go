@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/internal/proto/api"
@@ -39,6 +40,8 @@ type Audit struct {
 	Progress func(sofar *api.Audited, waiting string)
 	// Abandoned, if set, reports whether to stop.
 	Abandoned func() bool
+	// through are control members, which are asked to pass a page's calls on once no server has checked it.
+	through []string
 }
 
 // auditShare is the routes of one bucket that one server checks.
@@ -61,6 +64,8 @@ type auditRun struct {
 	statusAt time.Duration
 	// stalled is set once repair has been waited for in vain.
 	stalled bool
+	// way is the member that passed on the last page, or empty if that went straight to a server.
+	way atomic.Pointer[string]
 }
 
 // Audit returns once every file has been checked. Files that are written meanwhile may be left out.
@@ -170,20 +175,34 @@ func (r *auditRun) page(preferred string, q wire.Audit) (*wire.AuditPage, error)
 		}
 	}
 	first := max(slices.IndexFunc(servers, func(s api.Server) bool { return s.Name == preferred }), 0)
-	reply, err := tryEach(slices.Concat(servers[first:], servers[:first]), func(s api.Server) (*wire.Reply, error) {
-		q.ID = r.rt.Uint64()
-		return r.poll(s, q)
-	})
-	if err != nil {
-		return nil, err
+	var failure error
+	for _, way := range r.ways() {
+		reply, err := tryEach(slices.Concat(servers[first:], servers[:first]), func(s api.Server) (*wire.Reply, error) {
+			q.ID = r.rt.Uint64()
+			return r.poll(cmp.Or(way, s.Address), s.ID, q)
+		})
+		if err == nil {
+			r.way.Store(&way)
+			return reply.Audit, nil
+		}
+		failure = cmp.Or(failure, err)
 	}
-	return reply.Audit, nil
+	return nil, failure
+}
+
+// ways returns the empty way, which is the straight one, and the members. The last that has worked comes first.
+func (r *auditRun) ways() []string {
+	all, first := append([]string{""}, r.through...), 0
+	if last := r.way.Load(); last != nil {
+		first = slices.Index(all, *last)
+	}
+	return slices.Concat(all[first:], all[:first])
 }
 
 // poll repeats a request for as long as the server says that it is at work. One that is only starting names a problem.
-func (r *auditRun) poll(s api.Server, q wire.Audit) (*wire.Reply, error) {
+func (r *auditRun) poll(address string, server config.ServerID, q wire.Audit) (*wire.Reply, error) {
 	for !r.abandoned() {
-		reply, err := wire.Call(r.rt, r.net, s.Address, &wire.Request{To: s.ID, Audit: &q}, attempt)
+		reply, err := wire.Call(r.rt, r.net, address, &wire.Request{To: server, Audit: &q}, attempt)
 		if err != nil || reply.Status != wire.NotReady || reply.Problem != "" {
 			return reply, err
 		}
@@ -277,7 +296,7 @@ func (r *auditRun) show(waiting string) {
 	}
 }
 
-// AuditAll audits every bucket, unless it is abandoned first.
+// AuditAll audits every bucket, unless it is abandoned first. It is for the controller, which may reach no server.
 func (c *Client) AuditAll(abandoned func() bool) (*api.Audited, error) {
-	return c.Audit(Audit{Abandoned: abandoned})
+	return c.Audit(Audit{Abandoned: abandoned, through: c.plane.Members()})
 }
