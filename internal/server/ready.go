@@ -1,11 +1,13 @@
 package server
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/coord"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	// startStalledAfter is how long a server waits for the next starting route to serve. Without that bound, one route
 	// that is stuck would keep every server out of the balancer.
 	startStalledAfter = 10 * time.Second
+	// probeWait is how long a route that seems to be starting has to answer.
+	probeWait = 2 * time.Second
 	// downSampled is how many of the servers that are down are asked at once whether they are about to boot.
 	downSampled = 8
 )
@@ -26,14 +30,31 @@ func (s *Server) AwaitReady() {
 			fell = now
 		}
 		if left > 0 && now-fell >= startStalledAfter {
-			s.Log.Warn("ready, although some routes or servers have yet to start", "left", left)
-			return
+			if !s.everyRouteRefuses() {
+				s.Log.Warn("ready, although some routes or servers have yet to start", "left", left)
+				return
+			}
+			s.Log.Warn("not ready, since no route serves yet", "left", left)
+			fell = now
 		}
 		before = left
 		if left == 0 || !s.tasks.Sleep(readyPoll) {
 			return
 		}
 	}
+}
+
+// everyRouteRefuses reports whether all routes are starting, and one that it tries refuses. The config alone cannot tell:
+// it shows no pull that has ended since the control plane stopped.
+func (s *Server) everyRouteRefuses() bool {
+	r, c := s.running.Load(), s.follower.newest.Current()
+	down, _ := r.peers.SaidToBeDown()
+	routes := slices.Collect(c.Routes())
+	if len(routes) == 0 || slices.ContainsFunc(routes, func(route *config.Route) bool { return !isStarting(c, route, down) }) {
+		return false
+	}
+	tried := routes[s.Runtime.Uint64()%uint64(len(routes))]
+	return errors.Is(r.coord.ProbeBucket(c.Bucket(tried.Span.Bucket).Name, probeWait), coord.ErrUnavailable)
 }
 
 // countStarting counts the routes and the servers that do not serve, and are about to.

@@ -10,35 +10,6 @@ import (
 	"baton.example/baton/internal/check/world"
 )
 
-// After a cold start, the pulls of every route are held up. That is too long for a server to wait.
-func TestAServerIsNotReadyWhileEveryRouteRefuses(t *testing.T) {
-	s := scripted(t, 3, time.Hour, "b")
-	s.Run(10 * time.Second)
-	for _, n := range s.nodes {
-		s.cutPower(n)
-	}
-	s.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || pulls()(p) }
-	for _, n := range s.nodes {
-		s.boot(n)
-	}
-	n, ready := s.nodes[0], false
-	s.await("the boot", time.Minute, n.serving)
-	n.process.Go(func() {
-		n.awaitReady()
-		ready = true
-	})
-	s.RunUntil(30*time.Second, func() bool { return ready })
-	said, refusal := ready, s.try(n, putOf("b", "f", 1))
-	if !isRefusal(refusal) {
-		t.Fatalf("the script needs the route to refuse, and a save ends with %v", refusal)
-	}
-	var broken error
-	if said {
-		broken = fmt.Errorf("the server is ready, and a save ends with: %w", refusal)
-	}
-	known.Bug(t, broken)
-}
-
 // A narrow link delays messages only while clients use it, which they do while its server says that it is ready.
 func TestAServerWithANarrowLinkStaysAside(t *testing.T) {
 	s := inZones(t, 6)
