@@ -4,6 +4,8 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -18,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/api"
 )
@@ -193,18 +196,7 @@ func TestLosingTwoZones(t *testing.T) {
 	time.Sleep(time.Second) // for every blob to be due
 	same(t, "waiting for coding", c.tries("wait --until coded"), "")
 
-	lost := []string{"s2", "s3", "s5", "s6"}
-	c.kill(append(lost, "c2", "c3")...)
-	c.wipe("c2")
-	c.wipe("c3")
-	c.restart("c2", "c3")
-	d.env = append(d.env, "LOST="+strings.Join(lost, " "))
-	steps := d.commandsUnder("Two zones are lost")
-	d.run(steps[:1])
-	for range 3 {
-		_, err := c.AddServer(t.Context())
-		must(t, err)
-	}
+	steps := c.loseTwoZones(d)
 	d.run(steps[1:3])
 	// Users do not wait for the restore.
 	files["saved again"], files["deleted"] = []byte("newer than the backup"), nil
@@ -221,4 +213,58 @@ func TestLosingTwoZones(t *testing.T) {
 		t.Errorf("the coded film should have come from the backup, but these did: %q, %v", restored, err)
 	}
 	c.user("s4").expectAll(t, "designs", files)
+}
+
+// The restore writes a new version. It removes none, since the lost disks may yet turn up with the old one's bytes.
+func TestAWaitEndsOnceAVersionedBucketsLostFilesAreRestored(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 6, Settings: []string{"code=auto", "code-after=1s"}})
+	vault, d, body := startCluster(t, local.Options{Servers: 3}), newDesk(t), content(1, 300_000)
+	d.use(c, keyPair{c.AccessKey, c.SecretKey})
+	u := c.user("s1")
+	must(t, errors.Join(u.createBucket("designs"), u.enableVersioning("designs"), u.put("designs", "film", body)))
+	d.remote("vault", vault.Endpoints()[0], keyPair{vault.AccessKey, vault.SecretKey})
+	d.setUpBackup(c)
+	d.follow("Back up")
+	d.chooseNewest()
+	time.Sleep(time.Second) // for every blob to be due
+	same(t, "waiting for coding", c.tries("wait --until coded"), "")
+
+	steps := c.loseTwoZones(d)
+	d.run(steps[1 : len(steps)-1])
+	must(t, u.expect("designs", "film", body))
+	d.run([]string{"baton audit --json > lost.json; test -s lost.json"})
+	text, err := os.ReadFile(filepath.Join(d.dir, "lost.json"))
+	var audit api.Audited
+	must(t, errors.Join(err, json.Unmarshal(text, &audit)))
+	var broken error
+	for _, file := range audit.Lost {
+		c.eventually(func() error {
+			if broken = c.status().HoldUp(api.Complete); broken == nil || !strings.Contains(broken.Error(), "by its id") {
+				return fmt.Errorf("a wait does not say what to do with the lost version: %v", broken) //nolint:errorlint // it may be nil
+			}
+			return nil
+		})
+		must(t, u.removeVersion(file.Bucket, file.Key, file.Version))
+	}
+	c.awaitComplete()
+	must(t, u.expect("designs", "film", body))
+	known.Bug(t, broken)
+}
+
+// loseTwoZones goes as far as the new servers. It returns all the procedure's commands, of which it has run the first.
+func (c *cluster) loseTwoZones(d *desk) []string {
+	lost := []string{"s2", "s3", "s5", "s6"}
+	c.kill(append(lost, "c2", "c3")...)
+	c.wipe("c2")
+	c.wipe("c3")
+	c.restart("c2", "c3")
+	d.env = append(d.env, "LOST="+strings.Join(lost, " "))
+	steps := d.commandsUnder("Two zones are lost")
+	d.run(steps[:1])
+	for range 3 {
+		_, err := c.AddServer(c.t.Context())
+		must(c.t, err)
+	}
+	return steps
 }

@@ -104,7 +104,8 @@ func showStatus(w io.Writer, s *api.Status) {
 		fmt.Fprintf(w, "Because of:\t%s\n", strings.Join(troubles, "; "))
 	}
 	if s.Lost > 0 {
-		fmt.Fprintf(w, "Lost:\t%s; `baton audit` names them, and each counts until it is deleted or written again\n", plural(int(s.Lost), "file"))
+		fmt.Fprintf(w, "Lost:\t%s; `baton audit` names them, and each counts until it is deleted or written again. %s\n",
+			plural(int(s.Lost), "file"), api.LostVersions)
 	}
 	if s.Auditing {
 		fmt.Fprintln(w, "Auditing:\ta damaged piece had no other copy, so a file may be lost")

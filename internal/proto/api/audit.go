@@ -4,6 +4,9 @@ import (
 	"fmt"
 )
 
+// LostVersions follows the advice on lost files, which alone would hide a sound file or leave the lost one.
+const LostVersions = "In a bucket with versions, remove each lost version by its id"
+
 // File names a file.
 type File struct {
 	Bucket string `json:"bucket"`
@@ -27,7 +30,7 @@ type Audited struct {
 func (a *Audited) Err() error {
 	switch {
 	case len(a.Lost) > 0:
-		return fmt.Errorf("lost files: %d; write each again from another source, or delete it", len(a.Lost))
+		return fmt.Errorf("lost files: %d; write each again from another source, or delete it. %s", len(a.Lost), LostVersions)
 	case a.Unreachable > 0:
 		return fmt.Errorf("files that cannot be had from the servers that answer: %d; start the servers that are down, or salvage", a.Unreachable)
 	}

@@ -217,7 +217,7 @@ func (s *Status) HoldUp(until State) error {
 	case until == Complete && s.Auditing:
 		return errors.New("a damaged piece had no other copy, and an audit is looking for files that are lost")
 	case until == Complete && s.Lost > 0:
-		return fmt.Errorf("lost files, which `baton audit` names, have yet to be deleted or written again: %d", s.Lost)
+		return fmt.Errorf("lost files, which `baton audit` names, have yet to be deleted or written again: %d. %s", s.Lost, LostVersions)
 	}
 	return nil
 }
