@@ -20,6 +20,8 @@ func reclaimMutants() []scriptedMutant {
 			one("server/owner/admit.go", "case u.Window < v.fence():", "case u.Window < v.fence() && u.Config < v.config.Version:")),
 		script("sweep-counts-restarted", "TestTheSweepDoesNotCountARestartedOwner", lost,
 			one(verdict, "	answers = counted([]config.Window{*floor}, answers)\n", "")),
+		script("release-keeps-own-stray", "TestAServerDropsItsStrayCopyOfABlobThatItHasProvenDead", left,
+			one(release, "r.dropStrays(condemned)", "r.dropStrays(nil)")),
 		script("sweep-no-mark", "TestTheSweepsMarkRefusesALateWriteBack", lost, one("server/owner/inspect.go", "if sweep && h.Mark", "if false && h.Mark")),
 		script("sweep-two-owners", "TestTheSweepHearsAllThreeOwners", lost, one(verdict, "len(answers) < len(floor.Owners)", "len(answers) < config.Quorum")),
 		script("sweep-unequal", "TestTheSweepNeedsTheOwnersToAgree", lost,

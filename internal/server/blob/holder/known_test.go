@@ -1,7 +1,9 @@
 package holder
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,6 +30,30 @@ func TestAGroupCompletesOnceItsHoldersHaveLeftTheirBlankDisks(t *testing.T) {
 	var broken error
 	if g := r.group(); !g.IsComplete() {
 		broken = fmt.Errorf("every holder has every blob, and the group waits for a salvage, with the faults %v", g.Faults())
+	}
+	known.Bug(t, broken)
+}
+
+// The proof of how far a disk has come is in memory for a second, and the power takes it.
+func TestADiskThatGoesBackByUnderASecondInAPowerCutIsAFault(t *testing.T) {
+	r, a, b, c := newRig(t)
+	r.put(a, b, c)
+	r.wait(aWhile)
+	r.kill(c)
+	home := slices.Index(a.disks, r.diskOf(a))
+	old, inventory := a.disks[home].Synced(r.Rand), a.inventory
+	last := r.put(a, b)
+	r.kill(b)
+	r.cutPower(a)
+	a.disks[home], a.inventory = old, inventory
+	r.boot(a)
+	r.wait(aWhile)
+	if r.has(a, last) {
+		t.Fatal("the script needs the disk to lose the blob")
+	}
+	var broken error
+	if len(r.group().Faults()) == 0 {
+		broken = errors.New("a holder has lost an acknowledged blob, and counts as whole")
 	}
 	known.Bug(t, broken)
 }
