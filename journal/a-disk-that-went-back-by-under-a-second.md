@@ -10,4 +10,4 @@
 
 **Cost.** A write to memory for each commit.
 
-**Tests.** `TestADiskThatGoesBackByUnderASecondIsAFault`. `TestAGivenUpMemberHandsBackTheLastCopy` and `TestACursorIsVoidOnceItsMemberHasGoneBack` need a rollback that nobody sees, so they now cut the power too.
+**Tests.** `TestADiskThatGoesBackByUnderASecondIsAFault`. `TestAGivenUpMemberHandsBackTheLastCopy` and `TestACursorIsVoidOnceItsMemberHasGoneBack` need a rollback that nobody sees, so they now cut the power too. `TestADiskThatGoesBackByUnderASecondInAPowerCutIsAFault` is expected to fail.

@@ -22,7 +22,7 @@ Four scripts in `sim/lostbody_test.go` each catch the mutant of one clause.
 
 ## What still waits
 
-- If an owner has lost its disk, the record may have been acknowledged. That owner's pull waits, and the other two serve the route's other keys.
+- If an owner has lost its disk, the record may have been acknowledged. That owner's pull waits, and the other two serve the route's other keys. To serve those keys itself it would have to abstain on one key, durably, in queries, listings, sweeps and later pulls. An owner now counts for a whole route or not at all, and any one of those paths that missed the exception would let an older value win. That was not built for a case of two faults.
 - If two owners each have a damaged record, a third that pulls has read neither to its end, and waits. Those two serve, unless they must pull too.
 
 A disk that has gone back unseen, beside rot in the only other copy of a write, is two faults. The older value then wins.

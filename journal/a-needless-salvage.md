@@ -8,6 +8,6 @@
 
 **Cost.** Up to 36 bytes of each frame. A disk that has not been started since the upgrade still counts as lost after a rebuild.
 
-**What is left.** Blank disks may have acknowledged blobs, and once they are taken away nothing shows that they did not. A group would have to refuse copies while it has too many faults. That was not tried.
+**What is left.** Blank disks may have acknowledged blobs, and once they are taken away nothing shows that they did not. A group would have to refuse copies while it has too many faults. That was not tried: it would turn a needless salvage, which loses nothing here, into refused writes. Nor may the old disks' return heal the group. A blob that two blank disks acknowledged would then be called lost while those disks still have it.
 
 **Tests.** `TestAGroupCompletesAfterTwoHoldersHaveRebuiltTheirIndexes`, `TestARebuiltIndexKeepsTheHistoryOfAWholeDiskOnly`. `TestAGroupCompletesOnceItsHoldersHaveLeftTheirBlankDisks` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** One lookup for each swept blob of another group.
 
-**Test.** The seed, which no script pins.
+**Test.** `TestAServerDropsItsStrayCopyOfABlobThatItHasProvenDead`, and its mutant. It failed on each of eight seeds without the fix. Writing it showed that the fix does nothing for a server that is being drained, which hands its notes to others. That one still waits for its holder's test.

@@ -22,7 +22,7 @@ The config's receipts need the other direction. A member that sees a version wai
 ## Cost
 
 - A server behind the cut loses one report, and then has one more hop. If the controller reaches under half of the servers, each change of the config takes 250 ms longer.
-- The periodic audit runs in the controller, and is not passed on. It makes do with the servers that the controller reaches, and fails if it reaches none. Before, such a controller gave way. To mend that, a member would have to relay calls to servers, or to run the audit and report its end. Neither was built, and `TestAWantedAuditRunsThoughTheControllerReachesNoServer` is expected to fail.
+- The periodic audit runs in the controller, and is not passed on. It failed if the controller reached no server, until [members relayed its calls](an-audit-behind-a-cut.md).
 - Servers and members of 0.4.0 pass nothing on, and new members no longer give way. So during the upgrade, a controller that is cut off has to be restarted.
 
 It deleted 82 lines of the product, with `audience.go`, and added 72.

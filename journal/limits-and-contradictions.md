@@ -7,7 +7,7 @@ A limit that excuses one fault, or the manual's own steps, is a bug. Where two p
 
 | | The limit | What became of it |
 |---|---|---|
-| L1 | One fault for each route, and one for each group | Two faults. It narrows the brief, which counts by route: two dead servers of one group may own no route together. |
+| L1 | One fault for each route, and one for each group | Two faults. It narrows the brief, which counts by route: two dead servers of one group may own no route together. `TestAFileOutlastsTwoFaultsOutsideItsRoute` is expected to fail. Mending it would take a third copy before each acknowledgement, or bytes that live with their route. |
 | L2 | A restarted server is a fault until `wait` returns | Two faults. `wait` itself returned too soon: [K59](a-wait-believed-a-dead-process.md), [K99](settled-before-the-pull.md). |
 | L3 | The 60 s need spare capacity | No system serves more than its hardware can. Repair no longer takes the room of writes: [K17](room-for-writes.md). |
 | L4 | Two disks lose a write that lacks its third copy | Two faults |

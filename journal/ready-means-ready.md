@@ -12,7 +12,7 @@ That is a pure function of the config and of who is down, so it needs no count f
 
 A route that waits for a dead server, or for `baton resume`, holds nobody back. Nor does one that is stuck: if the count has not fallen for 10 s, the server logs that and is ready.
 That timer decides no answer. Without it, one route could keep every server out of the balancer.
-It also fires when every route is stuck, so `TestAServerIsNotReadyWhileEveryRouteRefuses` is expected to fail.
+It also fired when every route was stuck, which was [a bug](ready-while-every-route-refused.md).
 
 ## Options and wrong guesses
 

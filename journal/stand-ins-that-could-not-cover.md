@@ -25,7 +25,7 @@ A third tester found two more gaps. The count went by the owners once every plan
 It now goes by the present owners, and a stand-in speaks for the one that is down (`TestAServerThatIsCutOffBesideADeadOneGetsStandIns`, `TestAServerWithAPlannedDrainGetsAStandInIfItIsCutOff`).
 And groups that were opened without an unreached server were spread back onto it, until the bound on groups left no spare one. No slot moves to such a server now.
 That was not enough: after a second fault those groups were closed as crowded, though no other had a quorum. Beside two dead servers of four only the frozen config had hidden that. They now stay open (`TestNoGroupMovesToAServerThatItsPeersDoNotReach`).
-The status still shows nothing of a cut between two zones (`TestACutBetweenTwoZonesShowsRoutesAsExposed` is expected to fail), and servers of 0.5.0 do not say whom they miss.
+A cut between two zones [shows in the status](a-cut-that-status-did-not-show.md), though nobody stands in. Servers of 0.5.0 do not say whom they miss.
 Asking every server to ping each suspect was turned down: a cut between large zones would have all ping all.
 
 ## Cost
