@@ -60,7 +60,7 @@ Without it, each `kill -9` could leave 32 files that need `--accept-loss`. With 
 
 Out of Baton the mirror destroys nothing, since the old daily job would otherwise run on without its guards. A restore after a salvage no longer compares dates, and names every file that differs.
 
-**Limits.** With `--delete`, a run after the cutover still deletes its own untouched copy of a file that the old store has since deleted. With a new state it copies a file that an app has deleted.
+**Limits.** With `--delete`, a run after the cutover still deletes its own untouched copy of a file that the old store has since deleted. With a new state it copies a file that an app has deleted. Nothing records the cutover, so both look like runs from before it. `TestARunAfterTheCutoverNeitherDeletesNorRevives` is expected to fail.
 
 ## Lines
 
