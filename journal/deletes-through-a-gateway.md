@@ -31,3 +31,13 @@
 **Test.** `TestEveryDoorGivesAServersAnswers`, `TestEveryAttemptAtADeleteObjectsWithVersionsGivesTheSameAnswer`, `TestAGatewayReportsNoRefusalOfADeleteThatAnotherAttemptMayHaveMade`.
 
 **A regression**, which a tester (a model) found before any release had it. A gateway of 0.5.0 got such a reservation too, but sends no `Baton-Sole`, so a quota's refusal gave it 500. Now only a gateway that sends that header with its request gets the reservation.
+
+## A change of tags refused a prompt delete
+
+**Found by** a tester (a model): 130 of 150 calls through a gateway refused a key whose tags changed beside them. A server refused none, nor did 0.5.0.
+
+**Cause.** A change of tags expires the key's reservation, and the server then tries under the call's date, if no attempt has won. It saw that only in an origin above the reserved ballot, and tags keep the origin.
+
+**Fix.** An origin below that ballot, with tags from after it, shows it too. The date then judges the tags, as on a server. The tester's script now has no refusal. It costs nothing.
+
+**Test.** `TestAGatewaysDeleteObjectsPassesAChangeOfTagsOnlyInTime`, which failed without the fix.

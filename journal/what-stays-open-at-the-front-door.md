@@ -12,6 +12,6 @@ Each was looked at again by a model. The [known issues](../README.md#known-issue
 
 **A header that never ends.** One with few names is held just as long, and in as much memory, so an earlier refusal would protect nothing. It would still take [a second parser](headers-that-took-memory.md).
 
-**Slow clients get 503.** 4,000 of them on two cores of a crowded machine failed 2,974 transfers of 8,926. The errors that were printed were admission's `SlowDown`. A transfer gives up its turn while it waits for its client, so it uses cores that admission does not count. The clients that are between two transfers then form a standing queue, and one of over 512 counts as an overload. A test shows this in fake time. To let such a queue stand would bring back the long waits that shedding is for.
+**Slow clients get 503.** 4,000 of them on two cores of a crowded machine failed 2,974 transfers of 8,926. The errors that were printed were admission's `SlowDown`. A transfer gives up its turn while it waits for its client, so it uses cores that admission does not count. The clients that are between two transfers then form a standing queue, and one of over 512 counts as an overload. A test shows this in fake time. The servers' logs also had a few slow uploads that were refused as held up, and those were not traced. To let such a queue stand would bring back the long waits that shedding is for.
 
 **OpenTofu's `and { prefix = ... }` gets 501, which is right.** `And` with only a prefix is taken. The provider adds `ObjectSizeGreaterThan` of 0, which an empty file is not. To ignore it would expire files that the rule spares, and filters by size are a feature that Baton lacks. The manual now says what to write. `TestALifecycleRuleForFilesOfOverZeroBytesIsRefused` holds this.

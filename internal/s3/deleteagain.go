@@ -30,8 +30,12 @@ func (q *request) deleteListed(write object.Write, version record.VersionRef) (d
 }
 
 // ifLost accepts a value that has passed a reserved ballot, and whose lineage shows every value since, none of them that write's.
+// It also accepts an older value whose change of tags has passed that ballot. No value comes back, so no attempt has replaced it.
 func ifLost(reserved record.Ballot) func(*record.Record) error {
 	return func(present *record.Record) error {
+		if reserved.Above(present.Origin) && present.Meta.RetaggedAt() >= reserved.Counter {
+			return nil
+		}
 		line := append([]record.Ballot{present.Origin}, present.Lineage...)
 		won := slices.ContainsFunc(line, func(b record.Ballot) bool { return b.Write == reserved.Write })
 		if won || !line[0].Above(reserved) || line[len(line)-1].Above(reserved) {
