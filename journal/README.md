@@ -679,6 +679,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A half-read lifecycle rule expired a whole bucket](a-half-read-document.md)
 - [Deletes that a gateway lost, failed or refused](deletes-through-a-gateway.md)
 - [A key under a delete marker was taken for empty](markers-taken-for-nothing.md)
+- [A bucket went with its hidden versions](a-bucket-went-with-hidden-versions.md)
 - [A retired secret opened a store that was set aside](a-retired-secret-opened-a-store-set-aside.md)
 - [The Go client sent a call without its date](a-call-went-without-its-date.md)
 - [A late removal destroyed a file in a bucket that had been made again](a-removal-reached-a-new-bucket.md)

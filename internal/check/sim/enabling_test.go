@@ -2,36 +2,84 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 )
 
-// A plain save has reached one owner when its server dies. Enabling versioning does without that owner.
+// A plain save or delete has reached one owner when its server dies. Enabling versioning does without that owner.
 func TestASaveInDoubtFromBeforeVersioningReplacesNoFileThatIsSeenAfterwards(t *testing.T) {
-	s := newUnversionedScene(t)
-	s.save("old")
-	s.block(scans(), commits().notTo(s.a))
-	s.begin(saving("k", "plain", 1, nil))
-	s.kill(s.n)
-	s.block(scans().to(s.a), scans().from(s.a), queries().to(s.a), requests(anyListing).to(s.a))
-	s.enable()
-	s.expect("old")
-	s.block()
-	s.Run(aWhile)
-	var versions string
-	s.do(t, s.other, listing(coord.Selection{Limit: 1000}, &versions))
-	var broken error
-	switch versions {
-	case "old", "plain old":
-	case "plain":
-		broken = errors.New("the file that was listed with versioning enabled has been replaced, and is not kept")
-	default:
-		t.Fatalf("the versions are %q", versions)
+	for seenBy, see := range map[string]func(*versionScene){
+		"a listing": func(s *versionScene) { s.expect("old") },
+		"a read":    func(s *versionScene) { s.do(s.t, s.other, reading(record.VersionRef{})) },
+		"a condition": func(s *versionScene) {
+			if err := s.try(s.other, saveK("new", ifAbsent)); !errors.Is(err, object.ErrPrecondition) {
+				s.t.Fatalf("a create ends with %v", err)
+			}
+		},
+	} {
+		for write, size := range map[string]int{"a save": 1, "a delete": -1} {
+			t.Run(write+" and "+seenBy, func(t *testing.T) {
+				s := newUnversionedScene(t)
+				s.save("old")
+				s.block(scans(), commits().notTo(s.a))
+				s.begin(saving("k", "plain", size, nil))
+				s.kill(s.n)
+				s.block(scans().to(s.a), scans().from(s.a), queries().to(s.a), listings().to(s.a))
+				s.enable()
+				see(s)
+				s.block()
+				s.Run(aWhile)
+				s.expect("old")
+			})
+		}
 	}
-	known.Bug(t, broken)
 }
 
-func anyListing(p *world.Packet) bool { return p.Request.List != nil }
+// saveFiles saves files with different keys, and returns what a listing of their versions shows.
+func (s *versionScene) saveFiles(n int) string {
+	for i := range n {
+		s.do(s.t, s.n, saving(fmt.Sprint(i), "old", 1, nil))
+	}
+	return strings.TrimSpace(strings.Repeat("old ", n))
+}
+
+func TestAListingIsPromptAfterVersioningWasEnabledBesideADeadOwner(t *testing.T) {
+	s := newUnversionedScene(t)
+	want := s.saveFiles(500)
+	s.kill(s.a)
+	s.Run(aWhile)
+	s.enable()
+	s.syncEverywhereIn(20 * ms)
+	for _, limit := range []time.Duration{4 * time.Second, 200 * ms} {
+		began := s.Elapsed()
+		s.expect(want)
+		if took := s.Elapsed() - began; took > limit {
+			t.Errorf("the listing takes %v, want at most %v", took, limit)
+		}
+	}
+}
+
+// The versioned window cannot complete, since one owner is not heard by the others.
+func TestOlderFilesNeedNoRoundWhileAllTheirOwnersAnswer(t *testing.T) {
+	s := newUnversionedScene(t)
+	s.save("old")
+	s.Run(aWhile)
+	s.block(scans().to(s.a), scans().from(s.a))
+	s.enable()
+	s.block(scans().to(s.a), scans().from(s.a), func(p *world.Packet) bool {
+		if commits()(p) {
+			t.Error("a read has committed the file again")
+		}
+		return false
+	})
+	s.do(t, s.other, reading(record.VersionRef{}))
+	var versions string
+	s.do(t, s.other, listing(coord.Selection{Limit: 10}, &versions))
+}

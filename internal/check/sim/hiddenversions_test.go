@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -64,18 +63,32 @@ func (s *versionScene) hideVersionsUnder(marker record.VersionRef) {
 
 // The owner in charge has yet to search for them.
 func TestABucketWithOnlyHiddenVersionsIsNotEmpty(t *testing.T) {
-	s, marker := newVersionScene(t), record.VersionRef{}
-	s.save("1")
-	s.do(t, s.n, saving("k", "", -1, &marker))
-	s.Run(aWhile)
-	s.hideVersionsUnder(marker)
-	var broken error
-	if err := s.try(s.n, func(c *session) error { return c.DeleteBucket("b") }); err == nil {
-		broken = errors.New("the bucket has been deleted, with a version that nobody has removed")
-	} else if !errors.Is(err, coord.ErrBucketNotEmpty) {
-		t.Fatal(err)
+	for _, mode := range []record.Versioning{record.Enabled, record.Suspended} {
+		s, marker := newVersionScene(t), record.VersionRef{}
+		s.save("1")
+		s.do(t, s.n, saving("k", "", -1, &marker))
+		s.setMode(mode)
+		s.Run(aWhile)
+		s.hideVersionsUnder(marker)
+		if err := s.try(s.n, deleteB); !errors.Is(err, coord.ErrBucketNotEmpty) {
+			t.Fatalf("%v: DeleteBucket ends with %v while it holds a version that nobody has removed", mode, err)
+		}
+		s.expect("- 1")
 	}
-	known.Bug(t, broken)
+}
+
+// The row is there until an owner finishes the head.
+func TestARowThatIsAboutToBeBuriedKeepsNoBucket(t *testing.T) {
+	s := newVersionScene(t)
+	made := s.save("1", "2")
+	s.do(t, s.n, removing(made[1]))
+	s.do(t, s.n, func(c *session) error {
+		unfinished := coord.Write{Removal: &coord.Removal{IDs: []record.Ballot{made[0].ID}}, If: ifAnything}
+		if _, err := c.Records.Put(coord.ByID(s.key()), unfinished); err != nil {
+			return err
+		}
+		return deleteB(c)
+	})
 }
 
 func TestVersionsUnderNoHeadComeBack(t *testing.T) {

@@ -36,6 +36,8 @@ func versionMutants() []scriptedMutant {
 			one("server/object/expire.go", "if lone {", "if false {")},
 		{"v16-no-search", sim, "TestVersionsUnderNoHeadComeBack", wrong,
 			one("server/lifecycle/uncover.go", "r.VersionedFrom == 0", "true")},
+		{"v16-delete-unsearched", sim, "TestABucketWithOnlyHiddenVersionsIsNotEmpty", "while it holds",
+			one("server/object/expire.go", "b.Versioning == record.Unversioned", "true")},
 		{"v16-marker-is-null", sim, "TestVersionsUnderNoHeadComeBack", wrong,
 			one("server/object/expire.go", "KeepsNull: true, ", "")},
 		{"v17-no-ticket", sim, "TestAVersionedKeyKeepsUpOnSlowDisks", "held up",
@@ -53,6 +55,8 @@ func versionMutants() []scriptedMutant {
 		{"v2-resend-plain", sim, straddles, wrong, []edit{unasserted,
 			{"server/coord/pass.go", "return w.nextVersionedStep()",
 				"if w.exposure != inDoubt { return w.nextVersionedStep() }"}}},
+		{"v2-show-exposed", sim, "TestASaveInDoubtFromBeforeVersioningReplacesNoFileThatIsSeenAfterwards", wrong,
+			one("server/coord/exposed.go", "< len(w.Owners)", "< config.Quorum")},
 		{"v2-ack-late-plain", coord, decisions, "won after all", one(decide, "s.mayHaveDestroyed(succession[ours])", "false")},
 		{"v2-retry-released", coord, decisions, "V2: its blobs", one(decide, " && !s.straddles(s.first):", ":")},
 		{"v3-plain-put", sim, sixteen, wrong, []edit{

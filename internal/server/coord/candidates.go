@@ -15,6 +15,8 @@ import (
 type candidate struct {
 	Listed
 	confirmed bool
+	// exposed means that a write from before versioning may yet replace it, so it is not confirmed.
+	exposed bool
 	// lastHeard means that some server has left out the rest of its folder.
 	lastHeard bool
 	// offered means that some server takes it for a file of the listing.
@@ -65,7 +67,9 @@ func (s *survey) weigh(entries []shown, t *findings) (c candidate) {
 		}
 	}
 	c.Record = t.winner
+	c.exposed = r.isExposed(c.Name, t)
 	switch {
+	case c.exposed:
 	case !r.hid():
 		c.confirmed = t.confirmed(r.window)
 	case anyLive:

@@ -22,7 +22,7 @@ func (w *writer) awaitRival(outcome error) error {
 		if err != nil {
 			return err
 		}
-		if t.confirmed(o.window) {
+		if o.mayShow(t) {
 			if refusal = w.If(&t.winner); refusal != nil {
 				return nil
 			}

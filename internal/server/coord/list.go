@@ -110,6 +110,10 @@ func (l *lister) accept(s *survey) bool {
 func (l *lister) collect(s *survey) error {
 	next, last := s.reach()
 	lags := false
+	exposed, err := l.readExposed(s)
+	if err != nil {
+		return err
+	}
 	for c := range s.candidates() {
 		if c.Name < l.From {
 			continue // its folder has been shown
@@ -121,7 +125,10 @@ func (l *lister) collect(s *survey) error {
 			next, last = c.Name, false
 			break
 		}
-		if err := l.confirm(&c); err != nil {
+		if read, ok := exposed[c.Name]; ok {
+			c.Record, c.confirmed = read, true
+		}
+		if err := l.confirm(&c, l.peek); err != nil {
 			return err
 		}
 		shows := s.list.Shows(c.Name, &c.Record)
@@ -153,7 +160,7 @@ func (l *lister) add(f Listed) error {
 	return l.listing(&l.page.Files[len(l.page.Files)-1])
 }
 
-func (l *lister) confirm(c *candidate) (err error) {
+func (l *lister) confirm(c *candidate, p *peek) (err error) {
 	if c.confirmed {
 		return nil
 	}
@@ -161,7 +168,7 @@ func (l *lister) confirm(c *candidate) (err error) {
 		return ErrAbandoned
 	}
 	r := reader{op: l.newOp(ByID(record.Key{Bucket: l.key.Bucket, Name: c.Name}))}
-	r.closing, r.peek = l.closing, l.peek
+	r.closing, r.peek = l.closing, p
 	c.Record, err = r.resolve()
 	c.Record.Inline = nil
 	return err

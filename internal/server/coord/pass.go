@@ -33,7 +33,7 @@ func (w *writer) pass() (err error) {
 		w.replaced = t.winner.Manifest
 	}
 	s := w.situation(&t.winner, waited)
-	s.step, s.promise, s.confirmed, s.outbid = asked, t.promise, t.confirmed(w.window), outbid
+	s.step, s.promise, s.confirmed, s.outbid = asked, t.promise, w.mayShow(t), outbid
 
 	d := decide(&s)
 	if refusal := w.check(d, &t.winner); refusal != nil {

@@ -187,7 +187,7 @@ func (o *op) query(q question) (*findings, error) {
 		switch {
 		case q.room && room.inDoubt():
 			return needMore // a write that only one owner took would have no clear outcome
-		case q.confirm && !t.confirmed(window):
+		case q.confirm && !o.mayShow(t):
 			return wouldLike
 		}
 		return enough

@@ -56,6 +56,9 @@ func (r *reader) pass() (record.Record, error) {
 		}
 		return r.rewrite(t, fromAll, unchanged)
 	}
+	if r.isExposed(r.key.Name, t) {
+		return r.rewrite(t, fromAll, unchanged)
+	}
 	winner, confirmed := t.winner, t.confirmed(r.window)
 	if winner.LacksInline() && r.inline != fromNobody || winner.IsPartial() && !confirmed {
 		r.inline = fromAll

@@ -203,6 +203,8 @@ func (s *survey) verdict() verdict {
 		// A borrower may lack the old records, and each would then have to be confirmed by a read of its own.
 		case r.lacksAnOwner(), r.window.Loan && !r.heardAll():
 			v = wouldLike
+		case len(r.unversionedWindows()) > 0 && !r.heardAll(): // or each older file would need a round
+			v = wouldLike
 		}
 	}
 	return v

@@ -2,6 +2,8 @@ package object
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
@@ -77,4 +79,37 @@ func (s *Service) Uncover(k record.Key) (marked bool, _ error) {
 		return nil
 	}})
 	return err == nil, err
+}
+
+// refuseHiddenVersions follows a listing that has found no key of a bucket with a version. The owners may have yet to
+// search for rows under such keys (rule V16). It uncovers the first that it finds, so that a listing shows them.
+func (s *Service) refuseHiddenVersions(bucket record.BucketID) error {
+	cfg := s.Config()
+	if b := cfg.Bucket(bucket); b == nil || b.Versioning == record.Unversioned || cfg.Site.Standby {
+		return nil
+	}
+	for q := (coord.Selection{Prefix: record.RowsPrefix(""), Limit: 1}); ; {
+		rows, err := s.Records.ListByID(bucket, q)
+		if err != nil || len(rows.Files) == 0 {
+			return err
+		}
+		row := record.Key{Bucket: bucket, Name: rows.Files[0].Name}
+		marked := false
+		err = untilSteady(s.Records, func() (err error) {
+			if marked, err = s.Uncover(row.OfBytes()); errors.Is(err, errHistoryChanged) {
+				return cmp.Or(s.Finish(row.OfBytes()), err)
+			}
+			return err
+		})
+		switch {
+		case marked:
+			return coord.ErrBucketNotEmpty
+		case errors.Is(err, coord.ErrIndeterminate): // the bucket stays, whatever has become of the marker
+			return fmt.Errorf("%w: %s", coord.ErrUnavailable, err.Error())
+		case err != nil:
+			return err
+		}
+		// The row has gone with its removal, or the key has a version by now, which the deletion's listing will see.
+		q.From = row.Next().Name
+	}
 }
