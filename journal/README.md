@@ -536,6 +536,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [B1: an abandoned long copy undid later conditional writes](a-long-copy-undid-swaps.md)
 - [Busy versioned keys lost their order](a-place-in-line.md)
 - [A write that was held up briefly undid a later one](a-brief-holdup-undid-a-save.md)
+- [Three refusals that 0.5.0 did not have](three-refusals-that-were-new.md)
 - [Tags that showed and went, and changes that failed with no fault](tags-that-showed-and-went.md)
 - [A large PUT waited for its own turn](a-put-waited-for-itself.md)
 - [An abandoned removal destroyed later tags](a-late-removal-destroyed-tags.md)

@@ -9,4 +9,4 @@ It is not. The 500 comes only if the write has sent its record, and 404 would pr
 
 `TestAWriteThatWasSeenBeforeItsBucketWentStaysInDoubt` plays the second, and the mutant `doubt-ends-with-the-bucket` is the one line. So the answer stays 500, and the client's retry gets `NoSuchBucket`.
 
-A writer that heard every owner refuse its commit could say 404. It would have to wait for answers that no quorum needs, to save one retry in a rare race. We did not build that.
+A writer that heard every owner refuse its commit could say 404. It would have to wait for answers that no quorum needs, to save one retry in a rare race. We did not build that. `TestAWriteThatEveryOwnerRefusesLearnsThatItsBucketHasGone` is expected to fail for it.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/server/coord"
 )
@@ -35,4 +36,20 @@ func TestAWriteThatWasSeenBeforeItsBucketWentStaysInDoubt(t *testing.T) {
 	if !errors.Is(put, coord.ErrIndeterminate) || !errors.Is(put, coord.ErrNoSuchBucket) {
 		t.Errorf("a write that was read has ended with: %v", put)
 	}
+}
+
+// The write's record reaches its owners only once the bucket has gone, so none of them has stored it.
+func TestAWriteThatEveryOwnerRefusesLearnsThatItsBucketHasGone(t *testing.T) {
+	s := newUnversionedScene(t)
+	s.block(commits().from(s.n))
+	end := s.begin(saveK("racing", nil))
+	s.do(t, s.other, deleteB)
+	outcome := only(t, coord.ErrNoSuchBucket, end())
+	if outcome == nil {
+		t.Fatal("the write has succeeded in a bucket that has gone")
+	}
+	if !errors.Is(outcome, coord.ErrIndeterminate) {
+		outcome = nil
+	}
+	known.Bug(t, outcome)
 }

@@ -16,6 +16,8 @@ func lateMutants() []scriptedMutant {
 		underWay = "TestALateWriteThatHasLookedHidesNoLaterOneThatIsUnderWay"
 		lookPast = "TestALateDeleteReplacesOnlyTheSaveThatWasUnderWayAtItsLook"
 		longCopy = "TestAnAbandonedLongCopyUndoesNothing"
+
+		slowComplete = "TestSlowDisksRefuseNoCompleteBesideSwapsOrChangesOfTags"
 	)
 	return []scriptedMutant{
 		{"l1-any-late-answer-counts", sim, heldUp, undone, one(late, " && !Late(waited-t.age)", "")},
@@ -54,6 +56,10 @@ func lateMutants() []scriptedMutant {
 			one("server/object/write.go", "Take(c.keepPlace)", "Take(c.look)")},
 		{"l5-no-turn-held-in-line", sim, "TestSlowDisksRefuseNoCallBesidePlainSavesOfAVersionedKey", "held up",
 			one(held, "case o.versioned():", "case false:")},
+		{"l5-complete-holds-no-turn", sim, slowComplete, "held up", one(pulse, " && !isContested(&t.winner)", "")},
+		{"l5-complete-leaves-its-turn", sim, slowComplete, "held up", one(held, "w.If != nil && !w.versioned()", "false")},
+		{"l5-complete-waits-for-itself", sim, "TestACompleteDoesNotWaitForItsOwnHeldTurn", "the Complete takes",
+			one("server/coord/round.go", "o.pulse.makeWay()", "")},
 		{"l5-no-proof", sim, longCopy, undone, one(decide, "s.trail.follows(s.winner.Origin)", "true")},
 		{"l5-late-answer-starts-a-trail", sim, "TestALongCopyUndoesNoConditionalWrite", undone,
 			one(pulse, "case !Late(waited):", "case !Late(waited) || true:")},

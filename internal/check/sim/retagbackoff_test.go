@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 )
 
-// The cut ends while the call is in time. The call then loses its turn, and its wait to try again makes it late.
+// The cut ends while the call is in time. The call then loses its turn, and its wait to try again must not make it late.
 func TestARetagThatIsCutOffBrieflyOutlastsASwap(t *testing.T) {
 	s := newVersionScene(t)
 	s.save("first")
@@ -22,5 +21,5 @@ func TestARetagThatIsCutOffBrieflyOutlastsASwap(t *testing.T) {
 		refusal = end()
 		s.Run(time.Second)
 	}
-	known.Bug(t, only(t, coord.ErrLate, refusal))
+	succeeds(t, refusal)
 }

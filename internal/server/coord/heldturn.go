@@ -113,6 +113,27 @@ func (p *Pulse) setTurn(ballot record.Ballot) (held record.Ballot) {
 	return held
 }
 
+// Beside returns a Coordinator for the reads of a call that has a Pulse, which may be nil. If one of those needs a
+// round on the Pulse's key, the Pulse gives up the turn for which that round would wait.
+func (c *Coordinator) Beside(p *Pulse) *Coordinator {
+	beside := *c
+	beside.pulse = p
+	return &beside
+}
+
+// takeHeldTurn returns the ballot that adoptTurn has kept for the round of a write without versions, or zero.
+func (w *writer) takeHeldTurn() (none record.Ballot) {
+	if !w.hasHeldTurn() {
+		return none
+	}
+	w.heldTurn = w.takePlace()
+	return w.heldTurn
+}
+
+func (w *writer) hasHeldTurn() bool {
+	return w.If != nil && !w.versioned() && w.placeKept.Window == w.window.Num
+}
+
 // Below returns a Coordinator whose ballots are dated before the turn that a Pulse holds, if that is high enough.
 func (c *Coordinator) Below(p *Pulse) *Coordinator {
 	if p == nil {

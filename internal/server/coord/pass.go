@@ -19,7 +19,8 @@ func (w *writer) pass() (err error) {
 	if w.Bytes != nil && asked != looking {
 		w.Bytes.Send()
 	}
-	inRound := asked == promising // a bid that wins counts as a round too, but has found another write's value
+	// A bid that wins counts as a round too, but has found another write's value. So has the round in a held turn.
+	inRound := asked == promising && !w.hasHeldTurn()
 	asked, ballot, t, err := w.ask(asked)
 	outbid := asked == promising && w.If == nil && errors.Is(err, errBelowPromise)
 	if err != nil && !outbid {
@@ -85,6 +86,9 @@ func (w *writer) nextStep() step {
 	if w.versioned() {
 		return w.nextVersionedStep()
 	}
+	if w.hasHeldTurn() {
+		return promising // nothing renews that turn any more
+	}
 	placed := w.placedIn == w.key.Bucket && w.floor <= w.Value.Ballot.Window
 	if w.next == announcing && (w.exposure != unsent || placed) {
 		return keeping
@@ -116,7 +120,9 @@ func (w *writer) ask(s step) (_ step, ballot record.Ballot, t *findings, err err
 		t, err = w.query(q)
 	case promising:
 		w.needRound() // in case this one is lost
-		ballot = w.choose(w.id, w.markedAttempt())
+		if ballot = w.takeHeldTurn(); ballot.IsZero() {
+			ballot = w.choose(w.id, w.markedAttempt())
+		}
 		t, err = w.prepare(ballot, w.seen, fromAll)
 	case bidding:
 		return w.askBid(q)

@@ -133,7 +133,7 @@ func (s *Sight) FitsBefore(head *record.Record) bool {
 // RetagHead commits a key's winner again, with the tags if it is still what was seen (rule T1), and returns it.
 func (c *Coordinator) RetagHead(r *Retag) (head record.Record, err error) {
 	o := c.newOp(ByID(r.Key)).above(r.Seen.Ballot)
-	o.counter = max(o.counter, r.Copy.Counter)
+	o.counter, o.inTime = max(o.counter, r.Copy.Counter), r.InTime
 	err = o.run(func() (err error) {
 		if r.hasLeft(o.window.Num) {
 			return ErrReservationExpired

@@ -67,6 +67,7 @@ func (s *Service) Complete(c access.Caller, req Completion) (file record.Record,
 	if err == nil && !reserved && req.If == nil && req.Copy == nil {
 		req.pulse = m.Records.PulseInLine(sight, waited, m.writeID(req.ETag)) // the claim takes two syncs
 		defer req.pulse.Stop()
+		m = m.beside(req.pulse)
 	}
 	if err == nil && !reserved {
 		seen, err = m.countInTime(m.PartsPrefix(), waited)
@@ -152,8 +153,10 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 		if err := m.refuse(req, present); err != nil {
 			return err
 		}
-		// Where every write keeps a lineage, that can show that none of those since the claim has made the file.
-		if present.Origin.Above(held.First) && (present.History == nil || m.mayBeMade(present, &held)) {
+		// Where every write since the claim has kept a lineage, that can show that none of them has made the file.
+		// Without versions a new claim will do as well, unless the call would lose the turn that its pulse holds.
+		claimsAnew := present.History == nil && req.pulse == nil
+		if present.Origin.Above(held.First) && (claimsAnew || m.mayBeMade(present, &held)) {
 			return errPassed
 		}
 		// Tidy must not delete a part that a late Complete then names. This check runs after the round has left its promise.
@@ -260,6 +263,14 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 	}
 	held, err = m.below(req.pulse).takeClaim(held, req, present.Ballot)
 	return file, held, err
+}
+
+// beside returns a handle whose reads do not wait for the turn that a Pulse holds.
+func (m *multipart) beside(p *coord.Pulse) *multipart {
+	handle, pass := *m, *m.Pass
+	pass.Records = pass.Records.Beside(p)
+	handle.Pass = &pass
+	return &handle
 }
 
 // below returns a handle whose claim leaves the file free to take the turn that a Pulse holds.
