@@ -10,6 +10,7 @@
 
 **Fix.** The pulse also holds the turn of a key that was last saved with a condition, or whose tags were changed. The Complete's round runs under that ballot. A lineage shows that the writes ahead of it have not made its file, so it needs no second claim.
 If its own read of the key needs a round, the pulse gives the turn up. That read would otherwise wait for 10 s, which could also happen with versions.
+At first the read began such a round too soon, if its server had yet to learn that the disks were slow. It now waits at the owners for the rival's turn to end.
 
 Of 40 Completes in the simulator, so many were refused beside one client that writes every 100 ms:
 

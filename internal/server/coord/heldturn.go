@@ -121,6 +121,22 @@ func (c *Coordinator) Beside(p *Pulse) *Coordinator {
 	return &beside
 }
 
+func (o *op) hasPulse() bool { return o.pulse != nil && o.pulse.first.key == o.key }
+
+// outwait has a read beside a Pulse wait for the end of a round's turn, once for each promise, and reports whether it has.
+// The owners know better than this server how long their syncs take. It stands just behind that round, and so ahead of
+// the turn that the Pulse holds.
+func (r *reader) outwait(promise record.Ballot) bool {
+	if !r.hasPulse() || promise == r.outwaited || promise.Window != r.window.Num {
+		return false
+	}
+	r.outwaited = promise
+	behind := record.Ballot{Window: promise.Window, Counter: promise.Counter + 1, Write: r.newWriteID()}
+	_, _ = r.query(question{intent: wire.Turn, ballot: behind}) // the next look fails too, if this does
+	r.withdraw(behind)
+	return true
+}
+
 // takeHeldTurn returns the ballot that adoptTurn has kept for the round of a write without versions, or zero.
 func (w *writer) takeHeldTurn() (none record.Ballot) {
 	if !w.hasHeldTurn() {

@@ -17,6 +17,8 @@ type reader struct {
 	// met is the first promise that the read has found. earlier is the last head that it has seen from then on.
 	met     record.Ballot
 	earlier *record.Record
+	// outwaited is the last promise that outwait has had.
+	outwaited record.Ballot
 }
 
 // decidedSince returns a head that the read has seen, if a later one has it in its lineage (rule V13). Rounds on a
@@ -51,7 +53,7 @@ func (r *reader) pass() (record.Record, error) {
 		}
 	}
 	if t.contested() {
-		if r.giveWay(r.Coordinator, t.promise) {
+		if r.giveWay(r.Coordinator, t.promise) || r.outwait(t.promise) {
 			return record.Record{}, errAgain
 		}
 		return r.rewrite(t, fromAll, unchanged)
