@@ -2,13 +2,10 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/known"
-	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/server/access"
 )
 
 func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
@@ -25,36 +22,5 @@ func TestARebootedServerServesBesideADeadOwner(t *testing.T) {
 	}
 	s.boot(b)
 	s.mustServe(put, c)
-	known.Bug(t, broken)
-}
-
-func TestNoServerPublishesAFileOnceItsPolicyHasBeenRemoved(t *testing.T) {
-	s := scripted(t, 7, time.Hour, "b")
-	others := s.nonOwners()
-	owners := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(others, n) })
-	setPolicy := func(policy *config.Policy) {
-		s.do(t, others[0], func(c *session) error {
-			return c.SetOption(access.Caller{}, "b", config.ItsPolicy, config.Options{Policy: policy})
-		})
-	}
-	publishes := func() (public bool) {
-		_ = s.try(owners[0], func(c *session) error { // a refusal publishes nothing
-			cfg, err := c.Recent()
-			public = err == nil && cfg.BucketNamed("b").Publishes("f")
-			return err
-		})
-		return public
-	}
-	setPolicy(&config.Policy{Text: "{}", Public: []string{"*"}})
-	s.Run(aWhile)
-	if !publishes() {
-		t.Fatal("the policy makes nothing public")
-	}
-	s.cutApart(owners...)
-	setPolicy(nil)
-	var broken error
-	if publishes() {
-		broken = errors.New("a server behind a cut serves the file to everybody")
-	}
 	known.Bug(t, broken)
 }

@@ -14,8 +14,14 @@ func keyMutants() []scriptedMutant {
 		narrow  = "TestNoOperationGetsPastAPrefixOrAnExpiry"
 		public  = "TestStrangersOnlyDownloadWhatIsPublic"
 		wrong   = "with the tags"
+
+		outlast, unpublish = "server/access/outlast.go", "TestNoServerPublishesAFileOnceItsPolicyHasBeenRemoved"
 	)
 	return []scriptedMutant{
+		{"policy-outlasts-no-comparison", sim, unpublish, "with 1 servers cut off, one serves",
+			one(outlast, "now+recentFor+rateMargin", "now")},
+		{"policy-outlasts-no-anchor", sim, unpublish, "with 2 servers cut off, one serves",
+			one(outlast, "now+anchoredFor+rateMargin", "now+recentFor+rateMargin")},
 		{"t1-tag-any-winner", sim, "TestASaveThatOvertakesARetagKeepsItsOwnTags", wrong,
 			one(call, "t.sight.Precedes(v)", "false")},
 		{"t1-hide-beneath-an-earlier-save", sim, "TestARetagHidesBeneathNoAbandonedSave", wrong,

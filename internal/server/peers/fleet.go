@@ -66,7 +66,10 @@ func (p *Peers) noteDown(before, after []config.ServerID, now time.Duration) {
 
 // Gone reports whether a server is known to be down: for goneAfter, neither the controller nor this server has heard it.
 // Either alone may be the one that is cut off.
-func (p *Peers) Gone(id config.ServerID) bool {
+func (p *Peers) Gone(id config.ServerID) bool { return p.GoneFor(id, goneAfter) }
+
+// GoneFor is Gone for another span.
+func (p *Peers) GoneFor(id config.ServerID, span time.Duration) bool {
 	if !slices.Contains(p.Fleet().Down, id) {
 		return false // without the lock, since every phase asks
 	}
@@ -74,7 +77,7 @@ func (p *Peers) Gone(id config.ServerID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := p.known[id]
-	return k != nil && k.downSince != 0 && k.unansweredSince != 0 && now-max(k.downSince, k.unansweredSince) >= goneAfter
+	return k != nil && k.downSince != 0 && k.unansweredSince != 0 && now-max(k.downSince, k.unansweredSince) >= span
 }
 
 func (p *Peers) ping(id config.ServerID, timeout time.Duration) {
