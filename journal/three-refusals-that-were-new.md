@@ -41,3 +41,11 @@ Going on top could undo a later save. Hiding beneath could let an abandoned writ
 A safe fix exists, and was not built: the late value could record for how long its call had waited. That and the owner's age of the value would bound its arrival, with no clock compared. It needs a new field in records, to save one retry when two calls are both late.
 
 **Test.** `TestALongCopyHidesBeneathNoWriteThatWasHeldUpSinceBeforeIt` is expected to fail.
+
+## Three older bugs that were left
+
+Each was read, and no fix was tried.
+
+- **A retry's 412 beneath a plain save** (`TestARetriedCreateFindsItsWorkBeneathAPlainSave`). A plain save runs no round, so it cannot know which value it replaces. Rule L4 also takes a value with no lineage for a plain one. A fix would make every save a round.
+- **A rival that spills unheard** (`TestARivalThatSpillsUnheardStillSharesAFilesSecond`). Owners keep the spilled keys of one second only. Any bounded number of seconds has the same gap, and a file that is marked whenever its owners have forgotten fails conditions on its own date.
+- **A late call on a bucket with no rival** (`TestALateCallOnABucketWithNoRivalSucceeds`). The controller orders such calls by date. It would need the age of each bucket's last change by a monotonic clock, as owners have for keys.

@@ -292,8 +292,9 @@ func TestAnAbandonedLongCopyUndoesNoSaveBelowASwapThatLost(t *testing.T) {
 	s.net.Meddle = func(p *world.Packet) {
 		p.Reset = slices.ContainsFunc(blocked, func(r requests) bool { return r(p) })
 	}
-	saved := errors.New("the save has not ended")
-	s.on(saver, func(c *session) { saved = saveK("plain", nil)(c) })
+	var saved error
+	ended := false
+	s.on(saver, func(c *session) { saved, ended = saveK("plain", nil)(c), true })
 	await(a, "plain")
 	s.on(swapper, func(c *session) { _ = saveK("lost", ifAnything)(c) }) // its server dies
 	await(c, "lost")
@@ -306,7 +307,9 @@ func TestAnAbandonedLongCopyUndoesNoSaveBelowASwapThatLost(t *testing.T) {
 	blocked = nil
 	resume()
 	s.Run(coord.Prompt)
-	succeeds(t, errors.Join(saved, s.undoneBy(end)))
+	succeeds(t, s.undoneBy(end))
+	s.awaitOrFail(t, "the save's end", func() bool { return ended }) // on some seeds that takes a second
+	succeeds(t, saved)
 }
 
 // The floor passes a delete, and the owners forget it, between two answers to the pulse.
