@@ -313,6 +313,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A rewind that undid too much, or too little](a-rewind-that-undid-too-much.md)
 - [A standby after a break](a-standby-after-a-break.md)
 - [A rewind takes an older version for one that has gone](a-rewind-across-a-hole.md)
+- [A rewind guessed at a standby, after a restore of some files, and before format 6](a-rewind-that-guessed.md)
 - [Uploads that the Go client gave up](uploads-that-the-go-client-gave-up.md)
 - [A slow DeleteObjects refused busy keys, and other calls that a fault failed](a-slow-deleteobjects-refused-busy-keys.md)
 - [A reserved copy was dated at its start](a-reserved-copy-was-dated-at-its-start.md)

@@ -27,6 +27,7 @@ type rewinding struct {
 	u      user
 	bucket string
 	to     time.Time
+	ids    map[byte]string // of the versions that a story has saved
 }
 
 // outwaitClockError has whatever follows dated after all that came before.

@@ -75,6 +75,8 @@ func standbyMutants() []scriptedMutant {
 			one(versions, "return c.edit(api.VersionEdit{Placing: record.Placing{CopyOf: whole}})", "return nil")},
 		{"s7-go-on-over-any-head", sim, "TestAWorkerThatPausesBetweenVersionsAddsNoneTwice", differ,
 			one(versions, " || !c.isOurs(&slot.Present)", "")},
+		{"s7-own-tenures", sim, "TestACopyIsNotCurrentWhileAVersionThatTheStandbyMissedWas", "has the tenure",
+			one("server/coord/versions.go", "w.Value.AdoptTenure(w.Placing.Tenure)", "_ = w")},
 		{"s7-only-new-versions", sim, old, differ, one(versions, " && source.Head().Edited <= copyOf.Date()", "")},
 		{"s7-resync-by-current-version", sim, old, differ,
 			one("server/changes/reads.go", "r.State().String()", "r.Source().String()")},

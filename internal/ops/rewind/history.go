@@ -26,16 +26,20 @@ func (h *history) add(v *remote.Version, to time.Time) {
 	}
 }
 
+// past is what is known of a bucket's time before format 6, whose versions have no tenures.
+type past struct {
+	// restored and copied say that a restore, or a standby's worker, may have written some of those versions.
+	restored, copied bool
+}
+
 // isCertain reports whether no version that has gone since can have been current at the time.
-func (h *history) isCertain(to time.Time) bool {
+func (h *history) isCertain(to time.Time, bucket past) bool {
 	key, then := h.now.BatonTenure, h.then.BatonTenure
 	switch {
 	case h.then.ID == "" && key.Born != 0:
 		return isAfter(key.Born, to)
 	case h.then.ID == "": // the key's versions began before format 6
-		return key.Cut <= h.oldest && !h.laterNull
-	case !isAfter(key.Cut, to):
-		return true
+		return key.Cut <= h.oldest && !h.laterNull && !bucket.restored
 	case isAfter(then.Back, to) && !isAfter(then.Away, to):
 		return false
 	case h.then.IsLatest:
@@ -43,6 +47,6 @@ func (h *history) isCertain(to time.Time) bool {
 	case then.Until != 0:
 		return isAfter(then.Until, to)
 	}
-	// It was replaced before format 6. What has gone is put down to a rule, if that could explain it: rules take the oldest.
-	return h.then.BatonWritten == h.oldest && !h.laterNull
+	// It was replaced before format 6, so nothing says by which version. A standby's cut tells only of its own losses.
+	return !isAfter(key.Cut, to) && !bucket.copied
 }

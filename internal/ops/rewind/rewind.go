@@ -54,6 +54,7 @@ type run struct {
 	Order
 	store *remote.Store
 	began int64 // by the cluster's clock, in Unix nanoseconds
+	past  past
 
 	mu     sync.Mutex
 	result Result
@@ -73,6 +74,7 @@ func Run(ctx context.Context, store *remote.Store, order Order) (*Result, error)
 		return nil, cmp.Or(err, remote.ErrNoGuards)
 	}
 	r := &run{Order: order, store: store, began: state.Now}
+	r.past = past{restored: state.Snapshot != "" || state.ByMirror, copied: state.Twin.Cluster != 0}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers + 1)
 	group.Go(func() error {
@@ -104,7 +106,7 @@ func (r *run) eachKey(ctx context.Context, visit func(history)) error {
 }
 
 func (r *run) putBack(ctx context.Context, h *history) error {
-	if !h.isCertain(r.To) {
+	if !h.isCertain(r.To, r.past) {
 		return r.note(h.now.Key, nil, errGone)
 	}
 	count := &r.result.Restored

@@ -40,6 +40,7 @@ type versionCopy struct {
 	// unless is the Source for which head came without its bytes.
 	unless record.Source
 	record.Histories
+	sourceTenures
 }
 
 func (a Attempt) copyVersions(slot *remote.Slot) error {
@@ -52,7 +53,7 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 		return err
 	}
 	defer head.Close()
-	c.head = head
+	c.head, c.sourceTenures = head, sourceTenures{ofHead: head.Record.ForCopy(), cut: head.Record.Head().Cut.Date()}
 	if a.showsLoss(&slot.Present, &head.Record) {
 		return errKept
 	}
@@ -131,8 +132,8 @@ func (c *versionCopy) isReleased(v record.Listed) bool {
 func (c *versionCopy) readHistories() (err error) {
 	present, source := &c.slot.Present, &c.head.Record
 	copyOf := present.Head().CopyOf
-	onlyAdded := !copyOf.IsZero() && source.Head().Edited <= copyOf.Date()
-	if onlyAdded && present.HasVersion() && c.isUndamaged() {
+	c.onlyAdded = !copyOf.IsZero() && source.Head().Edited <= copyOf.Date()
+	if c.onlyAdded && present.HasVersion() && c.isUndamaged() {
 		newest := present.Head().Listed(present)
 		if c.Want, err = c.list(c.sourcePage, source, newest.Date()); err != nil {
 			return err
@@ -335,6 +336,7 @@ func (c *versionCopy) add(v *reading, placing record.Placing) error {
 		return nil
 	}
 	original.Of.Version = record.VersionRef{ID: v.ID}.String() // for any further read of it
+	placing.Tenure = c.tenureOfNext(&original.Record)
 	original.Record.Place(placing)
 	if err := c.Transfer(c.slot, original); err != nil {
 		return err
@@ -397,6 +399,9 @@ func (c *versionCopy) edit(edit api.VersionEdit) error {
 		return err
 	}
 	edit.Placing.CopiedAfter = uint64(c.Break)
+	if !edit.Placing.CopyOf.IsZero() && c.CanMend { // the two heads then have the same version
+		edit.Placing.Tenure = c.ofHead
+	}
 	origin, err := c.Edit(c.slot, edit)
 	c.isOurs = func(present *record.Record) bool { return present.Origin == origin }
 	return err

@@ -12,7 +12,8 @@ type Placing struct {
 	CopyOf      Ballot
 	CopiedAfter uint64
 	// Fills, unless it is zero, is the id that an edit's head awaits, or under which a copy becomes a row with the Tenure.
-	Fills  Ballot `json:",omitzero"`
+	Fills Ballot `json:",omitzero"`
+	// Without Fills, Tenure is for AdoptTenure.
 	Tenure Tenure `json:",omitzero"`
 }
 

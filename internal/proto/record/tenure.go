@@ -40,8 +40,6 @@ func (r *Record) NoteTenure(last, heir *Record, restored bool) {
 	written := r.Source().Origin.Date()
 	switch {
 	case !r.HasVersion():
-	case !last.HasVersion() && restored:
-		next.Born = longAgo
 	case !last.HasVersion():
 		next.Born = written
 	case r.VersionID() == last.VersionID():
@@ -57,5 +55,45 @@ func (r *Record) NoteTenure(last, heir *Record, restored bool) {
 		if row := r.Carried(); row != nil {
 			row.History.Tenure = Tenure{Until: written, Away: old.Away, Back: old.Back}
 		}
+	}
+	if restored && r.HasVersion() {
+		next.Born = longAgo
+	}
+}
+
+// ForCopy returns what the source's head tells a standby, which may have missed versions that have gone.
+func (r *Record) ForCopy() Tenure {
+	t := r.Tenure()
+	return Tenure{Away: t.Away, Back: t.Back, Born: cmp.Or(t.Born, longAgo)}
+}
+
+// UntilAtStandby returns how long a standby may take its head for the current version, given that version's row at the
+// source. The row is the zero Record if it could not be read.
+func (r *Record) UntilAtStandby(row *Record) int64 {
+	have, want := r.Tenure(), row.Tenure()
+	switch {
+	case want.Until == 0:
+		return r.Source().Origin.Date()
+	case want.Back != 0 && (want.Away != have.Away || want.Back != have.Back):
+		return max(want.Away, r.Source().Origin.Date())
+	}
+	return want.Until
+}
+
+// AdoptTenure narrows what NoteTenure has noted of a standby's head by what its source knows.
+// The source's Until is for the row that the head carries.
+func (r *Record) AdoptTenure(source Tenure) {
+	if !r.HasVersion() {
+		return
+	}
+	t := &r.History.Tenure
+	if source.Born != 0 {
+		t.Born = min(cmp.Or(t.Born, source.Born), source.Born)
+	}
+	if source.Back != 0 {
+		t.Away, t.Back = source.Away, source.Back
+	}
+	if row := r.Carried(); row != nil && source.Until != 0 {
+		row.History.Tenure.Until = min(row.History.Tenure.Until, source.Until)
 	}
 }

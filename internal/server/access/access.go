@@ -169,7 +169,7 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 		return p.Allows(bucket, Write)
 	}
 	p.Caller.Keeps.guard(&w)
-	w.OthersFirst, w.Restores = p.Caller.Warrant != nil, p.Caller.Fills
+	w.OthersFirst, w.Restores = p.Caller.Warrant != nil, p.Caller.restores()
 	w.Outlasted = p.Caller.Outlasted != nil && p.Caller.Outlasted()
 	if !p.MayDestroy() {
 		w.Under = requireVersions

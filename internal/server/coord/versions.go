@@ -162,8 +162,12 @@ func (w *writer) succeed(winner *record.Record) {
 }
 
 func (w *writer) noteTenure(winner, heir *record.Record) {
-	if w.config.Format >= format.Six {
-		w.Value.NoteTenure(winner, heir, w.Restores)
+	if w.config.Format < format.Six {
+		return
+	}
+	w.Value.NoteTenure(winner, heir, w.Restores)
+	if w.Placing.Fills.IsZero() {
+		w.Value.AdoptTenure(w.Placing.Tenure)
 	}
 }
 
