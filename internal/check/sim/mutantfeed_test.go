@@ -42,6 +42,8 @@ func feedMutants() []scriptedMutant {
 			one(hints, "req.Scope.Has(h.Key) {", "req.Scope.Has(h.Key) && h.Stamp >= cfg.RouteOf(h.Key).Floor() {")},
 		{"f1-by-the-ballots-window", "store/records", "TestWhichChangesAreHints", "is a hint",
 			one(log, "next.Stamp >= floor", "next.Ballot.Window >= floor")},
+		{"f1-hint-at-an-absence", "store/records", "TestWhichChangesAreHints", "is a hint",
+			one(log, "!next.IsKept() && next.Origin.IsZero()", "false")},
 		{"f1-a-move-floods", sim, late, "a move has yielded", one(merge, "Floor: u.Floor,", "")},
 
 		{"f2-old-config", sim, "TestAPassWithAnOldConfigResolvesNothing", missed,

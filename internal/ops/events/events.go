@@ -52,7 +52,7 @@ type Options struct {
 type follower struct {
 	Options
 	*state
-	posted        recent
+	posted        postedEvents
 	saved, warned time.Time
 }
 
@@ -64,7 +64,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer st.close()
-	f := &follower{Options: o, state: st, warned: time.Now()}
+	f := &follower{Options: o, state: st, posted: postedEvents{db: st.known.db}, warned: time.Now()}
 	for first := true; ; first = false {
 		more, err := f.round(ctx)
 		switch {
@@ -106,7 +106,9 @@ func (f *follower) round(ctx context.Context) (more bool, _ error) {
 	}
 	isFirst := len(f.Checkpoint) == 0
 	f.Checkpoint = passed.Checkpoint
+	f.noteSalvages(passed.Salvages)
 	f.owe(passed.Resync)
+	f.Salvaging = f.Salvaging && passed.Behind > 0
 	if len(passed.Resync) > 0 {
 		f.Log.Warn("listing files, since the change logs do not reach back far enough", "routes", len(passed.Resync))
 		if err := f.save(); err != nil { // or a later listing would take this one's keys for its own
@@ -152,19 +154,34 @@ func (f *follower) resync(ctx context.Context) error {
 			return err
 		}
 	}
-	f.posted.forget(page.Files) // a listing is posted whole
-	if err := f.postChanges(ctx, page.Files); err != nil {
+	f.noteSalvages(page.Salvages)
+	if err := f.postAll(ctx, page.Files, page.Files); err != nil { // a listing is posted whole
 		return err
 	}
 	owed.From = page.Next
 	if len(page.Next) > 0 {
 		return nil
 	}
-	if err := f.postMissedDeletes(ctx, owed.Range, owed.Since); err != nil {
+	if err := f.endListing(ctx, owed); err != nil {
 		return err
 	}
 	f.Owed = f.Owed[1:]
 	return nil
+}
+
+// endListing deals with the known files that a listing lacks. After a salvage those may be lost and not deleted,
+// and the app may have their last copies.
+func (f *follower) endListing(ctx context.Context, l *listing) error {
+	if !l.Salvaged {
+		return f.postMissedDeletes(ctx, l.Range, l.Since)
+	}
+	return f.known.unseen(l.Range, l.Since, func(gone []api.FileChange) error {
+		for _, c := range gone {
+			f.Log.Warn("a file has gone, and gets no event, since a salvage may have lost it",
+				"bucket", f.buckets[c.Bucket].Name, "key", c.Key)
+		}
+		return f.known.remove(gone)
+	})
 }
 
 // endBucket posts the last events of a deleted bucket, since those of a later one of its name have sequencers of their own.
@@ -188,35 +205,36 @@ func (f *follower) postMissedDeletes(ctx context.Context, r api.KeyRange, since 
 	return f.known.unseen(r, since, func(deletes []api.FileChange) error { return f.postChanges(ctx, deletes) })
 }
 
-// postChanges leaves out those that have just been posted, those of a bucket that has ended, and those of files that the
+// postChanges leaves out those that have been posted, those of a bucket that has ended, and those of files that the
 // webhook cannot know: one that was never stored, or one whose bucket has come and gone between two passes.
 func (f *follower) postChanges(ctx context.Context, all []api.FileChange) error {
 	changes := slices.DeleteFunc(slices.Clone(all), func(c api.FileChange) bool { return !f.isLive(c.Bucket) || c.Sequencer == "" })
-	if err := f.known.add(changes, f.Resyncs); err != nil {
+	fresh, err := f.posted.without(changes)
+	if err != nil {
 		return err
 	}
-	var records []Record
-	for _, c := range changes {
-		if f.posted.add(c) {
-			records = append(records, recordOf(f.Region, f.buckets[c.Bucket].Name, c))
+	return f.postAll(ctx, changes, fresh)
+}
+
+// postAll notes the files that have been seen, and posts those that are due.
+func (f *follower) postAll(ctx context.Context, seen, due []api.FileChange) error {
+	if err := f.known.add(seen, f.Resyncs); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(due, maxBatch) {
+		records := make([]Record, len(batch))
+		for i, c := range batch {
+			records[i] = recordOf(f.Region, f.buckets[c.Bucket].Name, c)
+		}
+		if err := f.post(ctx, records); err != nil {
+			return err
 		}
 	}
-	if err := f.post(ctx, records); err != nil {
-		return err
-	}
-	return f.known.remove(changes)
+	return errors.Join(f.known.remove(seen), f.posted.add(due))
 }
 
 func (f *follower) post(ctx context.Context, records []Record) error {
-	for len(records) > 0 {
-		batch := records[:min(len(records), maxBatch)]
-		attempt := func() error { return f.Webhook.post(ctx, batch) }
-		if err := f.persist(ctx, "post to the webhook", attempt); err != nil {
-			return err
-		}
-		records = records[len(batch):]
-	}
-	return nil
+	return f.persist(ctx, "post to the webhook", func() error { return f.Webhook.post(ctx, records) })
 }
 
 // persist repeats an attempt until it succeeds, the context ends, or the cluster refuses it for good.

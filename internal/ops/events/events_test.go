@@ -16,7 +16,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
@@ -168,7 +167,7 @@ func TestADeleteThatTheLogsHaveForgottenGetsItsEvent(t *testing.T) {
 	f.refuse("gone", http.StatusBadGateway)
 	f.mustPost("ink/", "ink/kept", "ink/behind+the+listing")
 	f.status = nil
-	f.mustPost("ink/behind+the+listing", "ink/gone deleted 101")
+	f.mustPost("ink/gone deleted 101")
 	f.mustPost()
 
 	hash := record.Hash("kept")
@@ -217,15 +216,48 @@ func TestAnEventHasS3sForm(t *testing.T) {
 }
 
 func TestAnEventIsNotRepeatedAfterARestart(t *testing.T) {
-	f := newFixture(t, api.Passed{Changes: stored("a")})
-	f.mustPost("ink/a")
-	f.passes, f.taken = append(f.passes, api.Passed{Changes: stored("a")}), nil // a move has brought its hint again
-	if err := f.run(); err != nil {
-		t.Fatal(err)
+	changes := append(stored("a"), deleted("b"))
+	f := newFixture(t, api.Passed{Changes: changes})
+	f.mustPost("ink/a", "ink/b deleted 200")
+	f.passes = append(f.passes, api.Passed{Changes: changes}, api.Passed{Changes: []api.FileChange{deleted("a")}}) // a move repeats hints
+	f.mustPost("ink/a deleted 200")
+}
+
+func TestAnEventIsRememberedForHoursAndThenForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, err := openKnown(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer files.db.Close()
+		posted := postedEvents{db: files.db}
+		err = posted.add(stored("a"))
+		for _, want := range []int{0, 1} {
+			time.Sleep(postedFor)
+			err = errors.Join(err, posted.add(nil))
+			if fresh, unread := posted.without(stored("a")); len(fresh) != want || errors.Join(err, unread) != nil {
+				t.Errorf("%d events are due, want %d; the error is %v", len(fresh), want, errors.Join(err, unread))
+			}
+		}
+	})
+}
+
+func TestOnlyTheListingsThatFollowASalvagePostNoDeletes(t *testing.T) {
+	all := []api.KeyRange{{Bucket: 1, To: math.MaxUint64}}
+	for name, c := range map[string]struct {
+		passes []api.Passed
+		ofPage uint64
+	}{
+		"at once":               {passes: []api.Passed{{Salvages: 7, Resync: all}}},
+		"some passes later":     {passes: []api.Passed{{Salvages: 7, Behind: 1}, {Behind: 1}, {Salvages: 7, Resync: all}}},
+		"during an earlier one": {passes: []api.Passed{{Resync: all}}, ofPage: 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, append([]api.Passed{{Changes: stored("kept", "lost")}}, c.passes...)...)
+			f.pages = []api.Resynced{{Files: stored("kept"), Salvages: c.ofPage}}
+			f.mustPost("ink/kept", "ink/lost", "ink/", "ink/kept")
+			f.passes, f.pages = append(f.passes, api.Passed{Salvages: 7}, api.Passed{Salvages: 7, Resync: all}), []api.Resynced{{}}
+			f.mustPost("ink/", "ink/kept deleted 101")
+		})
 	}
-	var broken error
-	if len(f.taken) > 0 {
-		broken = fmt.Errorf("the webhook has taken %q again", f.taken)
-	}
-	known.Bug(t, broken)
 }

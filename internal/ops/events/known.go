@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"baton.example/baton/internal/proto/api"
@@ -22,14 +23,18 @@ import (
 type knownFiles struct{ db *pebble.DB }
 
 const (
-	knownDir = "files"
+	knownDir   = "files"
+	cacheBytes = 64 << 20
 	// nameAt and sequencerAt are offsets in a row's key and its value.
 	nameAt, sequencerAt = 16, 8
 )
 
 func openKnown(stateDir string) (knownFiles, error) {
 	path := filepath.Join(stateDir, knownDir)
-	db, err := pebble.Open(path, pebblefs.ToolOptions(vfs.Default, knownLog{pebble.DefaultLogger, stateDir}))
+	options := pebblefs.ToolOptions(vfs.Default, knownLog{pebble.DefaultLogger, stateDir})
+	// Each new event looks for a row of postedEvents that is not there.
+	options.Levels[0].FilterPolicy, options.CacheSize = bloom.FilterPolicy(10), cacheBytes
+	db, err := pebble.Open(path, options)
 	if err != nil {
 		return knownFiles{}, fmt.Errorf("opening %s: %w", path, err)
 	}

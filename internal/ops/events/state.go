@@ -40,12 +40,18 @@ type place struct {
 	Owed       []listing  `json:"owed,omitempty"`
 	// Resyncs counts the passes that have asked for listings.
 	Resyncs uint64 `json:"resyncs,omitempty"`
+	// Salvages is the highest that the cluster has told. Salvaging is set from its rise until a pass has resolved every
+	// route, which follows the last resync that the salvage calls for.
+	Salvages  uint64 `json:"salvages,omitempty"`
+	Salvaging bool   `json:"salvaging,omitempty"`
 }
 
 type listing struct {
 	api.Resync
 	// Since is what Resyncs became when the listing was asked for.
 	Since uint64 `json:"since,omitempty"`
+	// Salvaged says that the range may have lost files.
+	Salvaged bool `json:"salvaged,omitempty"`
 }
 
 type bucket struct {
@@ -153,17 +159,28 @@ func (s *state) allDeleted() bool {
 	return true
 }
 
+func (s *state) noteSalvages(salvages uint64) {
+	if salvages <= s.Salvages {
+		return
+	}
+	s.Salvages, s.Salvaging = salvages, true
+	for i := range s.Owed {
+		s.Owed[i].Salvaged = true
+	}
+}
+
 // owe adds listings, and drops those of deleted buckets. One of the same range that is under way begins again.
 func (s *state) owe(ranges []api.KeyRange) {
 	again := map[api.KeyRange]bool{}
 	for _, r := range ranges {
 		again[r] = true
 	}
+	salvaged := s.Salvaging || slices.ContainsFunc(s.Owed, func(l listing) bool { return l.Salvaged })
 	s.Owed = slices.DeleteFunc(s.Owed, func(l listing) bool { return again[l.Range] || !s.isLive(l.Range.Bucket) })
 	if len(ranges) > 0 {
 		s.Resyncs++
 	}
 	for _, r := range ranges {
-		s.Owed = append(s.Owed, listing{api.Resync{Range: r, Prefix: s.Follows.Prefix}, s.Resyncs})
+		s.Owed = append(s.Owed, listing{api.Resync{Range: r, Prefix: s.Follows.Prefix}, s.Resyncs, salvaged})
 	}
 }

@@ -44,6 +44,8 @@ type Passed struct {
 	// Resolved is the Sent of an earlier pass or of this one, or zero. A consumer that has applied this pass, and its
 	// resyncs, has every write that was acknowledged or read before then.
 	Resolved time.Time `json:"resolved,omitzero"`
+	// Salvages changes with each salvage, and is zero before the first.
+	Salvages uint64 `json:"salvages,omitempty"`
 }
 
 // KeyRange is a record.Span.
@@ -93,4 +95,6 @@ type Resync struct {
 type Resynced struct {
 	Files []FileChange `json:"files"`
 	Next  []byte       `json:"next,omitempty"`
+	// Salvages is as in Passed, and from after the page was read.
+	Salvages uint64 `json:"salvages,omitempty"`
 }

@@ -177,7 +177,7 @@ func (p *pass) judge(j *judge, unread map[config.RouteID]bool) {
 			p.answer.Remaining = append(p.answer.Remaining, b.ID)
 		}
 	}
-	p.answer.Created = created
+	p.answer.Created, p.answer.Salvages = created, p.config.SalvageMark()
 	p.Config, p.Hash, p.Sent = p.config.Version, p.config.Hash, j.sent
 	p.LastBucket, p.Buckets, p.Stretches = p.config.LastBucket, buckets, stretches
 	if len(held) > 0 {

@@ -44,7 +44,7 @@ func (s *Service) Resync(c access.Caller, req api.Resync) (*api.Resynced, error)
 	if err := cmp.Or(err, s.gate.Pass(c).Allows(0, access.SignIn)); err != nil {
 		return nil, err
 	}
-	answer := &api.Resynced{Files: make([]api.FileChange, 0, len(page.Files))}
+	answer := &api.Resynced{Files: make([]api.FileChange, 0, len(page.Files)), Salvages: s.records.Config().SalvageMark()}
 	for _, f := range page.Files {
 		if key := (record.Key{Bucket: span.Bucket, Name: f.Name}); span.Has(key) && scope.Has(key) {
 			answer.Files = append(answer.Files, shown(s.records.Config(), c.Worker, changeOf(key, &f.Record), &f.Record))

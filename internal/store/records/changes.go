@@ -64,6 +64,9 @@ func (s *Store) Hints(after, upTo record.Seq, yield func(record.Seq, record.Hint
 
 // isHint is rule F1. The floor is that of the scan which brought the next record, or zero for a commit.
 func isHint(k record.Key, old, next *record.Record, floor record.WindowNum) bool {
+	if !next.IsKept() && next.Origin.IsZero() { // a round has committed an absence again, which would pass for a forgotten delete
+		return false
+	}
 	return !record.Internal(k.Name) && next.Ballot != old.Ballot && next.Stamp >= floor
 }
 

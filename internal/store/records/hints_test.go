@@ -8,6 +8,10 @@ import (
 
 func TestWhichChangesAreHints(t *testing.T) {
 	crossed := record.Record{Ballot: record.Ballot{Window: 1, Counter: 1}, Stamp: 2}
+	if isHint(record.Key{Bucket: 1, Name: "a"}, new(record.Record), &crossed, 0) {
+		t.Error("an absence that nobody has written is a hint")
+	}
+	crossed.Origin = crossed.Ballot
 	for _, c := range []struct {
 		what, name string
 		old        record.Record
