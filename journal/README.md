@@ -310,6 +310,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A month of one minute](a-month-of-one-minute.md)
 - [A restore that guessed at histories](a-restore-that-guessed-at-histories.md)
 - [A restore that revived settings](a-restore-that-revived-settings.md)
+- [What the restores of 0.5.0 left behind](what-old-restores-left.md)
 - [A rewind that undid too much, or too little](a-rewind-that-undid-too-much.md)
 - [A standby after a break](a-standby-after-a-break.md)
 - [A rewind takes an older version for one that has gone](a-rewind-across-a-hole.md)

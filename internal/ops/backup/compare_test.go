@@ -2,14 +2,12 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	knownbug "baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 )
 
@@ -88,21 +86,24 @@ func TestAComparisonWithAnOldSnapshotNamesLostTags(t *testing.T) {
 func TestAComparisonNamesAHistoryThatWasRestoredTwice(t *testing.T) {
 	s, etag := newSite(t), func(digit rune) string { return strings.Repeat(string(digit), 32) }
 	e := entryOf([]entry{{Key: "k", Version: "first", ETag: etag('1')}, {Key: "k", Version: "second", ETag: etag('2')}})
-	var present listed
-	for i, digit := range "1212" {
-		version := remote.Version{ID: fmt.Sprint(i), ETag: etag(digit), LastModified: time.Unix(100, 0)}
-		version.XMLName.Local = "Version"
-		present.versions = slices.Insert(present.versions, 0, version)
+	snapshot := &contents{head: &head{Snapshot: Snapshot{Name: "old"}}, planID: "plan"}
+	for _, test := range []struct {
+		history, mark string
+		named         int
+	}{{"1212", "old", 1}, {"121", "old", 1}, {"12", "old", 0}, {"1223", "old", 0}, {"1212", snapshot.mark(), 0}} {
+		var present listed
+		for i, digit := range test.history {
+			version := remote.Version{ID: fmt.Sprint(i), ETag: etag(digit), LastModified: time.Unix(100, 0)}
+			version.XMLName.Local = "Version"
+			present.versions = slices.Insert(present.versions, 0, version)
+		}
+		present.Look = present.versions[0].Look()
+		tally, err := s.vault(nil).run(t.Context(), s.options(Shard{}), func(ctx context.Context, j *job) error {
+			r := &restoration{job: j, snapshot: snapshot}
+			(&filling{restoration: r, state: remote.RestoreState{Snapshot: test.mark}}).compare(ctx, e, present)
+			return nil
+		})
+		must(t, err)
+		same(t, "the failures for "+test.history+" under the mark "+test.mark, len(tally.Failed), test.named)
 	}
-	present.Look = present.versions[0].Look()
-	tally, err := s.vault(nil).run(t.Context(), s.options(Shard{}), func(ctx context.Context, j *job) error {
-		(&filling{restoration: &restoration{job: j, snapshot: &contents{head: new(head)}}}).compare(ctx, e, present)
-		return nil
-	})
-	must(t, err)
-	var broken error
-	if len(tally.Failed) == 0 {
-		broken = errors.New("a key that has each version twice is not named")
-	}
-	knownbug.Bug(t, broken)
 }

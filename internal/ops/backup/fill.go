@@ -162,6 +162,8 @@ func (f *filling) compare(ctx context.Context, e *entry, present listed) {
 	case f.isOwn() && present.stopsShortOf(e), present.servesOneOf(e.Older),
 		e.Marker && present.Exists() && e.isLaterThan(present.Listed):
 		f.fail(ctx, f.bucket.Name, e.Key, errOlderIsCurrent)
+	case f.state.Snapshot != "" && f.state.Snapshot == f.snapshot.Name && present.repeatsOlderOf(e): // the mark of 0.5.0
+		f.fail(ctx, f.bucket.Name, e.Key, errRestoredTwice)
 	case !e.Marker && !present.Exists():
 		f.fail(ctx, f.bucket.Name, e.Key, errInUse)
 	case e.Marker:

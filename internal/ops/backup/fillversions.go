@@ -20,6 +20,8 @@ var (
 		"to keep that save and do without the snapshot's versions, use --bucket and --accept-loss")
 	errOlderIsCurrent = errors.New("its current version is one that the snapshot has as replaced or deleted: " +
 		"delete the file, and unless it is to stay deleted list its key in --only")
+	errRestoredTwice = errors.New("it has an old version again, which 0.5.0 may have restored twice: " +
+		"unless a user has saved that, remove the later copies by their ids")
 )
 
 // hasHistory reports whether an entry needs a bucket with versioning. Without that it would become the null version.
@@ -89,6 +91,18 @@ func (l *listed) lacksSomeOf(e *entry) bool {
 func (l *listed) stopsShortOf(e *entry) bool {
 	n, ok := l.restoredOf(e.versions())
 	return ok && l.Exists() && n == len(l.versions) && n <= len(e.Older) && !e.isRestoredAs(l.Look)
+}
+
+// repeatsOlderOf reports whether a key has one of an entry's noncurrent files more often than the entry does.
+func (l *listed) repeatsOlderOf(e *entry) bool {
+	surplus := map[string]int{}
+	for _, v := range l.versions {
+		surplus[v.ETag]++
+	}
+	for _, v := range e.versions() {
+		surplus[v.ETag]--
+	}
+	return slices.ContainsFunc(e.Older, func(v entry) bool { return !v.Marker && surplus[v.ETag] > 0 })
 }
 
 // servesOneOf reports whether the key's current file has the id of one of some versions.

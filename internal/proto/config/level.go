@@ -34,6 +34,7 @@ func (e *editor) raiseFormat(level format.Level) error {
 			marked.HasFormer = true
 			e.setServer(&marked)
 		}
+		e.doubtRestoredRules()
 	}
 	e.Format = level
 	return checkKnown(level)

@@ -104,6 +104,16 @@ func (e *editor) forgetOverruled(b *Bucket) {
 	}
 }
 
+// doubtRestoredRules is for the rise to format 6. Before that, a restore forgot the removals under its bucket's name.
+// A lifecycle rule that such a bucket lacks may have been removed, and would delete its files if an import brought it back.
+func (e *editor) doubtRestoredRules() {
+	for b := range e.BucketsByID() {
+		if (b.Restoring || b.Snapshot != "") && len(b.Lifecycle) == 0 {
+			e.rememberRemoved(ItsLifecycle, b.Name)
+		}
+	}
+}
+
 // forgetRemovals is for a bucket that a restore creates, which is the export's own again.
 func (e *editor) forgetRemovals(bucket string) {
 	forgotten := []Removable{WholeBucket}

@@ -1,10 +1,8 @@
 package config
 
 import (
-	"errors"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
@@ -62,7 +60,7 @@ func TestARemovalOutlastsARestoreOfFormat5(t *testing.T) {
 		}
 	}
 	apply(Delta{Format: format.Five, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}}})
-	apply(Delta{CreateBuckets: []NewBucket{{Name: "ink", Owners: owners}}})
+	apply(Delta{CreateBuckets: []NewBucket{{Name: "ink", Owners: owners}, {Name: "paper", Owners: owners}}})
 	for _, rules := range [][]LifecycleRule{{{}}, nil} {
 		var d Delta
 		d.ChangeOptions(c, c.BucketNamed("ink"), ItsLifecycle, func(o *Options) { o.Lifecycle = rules })
@@ -74,9 +72,10 @@ func TestARemovalOutlastsARestoreOfFormat5(t *testing.T) {
 	apply(Delta{DeleteBuckets: []record.BucketID{1}})
 	apply(Delta{CreateBuckets: []NewBucket{{Name: "ink", Owners: owners, Restoring: true}}})
 	apply(Delta{Format: format.Six})
-	var broken error
 	if !c.HasRemoved(ItsLifecycle, "ink") {
-		broken = errors.New("an import would bring the rule back")
+		t.Error("an import would bring the rule back")
 	}
-	known.Bug(t, broken)
+	if c.HasRemoved(ItsLifecycle, "paper") {
+		t.Error("a bucket that no restore has created could import no rule")
+	}
 }
