@@ -9,6 +9,8 @@
 
 **A regression.** At first the client offered this in a header that began with `X-Baton-`, which servers refuse if they do not know it. So no Complete had a reservation, and each stayed with one server. The test of the offer had a stub in the server's place, and the tester's script passed by that very accident. `TestStockClientsNoticeNoFaultBehindAGateway` failed by it now and then. The offer is now `Baton-May-Repeat`, which older servers ignore (`TestAServerReservesAComplete`).
 
+**On slow disks.** A tester (a model) then had 12 of 12 Completes refused at a gateway, with syncs of 80 ms and one save every 300 ms. That key was not busy by the rule, though its gaps were shorter than a Complete. The span is now 500 ms and 24 of the server's usual commits, up to 5 s.
+
 **Cost.** A second attempt at such a Complete is usually late, and is then refused if the key has been saved again, as one that a server has held up would be.
 
 **Tests.** `TestACompleteOfABusyKeyIsDatedAndOutlastsItsServer`, `TestWhichKeyIsTooBusyForTheReservationOfAComplete` and `TestAReservedPartThatIsSentAgainDoesNotWaitForItsLastSending`.

@@ -87,12 +87,14 @@ func (q *request) wouldStarve(size int64) bool {
 	return err == nil && len(present.Lineage) > 0 && !present.Blind && q.Now().Sub(modified(&present.Record)) < autosaveEvery
 }
 
-// A key is busy if it has had busyWrites within busySpan, and the last of them less than busyLately ago.
-// A write is dated before its wait in line.
+// A key is busy if it has had busyWrites within busySpan and busyCommits commits, and the last of them less than
+// busyLately ago. A write is dated before its wait in line. A reserved Complete needs a gap of about four commits
+// between two writes, so busyCommits has twice that for each gap.
 const (
-	busyWrites = 4
-	busySpan   = 500 * time.Millisecond
-	busyLately = 5 * time.Second
+	busyWrites  = 4
+	busySpan    = 500 * time.Millisecond
+	busyCommits = 8 * (busyWrites - 1)
+	busyLately  = 5 * time.Second
 )
 
 var errBusyKey = errors.New("the key's next write would end the reservation")
@@ -100,18 +102,18 @@ var errBusyKey = errors.New("the key's next write would end the reservation")
 // refuseBusyKey spares a Complete a reservation that would only make it late, if its client can do without one.
 // Its attempts take effect once by their claim on the upload.
 func (q *request) refuseBusyKey(present *record.Record) error {
-	if q.r.Header[extension.MayRepeatHeader] != nil && isBusy(present, q.Now()) {
+	if q.r.Header[extension.MayRepeatHeader] != nil && isBusy(present, q.Now(), q.Backend.CommitTime()) {
 		return errBusyKey
 	}
 	return nil
 }
 
-func isBusy(head *record.Record, now time.Time) bool {
+func isBusy(head *record.Record, now time.Time, commit time.Duration) bool {
 	if len(head.Lineage) < busyWrites-1 {
 		return false
 	}
 	first, last := time.Unix(0, head.Lineage[busyWrites-2].Date()), time.Unix(0, head.Origin.Date())
-	return last.Sub(first) < busySpan && now.Sub(last) < busyLately
+	return last.Sub(first) < min(busySpan+busyCommits*commit, busyLately) && now.Sub(last) < busyLately
 }
 
 // finalIfCondition marks a gateway's reservation whose condition has failed, so that it serves as the write's answer.
