@@ -41,3 +41,13 @@
 **Fix.** An origin below that ballot, with tags from after it, shows it too. The date then judges the tags, as on a server. The tester's script now has no refusal. It costs nothing.
 
 **Test.** `TestAGatewaysDeleteObjectsPassesAChangeOfTagsOnlyInTime`, which failed without the fix.
+
+## A key and its null version in one call
+
+**Found by** a tester (a model), with random sequences. At a quota of files, 7 of 20 such calls got 500 through a gateway, and none at a server. 0.5.0 failed all 20.
+
+**Cause.** A call that names a key both with and without a version stays with one server, but the test for that left out `null`.
+
+**Fix.** It counts `null` too. The tester's script now has no failure. Such a call fails if its server dies, as the manual already said.
+
+**Test.** `TestADeleteObjectsOfAKeyAndItsNullVersionIsNotReserved`, which failed without the fix.

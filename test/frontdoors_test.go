@@ -274,6 +274,20 @@ func TestEveryAttemptAtADeleteObjectsWithVersionsGivesTheSameAnswer(t *testing.T
 	same(t, "what is left", len(listed.Versions)+len(listed.DeleteMarkers), 0)
 }
 
+// One delete of the pair would wait for the other's turn, and a gateway that hedged meanwhile would doubt each refusal.
+func TestADeleteObjectsOfAKeyAndItsNullVersionIsNotReserved(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	must(t, c.user("s1").createBucket("inbox"))
+	for other, want := range map[string]int{"k": http.StatusNotImplemented, "other": http.StatusOK} {
+		order := "<Delete><Object><Key>k</Key><VersionId>null</VersionId></Object><Object><Key>" + other + "</Key></Object></Delete>"
+		r := c.signed("s1", http.MethodPost, "inbox?delete&"+extension.ReserveParam, strings.NewReader(order))
+		r.Header.Set(extension.SoleHeader, "true")
+		status, _ := send(r)
+		same(t, "the status beside a plain delete of "+other, status, want)
+	}
+}
+
 func TestASmallFormDatesFromItsLastByte(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})

@@ -114,7 +114,7 @@ func (q *request) noteNullMarker(key string, r *coord.Reservation) error {
 	return err
 }
 
-// mayReserveAll is false for a key that has both a removal by id and a plain delete, whose ballot that would pass.
+// mayReserveAll is false for a key that has both a removal of a version, even of null, and a plain delete, whose ballot that would pass.
 func (q *request) mayReserveAll(files []keyToDelete) bool {
 	plain := map[string]bool{}
 	for _, file := range files {
@@ -123,7 +123,7 @@ func (q *request) mayReserveAll(files []keyToDelete) bool {
 	// An older server would skip a removal that has no ballot, and an older gateway would get a doubt for each refusal.
 	understood := q.config.Format >= format.Six && q.r.Header[extension.SoleHeader] != nil
 	return !slices.ContainsFunc(files, func(file keyToDelete) bool {
-		return file.ETag != nil || file.byID() && (!understood || plain[file.Key])
+		return file.ETag != nil || file.byID() && !understood || file.VersionID != "" && plain[file.Key]
 	})
 }
 
