@@ -563,7 +563,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A save in doubt from before versioning](a-save-in-doubt-from-before-versioning.md)
 - [Two messages hid their point](two-messages-that-hid-their-point.md)
 - [A stray outlived its proof](a-stray-that-outlived-its-proof.md)
-- [A control member exited on a full disk](a-control-member-on-a-full-disk.md)
+- [A control member exits on a full disk (open)](a-control-member-on-a-full-disk.md)
 - [A cut that the status did not show](a-cut-that-status-did-not-show.md)
 - [An audit failed behind a cut](an-audit-behind-a-cut.md)
 - [A server was ready while every route refused](ready-while-every-route-refused.md)

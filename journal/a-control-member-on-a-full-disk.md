@@ -1,4 +1,4 @@
-# A control member exited on a full disk
+# A control member exits on a full disk
 
 **Found by** a developer (a model).
 
@@ -6,10 +6,14 @@
 
 **Cause.** The archive takes no write after one has failed, and etcd ends the process if its own fails.
 
-**Fix.** On either failure for lack of room, the process runs its program again, which is as safe as a crash. That run removes etcd's files, and listens on no peer port until there is room. A disk that fails in any other way still ends the process, as a server's first disk does.
+**A fix that was undone** (6b943561). On either failure for lack of room, the process ran its program again, and waited for about 140 MiB. A tester (a model) found three new bugs in it:
+
+- With 133 MiB free the member stayed out for good, where systemd had brought it back in a second.
+- Out of inodes, it began again once a second, and two such members went through 49 epochs in a minute.
+- It lost 7 of 316 SIGTERMs that came as it began again.
+
+It did only what systemd does, and did it worse.
 
 **Turned down.** Stopping etcd within the process: it finds the failure while it holds its own locks, and going on would apply changes to a database that has lost some. Leaving when room runs low: a disk can fill between two looks. Asking for room at every start: that would stop members that run today.
 
-**Cost.** The member needs about 140 MiB to return, and reads its secret again.
-
-**Test.** `TestAControlMemberOutlastsAFullDisk` lets the archive fail, and then etcd, and then needs the member for a majority.
+**Test.** `TestAControlMemberOutlastsAFullDisk` is expected to fail.

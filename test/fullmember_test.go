@@ -1,17 +1,14 @@
-//go:build faults
+//go:build faults && known
 
 package test
 
 import (
-	"errors"
 	"fmt"
-	"net/http"
-	"os"
-	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
-	"golang.org/x/sys/unix"
-
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/local"
 )
 
@@ -19,37 +16,29 @@ import (
 func TestAControlMemberOutlastsAFullDisk(t *testing.T) {
 	share(t)
 	const victim = "c1"
-	c := startCluster(t, local.Options{Servers: 3, Adjust: func(p *local.Process) {
+	o := placeCluster(t, local.Options{Servers: 3, Adjust: func(p *local.Process) {
 		if p.Name == victim {
 			const script = `mkdir -p "$0" && mount -t tmpfs -o size=200m tmpfs "$0" && exec "$@"`
 			p.Command = append([]string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, p.Dir}, p.Command...)
 		}
 	}})
-	dir, buckets := c.dirOnSmallDisk(victim), 0
-	createBucket := func() error {
-		buckets++
-		return c.user("s1").createBucket(fmt.Sprintf("%063d", buckets))
+	died := make(chan error, 6)
+	o.Died = func(err error) { died <- err }
+	running, err := local.Start(t.Context(), o)
+	must(t, err)
+	t.Cleanup(running.Stop)
+	c := connect(t, running)
+	defer c.fillDisk(victim).Close()
+	for i := 0; i < 100 && len(died) == 0; i++ { // more than the archive's last page holds
+		_ = c.user("s1").createBucket(fmt.Sprintf("%063d", i)) // it may fail with its controller
 	}
-	// Room that is set aside for one of the two leaves the failure to the other. It must be too little to return with.
-	for _, spared := range []string{"etcd/member/snap/db", "config"} {
-		c.awaitStatus(c.Process(victim).Monitor+"/-/ready", http.StatusOK)
-		file, err := os.OpenFile(filepath.Join(dir, spared), os.O_WRONLY, 0)
-		must(t, err)
-		must(t, errors.Join(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, 4<<20), file.Close()))
-		hog := c.fillDisk(victim)
-		c.eventually(func() error {
-			for range 10 {
-				_ = createBucket() // it may fail with its controller
-			}
-			if _, err := os.Stat(filepath.Join(dir, "etcd")); err == nil {
-				return errors.New("the member has not left the control plane")
-			}
-			return nil
-		})
-		c.eventually(createBucket)
-		must(t, hog.Close())
+	var broken error
+	select {
+	case broken = <-died:
+		if !strings.HasPrefix(broken.Error(), victim+" ") {
+			t.Fatal(broken)
+		}
+	case <-time.After(patience):
 	}
-	c.awaitStatus(c.Process(victim).Monitor+"/-/ready", http.StatusOK)
-	c.kill("c2")
-	c.eventually(createBucket)
+	known.Bug(t, broken)
 }

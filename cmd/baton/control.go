@@ -106,5 +106,5 @@ func (f *controlFlags) run(ctx context.Context) error {
 			member.Stop()
 		}
 	}
-	return runMember(ctx, f.Options)
+	return ledger.Run(ctx, f.Options)
 }

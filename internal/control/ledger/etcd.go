@@ -14,15 +14,12 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/logutil"
 	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 
 	"baton.example/baton/internal/sys/secret"
 )
@@ -59,7 +56,7 @@ func raftURL(member string) url.URL {
 // startEtcd starts a member of an etcd cluster on a fresh directory, under an identity that has never run before.
 // keyFile holds the key of its certificate.
 func startEtcd(o *Options, t admission, keyFile string) (*embed.Etcd, error) {
-	dir := etcdDir(o.Dir)
+	dir := filepath.Join(o.Dir, "etcd")
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
@@ -67,15 +64,10 @@ func startEtcd(o *Options, t admission, keyFile string) (*embed.Etcd, error) {
 	if err := errors.Join(os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*")); err != nil {
 		return nil, err
 	}
-	log, err := logutil.CreateDefaultZapLogger(zap.PanicLevel) // the member logs what an operator can act on
-	if err != nil {
-		return nil, err
-	}
 	c := embed.NewConfig()
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(log.WithOptions(
-		zap.WithFatalHook(fullHook{o.Full, zapcore.WriteThenFatal}), zap.WithPanicHook(fullHook{o.Full, zapcore.WriteThenPanic})))
 	c.Name, c.Dir = o.Self, dir
 	c.UnsafeNoFsync = true // nothing in dir is read after a restart; the archive is what is synced
+	c.LogLevel = "panic"   // the member logs what an operator can act on
 	c.TickMs, c.ElectionMs = heartbeatMillis, electionMillis
 	c.MaxRequestBytes, c.QuotaBackendBytes = maxDeltaBytes, 8<<30
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, keptHistory

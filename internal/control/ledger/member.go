@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -87,7 +88,7 @@ func Run(ctx context.Context, o Options) error {
 
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	a, err := openArchive(archivePath(o.Dir), clusterIDs(o.Secret), keyfile.RingOf(o.Secret, o.Plain), o.Log, fail)
+	a, err := openArchive(filepath.Join(o.Dir, "config"), clusterIDs(o.Secret), keyfile.RingOf(o.Secret, o.Plain), o.Log, fail)
 	if err != nil {
 		return err
 	}
@@ -257,9 +258,6 @@ func (m *member) enter(waiting nonce, t admission) error {
 		return errMovedOn
 	}
 	s, err := startSession(m.ctx, &m.Options, m.net, m.archive, t, m.keyFile)
-	if IsFull(err) {
-		m.fail(err) // a member that cannot start etcd must not pass for one that can found an epoch
-	}
 	if err != nil {
 		m.wait()
 		return err

@@ -28,8 +28,6 @@ type Options struct {
 	Log   *slog.Logger
 	// Serve starts what runs on the ledger, each time that the member enters an epoch. stop is called as it leaves.
 	Serve func(control.Ledger) (handler wire.Handler, stop func())
-	// Full, if set, is called when etcd has found the disk full. etcd ends the process if it returns.
-	Full func(error)
 }
 
 // CheckMembers reports whether the addresses can be those of a control plane.
