@@ -37,11 +37,10 @@ func (q *request) tellHistory(latest *config.Config) {
 	if !latest.HasMarksOf(since) {
 		q.set(extension.WentBackHeader, "true")
 	}
-	switch latest.BreakAfter(since.Version) {
-	case config.Unbroken:
-	case config.Doubted:
-		q.set(extension.BreakHeader, extension.BreakDoubted)
-	case config.Broken:
+	switch own := latest.BreakAfter(since.Version); {
+	case own == config.Broken, latest.AcceptedLossAfter(since.Version):
 		q.set(extension.BreakHeader, extension.BreakLost)
+	case own == config.Doubted:
+		q.set(extension.BreakHeader, extension.BreakDoubted)
 	}
 }

@@ -41,7 +41,7 @@ func (h history) breakFrom(earlier history, answer http.Header) string {
 	case answer.Get(extension.BreakHeader) == extension.BreakDoubted:
 		return "the cluster cannot prove that it has lost nothing, as after a power cut"
 	case answer.Get(extension.BreakHeader) != "":
-		return "the cluster has been salvaged, or has lost disks"
+		return "the cluster has been salvaged, has lost disks, or has accepted a loss as a standby"
 	}
 	return ""
 }

@@ -31,6 +31,11 @@ func (c *Config) BreakAfter(v Version) Break {
 	return Broken
 }
 
+// AcceptedLossAfter reports whether the cluster, as a standby, has since a version given up what its source had lost.
+func (c *Config) AcceptedLossAfter(v Version) bool {
+	return max(c.Site.AcceptedAt, c.Site.EverAcceptedAt) > v
+}
+
 // noteBreaks follows a delta that has been applied. before is the format that it found.
 func (e *editor) noteBreaks(d *Delta, before format.Level) {
 	if before < format.Six && e.Format >= format.Six {
@@ -41,6 +46,9 @@ func (e *editor) noteBreaks(d *Delta, before format.Level) {
 				e.Site.BrokenAt = e.Version
 			}
 		}
+	}
+	if e.Format >= format.Six {
+		e.Site.EverAcceptedAt = max(e.Site.EverAcceptedAt, e.Site.AcceptedAt)
 	}
 	mayDoubt := len(d.GiveUp) > 0 || slices.ContainsFunc(d.Boots, func(b Boot) bool { return b.InDoubt || !b.Intact })
 	if len(d.WriteOff) > 0 || mayDoubt && e.discountsAQuorum((*Server).Proven) {

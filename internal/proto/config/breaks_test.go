@@ -24,3 +24,18 @@ func TestASalvageOfGroupsAloneIsABreak(t *testing.T) {
 		t.Error("the upgrade passes over an earlier salvage")
 	}
 }
+
+func TestAnAcceptedLossOutlastsThePairing(t *testing.T) {
+	c := apply(t, new(Config), Delta{Format: format.Six, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}}})
+	c = apply(t, c, Delta{Site: &SiteChange{Standby: true}})
+	before := c.Version
+	if c.AcceptedLossAfter(0) {
+		t.Error("becoming a standby counts as a loss")
+	}
+	c = apply(t, c, Delta{Site: &SiteChange{Standby: true, Following: Following{AcceptedAt: before + 1}}})
+	for _, next := range []SiteChange{{Following: c.Site.Following}, {Standby: true}, {}} {
+		if c = apply(t, c, Delta{Site: &next}); !c.AcceptedLossAfter(before) || c.AcceptedLossAfter(before+1) {
+			t.Errorf("after an accept at %d, the site is %+v", before+1, c.Site)
+		}
+	}
+}

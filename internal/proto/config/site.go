@@ -31,6 +31,8 @@ type Site struct {
 	// Reign and PromotedAt are those of the site's last promotion (rule S10). They are zero before format 6.
 	Reign      uint32 `msg:",omitempty"`
 	PromotedAt Time   `msg:",omitempty"`
+	// EverAcceptedAt is the last AcceptedAt of any pairing. It is zero before format 6.
+	EverAcceptedAt Version `msg:",omitempty"`
 }
 
 // mostSkew bounds how far apart two sites' times are. Each site refuses a worker's signature that is 15 minutes off.

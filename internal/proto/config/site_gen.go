@@ -162,8 +162,8 @@ func (z *Following) Msgsize() (s int) {
 func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Standby == false {
 		zb0001Len--
@@ -212,6 +212,10 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PromotedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.EverAcceptedAt == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -284,6 +288,11 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "PromotedAt"
 			o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x6d, 0x6f, 0x74, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendInt64(o, int64(z.PromotedAt))
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "EverAcceptedAt"
+			o = append(o, 0xae, 0x45, 0x76, 0x65, 0x72, 0x41, 0x63, 0x63, 0x65, 0x70, 0x74, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, uint64(z.EverAcceptedAt))
 		}
 	}
 	return
@@ -417,6 +426,16 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.PromotedAt = Time(zb0008)
 			}
+		case "EverAcceptedAt":
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EverAcceptedAt")
+					return
+				}
+				z.EverAcceptedAt = Version(zb0009)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -431,7 +450,7 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Site) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BoolSize + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 11 + msgp.Int64Size
+	s = 1 + 8 + msgp.BoolSize + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 9 + msgp.Uint64Size + 7 + z.Source.Msgsize() + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 11 + msgp.Int64Size + 15 + msgp.Uint64Size
 	return
 }
 
