@@ -11,6 +11,8 @@ The call that puts the rules is signed with its client's time, so a second clock
 
 **Tests.** `TestAJumpThatLastsAWeekReachesNoDate`, `TestADateIsReachedByCountingWhileClocksStayAhead` and `TestARuleThatIsPutAgainGoesByClocksThatHaveJumped`.
 
+**A regression.** A tester (a model) found that such a rule stalled a standby that still ran 0.5.0. Its controller dropped the offset, so the workers found a difference for ever. A rule's spelling is as new. Workers now send neither to a standby of format 5, and compare again once it is upgraded. `TestAStandbyOfFormat5IsSentNoPartOfARuleThatItCannotKeep`
+
 **Cost.** One more field in the options of format 6. Time without a controller now delays a `Date`, as it delays `Days`, until the rules are put again.
 
 **Limit.** Rules that are put while the servers' and the client's clocks are all ahead go by those clocks after seven days. That looks the same as clocks that have been set right.

@@ -181,6 +181,9 @@ func (t *teams) mayCarry(id record.BucketID) bool {
 // sameTeams reports whether a later config of a standby has the teams of an earlier one, from the same history.
 func sameTeams(earlier, later *config.Config) bool {
 	a, b := earlier.Site, later.Site
+	if earlier.Format != later.Format { // it can now keep more of them
+		return false
+	}
 	return a.TeamsAt == b.TeamsAt && a.AcceptedAt == b.AcceptedAt && later.HasMarksOf(earlier.Point())
 }
 
@@ -197,6 +200,17 @@ func isCopy(own, source *config.Bucket) bool {
 func carriedOptions(b *config.Bucket) []byte {
 	encoded, _ := b.Options.MarshalMsg(nil) // they have been decoded from a config
 	return encoded
+}
+
+// inFormat5 returns a bucket without the parts of its rules that a controller of 0.5.0 would drop.
+// Its copy would otherwise differ for ever.
+func inFormat5(b *config.Bucket) *config.Bucket {
+	old := *b
+	old.RulesOffset, old.Lifecycle = 0, slices.Clone(b.Lifecycle)
+	for i := range old.Lifecycle {
+		old.Lifecycle[i].Spelling = 0
+	}
+	return &old
 }
 
 // removalsToCarry returns nil unless a restore has created the bucket. Its snapshot's settings can then be imported
@@ -219,6 +233,9 @@ func (t *teams) matchBuckets(d *differences) {
 		matches := isCopy(copied, b)
 		if matches && t.awaitsVersions(b, copied) {
 			b, t.EndedRestores = stillRestoring(b), append(t.EndedRestores, b.ID)
+		}
+		if t.Standby.Format < format.Six {
+			b = inFormat5(b)
 		}
 		options := carriedOptions(b)
 		removed := t.removalsToCarry(b)

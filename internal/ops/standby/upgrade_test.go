@@ -5,6 +5,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/wire"
 )
 
 func TestADoubtWaitsForTheStandbysUpgrade(t *testing.T) {
@@ -28,5 +29,27 @@ func TestADoubtWaitsForTheStandbysUpgrade(t *testing.T) {
 		v.Standby = p.b.config()
 		p.b.check(p.b.settleDoubt(v, all))
 		p.expect(p.b.config().Site.Trusts(source), "the doubt outlasts the upgrade")
+	})
+}
+
+// A controller of 0.5.0 drops what it does not know, so a worker that sent it would find a difference for ever.
+func TestAStandbyOfFormat5IsSentNoPartOfARuleThatItCannotKeep(t *testing.T) {
+	withControlPair(t, func(p *controlPair) {
+		p.a.create("x")
+		rules := []config.LifecycleRule{{Date: 1, Spelling: config.EmptyFilter}}
+		p.a.change("x", wire.BucketChange{Action: wire.SetLifecycle, Lifecycle: rules})
+		p.expectEqual()
+		source, old := p.a.config(), *p.b.config()
+		p.expect(old.BucketNamed("x").RulesOffset != 0, "the standby lacks the rules' offset")
+		old.Format = format.Five
+		_, d := p.last.next(source, &old, 0)
+		if len(d.Buckets) != 1 {
+			p.Fatalf("a change of format leaves %d buckets to carry", len(d.Buckets))
+		}
+		var sent config.Options
+		_, err := sent.UnmarshalMsg(d.Buckets[0].Options)
+		p.b.check(err)
+		p.expect(sent.RulesOffset == 0 && sent.Lifecycle[0] == config.LifecycleRule{Date: 1}, "fields of format 6 are sent")
+		p.expect(source.BucketNamed("x").Lifecycle[0].Spelling != 0, "the source's config has been changed")
 	})
 }
