@@ -5,7 +5,7 @@ import (
 )
 
 // LostVersions follows the advice on lost files, which alone would hide a sound file or leave the lost one.
-const LostVersions = "In a bucket with versions, remove each lost version by its id"
+const LostVersions = "In a bucket with versions, remove each lost version by its id. If the audit gives no id, it is the key's latest version"
 
 // File names a file.
 type File struct {
