@@ -84,12 +84,14 @@ func (s *Server) report(r *running, progressed env.Signal) {
 			s.askTime(r.peers.Self, unanswered, func() {})
 			unanswered++
 			r.peers.HearUnfit(nil)
+			r.peers.HearDown(nil)
 			r.peers.HearFleet(nil)
 			wait()
 			continue
 		}
 		s.clock.Hear(reply.Time, asked)
 		r.peers.HearUnfit(reply.Report.Unfit)
+		r.peers.HearDown(reply.Report.Down)
 		r.peers.HearFleet(&reply.Report.Fleet)
 		r.blobs.HearReleasing(reply.Report)
 		r.audit.HearAudited(reply.Report.Audited)

@@ -93,3 +93,18 @@ func TestAPolicysRemovalWaitsForNoServerThatHasBeenReplaced(t *testing.T) {
 		t.Errorf("the call takes %v", took)
 	}
 }
+
+func TestAPolicysRemovalWaitsForNoServerThatHasBeenDrainedAndStopped(t *testing.T) {
+	s := scripted(t, 6, time.Hour, "b")
+	s.publish(t)
+	for _, n := range s.nodes[4:] {
+		succeeds(t, s.drainNow(n, 5*time.Minute))
+		s.kill(n)
+	}
+	s.Run(time.Minute)
+	began := s.Elapsed()
+	s.do(t, s.nodes[0], removePolicy)
+	if took := s.Elapsed() - began; took > 2*time.Second {
+		t.Errorf("the call takes %v", took)
+	}
+}

@@ -28,13 +28,13 @@ func (g *Gate) OutlastOlderConfigs(version config.Version) error {
 	}
 	voters, doubted := cfg.Voters(), slices.Collect(cfg.Servers())
 	// The config keeps servers that have left for ever.
-	doubted = slices.DeleteFunc(doubted, func(s *config.Server) bool {
-		return g.peers.GoneFor(s.ID, anchoredFor) && !slices.Contains(voters, s)
-	})
+	hasLeft := func(s *config.Server) bool {
+		return g.peers.UnheardFor(s.ID, anchoredFor) && !slices.Contains(voters, s)
+	}
 	isDoubted := func(s *config.Server) bool { return slices.Contains(doubted, s) }
 	giveUp, lapses := g.rt.Elapsed()+coord.ControlPatience, env.Forever
 	for pause := firstPause; ; pause = min(2*pause, compareTimeout) {
-		doubted = g.lacking(version, doubted)
+		doubted = g.lacking(version, doubted, hasLeft)
 		now := g.rt.Elapsed()
 		switch {
 		case len(doubted) == 0:
@@ -55,8 +55,9 @@ func (g *Gate) OutlastOlderConfigs(version config.Version) error {
 }
 
 // lacking returns those of some servers that do not show a version in answer to a ping, which tells them of it.
-func (g *Gate) lacking(version config.Version, servers []*config.Server) []*config.Server {
-	answers, has := env.NewMailbox[peers.Answer](g.rt), map[config.ServerID]bool{}
+// One that has left need not answer.
+func (g *Gate) lacking(version config.Version, servers []*config.Server, hasLeft func(*config.Server) bool) []*config.Server {
+	answers, shown := env.NewMailbox[peers.Answer](g.rt), map[config.ServerID]config.Version{}
 	for _, s := range servers {
 		g.peers.Post(answers, s.ID, wire.Request{Ping: &wire.Ping{}}, compareTimeout)
 	}
@@ -65,7 +66,12 @@ func (g *Gate) lacking(version config.Version, servers []*config.Server) []*conf
 		if !ok {
 			break
 		}
-		has[a.From] = a.Problem() == nil && a.Reply.From.Config >= version
+		if a.Problem() == nil {
+			shown[a.From] = a.Reply.From.Config
+		}
 	}
-	return slices.DeleteFunc(servers, func(s *config.Server) bool { return has[s.ID] })
+	return slices.DeleteFunc(servers, func(s *config.Server) bool {
+		has, answered := shown[s.ID]
+		return has >= version || !answered && hasLeft(s)
+	})
 }

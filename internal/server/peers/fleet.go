@@ -24,6 +24,8 @@ const (
 type hearsay struct {
 	listened time.Duration
 	heard    []config.ServerID // since the last report
+	// unheardSince has the servers that the controller does not hear, those that have left among them.
+	unheardSince map[config.ServerID]time.Duration
 }
 
 // HearFleet takes the answer to a report, which is nil if there was none.
@@ -66,10 +68,7 @@ func (p *Peers) noteDown(before, after []config.ServerID, now time.Duration) {
 
 // Gone reports whether a server is known to be down: for goneAfter, neither the controller nor this server has heard it.
 // Either alone may be the one that is cut off.
-func (p *Peers) Gone(id config.ServerID) bool { return p.GoneFor(id, goneAfter) }
-
-// GoneFor is Gone for another span.
-func (p *Peers) GoneFor(id config.ServerID, span time.Duration) bool {
+func (p *Peers) Gone(id config.ServerID) bool {
 	if !slices.Contains(p.Fleet().Down, id) {
 		return false // without the lock, since every phase asks
 	}
@@ -77,7 +76,26 @@ func (p *Peers) GoneFor(id config.ServerID, span time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := p.known[id]
-	return k != nil && k.downSince != 0 && k.unansweredSince != 0 && now-max(k.downSince, k.unansweredSince) >= span
+	return k != nil && k.downSince != 0 && k.unansweredSince != 0 && now-max(k.downSince, k.unansweredSince) >= goneAfter
+}
+
+// HearDown takes all the servers that the controller does not hear, or nil if it has not answered.
+func (p *Peers) HearDown(down []config.ServerID) {
+	now, since := p.Runtime.Elapsed(), make(map[config.ServerID]time.Duration, len(down))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range down {
+		since[id] = cmp.Or(p.hearsay.unheardSince[id], now)
+	}
+	p.hearsay.unheardSince = since
+}
+
+// UnheardFor reports whether the controller has said throughout a span that it does not hear a server.
+func (p *Peers) UnheardFor(id config.ServerID, span time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	since, unheard := p.hearsay.unheardSince[id]
+	return unheard && p.Runtime.Elapsed()-since >= span
 }
 
 func (p *Peers) ping(id config.ServerID, timeout time.Duration) {
