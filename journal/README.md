@@ -723,6 +723,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Clocks that stayed ahead for a week reached a rule's date](a-jump-that-reached-a-date.md)
 - [A killed worker's uploads outlasted a promotion](a-killed-workers-uploads.md)
 - [The first start after 0.4.0 took a cut for a torn write](a-cut-after-0.4.0.md)
+- [A promoted standby took half of a restore for the whole](half-a-restore-at-a-standby.md)
 - [Files stayed public after their policy's removal had returned](a-policy-that-outlived-its-removal.md)
 - [Four waits and refusals of a standby that stay](four-waits-of-a-standby.md)
 

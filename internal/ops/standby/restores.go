@@ -13,12 +13,13 @@ import (
 
 // This file keeps the end of a restore from reaching the standby before its versions (rule S6). They arrive oldest
 // first, so a standby that was promoted meanwhile would serve files that no client of the source could read.
+// Even without versions, it would take half of a bucket for the whole, and so would its backups.
 
 // awaitsVersions reports whether a copy must have the mark of a restore that its source has ended.
 // A bucket from before the pairing gets none, since its restore may be long past, and its snapshot pruned.
 func (t *teams) awaitsVersions(b, copied *config.Bucket) bool {
 	switch {
-	case b.Restoring || b.Snapshot == "" || b.Versioning == record.Unversioned:
+	case b.Restoring || b.Snapshot == "":
 		return false
 	case copied.Snapshot != "": // so it has been given its settings
 		return copied.Restoring
@@ -30,7 +31,10 @@ func (t *teams) awaitsVersions(b, copied *config.Bucket) bool {
 // stillRestoring returns a bucket as it was before its restore ended. Versioning cannot be suspended until then.
 func stillRestoring(b *config.Bucket) *config.Bucket {
 	marked := *b
-	marked.Restoring, marked.Versioning = true, record.Enabled
+	marked.Restoring = true
+	if b.Versioning == record.Suspended {
+		marked.Versioning = record.Enabled
+	}
 	return &marked
 }
 

@@ -72,3 +72,26 @@ func TestNothingIsResolvedPastARestoreThatAwaitsItsVersions(t *testing.T) {
 		t.Fatalf("without the mark, %v is resolved, and the term %d is drained", p.Resolved, p.Drained)
 	}
 }
+
+func TestTheEndOfARestoreWithoutVersionsFollowsItsFiles(t *testing.T) {
+	for name, sawItBegin := range map[string]bool{"following": true, "behind": false} {
+		t.Run(name, func(t *testing.T) {
+			withControlPair(t, func(p *controlPair) {
+				p.a.change("x", wire.BucketChange{Action: wire.BeginRestore, Snapshot: "s"})
+				if sawItBegin {
+					p.expectEqual()
+				}
+				p.a.change("x", wire.BucketChange{Action: wire.EndRestore})
+				carried := p.carry()
+				copied := p.b.config().BucketNamed("x")
+				p.expect(copied.Restoring, "a promoted standby would take half of the files for the whole bucket")
+				p.expect(copied.Versioning == record.Unversioned, "the copy has been given versions")
+				p.expect(carried.Copies[p.a.config().BucketNamed("x").ID] != nil, "the files cannot follow")
+
+				p.b.check(p.b.endRestores(carried, carried.EndedRestores))
+				p.expectEqual()
+				p.expect(!p.b.config().BucketNamed("x").Restoring, "the mark outlasts the restore")
+			})
+		})
+	}
+}
