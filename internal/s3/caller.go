@@ -79,7 +79,7 @@ func (q *request) keepConnection() error {
 	}
 	q.set("Connection", "close")
 	return &apiError{http.StatusServiceUnavailable, "SlowDown",
-		"This access key has its whole share of the server's connections, or of its room for large headers. Nothing has changed; try again."}
+		"This access key has nearly all of the server's connections, or of its room for large headers. Nothing has changed; try again."}
 }
 
 func (q *request) authenticateRoot() error {

@@ -77,11 +77,17 @@ type keeper struct {
 func Keep(r *http.Request) { KeepFor(r, "") }
 
 // KeepFor is Keep where callers must be told apart. It protects nothing, and reports false, if the caller has nearly all
-// the connections or large headers that there may be. Once all callers together have nearly every connection,
-// a request takes over the protection of one whose caller has more.
+// the connections or large headers that there may be.
 func KeepFor(r *http.Request, caller string) bool {
 	k, limited := r.Context().Value(keeperKey{}).(keeper)
-	return !limited || k.seats.keep(k.seat, caller)
+	if !limited {
+		return true
+	}
+	kept := k.seats.keep(k.seat, caller)
+	if kept {
+		k.idleSince.Delete(k.conn)
+	}
+	return kept
 }
 
 // ChargeLines is for a part of a body that is parsed like a header, before Keep. It reports false if there is no room for it.
@@ -113,6 +119,7 @@ func KeepStranger(r *http.Request) (done func()) {
 type connections struct {
 	limit     int64
 	open      atomic.Int64
+	idleSince sync.Map // net.Conn to time.Time, for those that have no request which is kept
 	evicting  atomic.Bool
 	seats     *seats
 	strangers chan struct{} // has an element for each connection that KeepStranger protects
@@ -135,13 +142,13 @@ func (c *connections) track(conn net.Conn, state http.ConnState) {
 	}
 	switch state {
 	case http.StateNew:
-		c.seats.idleSince.Store(conn, time.Now())
+		c.idleSince.Store(conn, time.Now())
 		c.open.Add(1)
 		c.evictSoonIfFull()
 	case http.StateIdle, http.StateActive:
-		c.seats.idleSince.Store(conn, time.Now())
+		c.idleSince.Store(conn, time.Now())
 	case http.StateClosed, http.StateHijacked:
-		c.seats.idleSince.Delete(conn)
+		c.idleSince.Delete(conn)
 		c.open.Add(-1)
 	}
 }
@@ -153,8 +160,8 @@ func (c *connections) evictSoonIfFull() {
 }
 
 func (c *connections) evict() {
-	for key, since := range c.seats.idleSince.Range {
-		if time.Since(since.(time.Time)) < idleWhenFull || !c.seats.idleSince.CompareAndDelete(key, since) {
+	for key, since := range c.idleSince.Range {
+		if time.Since(since.(time.Time)) < idleWhenFull || !c.idleSince.CompareAndDelete(key, since) {
 			continue
 		}
 		_ = socketOf(key.(net.Conn)).Close() // closing TLS writes, and so may wait for the client

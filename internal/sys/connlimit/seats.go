@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"time"
 )
 
 const (
@@ -17,9 +16,6 @@ const (
 	freeParsed, pooledParsed, leastPool = 12 << 10, 4 << 10, 4 << 20
 	// mostPerFree is how many times as much as is left to all others one caller may have protected.
 	mostPerFree = 15
-	// One connection in doorShare is never protected, so that a new caller gets in however many others there are.
-	// Two callers leave about that many anyway.
-	doorShare = (mostPerFree + 1) * (mostPerFree + 1)
 )
 
 // holding is what some requests take.
@@ -38,14 +34,12 @@ type seat struct {
 	exposed *list.Element // set while it is charged and not kept
 	leaving int           // what it was charged, once it has been closed to make room
 	kept    bool
-	turn    int64 // rises with each request that is kept
 	caller  string
 }
 
 // seats shares out a server's connections, and the memory of their headers, among callers.
 type seats struct {
-	limit     holding
-	idleSince sync.Map // net.Conn to time.Time, for those that have no request which is kept
+	limit holding
 
 	mu       sync.Mutex
 	charged  int
@@ -53,15 +47,10 @@ type seats struct {
 	exposed  list.List // of *seat, oldest first
 	kept     holding
 	byCaller map[string]holding
-	keeping  map[*seat]struct{}
-	turns    int64
 }
 
 func newSeats(connections int) *seats {
-	return &seats{
-		limit:    holding{connections, max(connections*pooledParsed, leastPool)},
-		byCaller: map[string]holding{}, keeping: map[*seat]struct{}{},
-	}
+	return &seats{limit: holding{connections, max(connections*pooledParsed, leastPool)}, byCaller: map[string]holding{}}
 }
 
 // parsedSize returns about what a request's header takes in memory.
@@ -128,50 +117,10 @@ func (s *seats) keep(t *seat, caller string) bool {
 	if has.connections > mostPerFree*free.connections || t.charged > 0 && has.parsed > mostPerFree*(free.parsed-t.charged) {
 		return false
 	}
-	if free.connections <= s.limit.connections/doorShare && !s.displace(has.connections+1) {
-		return false
-	}
 	s.shelter(t)
-	s.turns++
-	t.kept, t.turn, t.caller = true, s.turns, caller
+	t.kept, t.caller = true, caller
 	s.count(t, 1)
-	s.keeping[t] = struct{}{}
-	s.idleSince.Delete(t.conn)
 	return true
-}
-
-// displace ends the protection of the newest request of the caller that has the most, if that is more than some number.
-// Nothing says which callers are one team's, so no share of each can keep a team from having everything.
-func (s *seats) displace(moreThan int) bool {
-	greatest, most := "", 0
-	for caller, has := range s.byCaller {
-		if has.connections > most {
-			greatest, most = caller, has.connections
-		}
-	}
-	if most <= moreThan {
-		return false
-	}
-	var newest *seat
-	for t := range s.keeping {
-		if t.caller == greatest && (newest == nil || t.turn > newest.turn) {
-			newest = t
-		}
-	}
-	s.release(newest)
-	if newest.charged > 0 {
-		newest.exposed = s.exposed.PushBack(newest)
-	}
-	s.idleSince.Store(newest.conn, time.Now())
-	return true
-}
-
-func (s *seats) release(t *seat) {
-	if t.kept {
-		s.count(t, -1)
-		delete(s.keeping, t)
-	}
-	t.kept, t.caller = false, ""
 }
 
 func (s *seats) count(t *seat, times int) {
@@ -186,8 +135,10 @@ func (s *seats) count(t *seat, times int) {
 func (s *seats) leave(t *seat) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.release(t)
+	if t.kept {
+		s.count(t, -1)
+	}
 	s.discharge(t)
 	s.leaving, t.leaving = s.leaving-t.leaving, 0
-	t.parsed = 0
+	t.parsed, t.kept, t.caller = 0, false, ""
 }

@@ -1,7 +1,6 @@
 package connlimit
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -28,83 +27,6 @@ func TestNoCallerKeepsEveryConnection(t *testing.T) {
 	}
 	if s.kept != (holding{}) || len(s.byCaller) > 0 {
 		t.Errorf("%+v and %v are left", s.kept, s.byCaller)
-	}
-}
-
-// A caller is a key, and nothing says which keys are one team's.
-func TestNoTeamKeepsEveryConnection(t *testing.T) {
-	const limit = 1600
-	for _, keys := range []int{4, 100} {
-		s := newSeats(limit)
-		var all []*seat
-		take := func(caller string) (n int) {
-			for next := new(seat); s.keep(next, caller); next = new(seat) {
-				all, n = append(all, next), n+1
-			}
-			return n
-		}
-		for key := range keys {
-			take(fmt.Sprint("one team's key ", key))
-		}
-		if got := take("another team"); got < 10 || s.kept.connections >= limit {
-			t.Errorf("beside %d keys another gets %d connections, and %d are kept", keys, got, s.kept.connections)
-		}
-		for _, left := range all {
-			s.leave(left)
-		}
-		if s.kept != (holding{}) || len(s.byCaller)+len(s.keeping) > 0 {
-			t.Errorf("%+v and %v are left", s.kept, s.byCaller)
-		}
-	}
-}
-
-func TestATeamWithManyKeysLocksNobodyOut(t *testing.T) {
-	t.Parallel()
-	const limit, others = doorShare, 3
-	answered, stop := make(chan bool), make(chan struct{})
-	server := serveLimited(t, limit, func(_ http.ResponseWriter, r *http.Request) {
-		kept := KeepFor(r, r.URL.Path)
-		select {
-		case answered <- kept:
-		case <-stop:
-		}
-		if kept {
-			<-r.Context().Done()
-		}
-	})
-	defer close(stop)
-	var conns []net.Conn
-	defer func() {
-		for _, conn := range conns {
-			_ = conn.Close()
-		}
-	}()
-	holds := func(caller string) bool {
-		conn, err := net.Dial("tcp", server.Listener.Addr().String())
-		if err == nil {
-			conns = append(conns, conn)
-			_, err = io.WriteString(conn, "GET /"+caller+" HTTP/1.1\r\nHost: s1\r\nConnection: close\r\n\r\n")
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		select {
-		case kept := <-answered:
-			return kept
-		case <-time.After(time.Minute):
-			t.Fatalf("%s is locked out", caller)
-			return false
-		}
-	}
-	for key, held := 0, 0; held < limit; key++ {
-		for held < limit && holds(fmt.Sprint("key", key)) {
-			held++
-		}
-	}
-	for range others {
-		if !holds("other") {
-			t.Error("another team's call is refused")
-		}
 	}
 }
 
