@@ -40,6 +40,19 @@ func (c *cluster) deleteAfterRetag(bucket, key, version string, age time.Duratio
 	return deleted, status == http.StatusOK && !coord.Late(time.Since(tagged))
 }
 
+// deletePromptlyAfterRetag repeats deleteAfterRetag on new keys until the machine has made nothing late.
+func (c *cluster) deletePromptlyAfterRetag(bucket, prefix, version string, age time.Duration) (key string, deleted bool) {
+	const patience = 3 * time.Minute
+	for try, began := 0, time.Now(); time.Since(began) < patience; try++ {
+		key = fmt.Sprint(prefix, try)
+		if deleted, prompt := c.deleteAfterRetag(bucket, key, version, age); prompt {
+			return key, deleted
+		}
+	}
+	c.t.Fatalf("%s: for %v, every change of tags failed or every DeleteObjects was late", bucket, patience)
+	return "", false
+}
+
 func TestAGatewaysDeleteObjectsPassesAChangeOfTagsOnlyInTime(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 3})
@@ -54,19 +67,14 @@ func TestAGatewaysDeleteObjectsPassesAChangeOfTagsOnlyInTime(t *testing.T) {
 			must(t, u.suspendVersions(bucket))
 			version = "<VersionId>null</VersionId>"
 		}
-		if deleted, prompt := c.deleteAfterRetag(bucket, "late", version, coord.Lenient*3/2); prompt {
-			same(t, bucket+": the late call has deleted", deleted, false)
-			must(t, u.expect(bucket, "late", []byte("content")))
-		}
-		for try := range 20 { // a busy machine can make it late
-			key := fmt.Sprint("prompt", try)
-			if deleted, prompt := c.deleteAfterRetag(bucket, key, version, 0); prompt {
-				same(t, bucket+": the prompt call has deleted", deleted, true)
-				status, _ := send(c.signed("s1", http.MethodHead, bucket+"/"+key, nil))
-				same(t, bucket+": the file's status", status, http.StatusNotFound)
-				break
-			}
-		}
+		key, deleted := c.deletePromptlyAfterRetag(bucket, "late", version, coord.Lenient*3/2)
+		same(t, bucket+": the late call has deleted", deleted, false)
+		must(t, u.expect(bucket, key, []byte("content")))
+
+		key, deleted = c.deletePromptlyAfterRetag(bucket, "prompt", version, 0)
+		same(t, bucket+": the prompt call has deleted", deleted, true)
+		status, _ := send(c.signed("s1", http.MethodHead, bucket+"/"+key, nil))
+		same(t, bucket+": the file's status", status, http.StatusNotFound)
 	}
 	listed, err := u.sdk.ListObjectVersions(u.ctx, &s3.ListObjectVersionsInput{Bucket: new("enabled")})
 	must(t, err)
