@@ -11,3 +11,19 @@
 **Cost.** One `ppoll` in each 50 ms of a slow answer. A pipelined write can count as older than it is, and is then refused if its key was written in between. Clients that wait for each answer keep their dates.
 
 **Tests.** `TestAWriteBetweenTwoPipelinedRequestsUndoesNoLaterOne` on processes, `TestAWriteBetweenTwoPipelinedRequestsKeepsItsDate`, `TestAWriteThatWasReadWithTheRequestBeforeItKeepsItsDate` and `TestAWriteBehindManyQuickRequestsKeepsItsDate`. All failed without the fix.
+
+## Two faults of that fix
+
+**Found by** a tester.
+
+**A write still undid a later save** if the third request came during the last write of the answer, so that no write followed its reading. A quick client that has waited for its answer causes such a read too. Without TLS that read takes one byte, so its date is now always taken back. Under TLS it takes a whole record, and its date is taken back if the client had not acknowledged the whole answer.
+
+**A steady pipeline grew late without bound**, since its socket was never empty: up to a third of prompt PUTs got 503. A look now notes how many bytes have come, and later bytes date from that look. A buffered request dates from the end of the request before it, and not from its header. Under TLS every record of a pipeline is read ahead, so a date that was taken back holds again once 4 KiB of requests, the size of net/http's buffer, have been served.
+
+**Not chosen.** Closing a connection that pipelines needs the same knowledge of net/http's buffer.
+
+**Cost.** Two `getsockopt` calls for each write while requests are waiting, and one for a read under TLS during an answer.
+
+**Left.** Under TLS, a third request that follows a fully acknowledged answer before its handler has returned looks like an ordinary client's next request. Taking its date back would refuse ordinary writes. And a socket that is a quarter full gets no new date, since further bytes may have waited in the client's socket. Both are in the known issues.
+
+**Tests.** `TestAWriteBehindAnAnswerThatIsNotReadKeepsItsDate`, `TestTheLastWriteInAFullBufferKeepsItsDate`, `TestAPlainWriteBehindAnAnswerThatHasArrivedKeepsItsDate` and `TestASteadyPipelineGrowsNoOlder` failed without the fix. `TestAWriteThatIsReadBeforeASlowRequestHasEndedIsYoung` guards ordinary clients.

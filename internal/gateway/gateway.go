@@ -92,6 +92,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 	}
 	x := &exchange{Gateway: g, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
+	arrival.CountHeader(x.conn, r)
 	x.bucket, x.key = locate(r.Host, r.URL.Path, g.options.Domains)
 	x.expectsContinue = strings.EqualFold(r.Header.Get("Expect"), "100-continue")
 	switch {

@@ -57,6 +57,9 @@ func (r *Request) ReadBody(body io.Reader, p []byte) (int, error) {
 		return body.Read(p)
 	}
 	n, err := r.holdup.readFrom(body, p)
+	if c := dated(r.conn); c != nil && n > 0 {
+		c.pipeline.noteBody(n)
+	}
 	switch {
 	case n == 0:
 	case r.holdup == nil:

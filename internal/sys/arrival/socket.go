@@ -27,6 +27,12 @@ func infoOf(fd uintptr) (info unix.TCPInfo) {
 	return info
 }
 
+// owesBytes reports whether a socket has been given bytes that its peer has not acknowledged.
+func owesBytes(fd uintptr) bool {
+	info := infoOf(fd)
+	return info.Unacked > 0 || info.Notsent_bytes > 0
+}
+
 // ago turns one of the kernel's ages into a time. asked must be from before the kernel was: a pause just after
 // its answer would otherwise make the bytes young.
 func ago(asked time.Time, milliseconds uint32) time.Time {
@@ -85,11 +91,12 @@ func (c *datedConn) Read(p []byte) (int, error) {
 			return false
 		}
 		c.date(fd, empty)
-		c.pipeline.noteRead(c.came, !empty.IsZero())
+		c.pipeline.noteRead(fd, c.came, !empty.IsZero())
 		c.read = now // a pause after the bytes are read must show as a lull
 		return true
 	})
 	n, err := c.tcpConn.Read(p)
+	c.pipeline.countRead(n)
 	c.timedOut.Store(errors.Is(err, os.ErrDeadlineExceeded))
 	return n, err
 }
