@@ -21,3 +21,16 @@ func TestNoTeamKeepsEveryConnection(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+// A server refuses a call that is not kept, and a full gateway cuts it. Left in the backlog, it would only have waited.
+func TestManyEqualCallersAreAllKept(t *testing.T) {
+	const limit, keys = 1024, 40
+	s := newSeats(limit)
+	var broken error
+	for n := range limit {
+		if !s.keep(new(seat), fmt.Sprint("key ", n%keys)) {
+			broken = fmt.Errorf("a key with one in %d of the connections is over its share", keys)
+		}
+	}
+	known.Bug(t, broken)
+}
