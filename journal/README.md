@@ -562,6 +562,8 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [The console's false figures](the-consoles-false-figures.md)
 - [A lost zone held up live pulls](a-lost-zone-held-up-live-pulls.md)
 - [A save in doubt from before versioning](a-save-in-doubt-from-before-versioning.md)
+- [A read that runs a round posts an event, and needs room](a-read-that-runs-a-round.md)
+- [An abandoned save lands after a removal of the null version](a-save-after-a-removal-of-null.md)
 - [Two messages hid their point](two-messages-that-hid-their-point.md)
 - [A stray outlived its proof](a-stray-that-outlived-its-proof.md)
 - [A control member exits on a full disk (open)](a-control-member-on-a-full-disk.md)

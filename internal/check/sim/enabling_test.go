@@ -7,8 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -82,4 +86,50 @@ func TestOlderFilesNeedNoRoundWhileAllTheirOwnersAnswer(t *testing.T) {
 	s.do(t, s.other, reading(record.VersionRef{}))
 	var versions string
 	s.do(t, s.other, listing(coord.Selection{Limit: 10}, &versions))
+}
+
+// enabledBesideADeadOwner returns three servers with a file from before versioning. The first is dead, the rest serve.
+func enabledBesideADeadOwner(t *testing.T) *sim {
+	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour}, "b")
+	s.do(t, s.nodes[1], saving("k", "old", 1, nil))
+	s.Run(aWhile)
+	s.kill(s.nodes[0])
+	s.Run(aWhile)
+	s.do(t, s.nodes[1], enabling)
+	s.Run(aWhile)
+	return s
+}
+
+func TestAReadOfAFileFromBeforeVersioningIsNoChange(t *testing.T) {
+	s := enabledBesideADeadOwner(t)
+	follow := api.Pass{FromNow: true}
+	pass := func() (changes []api.FileChange) {
+		s.do(t, s.nodes[1], func(*session) error {
+			passed, err := s.nodes[1].changes.Pass(access.Caller{}, follow)
+			if err == nil {
+				changes, follow.Checkpoint = passed.Changes, passed.Checkpoint
+			}
+			return err
+		})
+		return changes
+	}
+	pass()
+	if changes := pass(); len(changes) > 0 {
+		t.Fatalf("before any read the feed yields %v", changes)
+	}
+	s.do(t, s.nodes[1], reading(record.VersionRef{}))
+	var repeated error
+	if changes := pass(); len(changes) > 0 {
+		repeated = fmt.Errorf("after a read the feed yields %v", changes)
+	}
+	known.Bug(t, repeated)
+}
+
+func TestFullDisksServeAFileFromBeforeVersioningBesideADeadOwner(t *testing.T) {
+	s := enabledBesideADeadOwner(t)
+	for _, n := range s.nodes[1:] {
+		s.fill(n, 0)
+	}
+	s.Run(aWhile)
+	known.Bug(t, only(t, coord.ErrFull, s.try(s.nodes[1], reading(record.VersionRef{}))))
 }
