@@ -10,7 +10,7 @@
 **Cause.** Such a read commits the file again under a new ballot (rule V2). That takes two owners that can write, and each logs a hint (rule F1). The follower drops the repeat only if it has posted that sequencer in the last two to four hours.
 
 **Not fixed.** None of these was built:
-- An owner could log no hint if it had the same value already. But it cannot tell a confirmed value from one that it had alone. A follower that began after that lone write has no hint of it. If a round then makes it durable, only one log would show it, and a pass may resolve without that log. A repeated event would become a write that a standby misses.
+- An owner could log no hint if it had the same value already. But it cannot tell a confirmed value from one that it had alone. A follower that began at the logs' heads after that lone write has no hint of it. If a round then makes it durable, only one log would show it, and a pass may resolve without that log. It would then miss a write that was read. And a stand-in, which may lack the record, would still log a hint.
 - The round could say that it found its value confirmed. That needs a new field in the commit, and in the scan that brings the record to the third owner. It is the likeliest fix.
 - A read whose round fails could show the file anyway. The save in doubt could then replace a file that was seen, and keep nothing of it.
 
