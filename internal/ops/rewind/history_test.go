@@ -1,9 +1,11 @@
 package rewind
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 )
 
@@ -58,4 +60,17 @@ func TestARewindSeesAHoleFromBeforeFormatSixOrBeforeAStandbysCopy(t *testing.T) 
 			t.Errorf("%s, and a rewind would put back %q", name, h.then.ID)
 		}
 	}
+}
+
+// The version of date 9 came and went between two copies of 0.5.0, so the standby has dated the draft by the next copy.
+func TestARewindSeesAHoleThatAStandbyOfFormat5HasMissed(t *testing.T) {
+	to := time.Unix(0, 10)
+	h := history{now: remote.Version{ID: "damage", BatonWritten: 12, IsLatest: true, BatonTenure: remote.Tenure{Cut: 14}}}
+	h.add(&h.now, to)
+	h.add(&remote.Version{ID: "draft", BatonWritten: 8, BatonTenure: remote.Tenure{Until: 12}}, to)
+	var broken error
+	if h.isCertain(to, past{copied: true}) {
+		broken = errors.New("it would put back the " + h.then.ID)
+	}
+	known.Bug(t, broken)
 }
