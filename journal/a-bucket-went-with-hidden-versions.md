@@ -11,3 +11,5 @@
 **Cost.** One more listing in the deletion of an empty bucket with versions.
 
 **Tests.** `TestABucketWithOnlyHiddenVersionsIsNotEmpty`, `TestARowThatIsAboutToBeBuriedKeepsNoBucket`, and the mutant `v16-delete-unsearched`.
+
+**Still open.** A tester (a model) removed 40,000 versions, left an upload open, and killed an owner. The first DeleteBucket got 503 in 2 of 2 runs, and its repeat succeeded. From reading, the new listing walks the rows' tombstones, which makes the call late, and a late one destroys no upload. That time cannot be discounted: the bucket is still open, so a client that had given up could begin an upload meanwhile. The search would have to follow the closing, under which it can write no marker. `TestASlowSearchForHiddenVersionsRefusesNoDeleteBucket` is expected to fail.

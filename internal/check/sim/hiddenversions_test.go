@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -107,4 +110,22 @@ func TestVersionsUnderNoHeadComeBack(t *testing.T) {
 		s.Run(4 * aWhile)
 		s.expect("- 1 null")
 	}
+}
+
+// The search for rows is slow where it must walk the tombstones of many versions. Here it is held up instead.
+func TestASlowSearchForHiddenVersionsRefusesNoDeleteBucket(t *testing.T) {
+	deleteAfter := func(search time.Duration) error {
+		s := newVersionScene(t)
+		s.do(t, s.other, func(c *session) error { _, err := sendK(c); return err })
+		s.Run(aWhile)
+		s.block(func(p *world.Packet) bool {
+			return search > 0 && p.Request.List != nil && p.Request.List.Prefix == record.RowsPrefix("")
+		})
+		caller := s.arrive(s.n, nil)
+		end := s.begin(func(c *session) error { return deleteB(c.For(caller)) })
+		s.Run(search)
+		return end()
+	}
+	succeeds(t, deleteAfter(0))
+	known.Bug(t, only(t, coord.ErrLate, deleteAfter(400*ms)))
 }
