@@ -213,6 +213,7 @@ The [manual](../README.md#documentation) describes it as it is now.
 
 ## Testing
 
+- [Two checks that fail on other seeds](two-checks-that-fail-on-other-seeds.md)
 - [Testing on a fleet that has been lived in](a-lived-in-fleet.md)
 - [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)
 - [A pause that had not begun, and a clock that it put back](a-pause-that-had-not-begun.md)
