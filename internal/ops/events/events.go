@@ -101,14 +101,19 @@ func (f *follower) round(ctx context.Context) (more bool, _ error) {
 	if err := f.learnBuckets(passed); err != nil {
 		return false, err
 	}
-	if err := f.postChanges(ctx, passed.Changes); err != nil {
+	f.noteSalvages(passed.Salvages)
+	judged := f.Salvages
+	changes, err := f.withoutLost(ctx, passed.Changes)
+	if err != nil {
+		return false, err
+	}
+	if err := f.postChanges(ctx, changes); err != nil {
 		return false, err
 	}
 	isFirst := len(f.Checkpoint) == 0
 	f.Checkpoint = passed.Checkpoint
-	f.noteSalvages(passed.Salvages)
 	f.owe(passed.Resync)
-	f.Salvaging = f.Salvaging && passed.Behind > 0
+	f.Salvaging = f.Salvaging && (passed.Behind > 0 || f.Salvages > judged) // the pass may be from before the salvage
 	if len(passed.Resync) > 0 {
 		f.Log.Warn("listing files, since the change logs do not reach back far enough", "routes", len(passed.Resync))
 		if err := f.save(); err != nil { // or a later listing would take this one's keys for its own
@@ -140,13 +145,9 @@ func (f *follower) round(ctx context.Context) (more bool, _ error) {
 
 // resync posts the next page of the first listing that is owed.
 func (f *follower) resync(ctx context.Context) error {
-	owed, page := &f.Owed[0], new(api.Resynced)
-	if err := f.persist(ctx, "list files", func() (err error) {
-		if page, err = f.Feed.Resync(ctx, owed.Resync); remote.HasCode(err, "NoSuchBucket") {
-			page, err = new(api.Resynced), nil
-		}
-		return err
-	}); err != nil {
+	owed := &f.Owed[0]
+	page, err := f.list(ctx, owed.Resync)
+	if err != nil {
 		return err
 	}
 	if len(owed.From) == 0 {
@@ -169,19 +170,24 @@ func (f *follower) resync(ctx context.Context) error {
 	return nil
 }
 
+// list returns an empty page for a bucket that has been deleted.
+func (f *follower) list(ctx context.Context, r api.Resync) (page *api.Resynced, _ error) {
+	err := f.persist(ctx, "list files", func() (err error) {
+		if page, err = f.Feed.Resync(ctx, r); remote.HasCode(err, "NoSuchBucket") {
+			page, err = new(api.Resynced), nil
+		}
+		return err
+	})
+	return page, err
+}
+
 // endListing deals with the known files that a listing lacks. After a salvage those may be lost and not deleted,
 // and the app may have their last copies.
 func (f *follower) endListing(ctx context.Context, l *listing) error {
 	if !l.Salvaged {
 		return f.postMissedDeletes(ctx, l.Range, l.Since)
 	}
-	return f.known.unseen(l.Range, l.Since, func(gone []api.FileChange) error {
-		for _, c := range gone {
-			f.Log.Warn("a file has gone, and gets no event, since a salvage may have lost it",
-				"bucket", f.buckets[c.Bucket].Name, "key", c.Key)
-		}
-		return f.known.remove(gone)
-	})
+	return f.known.unseen(l.Range, l.Since, f.passOver)
 }
 
 // endBucket posts the last events of a deleted bucket, since those of a later one of its name have sequencers of their own.

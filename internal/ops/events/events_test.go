@@ -261,3 +261,36 @@ func TestOnlyTheListingsThatFollowASalvagePostNoDeletes(t *testing.T) {
 		})
 	}
 }
+
+func TestAForgottenDeleteFromBeforeASalvageIsNotPosted(t *testing.T) {
+	start := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC) // of each run's fake time
+	forgotten := func(key string, at time.Time) api.FileChange {
+		return api.FileChange{Bucket: 1, Key: key, State: api.FileDeleted, Sequencer: "201", Time: at}
+	}
+	changes := []api.FileChange{forgotten("lost", start), deleted("deleted")}
+	for name, passes := range map[string][]api.Passed{
+		"the pass tells of it":     {{Salvages: 7, Changes: changes}},
+		"it comes during the pass": {{Changes: changes}},
+		"an old owner is late":     {{Salvages: 7}, {Salvages: 7}, {Salvages: 7, Changes: changes}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, append([]api.Passed{{Changes: stored("lost")}}, passes...)...)
+			f.pages = []api.Resynced{{Salvages: 7}}
+			f.mustPost("ink/lost", "ink/", "ink/deleted deleted 200")
+			f.passes = append(f.passes, api.Passed{Changes: []api.FileChange{forgotten("lost", start), forgotten("later", start.Add(time.Hour))}},
+				api.Passed{Resync: []api.KeyRange{{Bucket: 1, To: math.MaxUint64}}})
+			f.mustPost("ink/", "ink/later deleted 201", "ink/")
+		})
+	}
+	f := newFixture(t, api.Passed{Changes: changes})
+	f.pages = []api.Resynced{{}}
+	f.mustPost("ink/lost deleted 201", "ink/deleted deleted 200") // there has been no salvage
+}
+
+func TestAPassFromBeforeASalvageDoesNotEndIt(t *testing.T) {
+	f := newFixture(t, api.Passed{Changes: stored("a", "b")},
+		api.Passed{Changes: []api.FileChange{{Bucket: 1, Key: "a", State: api.FileDeleted, Sequencer: "201"}}},
+		api.Passed{Salvages: 7, Resync: []api.KeyRange{{Bucket: 1, To: math.MaxUint64}}})
+	f.pages = []api.Resynced{{Salvages: 7}}
+	f.mustPost("ink/a", "ink/b", "ink/", "ink/")
+}

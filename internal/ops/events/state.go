@@ -44,6 +44,8 @@ type place struct {
 	// route, which follows the last resync that the salvage calls for.
 	Salvages  uint64 `json:"salvages,omitempty"`
 	Salvaging bool   `json:"salvaging,omitempty"`
+	// SalvageSeen is when Salvages last rose.
+	SalvageSeen time.Time `json:"salvage_seen,omitzero"`
 }
 
 type listing struct {
@@ -163,10 +165,15 @@ func (s *state) noteSalvages(salvages uint64) {
 	if salvages <= s.Salvages {
 		return
 	}
-	s.Salvages, s.Salvaging = salvages, true
+	s.Salvages, s.Salvaging, s.SalvageSeen = salvages, true, time.Now()
 	for i := range s.Owed {
 		s.Owed[i].Salvaged = true
 	}
+}
+
+// mayHaveLost reports whether a salvage may have followed a write of that date.
+func (s *state) mayHaveLost(written time.Time) bool {
+	return s.Salvaging || s.Salvages > 0 && !written.After(s.SalvageSeen)
 }
 
 // owe adds listings, and drops those of deleted buckets. One of the same range that is under way begins again.
