@@ -72,8 +72,7 @@ func (p Prune) choose(s *survey, now time.Time) ([]*head, error) {
 	for i, h := range old {
 		if met := restoreNeeding(s.snapshots, h); met != nil && !p.AcceptLoss {
 			return old[:i], fmt.Errorf("stopped at %s, which may have the last copy of files that are not back yet, "+
-				"since %s found that the bucket %s was being restored: finish the restore and make a snapshot with no failure, "+
-				"or else add --accept-loss", h.Name, met.Name, met.Restoring)
+				"since %s found that the bucket %s was being restored: %s", h.Name, met.Name, met.Restoring, adviceAfter(s.snapshots, met))
 		}
 		if later := breakAfter(s.snapshots, h); later != nil && !p.AcceptLoss {
 			return old[:i], fmt.Errorf("stopped at %s, which may have the last copy of lost files, "+

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -51,17 +52,32 @@ func (h *head) noteRestore(s stripe) {
 // A restore is open until a later snapshot has met none, and has read everything. Meanwhile every snapshot stays, since
 // the restore may be from another vault. After a break nothing shows whether the restore ever ended, so its source stays.
 func restoreNeeding(snapshots []*head, h *head) *head {
-	for i, met := range snapshots {
+	for _, met := range snapshots {
 		if met.Restoring == "" {
 			continue
 		}
-		later := snapshots[i+1:]
-		end := slices.IndexFunc(later, func(next *head) bool {
-			return next.Break != "" || next.Restoring == "" && next.Failed == 0 && next.Number > met.Number
-		})
-		if end < 0 || later[end].Break != "" && slices.Contains(met.Sources, h.Name) {
+		if end := endOfRestore(snapshots, met); end == nil || end.Break != "" && slices.Contains(met.Sources, h.Name) {
 			return met
 		}
 	}
 	return nil
+}
+
+// endOfRestore returns the first snapshot after met that is whole or has found a break, or nil.
+func endOfRestore(snapshots []*head, met *head) *head {
+	for _, next := range snapshots[slices.Index(snapshots, met)+1:] {
+		if next.Break != "" || next.Restoring == "" && next.Failed == 0 && next.Number > met.Number {
+			return next
+		}
+	}
+	return nil
+}
+
+// adviceAfter says what lets a prune go on, if the restore that met has found holds it up.
+func adviceAfter(snapshots []*head, met *head) string {
+	if end := endOfRestore(snapshots, met); end != nil {
+		return fmt.Sprintf("%s found that %s, so nothing shows whether the restore ended: "+
+			"check that the files are back, and then add --accept-loss", end.Name, end.Break)
+	}
+	return "finish the restore and make a snapshot with no failure, or else add --accept-loss"
 }

@@ -75,3 +75,11 @@ func TestARestoresSourceStaysUntilItsClusterHasAWholeSnapshot(t *testing.T) {
 		same(t, "whether the source stays after "+story, restoreNeeding(snapshots, source) != nil, want)
 	}
 }
+
+func TestAPruneAsksToFinishARestoreOnlyIfThatWouldHelp(t *testing.T) {
+	met := &head{Snapshot: Snapshot{Restoring: "a"}}
+	broken := &head{Snapshot: Snapshot{Break: "this is another cluster"}, Number: 1}
+	const finish = "finish the restore"
+	same(t, "the advice while it is open", strings.Contains(adviceAfter([]*head{met}, met), finish), true)
+	same(t, "the advice after a break", strings.Contains(adviceAfter([]*head{met, broken}, met), finish), false)
+}
