@@ -714,6 +714,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [Changing buckets held up a standby's lag and its switch](buckets-that-held-up-a-switch.md)
 - [Events missed deletes, and mixed two buckets of one name](deletes-that-events-missed.md)
 - [Events told of deletes that nobody had made, and came twice](deletes-that-nobody-made.md)
+- [Two fixes left deletes of lost files, and a rewind's guess](what-two-fixes-left.md)
 - [A restored bucket's removals did not reach the standby](removals-that-stayed-behind.md)
 - [Rejoin named the wrong deletes, and the mirror copied a half-restored bucket](what-rejoin-and-the-mirror-misread.md)
 - [Lifecycle rules did not read back as they were put](rules-that-read-back-otherwise.md)

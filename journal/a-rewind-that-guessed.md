@@ -13,4 +13,4 @@
 
 **What nothing recorded.** 0.5.0 left no trace of a `restore --only`, nor of a version that came and went above a standby's current one. The manual says so.
 
-**Tests.** `TestARewindDeletesNoFileThatWasRestoredFromBeforeItsTime`, `TestARewindAtAFormerStandbyKnowsWhatItsSourceKnew`, of whose 39 stories 12 went wrong before, `TestACopyIsNotCurrentWhileAVersionThatTheStandbyMissedWas` and `TestARewindSeesAHoleFromBeforeFormatSixOrBeforeAStandbysCopy`. The last had a standby's row with a false date, which no rewind can see through. It now has the rows that a standby keeps. One case of `TestWhatIsCertainOfVersionsFromBeforeFormatSix` demanded the guess at a rule, and now demands the refusal.
+**Tests.** `TestARewindDeletesNoFileThatWasRestoredFromBeforeItsTime`, `TestARewindAtAFormerStandbyKnowsWhatItsSourceKnew`, of whose 39 stories 12 went wrong before, `TestACopyIsNotCurrentWhileAVersionThatTheStandbyMissedWas` and `TestARewindSeesAHoleFromBeforeFormatSixOrBeforeAStandbysCopy`. The last had a standby's row with a false date, which no rewind can see through. It now has the rows that a standby of format 6 keeps. That hid [a bug that is still open](what-two-fixes-left.md). One case of `TestWhatIsCertainOfVersionsFromBeforeFormatSix` demanded the guess at a rule, and now demands the refusal.
