@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one decision: the problem, the options with their numbers, and what went wrong. An entry describes the code as it was then.
-The [manual](../README.md#documentation) describes it as it is now.
+The [manual](../README.md#documentation) describes it as it is now. The developers, testers and reviewers that entries name are models.
 
 | To find | Go to |
 |---|---|

@@ -14,6 +14,8 @@
 
 It did only what systemd does, and did it worse.
 
+**Cost of undoing it.** A member that nothing restarts stays down until an operator starts it.
+
 **Turned down.** Stopping etcd within the process: it finds the failure while it holds its own locks, and going on would apply changes to a database that has lost some. Leaving when room runs low: a disk can fill between two looks. Asking for room at every start: that would stop members that run today.
 
 **Test.** `TestAControlMemberOutlastsAFullDisk` is expected to fail.

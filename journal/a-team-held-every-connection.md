@@ -10,6 +10,8 @@ A tester then started 800 moving downloads by 40 equal keys, at a server with 1,
 
 **Why it was undone.** A server learns a call's key only by taking a connection for it. If it then keeps the call, it has no connection left for the next caller. Otherwise it must refuse that call or cut another. A fix needs a place where calls that have been read can wait.
 
+**Cost of undoing it.** Two to four keys can again keep every connection.
+
 **The share has the same fault.** When almost no connection is free, even a key with one in 40 has over 15 times as many. That cuts those 5 downloads: with no share, all 1,400 ended whole in two runs. Sparing small holders would let fewer keys take everything, so the rule stays.
 
 **Tests.** `TestNoTeamKeepsEveryConnection` and `TestManyEqualCallersAreAllKept` show the two bugs.

@@ -14,16 +14,16 @@ Pages are in four folders, by reader: start, operate, reference and internals. T
 - **Measurements were moved by a script, and not summarised.** They are the four `runs-` entries, 9,900 words. One page keeps the latest figure of each kind, with its commit.
   Where a page had named no commit, the one that first recorded the figure stands in, found with `git log -S`. That showed that most figures predate groups.
 - **The page of commands is generated** from the flags, and a test fails when it is stale. A flag that several commands share is described once.
-- **The page of settings is written by hand and tested.** The code has no sentence for a setting, and the page needs links. The test holds the names and defaults.
+- **The page of settings is tested, and not generated.** The code has no sentence for a setting, and the page needs links. The test holds the names and defaults.
 - **Alerts are listed under their symptoms**, since an operator may meet either first. A test holds that list to `deploy/alerts.yml`.
 - **Tests check links, headings, the indexes and the names of tests.** They cannot check that a named test still proves its sentence, which is the drift that happened.
 
 ## What was cut
 Constants that only tune a mechanism, the lists of what each simulated suite draws, and all but one or two tests for each promise. The code has them.
-The goal was half the words. The pages written by hand came to 53%, with concepts, a glossary and troubleshooting added.
+The goal was half the words. The pages that are not generated came to 53%, with concepts, a glossary and troubleshooting added.
 
 ## Halving it again
-Coding, credentials and backups then brought the pages written by hand to 31,100 words. Much of that was true, and of use only to someone who changes one package: the stores' frames, the simulator's suites, the timing of hedges.
+Coding, credentials and backups then brought the pages that are not generated to 31,100 words. Much of that was true, and of use only to someone who changes one package: the stores' frames, the simulator's suites, the timing of hedges.
 Three ways to shorten it were weighed:
 
 - **Denser sentences.** That is how the riddles arose, so it was ruled out.

@@ -22,4 +22,4 @@
 
 ## A prune's advice
 
-After a break, `prune` still said to finish the restore, which no longer lets it go on. It now names the break. `TestAPruneAsksToFinishARestoreOnlyIfThatWouldHelp`.
+After a break, `prune` still said to finish the restore, which no longer lets it go on. It now names the break, at no cost. `TestAPruneAsksToFinishARestoreOnlyIfThatWouldHelp`.
