@@ -535,7 +535,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A replacement that waited for room was taken for late](a-wait-for-room-taken-for-late.md)
 - [A call on a bucket took effect twice](a-call-on-a-bucket-took-effect-twice.md)
 - [A TLS goodbye made an abandoned write prompt](a-goodbye-made-a-write-young.md)
-- [A pipelined write took a later request's date](a-pipelined-write.md)
+- [A pipelined write takes a later request's date (open)](a-pipelined-write.md)
 - [A split refused every DeleteObjects that was waiting](a-split-made-keys-young.md)
 - [B1: an abandoned long copy undid later conditional writes](a-long-copy-undid-swaps.md)
 - [Busy versioned keys lost their order](a-place-in-line.md)

@@ -12,6 +12,6 @@
 
 **Cost.** One more system call for each request. A write of several segments that reaches a paused server is refused if its key has changed since the pause began, even before the write was sent.
 
-**Left.** A write that is pipelined behind a slow request, and followed by a third, can take the third's date if that is read first. That has [since been fixed](a-pipelined-write.md).
+**Left.** A write that is pipelined behind a slow request, and followed by a third, can take the third's date if that is read first. [Two fixes of that](a-pipelined-write.md) were undone.
 
 **Test.** `TestNoLaterByteMakesARequestYoung`, `TestBytesThatFollowAHeldUpWriteDoNotMakeItPrompt`.

@@ -1,4 +1,6 @@
-# A pipelined write took a later request's date
+# A pipelined write takes a later request's date
+
+This bug is open. Both fixes below (d57c1e6b and b9b2e245) were undone, with their tests.
 
 **Found by** reading [an earlier fix](a-goodbye-made-a-write-young.md).
 
@@ -27,3 +29,15 @@
 **Left.** Under TLS, a third request that follows a fully acknowledged answer before its handler has returned looks like an ordinary client's next request. Taking its date back would refuse ordinary writes. And a socket that is a quarter full gets no new date, since further bytes may have waited in the client's socket. Both are in the known issues.
 
 **Tests.** `TestAWriteBehindAnAnswerThatIsNotReadKeepsItsDate`, `TestTheLastWriteInAFullBufferKeepsItsDate`, `TestAPlainWriteBehindAnAnswerThatHasArrivedKeepsItsDate` and `TestASteadyPipelineGrowsNoOlder` failed without the fix. `TestAWriteThatIsReadBeforeASlowRequestHasEndedIsYoung` guards ordinary clients.
+
+## Why both were undone
+
+A second tester (a model) found three faults of the second fix:
+
+- At a gateway, an ordinary client's prompt PUT got 503 in 23 of 144 tries, if its last upload had been refused early. The gateway drains that body where the new code does not count it.
+- 400 GETs and a PUT that were sent to a paused TLS server undid a later save, 40 times of 40. Marks were set while the TCP window was shut.
+- A third request during a pause still undid a save in 6 of 160 tries.
+
+Each fix guessed from outside at what net/http and TLS had buffered, and each wrong guess reached clients that never pipeline. The next thing to try is a server that parses its own requests, and so knows where each began.
+
+`TestAWriteBetweenTwoPipelinedRequestsKeepsItsDate` is expected to fail.

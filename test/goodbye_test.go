@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bytes"
 	"crypto/tls"
 	"io"
 	"net"
@@ -48,30 +47,4 @@ func TestBytesThatFollowAHeldUpWriteDoNotMakeItPrompt(t *testing.T) {
 			t.Error(err)
 		}
 	}
-}
-
-// The write waits behind a download that its client does not read.
-func TestAWriteBetweenTwoPipelinedRequestsUndoesNoLaterOne(t *testing.T) {
-	share(t)
-	const bucket = "drafts"
-	c := startCluster(t, local.Options{Servers: 3, TLS: true})
-	u := c.user("s1")
-	must(t, u.createBucket(bucket))
-	must(t, u.put(bucket, "film", make([]byte, 48<<20))) // more than sockets hold
-	must(t, u.put(bucket, "k", []byte("first")))
-
-	download, write := c.signed("s2", http.MethodGet, bucket+"/film", nil), new(bytes.Buffer)
-	conn := c.dialTLS(download.Host)
-	must(t, download.Write(write))
-	must(t, c.signed("s2", http.MethodPut, bucket+"/k", strings.NewReader("abandoned")).Write(write))
-	_, err := write.WriteTo(conn)
-	must(t, err)
-	time.Sleep(coord.Prompt + 100*time.Millisecond) // the promise's bound
-	must(t, u.put(bucket, "k", []byte("later")))
-	third := c.signed("s2", http.MethodHead, bucket, nil)
-	third.Close = true
-	must(t, third.Write(conn))
-
-	_, _ = io.Copy(io.Discard, conn) // until the server has done with it, in whatever way
-	must(t, u.expect(bucket, "k", []byte("later")))
 }

@@ -18,7 +18,6 @@ import (
 
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/proxies"
 )
@@ -76,7 +75,7 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetHTTP1(true)
 	return &http.Server{
 		Handler: g, Protocols: &protocols, MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: headerWait, IdleTimeout: keepAlive, ConnState: arrival.Track,
+		ReadHeaderTimeout: headerWait, IdleTimeout: keepAlive,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, c)
 		},
@@ -92,7 +91,6 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 	}
 	x := &exchange{Gateway: g, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
-	arrival.CountHeader(x.conn, r)
 	x.bucket, x.key = locate(r.Host, r.URL.Path, g.options.Domains)
 	x.expectsContinue = strings.EqualFold(r.Header.Get("Expect"), "100-continue")
 	switch {

@@ -77,7 +77,6 @@ type request struct {
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{handler: h, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
-	arrival.CountHeader(q.conn, r)
 	if len(r.Header) > maxHeaderNames {
 		q.begin()
 		defer q.logAccess()

@@ -23,7 +23,6 @@ import (
 const corkBytes = 66 << 10
 
 // Listener wraps a TCP listener, under any TLS. Its connections date their requests, and each is a *cork.Conn.
-// Its server's ConnState must be Track.
 func Listener(l net.Listener) net.Listener {
 	return cork.NewBuffers(corkBytes).Listener(datingListener{nonblock.Listener(l), watchStalls()})
 }
@@ -41,10 +40,7 @@ type Request struct {
 // Watch follows a request that this process first saw at some time. length is that of its body, or -1.
 // The caller must call Stop.
 func Watch(conn net.Conn, seen time.Time, length int64) *Request {
-	r := &Request{conn: conn, Began: seen}
-	if c := dated(conn); c != nil {
-		r.Began = earlier(seen, c.pipeline.dateOfHeader())
-	}
+	r := &Request{conn: conn, Began: time.Now().Add(-max(layUnread(conn), time.Since(seen)))}
 	if length < 0 || length > smallBody {
 		r.holdup = newHoldup(r.Began)
 	}
@@ -57,9 +53,6 @@ func (r *Request) ReadBody(body io.Reader, p []byte) (int, error) {
 		return body.Read(p)
 	}
 	n, err := r.holdup.readFrom(body, p)
-	if c := dated(r.conn); c != nil && n > 0 {
-		c.pipeline.noteBody(n)
-	}
 	switch {
 	case n == 0:
 	case r.holdup == nil:
@@ -126,7 +119,9 @@ func layUnread(conn net.Conn) time.Duration {
 	if c == nil {
 		return 0
 	}
-	return time.Since(c.pipeline.date())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.came)
 }
 
 // dated returns nil unless the connection is from a Listener.

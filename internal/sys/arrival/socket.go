@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,12 +26,6 @@ func infoOf(fd uintptr) (info unix.TCPInfo) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	return info
-}
-
-// owesBytes reports whether a socket has been given bytes that its peer has not acknowledged.
-func owesBytes(fd uintptr) bool {
-	info := infoOf(fd)
-	return info.Unacked > 0 || info.Notsent_bytes > 0
 }
 
 // ago turns one of the kernel's ages into a time. asked must be from before the kernel was: a pause just after
@@ -73,11 +68,10 @@ type datedConn struct {
 	segments uint32
 	// backlog is set while the bytes that are read may be part of what had to wait.
 	backlog bool
-	// came is no later than the bytes that were last read did, if their client waits for each answer.
-	came time.Time
 
 	answered, timedOut atomic.Bool
-	pipeline           pipeline
+	mu                 sync.Mutex
+	came               time.Time // no later than the bytes that were last read did
 }
 
 func (c *datedConn) Read(p []byte) (int, error) {
@@ -87,16 +81,13 @@ func (c *datedConn) Read(p []byte) (int, error) {
 		now := time.Now()
 		if !isReady(fd, unix.POLLIN) {
 			empty = now
-			c.pipeline.sawEmpty(now)
 			return false
 		}
 		c.date(fd, empty)
-		c.pipeline.noteRead(fd, c.came, !empty.IsZero())
 		c.read = now // a pause after the bytes are read must show as a lull
 		return true
 	})
 	n, err := c.tcpConn.Read(p)
-	c.pipeline.countRead(n)
 	c.timedOut.Store(errors.Is(err, os.ErrDeadlineExceeded))
 	return n, err
 }
@@ -121,6 +112,8 @@ func (c *datedConn) date(fd uintptr, empty time.Time) {
 	}
 	c.backlog = now.Sub(came) > lull
 	c.answered.Store(false)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.came = came
 }
 
@@ -135,16 +128,12 @@ func later(a, b time.Time) time.Time {
 
 func (c *datedConn) Write(p []byte) (int, error) {
 	c.answered.Store(true)
-	c.pipeline.beginWrite(c.raw)
-	defer c.pipeline.endWrite()
 	return c.tcpConn.Write(p)
 }
 
 // TryWriteParts implements cork.PartsWriter.
 func (c *datedConn) TryWriteParts(parts [][]byte) int {
 	c.answered.Store(true)
-	c.pipeline.beginWrite(c.raw)
-	defer c.pipeline.endWrite()
 	return nonblock.TryWriteParts(c.raw, parts)
 }
 

@@ -30,14 +30,7 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	limit = min(limit, maxConnections)
 	c := &connections{limit: int64(limit), strangers: make(chan struct{}, limit/2), seats: newSeats(limit)}
 	handler := server.Handler
-	server.ErrorLog = spare(server.ErrorLog)
-	innerState := server.ConnState
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if innerState != nil {
-			innerState(conn, state)
-		}
-		c.track(conn, state)
-	}
+	server.ConnState, server.ErrorLog = c.track, spare(server.ErrorLog)
 	inner := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if inner != nil {
