@@ -36,6 +36,8 @@ type fakeStore struct {
 	// careless ignores If-None-Match, as some vaults do.
 	careless bool
 	pageSize int
+	// versioned only has it say that its buckets have versions.
+	versioned bool
 	// markers, in order, end a listing in silence once it has met 1,000 of them.
 	markers []string
 }
@@ -166,6 +168,8 @@ func (s *fakeStore) serve(w http.ResponseWriter, r *http.Request, body string) (
 		return http.StatusConflict, extension.RestoreEndedCode
 	case key != "":
 		return s.serveFile(w, r, files, key, body)
+	case query.Has("versioning") && s.versioned:
+		fmt.Fprint(w, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
 	case query.Has("versioning"):
 		fmt.Fprint(w, "<VersioningConfiguration/>")
 	case query.Has(extension.UsageParam):

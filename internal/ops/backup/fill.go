@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/record"
 )
 
 // errInUse is for a file of which nothing can tell whether it was lost or deleted.
@@ -73,7 +74,29 @@ func (f *filling) refuseOtherSnapshot() error {
 		other += " of another vault"
 	}
 	return fmt.Errorf("the bucket has the files of the snapshot %s, and a restore replaces none: "+
-		"go on with that snapshot, or begin again with an empty cluster", other)
+		"go on with that snapshot, or begin again with an empty cluster. "+
+		"If it has been pruned, --bucket with --accept-loss ends its restore, unless the bucket has versions", other)
+}
+
+// giveUpPrunedRestore ends a restore that cannot go on, at the operator's word. The bucket is then only compared.
+// One with versions keeps its mark, since its keys may have older versions as their current ones.
+func (f *filling) giveUpPrunedRestore(ctx context.Context) (bool, error) {
+	if !f.state.Restoring || f.state.Snapshot == "" || f.isOwn() || !f.AcceptLoss || f.Bucket == "" {
+		return false, nil
+	}
+	name, _, _ := strings.Cut(f.state.Snapshot, markSeparator)
+	if pruned, err := f.vault.has(ctx, removedFolder+name); err != nil || !pruned {
+		return false, err
+	}
+	if mode, err := f.Cluster.Versioning(ctx, f.bucket.Name); err != nil || mode != record.Unversioned {
+		return false, err
+	}
+	if err := f.Cluster.EndRestore(ctx, f.bucket); err != nil {
+		return false, fmt.Errorf("ending its restore: %w", err)
+	}
+	f.say("the restore of %s from %s has ended, without the files that had yet to come", f.bucket.Name, name)
+	f.state.Restoring = false
+	return true, nil
 }
 
 // isOfItsTwin reports whether the snapshot is of this very bucket, as the other site of a pair had it.
@@ -87,8 +110,12 @@ func (f *filling) fillAndEnd(ctx context.Context, portions []portion) error {
 	if err != nil {
 		return err
 	}
+	gaveUp, err := f.giveUpPrunedRestore(ctx)
+	if err != nil {
+		return err
+	}
 	switch err := f.refuseOtherSnapshot(); {
-	case err == nil, f.isOfItsTwin() && !f.state.Restoring:
+	case err == nil, gaveUp, f.isOfItsTwin() && !f.state.Restoring:
 	case f.foreign || f.state.Restoring:
 		return err
 	default: // the cluster's other buckets can still be compared

@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+
+	knownbug "baton.example/baton/internal/check/known"
 )
 
 // halfRestore leaves the bucket as a restore of the snapshot does that is cut short.
@@ -82,4 +85,45 @@ func TestAPruneAsksToFinishARestoreOnlyIfThatWouldHelp(t *testing.T) {
 	const finish = "finish the restore"
 	same(t, "the advice while it is open", strings.Contains(adviceAfter([]*head{met}, met), finish), true)
 	same(t, "the advice after a break", strings.Contains(adviceAfter([]*head{met, broken}, met), finish), false)
+}
+
+// halfRestoredFromOld returns a site whose vault also has the snapshot "new".
+func halfRestoredFromOld(t *testing.T) *site {
+	s := newSite(t)
+	s.fill("a", 5)
+	s.create("old")
+	s.create("new")
+	s.halfRestore("old")
+	return s
+}
+
+// endsRestore restores from the snapshot "new", which may fail, and reports whether the bucket then takes deletes.
+func (s *site) endsRestore(order Restore) bool {
+	order.Snapshot, order.Cluster = "new", s.cluster.client(nil)
+	_, _ = s.vault(nil).Restore(s.t.Context(), order, s.options(Shard{}))
+	return !s.cluster.restoring["a"]
+}
+
+func TestARestoreWhoseSnapshotHasBeenPrunedEndsAtTheOperatorsWord(t *testing.T) {
+	s, word := halfRestoredFromOld(t), Restore{Bucket: "a", AcceptLoss: true}
+	same(t, "ended while its snapshot is there", s.endsRestore(word), false)
+	_, err := s.prune(Prune{})
+	must(t, err)
+	same(t, "ended without --accept-loss", s.endsRestore(Restore{Bucket: "a"}), false)
+	same(t, "ended without --bucket", s.endsRestore(Restore{AcceptLoss: true}), false)
+	word.Snapshot = "new"
+	same(t, "the files that it names", len(named(s.restore(s.cluster, word, Shard{}).Failed)), 4)
+	same(t, "still being restored", s.cluster.restoring["a"], false)
+}
+
+func TestARestoreOfVersionsWhoseSnapshotHasBeenPrunedCanBeEnded(t *testing.T) {
+	s := halfRestoredFromOld(t)
+	_, err := s.prune(Prune{})
+	must(t, err)
+	s.cluster.versioned = true
+	var broken error
+	if !s.endsRestore(Restore{Bucket: "a", AcceptLoss: true}) {
+		broken = errors.New("the bucket keeps its mark")
+	}
+	knownbug.Bug(t, broken)
 }

@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
@@ -31,6 +32,8 @@ type fixture struct {
 	pages  []api.Resynced
 	// failures are returned by the next passes.
 	failures []error
+	// unlisted, if set, is returned by every listing.
+	unlisted error
 
 	// status, if set, answers each post by its last record.
 	status func(Record) int
@@ -58,6 +61,9 @@ func (f *fixture) Pass(_ context.Context, p api.Pass) (*api.Passed, error) {
 
 func (f *fixture) Resync(_ context.Context, r api.Resync) (*api.Resynced, error) {
 	time.Sleep(listFor)
+	if f.unlisted != nil {
+		return nil, f.unlisted
+	}
 	return &f.pages[len(r.From)], nil
 }
 
@@ -285,6 +291,21 @@ func TestAForgottenDeleteFromBeforeASalvageIsNotPosted(t *testing.T) {
 	f := newFixture(t, api.Passed{Changes: changes})
 	f.pages = []api.Resynced{{}}
 	f.mustPost("ink/lost deleted 201", "ink/deleted deleted 200") // there has been no salvage
+}
+
+// A listing needs the controller, and a pass does not.
+func TestAForgottenDeleteHoldsUpNoOtherEventWithoutTheControlPlane(t *testing.T) {
+	forgotten := api.FileChange{Bucket: 1, Key: "gone", State: api.FileDeleted, Sequencer: "201"}
+	f := newFixture(t, api.Passed{Changes: append(stored("saved"), forgotten)})
+	f.unlisted = errors.New("there is no controller")
+	if err := f.run(); err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if !slices.Contains(f.taken, "ink/saved") {
+		broken = errors.New("the save has no event after a minute")
+	}
+	known.Bug(t, broken)
 }
 
 func TestAPassFromBeforeASalvageDoesNotEndIt(t *testing.T) {

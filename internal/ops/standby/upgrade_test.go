@@ -53,3 +53,16 @@ func TestAStandbyOfFormat5IsSentNoPartOfARuleThatItCannotKeep(t *testing.T) {
 		p.expect(source.BucketNamed("x").Lifecycle[0].Spelling != 0, "the source's config has been changed")
 	})
 }
+
+// Servers of 0.5.0 refuse even a worker's deletes in a marked bucket, so one that its source deletes would stay for good.
+func TestAStandbyOfFormat5GetsNoMarkOnABucketWithoutVersions(t *testing.T) {
+	withControlPair(t, func(p *controlPair) {
+		p.a.change("x", wire.BucketChange{Action: wire.BeginRestore, Snapshot: "s"})
+		p.expectEqual()
+		p.a.change("x", wire.BucketChange{Action: wire.EndRestore})
+		source, old := p.a.config(), *p.b.config()
+		old.Format = format.Five
+		seen, _ := p.last.next(source, &old, 0)
+		p.expect(len(seen.EndedRestores) == 0, "the copy keeps the mark")
+	})
+}
