@@ -24,6 +24,8 @@
 
 After a break, `prune` still said to finish the restore, which no longer lets it go on. It now names the break, at no cost. `TestAPruneAsksToFinishARestoreOnlyIfThatWouldHelp`.
 
-## A regression that stays
+## Regressions that stay
 
 A tester (a model) found that the check for a salvage lists a key, which needs the controller. So while the control plane is down, one forgotten delete holds up all events. Nothing is lost, and the false deletes were worse, so the fix stays. Keeping such deletes in the state, and posting the rest, was not tried. `TestAForgottenDeleteHoldsUpNoOtherEventWithoutTheControlPlane` is expected to fail.
+
+The same tester found that a new state, or one of 0.5.0, takes any old salvage for news, since the feed tells neither its time nor its routes. Forgotten deletes then get only a `Baton:Resync`: those from before the start, and later ones too while any route is behind. Going by the follower's own clock alone could post a lost file's delete, so that was turned down. The config should tell the salvage's time. `TestAnOldSalvageHidesNoLaterDelete` is expected to fail.

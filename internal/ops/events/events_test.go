@@ -308,6 +308,22 @@ func TestAForgottenDeleteHoldsUpNoOtherEventWithoutTheControlPlane(t *testing.T)
 	known.Bug(t, broken)
 }
 
+// The feed tells neither when a salvage was nor of which routes, so a new state takes an old one for news.
+func TestAnOldSalvageHidesNoLaterDelete(t *testing.T) {
+	later := time.Date(2000, 1, 1, 1, 0, 0, 0, time.UTC) // than the run's fake time
+	forgotten := api.FileChange{Bucket: 1, Key: "gone", State: api.FileDeleted, Sequencer: "201", Time: later}
+	f := newFixture(t, api.Passed{Salvages: 7, Behind: 1, Changes: []api.FileChange{forgotten}})
+	f.pages = []api.Resynced{{Salvages: 7}}
+	if err := f.run(); err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if !slices.Contains(f.taken, "ink/gone deleted 201") {
+		broken = fmt.Errorf("the webhook has taken only %q", f.taken)
+	}
+	known.Bug(t, broken)
+}
+
 func TestAPassFromBeforeASalvageDoesNotEndIt(t *testing.T) {
 	f := newFixture(t, api.Passed{Changes: stored("a", "b")},
 		api.Passed{Changes: []api.FileChange{{Bucket: 1, Key: "a", State: api.FileDeleted, Sequencer: "201"}}},
