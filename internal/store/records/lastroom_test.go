@@ -146,6 +146,31 @@ func TestWhatReadsWaitForMayUseCompactionsRoom(t *testing.T) {
 	r.must(r.delete(files[0]))
 }
 
+// On a small disk no segment is larger than the smallest, so compaction has no room to lend.
+func TestWhatReadsWaitForHasRoomOnceMarkersHaveUsedTheirs(t *testing.T) {
+	const size = 500
+	r := started(t, 1, func(r *rig) {
+		r.tuning.SegmentSize, r.tuning.Reserve = 200*size, 800*size
+		r.mem.SetCapacity(1200 * size)
+	})
+	files := r.fillUp(size)
+	n := len(files)
+	takeAll := func(forReads bool) (taken int) {
+		for ; ; taken++ {
+			n++
+			err := r.wait(r.Submit(Batch{Commit: new(file{n, 1, size}.inline()), Essential: true, ForReads: forReads}))
+			if errors.Is(err, ErrFull) {
+				return taken
+			}
+			r.must(err)
+		}
+	}
+	if markers, writeBacks := takeAll(false), takeAll(true); markers == 0 || writeBacks < 10 {
+		t.Fatalf("the store takes %d markers, and then %d write-backs", markers, writeBacks)
+	}
+	r.must(r.delete(files[0]))
+}
+
 // rewrite stores a file's body once more, as its delete marker does.
 func (r *rig) rewrite(f *file) (givingWay bool, err error) {
 	next := file{f.n, f.version + 1, f.size}

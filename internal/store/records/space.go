@@ -79,11 +79,12 @@ func (p *space) besideCompaction() int64 {
 	return p.room() + min(p.copied.Load(), p.largestMove())
 }
 
-// refusesEssential keeps half a segment for fences, promises and deletes.
+// refusesEssential keeps half a segment for fences, promises and deletes. What reads wait for may take half of
+// that, so it has room on a disk of any size once markers have used theirs.
 func (p *space) refusesEssential(forReads bool) bool {
 	margin := p.tuning.SegmentSize / 2
 	if forReads {
-		margin -= p.largestMove() - p.tuning.SegmentSize
+		margin = margin/2 - (p.largestMove() - p.tuning.SegmentSize)
 	}
 	return p.leavesUnder(p.besideCompaction(), margin)
 }
