@@ -45,7 +45,8 @@ func (c *cluster) runLogging(p *local.Process, logPath string, end syscall.Signa
 	c.awaitStatus(p.Endpoint+"/-/ready", http.StatusOK)
 	work()
 	must(c.t, server.Process.Signal(end))
-	if err := server.Wait(); end != syscall.SIGKILL {
+	err = server.Wait()
+	if end != syscall.SIGKILL {
 		must(c.t, err)
 	}
 }

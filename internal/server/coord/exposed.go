@@ -65,7 +65,8 @@ func (l *lister) readExposed(s *survey) (map[string]record.Record, error) {
 		if l.peek != nil {
 			own = &r.peek
 		}
-		if r.err = l.confirm(&r.candidate, own); r.err != nil {
+		r.err = l.confirm(&r.candidate, own)
+		if r.err != nil {
 			failed.Open()
 		}
 	})
