@@ -83,3 +83,38 @@ func TestAReservedRemovalDestroysOnlyTagsFromBeforeItsReservation(t *testing.T) 
 	s.do(t, s.n, remove)
 	s.expect("2")
 }
+
+// A save comes between a removal's reservation and its attempt. Only a plain one can count as having come after it.
+func TestAReservedRemovalOfNullComesBeforeNoSaveThatSawIt(t *testing.T) {
+	for name, scene := range map[string]struct {
+		condition func(*record.Record) error
+		hasWon    bool
+		want      error
+	}{
+		"conditional": {condition: ifAnything, want: coord.ErrReservationExpired},
+		"plain":       {},
+		"a repeat":    {condition: ifAnything, hasWon: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newVersionScene(t)
+			s.save("kept")
+			s.setMode(record.Suspended)
+			s.save("first")
+			removal := object.Removal{Bucket: "b", Key: "k", Version: record.VersionRef{Null: true}, Reserved: new(coord.Reservation)}
+			reserve := func(c *session) (err error) { *removal.Reserved, err = c.Reserve("b", "k"); return err }
+			remove := func(c *session) error { _, err := c.RemoveVersion(access.Caller{}, removal); return err }
+			s.do(t, s.n, reserve)
+			if scene.hasWon {
+				s.do(t, s.n, remove)
+			}
+			s.do(t, s.other, saveK("second", scene.condition))
+			if err := s.try(s.n, remove); !errors.Is(err, scene.want) {
+				t.Fatalf("the removal ends with %v, want %v", err, scene.want)
+			}
+			s.expect("second kept")
+			s.do(t, s.n, reserve)
+			s.do(t, s.n, remove)
+			s.expect("kept")
+		})
+	}
+}
