@@ -217,6 +217,8 @@ The [manual](../README.md#documentation) describes it as it is now. The develope
 - [Testing on a fleet that has been lived in](a-lived-in-fleet.md)
 - [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)
 - [A pause that had not begun, and a clock that it put back](a-pause-that-had-not-begun.md)
+- [The last check of format 6: the record and the cost](the-last-check-of-format-6.md)
+- [The last check of format 6: scripts, old data, the upgrade and the README](the-last-check-of-format-6s-scripts.md)
 - [The last check of format 5](the-last-check-of-format-5.md)
 - [Two promises, on their own terms](two-promises-on-their-own-terms.md)
 - [Protocol code blocks, on a runtime that it is given](blocking-code-on-a-simulated-runtime.md)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -117,4 +118,22 @@ func TestAReservedRemovalOfNullComesBeforeNoSaveThatSawIt(t *testing.T) {
 			s.expect("kept")
 		})
 	}
+}
+
+// A lineage shows only so many values, and none of them may be the removal's.
+func TestAReservedRemovalOfNullComesBeforeNoNumberOfSavesThatSawIt(t *testing.T) {
+	s := newVersionScene(t)
+	s.setMode(record.Suspended)
+	s.save("first")
+	removal := object.Removal{Bucket: "b", Key: "k", Version: record.VersionRef{Null: true}, Reserved: new(coord.Reservation)}
+	s.do(t, s.n, func(c *session) (err error) { *removal.Reserved, err = c.Reserve("b", "k"); return err })
+	for range 20 {
+		s.do(t, s.other, saveK("later", ifAnything))
+	}
+	var broken error
+	if s.try(s.n, func(c *session) error { _, err := c.RemoveVersion(access.Caller{}, removal); return err }) == nil {
+		s.expect("later")
+		broken = errors.New("the removal succeeds, and the file stays")
+	}
+	known.Bug(t, broken)
 }
