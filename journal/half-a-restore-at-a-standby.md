@@ -23,3 +23,5 @@
 **Cost.** None for a running cluster.
 
 **Tests.** `TestARestoreWhoseSnapshotHasBeenPrunedEndsAtTheOperatorsWord` and `TestAStandbyOfFormat5GetsNoMarkOnABucketWithoutVersions`. Both failed without their fixes, and both of the tester's scripts now pass.
+
+**Left.** Another tester (a model) ended one vault's restore by naming a second vault, which had pruned a snapshot of the same name. A pruned snapshot leaves only its name, so nothing tells the two apart. `TestAnotherVaultsPrunedSnapshotEndsNoRestore` is expected to fail.

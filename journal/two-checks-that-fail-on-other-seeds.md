@@ -8,6 +8,7 @@ Both are deterministic, and pass on the seeds that CI runs. A change to the prod
 - **Fix.** They may also take half of what is kept for fences, promises and deletes.
 - **Cost.** Those keep 2 MiB and not 4, once write-backs have taken all that they may.
 - **Test.** `TestWhatReadsWaitForHasRoomOnceMarkersHaveUsedTheirs`, which failed without the fix. Seed 34 now passes.
+- **On real servers.** A tester (a model) left a full server 6 MiB beside a dead one. Reads were served in 4 runs of 4, and in 0 of 2 before the fix. With 4 or 2 MiB they timed out, and the server was not ready within 15 s of a restart. On that crowded machine `disks/03` failed once, with a 500 for 3 of 7,945 deletes, and then passed with and without the fix. That was not traced.
 - **Left.** That room is finite too, and seed 613, alone of the first 1,000, still fails. It was not traced. The guarantees name the case: a second fault refuses the files that a full server has missed.
 - **A wrong guess.** Seed 34 seemed to have gone with a reshuffle. The run that showed so had only a tenth of the seeds.
 

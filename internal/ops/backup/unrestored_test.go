@@ -127,3 +127,16 @@ func TestARestoreOfVersionsWhoseSnapshotHasBeenPrunedCanBeEnded(t *testing.T) {
 	}
 	knownbug.Bug(t, broken)
 }
+
+// A pruned snapshot leaves only its name in the vault.
+func TestAnotherVaultsPrunedSnapshotEndsNoRestore(t *testing.T) {
+	s := halfRestoredFromOld(t)
+	_, err := s.prune(Prune{})
+	must(t, err)
+	s.cluster.snapshots["a"] = "old" + markSeparator + "another vault's plan"
+	var broken error
+	if s.endsRestore(Restore{Bucket: "a", AcceptLoss: true}) {
+		broken = errors.New("a restore that could have gone on has ended")
+	}
+	knownbug.Bug(t, broken)
+}
