@@ -1,4 +1,4 @@
-# A removal of null and a conditional save both won
+# A removal of null and a conditional save both win
 
 **Found by** the last check's record (a model). 0.5.0 has it too.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A reserved removal that finds a later null version counts as having come just before that save. That holds for a plain save, and not for one whose condition saw the file.
 
-**Fix.** If the current null version comes from a conditional save, and its lineage shows that no attempt at the removal has won, the reservation expires, and the gateway starts again. The tester's script now has no wrong answer in 1,905 tries.
+**A fix that was undone** (44788f74). If the current null version came from a conditional save, and its lineage showed that no attempt at the removal had won, the reservation expired, and the gateway started again. The script then had no wrong answer in 1,905 tries.
 
-**Cost.** Such a removal takes a second reservation, and can be refused beside a steady conditional autosave.
+A tester (a model) found that it lost saves. One attempt at a DeleteObjects was delayed by up to 0.6 s. Its hedge found no null version, and answered. The client then saved with `If-None-Match`, and the delayed attempt removed that save, 6 times of 6. A DeleteObjects starts again on the server, under its date, and a removal that finds nothing leaves no trace in the lineage. Beside paused servers, 7 of 2,807 single removals failed too, against none before.
 
-**Left.** The lineage shows 16 values. An attempt that more conditional saves than that have passed still counts as earlier, and so does one whose null version is no longer current.
+**What to try next.** Let only the client start again, and never the server: a single DELETE lost no save. A DeleteObjects would then have to refuse that key.
 
-**Test.** `TestAReservedRemovalOfNullComesBeforeNoSaveThatSawIt`, and the mutant `v6-pass-for-earlier-than-a-swap`.
+**Test.** `TestAReservedRemovalOfNullComesBeforeNoSaveThatSawIt` is expected to fail.

@@ -98,4 +98,6 @@ The servers' CPU shows no cost. The lower p99.9 is no proven gain, since the hos
 
 ## What changed afterwards
 
-The product changed three times after `221e0e35`, and this check was not repeated whole: [room for write-backs](two-checks-that-fail-on-other-seeds.md), two statements that the check of style had named, and [the removal of null](a-removal-of-null-and-a-swap-both-won.md).
+The product differs from `221e0e35` in two places, and this check was not repeated whole: one line gives [room to write-backs](two-checks-that-fail-on-other-seeds.md), and a statement that the check of style had named has a line of its own. [A fix of the removal of null](a-removal-of-null-and-a-swap-both-won.md) was undone.
+
+The testers of those changes ran 49 of the scripts again, on a crowded machine. `disks/03` and `gateway/05` each failed once and then passed, and `gateway/05` failed on `221e0e35` too. `versions/16` ran out of time once.

@@ -97,4 +97,4 @@ Eight tests of open bugs have moved to other files, and now demand the right beh
 | `TestABackupDuringARestoreKeepsWhatHasYetToCome` (5d47429c) | The restore's mark now names its snapshot. | The same checks, on a narrower scene. |
 | `TestEveryBackupFailsWhileItLacksWhatHasYetToBeRestored` | It has other scenes, and no longer the one with an empty vault. | That scene was run once, and passes. |
 
-[Three changes](the-last-check-of-format-6.md#what-changed-afterwards) followed this check. One mends the failed test.
+[Two small changes](the-last-check-of-format-6.md#what-changed-afterwards) followed this check. One mends the failed test.

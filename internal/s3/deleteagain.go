@@ -3,6 +3,7 @@ package s3
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
@@ -35,7 +36,9 @@ func ifLost(reserved record.Ballot) func(*record.Record) error {
 		if reserved.Above(present.Origin) && present.Meta.RetaggedAt() >= reserved.Counter {
 			return nil
 		}
-		if !coord.HasBeaten(present, reserved, reserved.Write) {
+		line := append([]record.Ballot{present.Origin}, present.Lineage...)
+		won := slices.ContainsFunc(line, func(b record.Ballot) bool { return b.Write == reserved.Write })
+		if won || !line[0].Above(reserved) || line[len(line)-1].Above(reserved) {
 			return coord.ErrReservationExpired
 		}
 		return nil

@@ -45,8 +45,6 @@ func keyMutants() []scriptedMutant {
 		{"t3-trust-any-win", sim, "TestAHeadThatHasLostUndoesNoTagsByItsRow", wrong, one(call, "!t.RowStands", "false")},
 		{"t5-remove-later-tags", sim, "TestAnAbandonedRemovalDestroysNoLaterTags", "overlooked",
 			one("server/object/lateremoval.go", "if !a.isLate() {\n\t\treturn nil", "if true {\n\t\treturn nil")},
-		{"v6-pass-for-earlier-than-a-swap", sim, "TestAReservedRemovalOfNullComesBeforeNoSaveThatSawIt", "the removal ends with <nil>",
-			one("server/object/versions.go", "r.Version.Null && isCurrent &&", "false && isCurrent &&")},
 		{"t4-overlook-tags", sim, "TestAnAbandonedWriteUndoesNoLaterRetag", wrong,
 			one("server/coord/decide.go", "s.retagged && s.late", "false")},
 		{"t4-reservation-overlooks-tags", sim, "TestARetagOutlivesAnEarlierReservationAndFreesNoBytes", "reserved write ends",

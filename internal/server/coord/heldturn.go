@@ -99,11 +99,11 @@ func (c *Coordinator) HoldReserved(name string, r Reservation, works func() bool
 	return p
 }
 
-// IsSwap reports whether a value's client may have given a condition.
-func IsSwap(v *record.Record) bool { return len(v.Lineage) > 0 && !v.Blind }
+// isSwap reports whether a value's client may have given a condition.
+func isSwap(v *record.Record) bool { return len(v.Lineage) > 0 && !v.Blind }
 
 // isContested reports whether a value has had a change of a kind that a late call can neither replace nor hide beneath.
-func isContested(v *record.Record) bool { return IsSwap(v) || v.Meta.RetaggedAt() != 0 }
+func isContested(v *record.Record) bool { return isSwap(v) || v.Meta.RetaggedAt() != 0 }
 
 // setTurn returns the ballot that was held.
 func (p *Pulse) setTurn(ballot record.Ballot) (held record.Ballot) {

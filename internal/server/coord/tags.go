@@ -127,7 +127,7 @@ func (s *Sight) FollowsTags(k record.Key, version *record.Record) bool {
 // FitsBefore reports whether a change of tags can be put just before a head that it Precedes (rule T1). That must be
 // from a plain save. One with a condition may have copied the old tags, and a late one may have been abandoned.
 func (s *Sight) FitsBefore(head *record.Record) bool {
-	return head.Origin == head.VersionID() && !IsSwap(head) && (head.History != nil || head.Began == 0)
+	return head.Origin == head.VersionID() && !isSwap(head) && (head.History != nil || head.Began == 0)
 }
 
 // RetagHead commits a key's winner again, with the tags if it is still what was seen (rule T1), and returns it.

@@ -139,9 +139,6 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 		switch {
 		case errors.Is(err, ErrNoSuchVersion) && nullInDoubt:
 			return err // a save may have replaced it first
-		case later && req.lostToASwap(&v, w.ID):
-			p.Records.Release(req.Key, req.Reserved)
-			return coord.ErrReservationExpired
 		case errors.Is(err, ErrNoSuchVersion), later:
 			p.Records.Release(req.Key, req.Reserved)
 			return nil
@@ -166,14 +163,6 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 		return err
 	})
 	return marker, err
-}
-
-// lostToASwap reports whether a reserved removal has found a null version that a conditional save has made, and no attempt
-// has taken effect. It cannot count as having come just before that save, whose condition saw what it would have removed.
-func (r *Removal) lostToASwap(null *version, write record.WriteID) bool {
-	head, reserved := &null.head.Record, r.Reserved.Ballot
-	isCurrent := null.head.Key.Bucket == r.Reserved.Bucket && head.Origin == null.Record.VersionID()
-	return r.Version.Null && isCurrent && coord.IsSwap(head) && coord.HasBeaten(head, reserved, reserved.Write, write)
 }
 
 func removalBy(p *access.Pass, reserved *coord.Reservation) coord.Write {
