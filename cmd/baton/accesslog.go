@@ -16,7 +16,7 @@ import (
 )
 
 // accessLogFlags give a server its access log. The log tells an auditor who did what. It is off by default, because it
-// keeps the names of erased files: turn it on where reads must be accounted for. See journal/access-log.md.
+// keeps the names of erased files: turn it on where reads must be accounted for. See journal/decisions/access-log.md.
 type accessLogFlags struct {
 	path string
 	file *linelog.Log

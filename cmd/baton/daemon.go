@@ -43,7 +43,7 @@ func (f *daemonFlags) register(cmd *cobra.Command) {
 	f.registerWithoutSecret(cmd)
 }
 
-// --plain saves the CPU that journal/encryption-at-rest.md measures. It is off because a stolen disk then shows every file.
+// --plain saves the CPU that journal/decisions/encryption-at-rest.md measures. It is off because a stolen disk then shows every file.
 const plainUsage = "do not encrypt new directories, since their disks are encrypted already"
 
 func (f *daemonFlags) loadSecret(ctx context.Context) (secret.Secret, error) {

@@ -90,7 +90,7 @@ func TestTheManualsLinksLeadSomewhere(t *testing.T) {
 
 func TestTheManualHasThePagesThatOtherFilesName(t *testing.T) {
 	for name, text := range files(t, `\.(go|md|yml|conf|service)$|^Dockerfile$|^\.ci/`) {
-		for _, page := range captures(`(?:^|[\s"`+"`"+`(]|\.\./)(docs/[\w/-]+\.md)`, text) {
+		for _, page := range captures(`(?:^|[\s"`+"`"+`(]|\.\./)((?:docs|journal)/[\w/.-]+\.md)`, text) {
 			if _, err := fs.Stat(repository, page); err != nil {
 				t.Errorf("%s names %s, which does not exist: README.md lists the pages", name, page)
 			}
@@ -99,7 +99,11 @@ func TestTheManualHasThePagesThatOtherFilesName(t *testing.T) {
 }
 
 func TestTheManualAndTheJournalHaveEveryPageInTheirIndex(t *testing.T) {
-	for index, pages := range map[string]string{"README.md": `^docs/.*\.md$`, "journal/README.md": `^journal/.*\.md$`} {
+	indexes := map[string]string{"README.md": `^docs/.*\.md$`, "journal/README.md": `^journal/([^/]+|[^/]+/README)\.md$`}
+	for index := range files(t, `^journal/[^/]+/README\.md$`) {
+		indexes[index] = "^" + path.Dir(index) + `/.*\.(md|patch)$`
+	}
+	for index, pages := range indexes {
 		listed := []string{index}
 		for _, link := range links(read(t, index)) {
 			listed = append(listed, path.Join(path.Dir(index), link))

@@ -4,7 +4,7 @@
 // has a low one, so its next large message can take 100 ms on an idle link.
 //
 // A socket on which BBR has once begun stays paced under any algorithm. So BBR is set aside before the handshake,
-// and comes back if that shows a long path. journal/a-calm-tail.md has the figures.
+// and comes back if that shows a long path. journal/decisions/a-calm-tail.md has the figures.
 // If any step fails, the connection works as it is.
 package congestion
 

@@ -4,7 +4,7 @@
 //
 // A server of average size holds about 30 open groups, and that count sets its share of new bytes. Groups use the same
 // triples of servers as routes do. So as first placed they add no set of three failures that can lose data. Replacements
-// and rebalance keep both to the triples in use where they can, and groups then add about 2% (journal/few-triples.md).
+// and rebalance keep both to the triples in use where they can, and groups then add about 2% (journal/decisions/few-triples.md).
 //
 // The controller acts as follows:
 //

@@ -31,7 +31,7 @@ const (
 
 // transport makes each call on the caller's goroutine, and has ceased to read the request's body when it returns.
 // http.Transport hands a call to two other goroutines, and copies its body 32 KiB at a time.
-// journal/the-cost-of-a-copied-file.md has the figures.
+// journal/decisions/the-cost-of-a-copied-file.md has the figures.
 type transport struct {
 	trust *tls.Config
 

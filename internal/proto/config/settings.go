@@ -31,7 +31,7 @@ type Settings struct {
 	UploadExpiry  time.Duration // how long a multipart upload may be sent nothing before it is aborted
 	// ResumeAfter is how long a route waits for `baton resume` before the controller does that itself. It lets a site
 	// come back from a power cut with no operator. It is off by default, since a disk that was put back to a snapshot
-	// can then undo writes: set it where that is never done. See journal/resuming-after-a-power-cut.md.
+	// can then undo writes: set it where that is never done. See journal/decisions/resuming-after-a-power-cut.md.
 	ResumeAfter time.Duration `msg:",omitempty"`
 
 	// EraseWithin is how soon what was deleted or replaced is in no file. Zero, as format 1 left it, means the default.

@@ -14,7 +14,7 @@ import (
 
 // A large move gives a server hundreds of sources, each with timers of its own, and each first call costs a handshake.
 // Left alone they would call as often on a fleet that is short of CPU, time out, and call again. So they take turns,
-// and the slower the answers come, the fewer calls are sent. See journal/an-overload-must-not-feed-itself.md.
+// and the slower the answers come, the fewer calls are sent. See journal/decisions/an-overload-must-not-feed-itself.md.
 
 const (
 	// fewSources is how many sources a server can have before they take turns. A settled server has about twenty.

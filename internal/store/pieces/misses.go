@@ -6,7 +6,7 @@ import (
 )
 
 // A read that misses the page cache costs half as much if it goes straight to the device. One that would have hit
-// costs three times as much. journal/cold-reads-and-the-page-cache.md has the figures.
+// costs three times as much. journal/decisions/cold-reads-and-the-page-cache.md has the figures.
 const (
 	// One read in sampleEvery asks whether it misses, and goes through the cache. So the hottest pieces get there.
 	sampleEvery = 16

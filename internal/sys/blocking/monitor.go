@@ -17,7 +17,7 @@ const (
 )
 
 // SlowMonitor makes the runtime's monitor thread sleep for monitorSlack where it asks for 20 µs. The monitor begins
-// anew at that pace whenever a read or a sync ends on an idle process. journal/a-slow-monitor-thread.md has the gain.
+// anew at that pace whenever a read or a sync ends on an idle process. journal/decisions/a-slow-monitor-thread.md has the gain.
 //
 // The monitor runs no Go code, and a thread can set no timer slack but its own. So the monitor has to inherit it:
 // SlowMonitor sets the slack, and runs the program again in the same process. It returns in that second run, or if

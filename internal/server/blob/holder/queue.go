@@ -10,7 +10,7 @@ import (
 )
 
 // orderBytes is the size of a batch of repair. Several must fit a busy server's allowance, so that one is read while
-// another is decoded and a third is synced. See journal/one-way-to-repair.md.
+// another is decoded and a third is synced. See journal/decisions/one-way-to-repair.md.
 const orderBytes = 256 << 10
 
 // order is a batch of repair: one kind of piece of some blobs of a group, which are equally urgent.

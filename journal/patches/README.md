@@ -1,0 +1,15 @@
+# Patches
+
+The code of designs that were tried and not kept. Each applies to the commit of its time, and its entry has the figures.
+
+- [busy-versioned-keys.patch](busy-versioned-keys.patch): [The outcome of a versioned write](../decisions/a-longer-lineage-for-versions.md)
+- [coding-that-rests.patch](coding-that-rests.patch): [The goals for waits and CPU: what is met, and why the rest is not](../runs/the-goals-of-waits-and-cpu.md)
+- [encrypting-once.patch](encrypting-once.patch): [Encryption at rest](../decisions/encryption-at-rest.md)
+- [lone-commits-in-place.patch](lone-commits-in-place.patch): [No work twice in the stores](../decisions/no-work-twice-in-the-stores.md)
+- [resting-between-versions.patch](resting-between-versions.patch): [What a version of the config costs the fleet (open)](../decisions/what-a-version-costs-the-fleet.md)
+- [sealed-frames.patch](sealed-frames.patch): [Sealing a frame once, and why it was removed](../decisions/sealed-frames.md)
+- [shed-narrowed-writes.patch](shed-narrowed-writes.patch): [Refusals for the longest queue](../decisions/refusals-for-the-longest-queue.md)
+- [spreading-at-once.patch](spreading-at-once.patch): [Splitting by what the owners can carry](../decisions/splitting-by-strain.md)
+- [trim-the-queue.patch](trim-the-queue.patch): [Nine faults at 70% of capacity](../decisions/nine-faults-at-seventy-percent.md); [Refusals for the longest queue](../decisions/refusals-for-the-longest-queue.md); [The goals for waits and CPU: what is met, and why the rest is not](../runs/the-goals-of-waits-and-cpu.md)
+- [turns-after-a-stall.patch](turns-after-a-stall.patch): [Four bugs that had no test](../decisions/four-bugs-that-had-no-test.md)
+- [ways-to-shed.patch](ways-to-shed.patch): [Refusals for the longest queue](../decisions/refusals-for-the-longest-queue.md)

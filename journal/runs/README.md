@@ -1,0 +1,26 @@
+# Runs
+
+Measurements and checks of the whole system. Each names the commit that it ran.
+
+## Checks
+
+- [Two checks that fail on other seeds](two-checks-that-fail-on-other-seeds.md)
+- [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)
+- [The last check of format 6: the record and the cost](the-last-check-of-format-6.md)
+- [The last check of format 6: scripts, old data, the upgrade and the README](the-last-check-of-format-6s-scripts.md)
+- [The last check of format 5](the-last-check-of-format-5.md)
+- [Two promises, on their own terms](two-promises-on-their-own-terms.md)
+- [Power cuts, lost disks and real clocks on separate machines](separate-machines.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Past runs: whole clusters on one machine](runs-on-one-machine.md)
+- [Past runs: the gateway and the hot path against 0.4.0](runs-against-0.4.0.md)
+- [The goals for waits and CPU: what is met, and why the rest is not](the-goals-of-waits-and-cpu.md)
+- [Past runs: 60 and 1,000 machines](runs-on-many-machines.md)
+- [The target on sixty machines](the-target-on-sixty-machines.md)
+- [The goals of scale, and what the sizing rests on](the-goals-of-scale.md)
+- [What format 6's fixes cost together](what-format-6s-fixes-cost.md)
+- [Past runs: single parts](runs-of-single-parts.md)
+- [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
