@@ -13,3 +13,5 @@ The code of designs that were tried and not kept. Each applies to the commit of 
 - [trim-the-queue.patch](trim-the-queue.patch): [Nine faults at 70% of capacity](../decisions/nine-faults-at-seventy-percent.md); [Refusals for the longest queue](../decisions/refusals-for-the-longest-queue.md); [The goals for waits and CPU: what is met, and why the rest is not](../runs/the-goals-of-waits-and-cpu.md)
 - [turns-after-a-stall.patch](turns-after-a-stall.patch): [Four bugs that had no test](../decisions/four-bugs-that-had-no-test.md)
 - [ways-to-shed.patch](ways-to-shed.patch): [Refusals for the longest queue](../decisions/refusals-for-the-longest-queue.md)
+- [diskless-coordinator.patch](diskless-coordinator.patch): [Two ways to take bytes past the coordinator that lost](../decisions/a-diskless-coordinator-and-receipts.md)
+- [passes.patch](passes.patch): [Two ways to take bytes past the coordinator that lost](../decisions/a-diskless-coordinator-and-receipts.md)

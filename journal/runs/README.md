@@ -24,3 +24,4 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [What format 6's fixes cost together](what-format-6s-fixes-cost.md)
 - [Past runs: single parts](runs-of-single-parts.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
+- [The main job at full size: where the time goes](where-the-time-goes-in-format-6.md)
