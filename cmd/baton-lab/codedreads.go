@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton.example/baton/cmd/baton-lab/pagecache"
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/check/history"
@@ -137,7 +138,7 @@ func (c *codedReads) measure(ctx context.Context, s readSide, paused bool) (_ be
 	if c.cold {
 		evicting, stop := context.WithCancel(ctx)
 		defer stop()
-		go keepEvicting(evicting, filepath.Dir(s.Servers[0].Dir))
+		go pagecache.KeepEvicting(evicting, filepath.Dir(s.Servers[0].Dir), pagecache.Often)
 	}
 	load := s.bench.Start(ctx, bench.Pace{Rate: c.rate})
 	bench.Sleep(ctx, time.Second)

@@ -1,5 +1,7 @@
 // Command baton-lab takes the measurements in the docs that `baton bench` and `baton demo` cannot.
 //
+// baton-lab fleet runs the load of an old fleet through gateways, and shows where the time goes: see docs/reference/fleet.md.
+//
 // # Stores side by side
 //
 // baton-lab compare starts a fresh cluster of each store in turn, three times, and prints medians and ranges.

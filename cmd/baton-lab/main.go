@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/cmd/baton-lab/compare"
+	"baton.example/baton/cmd/baton-lab/fleet"
 	"baton.example/baton/cmd/baton-lab/scale"
 	"baton.example/baton/cmd/baton-lab/slow"
 	"baton.example/baton/cmd/baton-lab/twosites"
@@ -24,7 +25,8 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		untilSignal(compare.Command()), untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
+		untilSignal(fleet.Command()), untilSignal(compare.Command()),
+		untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
 		untilSignal(standInsCommand()), untilSignal(recordsCommand()), untilSignal(twosites.Command(program())),
 		untilSignal(codingCommand()), untilSignal(codedReadsCommand()), scale.Command(), slow.Command(), uploads.Command())
 	if err := root.Execute(); err != nil {

@@ -3,22 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/check/bench"
-)
-
-const (
-	evictEvery = 20 * time.Millisecond
-	evictAbove = 1 << 20 // bytes; smaller files stay in the page cache
+	"baton.example/baton/cmd/baton-lab/pagecache"
 )
 
 func program() string { return cmp.Or(os.Getenv("BATON"), "./baton") }
@@ -51,11 +44,11 @@ func startCommand() *cobra.Command {
 		up.Args = append(up.Args, strings.Fields(os.Getenv("BATON_UP"))...)
 		up.Stdout, up.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
 		if *cold {
-			if err := evict(dir); err != nil {
+			if err := pagecache.Evict(dir); err != nil {
 				return err
 			}
 			up.Env = append(os.Environ(), "BATON_CACHE=0")
-			go keepEvicting(ctx, dir)
+			go pagecache.KeepEvicting(ctx, dir, pagecache.Often)
 		}
 		if err := up.Run(); err != nil && ctx.Err() == nil {
 			return err
@@ -63,16 +56,4 @@ func startCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
-}
-
-// keepEvicting runs until ctx ends. It ignores errors, because files come and go.
-func keepEvicting(ctx context.Context, dir string) {
-	for bench.Sleep(ctx, evictEvery) {
-		_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
-			if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() > evictAbove {
-				_ = evict(path)
-			}
-			return nil
-		})
-	}
 }

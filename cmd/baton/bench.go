@@ -111,8 +111,10 @@ func workloadFlags(f *pflag.FlagSet, w *bench.Workload, client *bench.Client) {
 	f.BoolVar(&w.Versioning, "versioning", false, "enable versioning in the buckets, for good, and check every version")
 	f.Uint16Var(&w.KeepVersions, "keep-versions", 0,
 		"have a lifecycle rule keep this many noncurrent ones, and check none")
-	f.IntVar(&w.ColdFiles, "cold-files", 0, "further files that are written beforehand, and never again")
+	f.IntVar(&w.ColdFiles, "cold-files", 0, "further files that are written beforehand")
 	f.Float64Var(&w.ColdGets, "cold-gets", 0, "the share of GETs that go evenly to those")
+	f.Float64Var(&w.ColdPuts, "cold-puts", 0, "the share of PUTs that replace the oldest of those")
+	f.IntVar(&w.RecentFiles, "recent-files", 0, "in place of --keys, this many files in all, which PUTs replace in turn")
 	f.Float64Var(&w.HotGets, "hot-gets", 0, "the share of GETs that go to one key")
 	f.Float64Var(&w.HotPuts, "hot-puts", 0, "the share of PUTs that go to that key")
 	f.IntVar(&w.Tricklers, "tricklers", w.Tricklers, "extra clients that send slow uploads")
@@ -122,10 +124,13 @@ func workloadFlags(f *pflag.FlagSet, w *bench.Workload, client *bench.Client) {
 	f.Uint64Var(&w.Seed, "seed", w.Seed, "the seed of the random choices")
 }
 
-// followKeys gives --preload its default.
+// followKeys gives --preload and --new-keys the defaults that depend on other flags.
 func followKeys(f *pflag.FlagSet, w *bench.Workload) {
 	if !f.Changed("preload") {
 		w.Preload = w.Keys
+	}
+	if w.RecentFiles > 0 && !f.Changed("new-keys") {
+		w.NewKeys = 0
 	}
 }
 

@@ -31,6 +31,7 @@ type Bench struct {
 	calls    atomic.Uint64   // numbers the values and the new keys
 	editing  []atomic.Uint64 // the numbers of the files that are being edited
 	swaps    atomic.Uint64
+	turns    turns
 	written  atomic.Int64
 	callers  atomic.Uint64 // numbers the random streams
 }
@@ -79,42 +80,51 @@ type Progress func(step string, done, total int)
 // Prepare creates the buckets that are missing, and writes the cold files and the preloaded keys.
 func (b *Bench) Prepare(ctx context.Context, progress Progress) error {
 	w := &b.workload
-	err := b.each(ctx, "creating buckets", w.Buckets, progress, func(c *caller, i int) error {
-		if err := c.createBucket(b.bucketNames[i]); err != nil || !w.Versioning {
-			return err
-		}
-		return c.enableVersioning(b.bucketNames[i])
+	if err := b.CreateBuckets(ctx, b.usedBuckets(), progress); err != nil {
+		return err
+	}
+	err := b.each(ctx, "writing cold files", w.ColdFiles, progress, func(c *caller, i int) error {
+		return c.put(b.place(coldKeys, i), putOptions{})
 	})
 	if err != nil {
 		return err
 	}
-	err = b.each(ctx, "writing cold files", w.ColdFiles, progress, func(c *caller, i int) error {
-		return c.put(w.coldKey(i), putOptions{})
-	})
-	if err != nil {
-		return err
+	if w.RecentFiles > 0 {
+		return b.each(ctx, "writing recent files", w.RecentFiles, progress, func(c *caller, i int) error {
+			return c.put(b.place(sharedKeys, i), putOptions{})
+		})
 	}
 	return b.each(ctx, "writing files", w.Buckets*w.Preload, progress, func(c *caller, i int) error {
 		return c.put(keyID{int32(i % w.Buckets), sharedKeys, uint64(i / w.Buckets)}, putOptions{})
 	})
 }
 
+// CreateBuckets creates those that are missing.
+func (b *Bench) CreateBuckets(ctx context.Context, names []string, progress Progress) error {
+	return b.each(ctx, "creating buckets", len(names), progress, func(c *caller, i int) error {
+		if err := c.createBucket(names[i]); err != nil || !b.workload.Versioning {
+			return err
+		}
+		return c.enableVersioning(names[i])
+	})
+}
+
 // Verify reads back every key that was ever written and lists every bucket, then judges all that has been recorded.
 // No Load may be running. The error is the report's. A read-back that fails makes the verdict inconclusive.
 func (b *Bench) Verify(ctx context.Context, maxRefusal time.Duration, progress Progress) (history.Report, error) {
-	keys := b.ledger.keys()
+	keys, buckets := b.ledger.keys(), b.usedBuckets()
 	err := b.each(ctx, "reading every file back", len(keys), progress, func(c *caller, i int) error {
 		_, err := c.read(history.Get, keys[i])
 		return err
 	})
 	if err == nil {
-		err = b.each(ctx, "listing every bucket", b.workload.Buckets, progress, func(c *caller, i int) error {
-			return c.listAll(b.bucketNames[i])
+		err = b.each(ctx, "listing every bucket", len(buckets), progress, func(c *caller, i int) error {
+			return c.listAll(buckets[i])
 		})
 	}
 	if err == nil && b.checksVersions() {
-		err = b.each(ctx, "listing every version", b.workload.Buckets, progress, func(c *caller, i int) error {
-			return c.listVersions(b.bucketNames[i])
+		err = b.each(ctx, "listing every version", len(buckets), progress, func(c *caller, i int) error {
+			return c.listVersions(buckets[i])
 		})
 	}
 	b.settleLedger()

@@ -151,8 +151,8 @@ func (l *Load) dispatch(rate float64) {
 			first := due
 			l.spawn(&l.main, func(w *worker) {
 				w.mixed(first)
-				for next := range work {
-					w.mixed(next)
+				for later := range work {
+					w.mixed(later)
 				}
 			})
 		}
@@ -230,10 +230,19 @@ func (w *worker) record(c class, due time.Duration, err error) {
 }
 
 func (w *worker) pickKey() keyID {
+	if w.workload.RecentFiles > 0 {
+		return w.place(sharedKeys, w.rng.IntN(w.workload.RecentFiles))
+	}
 	return keyID{int32(w.buckets.pick(w.rng)), sharedKeys, uint64(w.keys.pick(w.rng))}
 }
 
 func (w *worker) pickKeyToPut() keyID {
+	if w.workload.ColdPuts > 0 && w.rng.Float64() < w.workload.ColdPuts {
+		return w.place(coldKeys, next(&w.turns.cold, w.workload.ColdFiles))
+	}
+	if w.workload.RecentFiles > 0 {
+		return w.place(sharedKeys, next(&w.turns.recent, w.workload.RecentFiles))
+	}
 	if len(w.editing) > 0 {
 		file := &w.editing[w.rng.IntN(len(w.editing))]
 		if file.Load() == 0 || w.rng.Float64() < w.workload.NewKeys {
@@ -268,7 +277,7 @@ func (w *worker) mixed(due time.Duration) {
 		_, err = w.list(from.Bucket, w.prefix+string(sharedKeys), from.Name, listLimit)
 	case mix.ColdGets > 0 && w.rng.Float64() < mix.ColdGets:
 		c = classColdGet
-		_, err = w.read(history.Get, mix.coldKey(w.rng.IntN(mix.ColdFiles)))
+		_, err = w.read(history.Get, w.pickColdKey())
 	case mix.HotGets > 0 && w.rng.Float64() < mix.HotGets:
 		c = classHotGet
 		_, err = w.read(history.Get, hotKey)

@@ -32,9 +32,14 @@ type Workload struct {
 	// HotGets and HotPuts are the shares of GETs and of PUTs that go to one key, the first of the first bucket.
 	HotGets, HotPuts float64
 
-	// ColdGets is the share of GETs that go evenly to ColdFiles files, which are written beforehand and never again.
-	ColdGets  float64
-	ColdFiles int
+	// ColdGets is the share of GETs that go evenly to ColdFiles files, which are written beforehand.
+	// ColdPuts is the share of PUTs that replace the oldest of those. Cold GETs then leave out the youngest third.
+	ColdGets, ColdPuts float64
+	ColdFiles          int
+	// RecentFiles, if not zero, take the place of each bucket's Keys: PUTs replace them in turn, and other calls pick evenly.
+	// They and the cold files then lie in the buckets by Zipf, and buckets that get none are left alone.
+	RecentFiles int
+
 	// Versioning enables that in the buckets. With KeepVersions, a lifecycle rule keeps so many noncurrent ones.
 	// Without, clients remove a few, and all the rest must be there in the end.
 	Versioning   bool
@@ -85,8 +90,12 @@ func (w Workload) Validate() error {
 		return errors.New("the share of cold GETs must be from 0 to 1, and the cold files from 0 to 10,000,000")
 	case w.KeepVersions > 0 && !w.Versioning:
 		return errors.New("keeping versions needs versioning")
-	case w.ColdGets > 0 && w.ColdFiles == 0:
-		return errors.New("cold GETs need some cold files")
+	case !within(w.ColdPuts, 1) || !within(float64(w.RecentFiles), maxChoices):
+		return errors.New("the share of cold PUTs must be from 0 to 1, and the recent files from 0 to 10,000,000")
+	case w.ColdGets+w.ColdPuts > 0 && w.ColdFiles == 0:
+		return errors.New("cold GETs and PUTs need some cold files")
+	case w.RecentFiles > 0 && w.NewKeys+w.HotGets+w.HotPuts+float64(w.Swappers+w.Editing) > 0:
+		return errors.New("recent files cannot be combined with new keys, a hot key or swappers")
 	case min(w.Tricklers, w.Swappers) < 0 || max(w.Tricklers, w.Swappers) > maxInFlight || w.TrickleFor <= 0:
 		return errors.New("tricklers and swappers must each be from 0 to 4096, and a trickle must take some time")
 	}
@@ -105,8 +114,10 @@ func newZipf(n int, exponent float64) zipf {
 	return z
 }
 
-func (z zipf) pick(rng *rand.Rand) int {
-	i, _ := slices.BinarySearch(z, rng.Float64()*z[len(z)-1])
+func (z zipf) pick(rng *rand.Rand) int { return z.quantile(rng.Float64()) }
+
+func (z zipf) quantile(share float64) int {
+	i, _ := slices.BinarySearch(z, share*z[len(z)-1])
 	return i
 }
 
@@ -125,11 +136,6 @@ type keyID struct {
 	bucket int32
 	family family
 	index  uint64
-}
-
-// coldKey deals the cold files evenly into the buckets.
-func (w Workload) coldKey(i int) keyID {
-	return keyID{int32(i % w.Buckets), coldKeys, uint64(i / w.Buckets)}
 }
 
 func (k keyID) name(prefix string) string {

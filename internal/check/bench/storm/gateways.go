@@ -2,7 +2,6 @@ package storm
 
 import (
 	"context"
-	"os"
 
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/local"
@@ -12,12 +11,8 @@ import (
 
 const maxGateways = 64
 
-// startGateways runs this program as some gateways. They stop with the cluster.
-func startGateways(ctx context.Context, cluster *local.Running, count int) (urls []string, pids []int, _ error) {
-	program, err := os.Executable()
-	if err != nil {
-		return nil, nil, err
-	}
+// StartGateways runs a program as some gateways. They stop with the cluster.
+func StartGateways(ctx context.Context, cluster *local.Running, program string, count int) (urls []string, pids []int, _ error) {
 	file, err := gatewayFile(cluster)
 	if err != nil {
 		return nil, nil, err

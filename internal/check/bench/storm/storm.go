@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -123,7 +124,11 @@ func Run(ctx context.Context, cluster *local.Running, o Options) (*Figures, erro
 		defer proxy.Stop()
 		target.Endpoints, target.Proxies, target.Direct = []string{proxy.URL}, []int{proxy.PID}, false
 	} else if o.Gateways > 0 {
-		if target.Endpoints, target.Proxies, err = startGateways(ctx, cluster, o.Gateways); err != nil {
+		program, err := os.Executable()
+		if err != nil {
+			return nil, err
+		}
+		if target.Endpoints, target.Proxies, err = StartGateways(ctx, cluster, program, o.Gateways); err != nil {
 			return nil, err
 		}
 		target.Direct = false
