@@ -280,9 +280,8 @@ func (f *serverFlags) serveS3(
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		AccessLog: f.accessLog.add, Proxies: f.proxies.trusted,
-		ServedUnknownHost: node.NoteUnknownHost,
-		Unfit:             func() bool { return starting.Load() || f.watchdog.Stalled() || node.Deposed() != nil },
-		Aside:             node.Objects().Records.Peers.Aside,
+		Unfit: func() bool { return starting.Load() || f.watchdog.Stalled() || node.Deposed() != nil },
+		Aside: node.Objects().Records.Peers.Aside,
 	})
 	front.Handler = f.panics.Handler(front.Handler)
 	listener = connlimit.Listener(front, listener, min(f.connections.Clients, int(f.plan.Connections)))

@@ -12,7 +12,6 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 )
@@ -40,9 +39,6 @@ func (q *request) createBucket() error {
 	if !validBucketName(q.bucket) && !isWorkers {
 		return badRequest("InvalidBucketName", "A bucket's name is a host name of 3 to 63 lower-case letters, digits, hyphens and dots, and not an IP address.")
 	}
-	if err := q.refuseHostsName(); err != nil {
-		return err
-	}
 	b, err := q.openBody(maxXMLBytes)
 	if err != nil {
 		return err
@@ -67,7 +63,7 @@ func (q *request) createBucket() error {
 		return invalidArgument("A snapshot's name is at most 128 bytes, with no control character.")
 	}
 	if settings.Tags != nil {
-		if q.caller.Tags, err = q.tagsIn(tagging{TagSet: settings.Tags}, record.MaxBucketTags); err != nil {
+		if q.caller.Tags, err = tagsIn(tagging{TagSet: settings.Tags}, record.MaxBucketTags); err != nil {
 			return err
 		}
 	}
@@ -111,10 +107,8 @@ func (q *request) headBucket() error {
 			return err
 		}
 		q.set(extension.RestoringHeader, strconv.FormatBool(restoring))
-		if q.Backend.Config().Format >= format.Six {
-			q.set(extension.GuardsHeader, "true")
-			q.tellTime()
-		}
+		q.set(extension.GuardsHeader, "true")
+		q.tellTime()
 		if b := q.Backend.Config().BucketNamed(q.bucket); b != nil && b.Snapshot != "" {
 			q.set(extension.SnapshotHeader, b.Snapshot)
 			q.tellTwin(b)

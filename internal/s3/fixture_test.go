@@ -21,7 +21,6 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/s3test"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server/access"
@@ -89,11 +88,7 @@ type fixture struct {
 }
 
 func start(t testing.TB, adjust ...func(*fixture)) *fixture {
-	return startAt(t, format.Newest, adjust...)
-}
-
-func startAt(t testing.TB, level format.Level, adjust ...func(*fixture)) *fixture {
-	backend := s3test.NewBackendAt(level, "http://s1.test", "http://s2.test", "http://s3.test")
+	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
 	f := &fixture{TB: t, backend: &hooked{Backend: backend}, limits: defaultLimits(), log: slog.New(slog.DiscardHandler)}
 	f.backend.write = func(w object.Write) (object.Staged, error) { return backend.Stage(access.Caller{}, w) }
 	f.backend.read = func(r object.Read) (*object.File, error) { return backend.Read(access.Caller{}, r) }

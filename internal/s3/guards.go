@@ -5,7 +5,6 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 )
@@ -81,7 +80,7 @@ func (q *request) namesVersions() bool {
 
 // tellTwin lets a restore know the other site's snapshots of a bucket from those of any other bucket of its name.
 func (q *request) tellTwin(b *config.Bucket) {
-	if cfg := q.Backend.Config(); cfg.Format >= format.Six && cfg.Site.Source.Cluster != 0 {
+	if cfg := q.Backend.Config(); cfg.Site.Source.Cluster != 0 {
 		q.set(extension.TwinHeader, fmt.Sprint(cfg.Site.Source.Cluster, b.Identity().Std().UnixMilli()))
 	}
 }

@@ -44,42 +44,9 @@ func (q *request) refuseAmbiguousHost() error {
 	if name == "" {
 		return nil
 	}
-	if !q.config.KnowsEveryDomain() {
-		return q.admitUnknownHost(name)
-	}
 	_, domain, _ := strings.Cut(name, ".")
 	return badRequest("InvalidRequest", fmt.Sprintf(
 		"The host %[1]s is under none of the cluster's domains, so the request has two meanings. An operator must "+
 			"restart a server with --domain %[1]s if the path names the bucket, or with --domain %[2]s if the host does.",
 		name, domain))
-}
-
-// admitUnknownHost answers as 0.4.0 does, for as long as an upgrade waits for the cluster's domains to be given.
-// Only buckets that the caller may use count, so a bucket's name neither troubles other teams nor is revealed to them.
-func (q *request) admitUnknownHost(name string) error {
-	for i := range min(len(name), maxBucketName+1) {
-		if name[i] != '.' {
-			continue
-		}
-		if b := q.config.BucketNamed(name[:i]); b != nil && q.access.RightOn(b) != config.NoRight {
-			return badRequest("InvalidRequest", fmt.Sprintf(
-				"The host %s is under none of the cluster's domains, and starts with the name of the bucket %s, so the request has two meanings. "+
-					"An operator must restart a server with --domain %s if the host names the bucket, or with --domain %s if the path does.",
-				name, b.Name, name[i+1:], name))
-		}
-	}
-	if q.ServedUnknownHost != nil {
-		q.ServedUnknownHost(name)
-	}
-	return nil
-}
-
-// refuseHostsName refuses to create a bucket whose name would make this request's own Host look like BUCKET.DOMAIN.
-func (q *request) refuseHostsName() error {
-	if !strings.HasPrefix(q.host.unknown, q.bucket+".") {
-		return nil
-	}
-	return badRequest("InvalidBucketName", fmt.Sprintf(
-		"With a bucket of this name, requests to the host %[1]s would have two meanings. An operator must first restart a server with --domain %[1]s among its flags.",
-		q.host.unknown))
 }

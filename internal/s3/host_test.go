@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/server/access"
 )
 
 // via sends a request with a Host of its own.
@@ -44,50 +43,7 @@ func TestAHostMayNameTheBucket(t *testing.T) {
 	}
 }
 
-func TestAnUnknownHostThatStartsWithABucketIsRefusedInFormat4(t *testing.T) {
-	f := startAt(t, 4)
-	for _, name := range []string{"designs", "my.team", "127", "node2"} {
-		f.must(f.backend.CreateBucket(access.Caller{}, name))
-	}
-	f.put("today", "kept")
-	designer, other := f.as(f.createKey(1, config.Write, bucket, "designs")), f.as(f.createKey(2, config.Write, bucket))
-	for _, c := range []struct {
-		who          *fixture
-		host, domain string
-	}{
-		{f, "designs.s3.corp.test", "s3.corp.test"},
-		{f, "My.Team.corp.test:9000", "corp.test"},
-		{designer, "designs.s3.corp.test", "s3.corp.test"},
-	} {
-		got := c.who.via(http.MethodPut, c.host, "/files/today", "misplaced")
-		if got.status != http.StatusBadRequest || !strings.Contains(got.body, "--domain "+c.domain+" ") {
-			t.Errorf("%s: got %d %s", c.host, got.status, got.body)
-		}
-	}
-	f.holds("today", "kept")
-
-	// No bucket's name captures an address, a server's host, or the requests of teams that cannot use the bucket.
-	f.boot(config.Boot{Name: "s2", Endpoint: "http://node2.corp.test:9000"})
-	for host, who := range map[string]*fixture{"127.0.0.1:9000": f, "node2.corp.test": f, "designs": f, "lb.corp.test": f, "designs.corp.test": other} {
-		who.via(http.MethodPut, host, "/files/today", host)
-		f.holds("today", host)
-	}
-}
-
-func TestABucketCannotBeNamedAfterTheUnknownHostThatCreatesIt(t *testing.T) {
-	f := startAt(t, 4)
-	if got := f.via(http.MethodPut, "store.corp.test", "/store", ""); got.status != http.StatusBadRequest || !strings.Contains(got.body, "--domain store.corp.test ") {
-		t.Errorf("got %d %s", got.status, got.body)
-	}
-	f.boot(config.Boot{Name: "s2", Domains: []string{"store.corp.test"}})
-	for _, path := range []string{"/store", "/store/k"} {
-		if got := f.via(http.MethodPut, "store.corp.test", path, ""); got.status != http.StatusOK {
-			t.Errorf("%s, with the domain: got %d %s", path, got.status, got.body)
-		}
-	}
-}
-
-func TestAnUpgradedClusterRefusesAMisspeltBucketInTheHost(t *testing.T) {
+func TestAMisspeltBucketInTheHostIsRefused(t *testing.T) {
 	f := start(t)
 	f.boot(config.Boot{Name: "s1", Domains: []string{"example.com"}})
 	f.put("today", "kept")

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 const (
@@ -198,11 +197,9 @@ func (q *request) putBucketLifecycle() error {
 		if err != nil {
 			return err
 		}
-		if q.config.Format >= format.Six {
-			rule.Spelling = document.Rules[i].spelling()
-			if size == sizeByClass {
-				rule.Spelling |= config.SizeByClass
-			}
+		rule.Spelling = document.Rules[i].spelling()
+		if size == sizeByClass {
+			rule.Spelling |= config.SizeByClass
 		}
 		rule.ID = cmp.Or(rule.ID, fmt.Sprintf("%s-%d", q.trace.id(), i+1))
 		if slices.ContainsFunc(rules, func(other config.LifecycleRule) bool { return other.ID == rule.ID }) {

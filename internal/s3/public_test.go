@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 const publicPolicy = `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
@@ -69,22 +68,4 @@ func TestStrangersOnlyDownloadWhatIsPublic(t *testing.T) {
 	set(http.MethodDelete, "policy", "", "")
 	set(http.MethodPut, "policy", publicPolicy, "AccessDenied")
 	expect(http.StatusForbidden, http.MethodGet, "/files/pub/a")
-}
-
-func TestTagsAndPoliciesWaitForFormat5(t *testing.T) {
-	f := startAt(t, format.Five-1)
-	f.put("a", "text")
-	for _, r := range []reply{
-		f.do(http.MethodPut, "/files/a", "other", "X-Amz-Tagging: a=1"),
-		f.do(http.MethodDelete, "/files/a?tagging", ""),
-	} {
-		if r.code != "InvalidBucketState" {
-			t.Errorf("got %d %s", r.status, r.body)
-		}
-	}
-	f.do(http.MethodPut, "/files?policy", publicPolicy)
-	if f.backend.Config().BucketNamed(bucket).Policy != nil {
-		t.Error("the policy is stored")
-	}
-	f.holds("a", "text")
 }

@@ -13,7 +13,6 @@ import (
 	"strconv"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -31,40 +30,12 @@ type token struct {
 }
 
 const (
-	// Before the cluster's format 5, a token leaves out the reservation's Second, which is its first byte.
-	// That of a plain PUT or DELETE has plainFormat, and ends before Swap. Any other has swapFormat.
-	plainFormat, plainTokenFields = 1, 52
-	swapFormat                    = 2
-	wholeFormat                   = 3
+	wholeFormat = 3
 	// namedFormat is wholeFormat for a gateway, all of whose attempts have the name that an SDK gave the call.
 	namedFormat = 4
 
 	keyTagBytes = 8
 )
-
-// carried returns the part of a token's encoded fields that a format has.
-func carried(tokenFormat byte, fields []byte) []byte {
-	switch tokenFormat {
-	case plainFormat:
-		return fields[1:][:plainTokenFields]
-	case swapFormat:
-		return fields[1:]
-	}
-	return fields
-}
-
-// tokenFormat returns the newest format that every server reads.
-func (q *request) tokenFormat(scope string) byte {
-	switch {
-	case q.config.Format >= format.Five && q.r.Header[extension.SignedAsHeader] != nil:
-		return namedFormat
-	case q.config.Format >= format.Five:
-		return wholeFormat
-	case scope == "":
-		return plainFormat
-	}
-	return swapFormat
-}
 
 // tokenScope says what kind of write a request is, or is the reservation of. It is empty for a plain PUT or DELETE.
 func (q *request) tokenScope() string {
@@ -98,7 +69,7 @@ func (q *request) reserve() error {
 		if err != nil {
 			return err
 		}
-		t.Source, size = q.pinOf(&file.Record), file.Size
+		t.Source, size = pinOf(&file.Record), file.Size
 		q.set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
 		if !q.call("").MayBeRetry() { // or an earlier try may have copied another version
 			q.copied = file.Version
@@ -113,12 +84,14 @@ func (q *request) reserve() error {
 	if !t.Swap && q.wouldStarve(size) {
 		return notImplemented("the reservation of a large write beside conditional ones")
 	}
-	fields, err := binary.Append(nil, binary.BigEndian, t)
+	tokenFormat := byte(wholeFormat)
+	if q.r.Header[extension.SignedAsHeader] != nil {
+		tokenFormat = namedFormat
+	}
+	fields, err := binary.Append([]byte{tokenFormat}, binary.BigEndian, t)
 	if err != nil {
 		return err
 	}
-	tokenFormat := q.tokenFormat(scope)
-	fields = append([]byte{tokenFormat}, carried(tokenFormat, fields)...)
 	signed := fields
 	for _, key := range q.reservationKeys {
 		signed = append(signed, q.tokenMAC(key, fields, scope)...)
@@ -204,7 +177,7 @@ func keyTag(key []byte) []byte { return hmac.New(sha256.New, key).Sum(nil)[:keyT
 func (q *request) splitProofs(proofs []byte) (macs []byte, retired bool) {
 	keys := len(proofs) / (sha256.Size + keyTagBytes)
 	if keys == 0 || len(proofs) != keys*(sha256.Size+keyTagBytes) {
-		return proofs, false
+		return nil, false
 	}
 	macs, tags := proofs[:keys*sha256.Size], proofs[keys*sha256.Size:]
 	return macs, !slices.ContainsFunc(q.reservationKeys, func(key []byte) bool { return bytes.Contains(tags, keyTag(key)) })
@@ -230,12 +203,7 @@ func (q *request) token() (*token, error) {
 	}
 	t := new(token)
 	raw, err := base64.RawURLEncoding.DecodeString(q.header(extension.ReservationHeader))
-	fields := make([]byte, binary.Size(t))
-	given := fields
-	if len(raw) > 0 {
-		given = carried(raw[0], fields)
-	}
-	n := 1 + len(given)
+	n := 1 + binary.Size(t)
 	macs, retired := q.splitProofs(raw[min(n, len(raw)):])
 	if err == nil && retired {
 		return nil, coord.ErrReservationExpired // the cluster's secret has been rotated
@@ -243,8 +211,7 @@ func (q *request) token() (*token, error) {
 	if err != nil || len(raw) < n || raw[0] > namedFormat || !q.vouched(raw[:n], macs, q.tokenScope()) {
 		return nil, invalidArgument("The reservation is not one that this cluster gave out for this write.")
 	}
-	copy(given, raw[1:n])
-	_, err = binary.Decode(fields, binary.BigEndian, t)
+	_, err = binary.Decode(raw[1:n], binary.BigEndian, t)
 	return t, err
 }
 

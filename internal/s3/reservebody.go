@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -22,8 +21,6 @@ const maxDeletionToken = maxHeaderBytes * 3 / 4
 
 func (q *request) reserveByBody() error {
 	switch {
-	case q.config.Format < format.Five:
-		return notImplemented("this reservation before format 5") // an older server would ignore a form's token
 	case q.r.Header[extension.ReservationHeader] != nil:
 		return q.confirmToken()
 	case q.form != nil:
@@ -120,8 +117,8 @@ func (q *request) mayReserveAll(files []keyToDelete) bool {
 	for _, file := range files {
 		plain[file.Key] = plain[file.Key] || file.VersionID == ""
 	}
-	// An older server would skip a removal that has no ballot, and an older gateway would get a doubt for each refusal.
-	understood := q.config.Format >= format.Six && q.r.Header[extension.SoleHeader] != nil
+	// Without that header, the sender would get a doubt for each removal that is refused.
+	understood := q.r.Header[extension.SoleHeader] != nil
 	return !slices.ContainsFunc(files, func(file keyToDelete) bool {
 		return file.ETag != nil || file.byID() && !understood || file.VersionID != "" && plain[file.Key]
 	})

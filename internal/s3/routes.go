@@ -6,7 +6,6 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 )
@@ -49,7 +48,7 @@ func (q *request) getRoutes() error {
 		return err
 	}
 	routes := extension.Routes{Format: extension.RoutesFormat, Version: uint64(cfg.Version)}
-	routes.Cluster, routes.AlwaysSaid = clusterName(cfg), cfg.Format >= format.Six
+	routes.Cluster, routes.AlwaysSaid = clusterName(cfg), true
 	routes.PromotedFrom, routes.Reign = promotedFrom(cfg), cfg.Site.Reign
 	for _, ref := range b.Routes {
 		r, route := cfg.Route(ref.ID), extension.Route{From: ref.From}

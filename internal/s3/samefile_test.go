@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/known"
-	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
@@ -123,11 +121,9 @@ func TestPruningLeavesACopysSourceTheSameAndTagsDoNot(t *testing.T) {
 	read := savedAt(20, savedAt(10, new(record.Record)))
 	pruned, tagged := read.Removing([]record.Ballot{ballotAt(10)}, nil, ballotAt(30)), *read
 	tagged.Meta.Retag("a=b", ballotAt(30))
-	q := &request{source: new(source), config: new(config.Config)}
-	q.config.Format = format.Six
 	for present, same := range map[*record.Record]bool{&pruned: true, &tagged: false} {
-		err := q.source.ifStill(read, errSourceChanged, nil)(present)
-		if pinned := q.pinOf(read) == q.pinOf(present); (err == nil) != same || pinned != same {
+		err := new(source).ifStill(read, errSourceChanged, nil)(present)
+		if pinned := pinOf(read) == pinOf(present); (err == nil) != same || pinned != same {
 			t.Errorf("the same file: %t. The condition says %v, and the pin %t", same, err, pinned)
 		}
 	}

@@ -67,8 +67,6 @@ func (q *request) admitDrop() error {
 		return err
 	case !cfg.Site.Standby:
 		return coord.ErrPrimary
-	case !q.query.Has(api.BucketIDParam): // the worker is of release 0.5.0
-		return nil
 	}
 	b := cfg.BucketNamed(q.bucket)
 	if b == nil || fmt.Sprint(b.ID) != q.query.Get(api.BucketIDParam) {

@@ -8,7 +8,6 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/object"
 )
@@ -31,22 +30,19 @@ type tagSet struct {
 	Unknown *xml.Name    `xml:",any"`
 }
 
-// taken puts the refusal of some tags in S3's words. A server before format 5 would show tags to every reader.
-func (q *request) taken(tags record.Tags, err error) (record.Tags, error) {
-	switch {
-	case err != nil:
+// taken puts the refusal of some tags in S3's words.
+func taken(tags record.Tags, err error) (record.Tags, error) {
+	if err != nil {
 		return "", badRequest("InvalidTag", "Nothing was changed, because "+err.Error()+".")
-	case tags != "" && q.config.Format < format.Five:
-		return "", object.ErrUpgrading
 	}
 	return tags, nil
 }
 
-func (q *request) tagsIn(document tagging, most int) (record.Tags, error) {
+func tagsIn(document tagging, most int) (record.Tags, error) {
 	if document.TagSet == nil || document.Unknown != nil || document.TagSet.Unknown != nil {
 		return "", badRequest("MalformedXML", "Tagging must hold only a TagSet, and that only Tag elements.")
 	}
-	return q.taken(record.NewTags(document.TagSet.Tags, most))
+	return taken(record.NewTags(document.TagSet.Tags, most))
 }
 
 func (q *request) tagsInBody(most int) (record.Tags, error) {
@@ -54,7 +50,7 @@ func (q *request) tagsInBody(most int) (record.Tags, error) {
 	if err := q.readDocument(maxTaggingBytes, &document); err != nil {
 		return "", err
 	}
-	return q.tagsIn(document, most)
+	return tagsIn(document, most)
 }
 
 // tagsOfNewFile returns the tags that a write brings. A form has them as XML.
@@ -64,13 +60,13 @@ func (q *request) tagsOfNewFile() (record.Tags, error) {
 	case text == "":
 		return "", nil
 	case q.form == nil || q.form.fields["Tagging"] == nil:
-		return q.taken(record.ParseTags(text, record.MaxFileTags))
+		return taken(record.ParseTags(text, record.MaxFileTags))
 	}
 	var document tagging
 	if err := unmarshalStrictly([]byte(text), &document); err != nil {
 		return "", err
 	}
-	return q.tagsIn(document, record.MaxFileTags)
+	return tagsIn(document, record.MaxFileTags)
 }
 
 // tagsOfCopy returns nil if the copy gets its source's.
@@ -128,9 +124,6 @@ func (q *request) retag(tags record.Tags, status int) error {
 	asked, err := q.versionAsked()
 	if err != nil {
 		return err
-	}
-	if q.config.Format < format.Five {
-		return object.ErrUpgrading
 	}
 	version, err := q.Backend.SetTags(q.caller, object.Read{Bucket: q.bucket, Key: q.key, Version: asked}, tags)
 	if err != nil {

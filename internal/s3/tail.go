@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/coord"
 )
 
 // slowBody is how long a body may go on arriving after its reservation before that is no place for it. A client cannot
-// see how long its bytes stay in the network, and one of an earlier release renews no shared reservation.
+// see how long its bytes stay in the network.
 const slowBody = 250 * time.Millisecond
 
 // slowSoleBody is slowBody for a write with extension.SoleHeader. No rival begins and ends in less.
@@ -22,7 +21,7 @@ const slowSoleBody = time.Millisecond
 // offerTail tells the client of a reservation what tail its write may have.
 func (q *request) offerTail(scope string) {
 	offer := "true"
-	if scope == "" && q.config.Format >= format.Six {
+	if scope == "" {
 		offer = extension.SharedTail
 	}
 	q.set(extension.TailHeader, offer)
