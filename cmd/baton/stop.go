@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton.example/baton/internal/s3"
+	"baton.example/baton/internal/s3/transport"
 )
 
 const (
@@ -54,7 +54,7 @@ func exitSoon(log *slog.Logger) {
 // stopFlags say how a server leaves its clients.
 type stopFlags struct {
 	notice, timeout time.Duration
-	stopping        s3.Stop
+	stopping        transport.Stop
 }
 
 func (f *stopFlags) register(cmd *cobra.Command) {

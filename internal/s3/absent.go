@@ -4,6 +4,8 @@ import (
 	"encoding/xml"
 	"net/http"
 
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
 )
 
@@ -11,8 +13,8 @@ import (
 
 // requireTarget fails unless the file or bucket in the request's path exists.
 func (q *request) requireTarget() error {
-	if q.key == "" {
-		return q.Backend.HeadBucket(q.caller, q.bucket)
+	if q.Key == "" {
+		return q.Backend.HeadBucket(q.caller, q.Bucket)
 	}
 	_, err := q.readFile(false)
 	return err
@@ -37,7 +39,7 @@ func unset(code string) func(*request) error {
 		if err := q.requireTarget(); err != nil {
 			return err
 		}
-		return &apiError{http.StatusNotFound, code, "The bucket has no such configuration, and Baton cannot set one."}
+		return s3err.New(http.StatusNotFound, code, "The bucket has no such configuration, and Baton cannot set one.")
 	}
 }
 
@@ -46,7 +48,7 @@ func absentSettings() []operation {
 	read := func(name string, on target, selector string, serve func(*request) error) operation {
 		op := operation{name: name, target: on, method: http.MethodGet, selector: selector, need: access.Read, serve: serve}
 		if on == onKey {
-			op.params = []string{versionParam}
+			op.params = []string{spec.VersionParam}
 		}
 		if selector == "object-lock" { // mc asks before it uploads
 			op.need = access.Find

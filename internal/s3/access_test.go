@@ -9,6 +9,9 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/auth"
+	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/access"
 )
 
@@ -47,7 +50,7 @@ func (f *fixture) try(op operation, to, from string) reply {
 		target += "/secret"
 	}
 	if op.target == onCopy {
-		headers = []string{copySourceHeader + ": /" + from + "/secret"}
+		headers = []string{spec.CopySourceHeader + ": /" + from + "/secret"}
 	}
 	if op.selector != "" {
 		target += "?" + op.selector
@@ -132,7 +135,7 @@ func TestKeysThatAreNotValid(t *testing.T) {
 	f := start(t)
 	f.put("a", "text")
 	// The two share a slot of the cache.
-	id, neighbor := f.createKey(1, config.Read, bucket), f.createKey(1+uint64(len(callers{})), config.Read, bucket)
+	id, neighbor := f.createKey(1, config.Read, bucket), f.createKey(1+auth.CacheSlots, config.Read, bucket)
 	f.as(id).holds("a", "text")
 	f.as(neighbor).holds("a", "text")
 	refused := func(what, code string, holder *fixture) {
@@ -175,7 +178,7 @@ func BenchmarkAuthorize(b *testing.B) {
 			h, op, cfg := f.server.Config.Handler.(*handler), &operation{need: access.Read}, f.backend.Config()
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
-				q := request{handler: h, r: requests[i%len(requests)], bucket: bucket}
+				q := request{handler: h, Exchange: transport.Exchange{R: requests[i%len(requests)], Bucket: bucket}}
 				q.useConfig(cfg)
 				if err := errors.Join(q.authenticate(), q.authorize(op)); err != nil {
 					b.Fatal(err)

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/auth"
+	"baton.example/baton/internal/s3/spec"
 )
 
 // Access is a line of the access log. docs/operate/access-log.md describes its fields.
@@ -45,7 +46,7 @@ func (a *Access) Abridged() any {
 func (t *trace) noteDeletions(files []keyToDelete, done []deleted, failures []error) {
 	for i, file := range files {
 		if failures[i] != nil {
-			t.undeleted = append(t.undeleted, cut(file.Key, maxKeyBytes))
+			t.undeleted = append(t.undeleted, cut(file.Key, spec.MaxKeyBytes))
 			continue
 		}
 		t.deleted = append(t.deleted, file.Key)
@@ -63,26 +64,26 @@ func (q *request) logAccess() {
 	t := &q.trace
 	line := &Access{
 		Time:      q.answerDate().Truncate(time.Millisecond).Format(time.RFC3339Nano),
-		AccessKey: q.loggedKey(), Client: q.sender.Client.String(), Gateway: q.sender.gateway,
-		Operation: q.loggedOperation(), Bucket: cut(q.bucket, maxBucketName), Key: cut(q.key, maxKeyBytes),
-		Status: t.Status, Bytes: t.Sent, RequestID: t.id(), Error: t.code,
-		Prefix: cut(q.query.Get("prefix"), maxKeyBytes), Deleted: t.deleted, Versions: t.versions, Failed: t.undeleted,
+		AccessKey: q.loggedKey(), Client: q.claim.Sender.Client.String(), Gateway: q.claim.Sender.Gateway,
+		Operation: q.loggedOperation(), Bucket: cut(q.Bucket, maxBucketName), Key: cut(q.Key, spec.MaxKeyBytes),
+		Status: t.Status, Bytes: q.Sent, RequestID: t.id(), Error: t.code,
+		Prefix: cut(q.Query.Get("prefix"), spec.MaxKeyBytes), Deleted: t.deleted, Versions: t.versions, Failed: t.undeleted,
 	}
 	line.Unverified = q.access == nil && line.AccessKey != ""
 	if q.resumes != nil {
-		line.AccessKey, line.Resumed = q.resumes.accessKey, true
+		line.AccessKey, line.Resumed = q.resumes.AccessKey, true
 	}
-	if q.r.Method == http.MethodPut || q.r.Method == http.MethodPost {
-		line.Bytes = t.Received
+	if q.R.Method == http.MethodPut || q.R.Method == http.MethodPost {
+		line.Bytes = q.Received
 	}
-	if q.form != nil {
-		line.Key = cut(q.form.fields.Get("Key"), maxKeyBytes)
+	if q.claim.Form != nil {
+		line.Key = cut(q.claim.Form.Fields.Get("Key"), spec.MaxKeyBytes)
 	}
-	if !q.made.IsZero() || q.query.Has(versionParam) {
+	if !q.made.IsZero() || q.Query.Has(spec.VersionParam) {
 		asked, _ := q.versionAsked() // what is no version's id is left out
 		line.Version = cmp.Or(q.made, asked).String()
 	}
-	if header := q.header(copySourceHeader); header != "" {
+	if header := q.Header(spec.CopySourceHeader); header != "" {
 		if from, err := parseSource(header); err == nil {
 			line.Source = cut(from.bucket, maxBucketName) + "/" + from.key
 		}
@@ -95,37 +96,30 @@ func cut(text string, most int) string { return text[:min(len(text), most)] }
 // loggedKey leaves out what is no access key, since that may be a secret which was typed in its place.
 func (q *request) loggedKey() string {
 	if q.access != nil {
-		return q.claimed
+		return q.claim.AccessKey
 	}
-	claimed := cmp.Or(q.claimed, q.accessKey())
-	isRoots := claimed == q.Credentials.AccessKey || q.Next != nil && claimed == q.Next.Credentials.AccessKey
-	if _, named := config.ParseKeyID(claimed); named || isRoots {
+	claimed := cmp.Or(q.claim.AccessKey, q.claim.AccessKeyIn(&q.Exchange))
+	if q.auth.IsAccessKey(claimed) {
 		return claimed
 	}
 	return ""
 }
 
-// gatewayReserves reports whether the request is a reservation that a gateway has added to its client's write.
-func (q *request) gatewayReserves() bool {
-	reserves := q.r.Method == http.MethodPost && q.query.Has(extension.ReserveParam)
-	return reserves && q.sender.gateway != "" && !q.sender.Reserves
-}
-
 // preparesForGateway reports whether the client's call is yet to come, and will have its own line.
 func (q *request) preparesForGateway() bool {
-	return q.gatewayReserves() && !extension.AnswersTheWrite(q.trace.Status, q.w.Header())
+	return q.claim.Sender.AddsReservation(&q.Exchange) && !extension.AnswersTheWrite(q.trace.Status, q.ResponseHeader())
 }
 
 // loggedOperation names the client's call, also if it was refused before its operation was picked.
 func (q *request) loggedOperation() string {
 	op := q.op
 	switch {
-	case q.r.Method == http.MethodOptions:
+	case q.R.Method == http.MethodOptions:
 		return "Preflight"
-	case q.gatewayReserves():
-		op = q.match(q.clientsMethod(), extension.ReserveParam)
+	case q.claim.Sender.AddsReservation(&q.Exchange):
+		op = q.match(auth.ClientsMethod(&q.Exchange), extension.ReserveParam)
 	case op == nil && q.config != nil: // so its path and query have been read
-		op = q.match(q.r.Method)
+		op = q.match(q.R.Method)
 	}
 	if op == nil {
 		return "Unknown"

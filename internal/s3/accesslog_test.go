@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/spec"
 )
 
 // startLogged also returns a function that checks the next line of the access log against a reply.
@@ -77,7 +78,7 @@ func TestTheAccessLogHasNoSignatureAndNoEndlessText(t *testing.T) {
 	long := strings.Repeat("x", 8000)
 	f.reply(http.Get(f.server.URL + "/" + long + "/" + long + "?X-Amz-Signature=hidden&prefix=" + long))
 	text, err := json.Marshal(<-lines)
-	if err != nil || len(text) > 3*maxKeyBytes || strings.Contains(string(text), "hidden") {
+	if err != nil || len(text) > 3*spec.MaxKeyBytes || strings.Contains(string(text), "hidden") {
 		t.Errorf("the line has %d bytes: %.200s: %v", len(text), text, err)
 	}
 }

@@ -3,6 +3,9 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
+
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 )
 
 // Every bucket is like one of S3's with ACLs turned off: its owner has full control, and access keys decide the rest.
@@ -14,7 +17,7 @@ const (
 )
 
 func errACLsOff() error {
-	return badRequest("AccessControlListNotSupported", "The bucket does not allow ACLs. Use access keys or presigned URLs to share files.")
+	return s3err.BadRequest("AccessControlListNotSupported", "The bucket does not allow ACLs. Use access keys or presigned URLs to share files.")
 }
 
 func (q *request) getACL() error {
@@ -45,16 +48,16 @@ func (d *aclDocument) grantsOnlyTheOwner() bool {
 
 // putACL accepts only the ACL that everything has, which clients write back after a copy. screenHeaders has judged a canned one.
 func (q *request) putACL() error {
-	b, err := q.openBody(maxXMLBytes)
+	b, err := q.openBody(spec.MaxXMLBytes)
 	if err != nil {
 		return err
 	}
-	defer b.close()
+	defer b.Close()
 	var acl aclDocument
 	if err := decodeXML(b, maxXMLTags, &acl); err != nil {
 		return err
 	}
-	if canned := b.size == 0 && q.header(aclHeader) != ""; !canned && !acl.grantsOnlyTheOwner() {
+	if canned := b.Size == 0 && q.Header(aclHeader) != ""; !canned && !acl.grantsOnlyTheOwner() {
 		return errACLsOff()
 	}
 	if err := q.requireTarget(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/s3/transport"
 )
 
 // switchedGate refuses every request while it is shut.
@@ -23,10 +24,10 @@ func (g *switchedGate) Leave(*admission.Seat)                               {}
 
 func TestAShedUploadStoresNothingAndKeepsItsConnection(t *testing.T) {
 	var g switchedGate
-	f := start(t, func(f *fixture) { f.limits.gate = &g })
+	f := start(t, func(f *fixture) { f.limits.Gate = &g })
 	f.put("k", "old")
 	g.shut.Store(true)
-	large := strings.Repeat("x", maxDrained)
+	large := strings.Repeat("x", transport.MaxDrained)
 	s := f.open(f.signed(http.MethodPut, "/files/k", large), 0)
 	if got := s.reply(); got.code != "SlowDown" || got.header.Get(extension.OverloadHeader) == "" {
 		t.Fatalf("got %+v", got)
@@ -60,7 +61,7 @@ func (g *reroutedGate) Enter(_ context.Context, t *admission.Seat, _ string) boo
 
 func TestTheGateIsToldOfARouteThatChangesHands(t *testing.T) {
 	var g reroutedGate
-	f := start(t, func(f *fixture) { f.limits.gate = &g })
+	f := start(t, func(f *fixture) { f.limits.Gate = &g })
 	f.put("k", "text")
 	if g.rerouted.Load() {
 		t.Error("a route that has never moved is said to change hands")

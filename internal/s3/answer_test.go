@@ -4,13 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/transport"
 )
 
 // leavingGate admits everything, and tells of each operation that has ended.
@@ -23,9 +25,9 @@ func (g leavingGate) Leave(*admission.Seat)                             { g <- s
 // An operation holds its body's share of the budget, and its answer, until it ends.
 func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {
 	ended := make(leavingGate, 1)
-	f := start(t, func(f *fixture) { f.limits.gate = ended })
+	f := start(t, func(f *fixture) { f.limits.Gate = ended })
 	var document strings.Builder
-	for i := range maxPageKeys { // the answer escapes each ">", which makes it larger than a socket's buffers
+	for i := range spec.MaxPageKeys { // the answer escapes each ">", which makes it larger than a socket's buffers
 		fmt.Fprintf(&document, "<Object><Key>%d%s</Key></Object>", i, strings.Repeat(">", 1000))
 	}
 	slow := f.open(f.signed(http.MethodPost, "/files?delete", "<Delete>"+document.String()+"</Delete>"), 0)
@@ -34,17 +36,17 @@ func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {
 	case <-time.After(25 * time.Second):
 		t.Fatal("the operation is waiting for its client")
 	}
-	if got := slow.reply(); strings.Count(got.body, "<Deleted>") != maxPageKeys {
+	if got := slow.reply(); strings.Count(got.body, "<Deleted>") != spec.MaxPageKeys {
 		t.Errorf("the answer has status %d and %d bytes", got.status, len(got.body))
 	}
 }
 
 func TestSlowReadersOfAnswersStopNoUploadWithNoRoomInTheSpool(t *testing.T) {
-	const readers = streamingBytes>>20 + 1 // they fill their bucket's half of the budget
+	const readers = budget.StreamingBytes>>20 + 1 // they fill their bucket's half of the budget
 	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) {
-		f.limits.gate, f.limits.admission = make(leavingGate, 2*readers), defaultLimits().admission
+		f.limits.Gate, f.limits.Admission = make(leavingGate, 2*readers), transport.DefaultLimits().Admission
 	})
-	document := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat(">", maxKeyBytes)+"</Key></Object>", maxPageKeys) + "</Delete>"
+	document := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat(">", spec.MaxKeyBytes)+"</Key></Object>", spec.MaxPageKeys) + "</Delete>"
 	for range readers {
 		slow := f.open(f.signed(http.MethodPost, "/files?delete", document), 0)
 		_, err := slow.responses.Peek(1)
@@ -59,8 +61,8 @@ func TestSlowReadersOfAnswersStopNoUploadWithNoRoomInTheSpool(t *testing.T) {
 }
 
 func TestAStrangersBodyIsNotWaitedFor(t *testing.T) {
-	f := start(t, func(f *fixture) { f.limits.idle = time.Hour })
-	for lines, want := range map[int]string{0: "403", 2 * maxHeaderNames: "431"} {
+	f := start(t, func(f *fixture) { f.limits.Idle = time.Hour })
+	for lines, want := range map[int]string{0: "403", 2 * transport.MaxHeaderNames: "431"} {
 		r := f.signed(http.MethodPut, "/files/k", "0123456789")
 		r.Header.Del("Authorization")
 		for i := range lines {
@@ -74,49 +76,10 @@ func TestAStrangersBodyIsNotWaitedFor(t *testing.T) {
 	}
 }
 
-// lateWaker is a socket whose peer reads step bytes only after a write has timed out.
-type lateWaker struct {
-	*net.TCPConn
-	peer net.Conn
-	step int64
-}
-
-func (w lateWaker) Write(p []byte) (int, error) {
-	n, err := w.TCPConn.Write(p)
-	if err != nil {
-		_, _ = io.CopyN(io.Discard, w.peer, w.step)
-	}
-	return n, err
-}
-
-func TestAClientIsJudgedByWhatItHasTaken(t *testing.T) {
-	for step, keepsUp := range map[int64]bool{writeStep: true, 0: false} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-		socket, dialErr := net.Dial("tcp", listener.Addr().String())
-		peer, acceptErr := listener.Accept()
-		if dialErr != nil || acceptErr != nil {
-			t.Fatal(dialErr, acceptErr)
-		}
-		defer socket.Close()
-		defer peer.Close()
-		if err := peer.(*net.TCPConn).SetReadBuffer(64 << 10); err != nil {
-			t.Fatal(err)
-		}
-		b := backlog{turn: new(turn), idle: 200 * time.Millisecond, socket: lateWaker{socket.(*net.TCPConn), peer, step}}
-		if n, err := b.sendPatiently(make([]byte, 8<<20)); (err == nil) != keepsUp {
-			t.Errorf("with %d bytes taken in each span, %d were sent, and the error is %v", step, n, err)
-		}
-	}
-}
-
 // A proxy in front of a steady slow client takes nothing for several idle timeouts, and then much at once.
 func TestADownloadOutlastsThePausesOfAProxy(t *testing.T) {
 	const idle, size = 500 * time.Millisecond, 24 << 20
-	f := start(t, func(f *fixture) { f.limits.idle = idle })
+	f := start(t, func(f *fixture) { f.limits.Idle = idle })
 	f.put("large", strings.Repeat("x", size))
 	r := f.signed(http.MethodGet, "/files/large", "")
 	r.Header.Set("X-Forwarded-Proto", "https")

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -21,7 +23,7 @@ type objectParts struct {
 }
 
 func (q *request) getAttributes() error {
-	page, err := newPartsPage(q.header(partMarkerHeader), q.header(maxPartsHeader))
+	page, err := newPartsPage(q.Header(partMarkerHeader), q.Header(maxPartsHeader))
 	if err != nil {
 		return err
 	}
@@ -41,17 +43,17 @@ func (q *request) getAttributes() error {
 	var result struct {
 		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ GetObjectAttributesResponse"`
 		ETag         string   `xml:",omitempty"`
-		Checksum     *fileChecksum
+		Checksum     *checksum.Shown
 		ObjectParts  *objectParts
 		StorageClass string `xml:",omitempty"`
 		ObjectSize   *int64
 	}
-	for name := range strings.SplitSeq(q.header(attributesHeader), ",") {
+	for name := range strings.SplitSeq(q.Header(attributesHeader), ",") {
 		switch strings.TrimSpace(name) {
 		case "ETag":
 			result.ETag = file.Meta.ETag
 		case "Checksum":
-			if sum := fileChecksumOf(file.Meta); sum.ChecksumType != "" {
+			if sum := checksum.ShownOf(file.Meta); sum.ChecksumType != "" {
 				result.Checksum = &sum
 			}
 		case "ObjectParts":
@@ -61,7 +63,7 @@ func (q *request) getAttributes() error {
 		case "ObjectSize":
 			result.ObjectSize = &file.Size
 		default:
-			return invalidArgument("x-amz-object-attributes must list some of ETag, Checksum, ObjectParts, StorageClass and ObjectSize.")
+			return s3err.InvalidArgument("x-amz-object-attributes must list some of ETag, Checksum, ObjectParts, StorageClass and ObjectSize.")
 		}
 	}
 	q.setLastModified(&file.Record)
@@ -76,7 +78,7 @@ func partsOf(r *record.Record, page partsPage) *objectParts {
 	}
 	parts := r.Manifest.Parts
 	for i := page.PartNumberMarker; i < len(parts); i++ {
-		if !page.add(listedPart{PartNumber: uint16(i + 1), Size: parts[i].Blob.Size, Checksum: elementFor(partChecksum(r, parts[i]))}) {
+		if !page.add(listedPart{PartNumber: uint16(i + 1), Size: parts[i].Blob.Size, Checksum: checksum.ElementFor(partChecksum(r, parts[i]))}) {
 			break
 		}
 	}
@@ -84,5 +86,5 @@ func partsOf(r *record.Record, page partsPage) *objectParts {
 }
 
 func partChecksum(r *record.Record, p record.Part) record.Header {
-	return record.Header{Name: storedChecksum(r.Meta.Headers).Name, Value: p.Checksum}
+	return record.Header{Name: checksum.Stored(r.Meta.Headers).Name, Value: p.Checksum}
 }

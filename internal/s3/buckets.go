@@ -13,6 +13,9 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/ext"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
 )
 
@@ -35,15 +38,15 @@ func validBucketName(name string) bool {
 }
 
 func (q *request) createBucket() error {
-	isWorkers := q.caller.Worker && q.bucket == config.StandbyBucket
-	if !validBucketName(q.bucket) && !isWorkers {
-		return badRequest("InvalidBucketName", "A bucket's name is a host name of 3 to 63 lower-case letters, digits, hyphens and dots, and not an IP address.")
+	isWorkers := q.caller.Worker && q.Bucket == config.StandbyBucket
+	if !validBucketName(q.Bucket) && !isWorkers {
+		return s3err.BadRequest("InvalidBucketName", "A bucket's name is a host name of 3 to 63 lower-case letters, digits, hyphens and dots, and not an IP address.")
 	}
-	b, err := q.openBody(maxXMLBytes)
+	b, err := q.openBody(spec.MaxXMLBytes)
 	if err != nil {
 		return err
 	}
-	defer b.close()
+	defer b.Close()
 	var settings struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
@@ -54,13 +57,13 @@ func (q *request) createBucket() error {
 		return err
 	}
 	if settings.Unknown != nil {
-		return notImplemented("the element " + settings.Unknown.Local)
+		return s3err.NotImplemented("the element " + settings.Unknown.Local)
 	}
-	if settings.LocationConstraint != "" && !q.takesRegion(settings.LocationConstraint) {
-		return badRequest("InvalidLocationConstraint", "The only region is "+q.region()+".")
+	if settings.LocationConstraint != "" && !q.region.Takes(settings.LocationConstraint) {
+		return s3err.BadRequest("InvalidLocationConstraint", "The only region is "+q.region.Name()+".")
 	}
 	if name := q.caller.Snapshot; len(name) > maxSnapshotName || !httpguts.ValidHeaderFieldValue(name) {
-		return invalidArgument("A snapshot's name is at most 128 bytes, with no control character.")
+		return s3err.InvalidArgument("A snapshot's name is at most 128 bytes, with no control character.")
 	}
 	if settings.Tags != nil {
 		if q.caller.Tags, err = tagsIn(tagging{TagSet: settings.Tags}, record.MaxBucketTags); err != nil {
@@ -68,7 +71,7 @@ func (q *request) createBucket() error {
 		}
 	}
 	act := q.Backend.CreateBucket
-	switch q.query.Get(extension.RestoreParam) {
+	switch q.Query.Get(extension.RestoreParam) {
 	case extension.RestoreBegin:
 		act = q.beginRestore
 	case extension.RestoreRevive:
@@ -76,10 +79,10 @@ func (q *request) createBucket() error {
 	case extension.RestoreEnd:
 		act = q.Backend.EndRestore
 	}
-	if err := act(q.caller, q.bucket); err != nil {
+	if err := act(q.caller, q.Bucket); err != nil {
 		return err
 	}
-	q.set("Location", "/"+q.bucket)
+	q.Set("Location", "/"+q.Bucket)
 	return q.respond(http.StatusOK)
 }
 
@@ -91,30 +94,30 @@ func (q *request) beginRestore(c access.Caller, name string) error {
 	}
 	mayBeDeleted := cfg.HasRemoved(config.WholeBucket, name) || !cfg.KnowsEveryRemoval()
 	if mayBeDeleted && cfg.BucketNamed(name) == nil {
-		return &apiError{http.StatusConflict, extension.BucketWasDeletedCode,
-			"This cluster has deleted a bucket of that name, or does not know all that it has deleted. To restore it all the same, add --accept-revival."}
+		return s3err.New(http.StatusConflict, extension.BucketWasDeletedCode,
+			"This cluster has deleted a bucket of that name, or does not know all that it has deleted. To restore it all the same, add --accept-revival.")
 	}
 	return q.Backend.BeginRestore(c, name)
 }
 
 func (q *request) headBucket() error {
-	if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
+	if err := q.Backend.HeadBucket(q.caller, q.Bucket); err != nil {
 		return err
 	}
-	if q.query.Get(extension.RestoreParam) == extension.RestoreAsk {
-		restoring, err := q.Backend.Restoring(q.caller, q.bucket)
+	if q.Query.Get(extension.RestoreParam) == extension.RestoreAsk {
+		restoring, err := q.Backend.Restoring(q.caller, q.Bucket)
 		if err != nil {
 			return err
 		}
-		q.set(extension.RestoringHeader, strconv.FormatBool(restoring))
-		q.set(extension.GuardsHeader, "true")
-		q.tellTime()
-		if b := q.Backend.Config().BucketNamed(q.bucket); b != nil && b.Snapshot != "" {
-			q.set(extension.SnapshotHeader, b.Snapshot)
+		q.Set(extension.RestoringHeader, strconv.FormatBool(restoring))
+		q.Set(extension.GuardsHeader, "true")
+		q.ext.TellTime(&q.Exchange)
+		if b := q.Backend.Config().BucketNamed(q.Bucket); b != nil && b.Snapshot != "" {
+			q.Set(extension.SnapshotHeader, b.Snapshot)
 			q.tellTwin(b)
 		}
 	}
-	q.set(regionHeader, q.region())
+	q.Set(regionHeader, q.region.Name())
 	return q.respond(http.StatusOK)
 }
 
@@ -122,22 +125,22 @@ func (q *request) deleteBucket() error {
 	if err := q.refuseWhileRestoring(); err != nil {
 		return err
 	}
-	if err := q.deleting("", record.VersionRef{}, func() error { return q.Backend.DeleteBucket(q.caller, q.bucket) }); err != nil {
+	if err := q.deleting("", record.VersionRef{}, func() error { return q.Backend.DeleteBucket(q.caller, q.Bucket) }); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)
 }
 
 func (q *request) getBucketLocation() error {
-	if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
+	if err := q.Backend.HeadBucket(q.caller, q.Bucket); err != nil {
 		return err
 	}
 	location := struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LocationConstraint"`
 		Region  string   `xml:",chardata"`
 	}{}
-	if q.region() != sigv4.Region { // S3 writes us-east-1 as no constraint
-		location.Region = q.region()
+	if q.region.Name() != sigv4.Region { // S3 writes us-east-1 as no constraint
+		location.Region = q.region.Name()
 	}
 	return q.respondXML(http.StatusOK, location)
 }
@@ -154,14 +157,14 @@ type bucketList struct {
 
 // listBuckets returns every bucket unless max-buckets is given: a client that does not ask for pages would not follow them.
 func (q *request) listBuckets() error {
-	limit, err := q.count("max-buckets", maxPageBuckets)
+	limit, err := q.count("max-buckets", spec.MaxPageBuckets)
 	if err != nil {
 		return err
 	}
 	if limit == 0 {
-		return invalidArgument("max-buckets must be at least 1.")
+		return s3err.InvalidArgument("max-buckets must be at least 1.")
 	}
-	from, err := parsePageToken(q.query.Get("continuation-token"))
+	from, err := parsePageToken(q.Query.Get("continuation-token"))
 	if err != nil {
 		return err
 	}
@@ -172,14 +175,14 @@ func (q *request) listBuckets() error {
 	if err != nil {
 		return err
 	}
-	q.tellSalvages()
-	q.tellHistory(cfg)
-	d := document{q: q, group: q.claimed}
+	q.ext.TellSalvages(&q.Exchange)
+	ext.TellHistory(q.ResponseHeader(), q.Query, cfg)
+	d := document{q: q, group: q.claim.AccessKey}
 	defer d.release()
-	list := bucketList{Owner: soleOwner(), Prefix: q.query.Get("prefix")}
-	region, paged := q.query.Get("bucket-region"), q.query.Has("max-buckets")
+	list := bucketList{Owner: soleOwner(), Prefix: q.Query.Get("prefix")}
+	region, paged := q.Query.Get("bucket-region"), q.Query.Has("max-buckets")
 	for b := range q.visibleBuckets(cfg, from) {
-		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.takesRegion(region) {
+		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.region.Takes(region) {
 			continue
 		}
 		if b.Name == config.StandbyBucket {
@@ -192,7 +195,15 @@ func (q *request) listBuckets() error {
 		if err := d.grow(len(b.Name) + entryBytes); err != nil {
 			return err
 		}
-		list.Buckets.Bucket = append(list.Buckets.Bucket, listedBucket{b.Name, b.Created.Std().Format(xmlTimeFormat), q.region()})
+		list.Buckets.Bucket = append(list.Buckets.Bucket, listedBucket{b.Name, b.Created.Std().Format(spec.TimeFormat), q.region.Name()})
 	}
 	return q.respondXML(http.StatusOK, list)
+}
+
+// markHistory is for a key that may read everything, as a backup's may. It must come before the config is read for ext.TellHistory.
+func (q *request) markHistory() error {
+	if !q.Query.Has(extension.MarkParam) || !q.access.Admin && !q.access.ReadsAll {
+		return nil
+	}
+	return q.Backend.MarkHistory()
 }

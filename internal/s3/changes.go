@@ -8,6 +8,9 @@ import (
 	"net/http"
 
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/changes"
 )
@@ -26,15 +29,15 @@ func (q *request) runPass() error {
 	d := document{q: q, group: fmt.Sprint(q.access.ID)}
 	defer d.release()
 	// The servers' hints come before any record, and take about as much as a light document.
-	charge := func() error { return d.grow(freeBytes + 1 + len(pass.Checkpoint)) }
+	charge := func() error { return d.grow(budget.FreeBytes + 1 + len(pass.Checkpoint)) }
 	if err := q.readChargedJSON(maxPassBytes, &pass, charge); err != nil {
 		return err
 	}
 	q.caller.Listing = d.addEntry
 	if pass.Part >= max(pass.Parts, 1) {
-		return invalidArgument("part counts from 0, and must be less than parts.")
+		return s3err.InvalidArgument("part counts from 0, and must be less than parts.")
 	}
-	if err := checkKey(pass.Prefix); err != nil {
+	if err := spec.CheckKey(pass.Prefix); err != nil {
 		return err
 	}
 	// A checkpoint has passed over the changes outside its scope, so it is good for no other.
@@ -44,7 +47,7 @@ func (q *request) runPass() error {
 	}
 	if len(pass.Checkpoint) > 0 {
 		var ok bool
-		if pass.Checkpoint, ok = decrypt(q.reservationKeys, scope, pass.Checkpoint); !ok {
+		if pass.Checkpoint, ok = q.keys.Decrypt(scope, pass.Checkpoint); !ok {
 			return invalidCheckpoint("it is of other files, another cluster, or a secret that has been retired")
 		}
 	}
@@ -53,21 +56,21 @@ func (q *request) runPass() error {
 	case errors.Is(err, changes.ErrCheckpoint):
 		return invalidCheckpoint("the cluster's config has gone back since")
 	case errors.Is(err, changes.ErrUpgrading):
-		return &apiError{http.StatusConflict, "InvalidBucketState", "Try again later: " + err.Error() + "."}
+		return s3err.New(http.StatusConflict, "InvalidBucketState", "Try again later: "+err.Error()+".")
 	case err != nil:
 		return err
 	}
-	passed.Checkpoint = encrypt(q.reservationKeys, scope, passed.Checkpoint)
+	passed.Checkpoint = q.keys.Encrypt(scope, passed.Checkpoint)
 	return q.respondJSON(passed)
 }
 
 func invalidCheckpoint(why string) error {
-	return badRequest("InvalidCheckpoint", "The checkpoint cannot be used: "+why+".")
+	return s3err.BadRequest("InvalidCheckpoint", "The checkpoint cannot be used: "+why+".")
 }
 
 func (q *request) listForResync() error {
 	var resync api.Resync
-	if err := q.readJSON(maxHeaderBytes, &resync); err != nil {
+	if err := q.readJSON(spec.MaxHeaderBytes, &resync); err != nil {
 		return err
 	}
 	page, err := q.Changes.Resync(q.caller, resync)
@@ -87,15 +90,15 @@ func (q *request) readChargedJSON(most int64, document any, charge func() error)
 	if err != nil {
 		return err
 	}
-	defer b.close()
-	text, err := b.readVerified()
+	defer b.Close()
+	text, err := b.ReadVerified()
 	if err != nil {
 		return err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF"))))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(document); err != nil {
-		return invalidArgument("The body is not the expected JSON: " + err.Error() + ".")
+		return s3err.InvalidArgument("The body is not the expected JSON: " + err.Error() + ".")
 	}
 	return charge()
 }

@@ -28,7 +28,7 @@ func (m manyParts) Complete(_ access.Caller, c upload.Completion) (record.Record
 
 func TestLongListsOfPartsWaitForMemory(t *testing.T) {
 	parts := manyParts{stored: new(int)}
-	f := start(t, func(f *fixture) { f.limits.admission, f.multipart = time.Millisecond, parts })
+	f := start(t, func(f *fixture) { f.limits.Admission, f.multipart = time.Millisecond, parts })
 	expect := func(want, named, stored int) {
 		t.Helper()
 		var list strings.Builder
@@ -41,15 +41,15 @@ func TestLongListsOfPartsWaitForMemory(t *testing.T) {
 			t.Errorf("%d parts of %d: %d %s, want %d", named, stored, r.status, r.code, want)
 		}
 	}
-	documents, places := f.server.Config.Handler.(*handler).documents, f.limits.bodyBytes/heavyBytes
+	documents, places := f.server.Config.Handler.(*handler).documents, f.limits.BodyBytes/heavyBytes
 	for range places + 1 { // each gives its place back
 		expect(http.StatusOK, 1, maxParts)
 	}
-	f.must(documents.heavy.all.Acquire(t.Context(), places))
+	f.occupy(documents.heavy, places)
 	expect(http.StatusServiceUnavailable, maxParts, 0)
 	expect(http.StatusServiceUnavailable, 1, maxParts)
 	expect(http.StatusOK, 1000, 1000)
-	f.must(documents.light.all.Acquire(t.Context(), f.limits.bodyBytes/lightBytes))
+	f.occupy(documents.light, f.limits.BodyBytes/lightBytes)
 	expect(http.StatusOK, 100, 100)
 }
 
@@ -67,7 +67,7 @@ func (m manyChanges) Pass(c access.Caller, _ api.Pass) (_ *api.Passed, err error
 }
 
 func TestPassesWaitForMemory(t *testing.T) {
-	f := start(t, func(f *fixture) { f.limits.admission = time.Millisecond })
+	f := start(t, func(f *fixture) { f.limits.Admission = time.Millisecond })
 	h, feed := f.server.Config.Handler.(*handler), manyChanges{files: new(int)}
 	h.Changes = feed
 	expect := func(want, files int) {
@@ -77,14 +77,14 @@ func TestPassesWaitForMemory(t *testing.T) {
 			t.Errorf("a pass of %d files: %d %s, want %d", files, r.status, r.code, want)
 		}
 	}
-	places := f.limits.bodyBytes / heavyBytes
+	places := f.limits.BodyBytes / heavyBytes
 	for range places + 1 { // each gives its place back
 		expect(http.StatusOK, 10_000)
 	}
-	f.must(h.documents.heavy.all.Acquire(t.Context(), places))
+	f.occupy(h.documents.heavy, places)
 	expect(http.StatusServiceUnavailable, 10_000)
 	expect(http.StatusOK, 1000)
-	f.must(h.documents.light.all.Acquire(t.Context(), f.limits.bodyBytes/lightBytes))
+	f.occupy(h.documents.light, f.limits.BodyBytes/lightBytes)
 	expect(http.StatusServiceUnavailable, 0)
 }
 

@@ -3,7 +3,6 @@ package s3
 import (
 	"cmp"
 	"crypto/md5"
-	"encoding/base64"
 	"encoding/hex"
 	"encoding/xml"
 	"errors"
@@ -15,6 +14,9 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/upload"
 )
 
@@ -40,40 +42,40 @@ type completion struct {
 type namedPart struct {
 	PartNumber int
 	ETag       string
-	Checksums  []checksumElement `xml:",any"`
+	Checksums  []checksum.Element `xml:",any"`
 }
 
 func invalidPart(number int, problem string) error {
-	return badRequest("InvalidPart", fmt.Sprintf("Part %d %s.", number, problem))
+	return s3err.BadRequest("InvalidPart", fmt.Sprintf("Part %d %s.", number, problem))
 }
 
 // parseCompletion charges a document for the list of parts, before the body gives up its share.
 func (q *request) parseCompletion(d *document) (*completion, error) {
-	c := &completion{checksumType: q.header(checksumTypeHeader), size: q.header(objectSizeHeader)}
+	c := &completion{checksumType: q.Header(checksum.TypeHeader), size: q.Header(objectSizeHeader)}
 	// Here a checksum header is about the file, and not about the request's body.
-	for _, a := range checksumAlgorithms() {
-		if q.r.Header[a.header] == nil {
+	for _, a := range checksum.Algorithms() {
+		if q.R.Header[a.Header] == nil {
 			continue
 		} else if c.checksum.Name != "" {
-			return nil, badRequest("InvalidRequest", "A request may give only one x-amz-checksum-*.")
+			return nil, s3err.BadRequest("InvalidRequest", "A request may give only one x-amz-checksum-*.")
 		}
-		c.checksum = record.Header{Name: a.storedName(), Value: q.header(a.header)}
-		q.r.Header.Del(a.header)
+		c.checksum = record.Header{Name: a.StoredName(), Value: q.Header(a.Header)}
+		q.R.Header.Del(a.Header)
 	}
-	b, err := q.openBody(maxXMLBytes)
+	b, err := q.openBody(spec.MaxXMLBytes)
 	if err != nil {
 		return nil, err
 	}
-	defer b.close()
+	defer b.Close()
 	if err := decodeXML(b, tagsPerPart*(maxParts+1), c); err != nil {
 		return nil, err
 	}
 	if c.Unknown != nil || len(c.Parts) == 0 || len(c.Parts) > maxParts {
-		return nil, badRequest("MalformedXML", "CompleteMultipartUpload must hold from 1 to 10,000 Part elements, and nothing else.")
+		return nil, s3err.BadRequest("MalformedXML", "CompleteMultipartUpload must hold from 1 to 10,000 Part elements, and nothing else.")
 	}
 	for i := 1; i < len(c.Parts); i++ {
 		if c.Parts[i].PartNumber <= c.Parts[i-1].PartNumber {
-			return nil, badRequest("InvalidPartOrder", "The parts must be in ascending order of number, each named once.")
+			return nil, s3err.BadRequest("InvalidPartOrder", "The parts must be in ascending order of number, each named once.")
 		}
 	}
 	sums := md5.New()
@@ -98,9 +100,9 @@ func (p *namedPart) match(stored []upload.Part) (record.Part, error) {
 	} else if stored[i].Meta.ETag != p.ETag {
 		return record.Part{}, invalidPart(p.PartNumber, "has another ETag")
 	}
-	sum := storedChecksum(stored[i].Meta.Headers)
+	sum := checksum.Stored(stored[i].Meta.Headers)
 	for _, given := range p.Checksums {
-		if given.Value != "" && (given.XMLName.Local != elementFor(sum).XMLName.Local || given.Value != sum.Value) {
+		if given.Value != "" && (given.XMLName.Local != checksum.ElementFor(sum).XMLName.Local || given.Value != sum.Value) {
 			return record.Part{}, invalidPart(p.PartNumber, "was not uploaded with that "+given.XMLName.Local)
 		}
 	}
@@ -122,17 +124,17 @@ func (c *completion) assemble(headers []record.Header, stored []upload.Part) ([]
 	}
 	for _, p := range parts[:len(parts)-1] {
 		if p.Blob.Size < minPartBytes {
-			return nil, nil, badRequest("EntityTooSmall", fmt.Sprintf("Part %d has %d bytes. Every part but the last needs 5 MiB.", p.Number, p.Blob.Size))
+			return nil, nil, s3err.BadRequest("EntityTooSmall", fmt.Sprintf("Part %d has %d bytes. Every part but the last needs 5 MiB.", p.Number, p.Blob.Size))
 		}
 	}
 	if c.size != "" && c.size != strconv.FormatInt(size, 10) {
-		return nil, nil, badRequest("InvalidRequest", fmt.Sprintf("The parts have %d bytes, which is not x-amz-mp-object-size.", size))
+		return nil, nil, s3err.BadRequest("InvalidRequest", fmt.Sprintf("The parts have %d bytes, which is not x-amz-mp-object-size.", size))
 	}
 	if s.Algorithm == "" {
 		s = c.lateScheme(stored)
 	}
 	if c.checksumType != "" && !strings.EqualFold(c.checksumType, s.Type) {
-		return nil, nil, badRequest("BadDigest", "The upload was not created with that x-amz-checksum-type.")
+		return nil, nil, s3err.BadRequest("BadDigest", "The upload was not created with that x-amz-checksum-type.")
 	}
 	var sum record.Header
 	if s.Algorithm == "" {
@@ -140,11 +142,11 @@ func (c *completion) assemble(headers []record.Header, stored []upload.Part) ([]
 			parts[i].Checksum = "" // they need not be of one kind
 		}
 	} else {
-		a, err := algorithmNamed(s.Algorithm)
+		a, err := checksum.Named(s.Algorithm)
 		if err != nil {
 			return nil, nil, err
 		}
-		if sum, err = a.ofParts(s.Type, parts); err != nil {
+		if sum, err = a.OfParts(s.Type, parts); err != nil {
 			return nil, nil, err
 		}
 		headers = append(headers, sum)
@@ -153,9 +155,9 @@ func (c *completion) assemble(headers []record.Header, stored []upload.Part) ([]
 	bare, _, _ := strings.Cut(sum.Value, "-")
 	switch given := c.checksum; {
 	case given.Name != "" && given.Name != sum.Name:
-		return nil, nil, badRequest("InvalidRequest", "The upload was not created with the algorithm of "+given.Name+".")
+		return nil, nil, s3err.BadRequest("InvalidRequest", "The upload was not created with the algorithm of "+given.Name+".")
 	case given.Name != "" && given.Value != sum.Value && given.Value != bare:
-		return nil, nil, badRequest("BadDigest", "The file does not match its "+given.Name+".")
+		return nil, nil, s3err.BadRequest("BadDigest", "The file does not match its "+given.Name+".")
 	}
 	return parts, headers, nil
 }
@@ -163,33 +165,12 @@ func (c *completion) assemble(headers []record.Header, stored []upload.Part) ([]
 // lateScheme is for an upload that was created with none. Clients still say FULL_OBJECT, since S3 gives every file such a checksum.
 // One that they give can be checked if it is a CRC that every stored part has too.
 func (c *completion) lateScheme(stored []upload.Part) scheme {
-	a, err := algorithmNamed(strings.TrimPrefix(c.checksum.Name, strings.ToLower(checksumPrefix)))
-	lacks := func(p upload.Part) bool { return storedChecksum(p.Meta.Headers).Name != c.checksum.Name }
-	if err != nil || a.polynomial == 0 || slices.ContainsFunc(stored, lacks) {
-		return scheme{Type: fullObject}
+	a, err := checksum.Named(strings.TrimPrefix(c.checksum.Name, strings.ToLower(checksum.Prefix)))
+	lacks := func(p upload.Part) bool { return checksum.Stored(p.Meta.Headers).Name != c.checksum.Name }
+	if err != nil || !a.IsCRC() || slices.ContainsFunc(stored, lacks) {
+		return scheme{Type: checksum.FullObject}
 	}
-	return scheme{a.name(), fullObject}
-}
-
-// ofParts returns a file's checksum from those of its parts.
-func (a checksumAlgorithm) ofParts(checksumType string, parts []record.Part) (record.Header, error) {
-	ofSums := a.new()
-	whole := make([]byte, ofSums.Size())
-	for _, p := range parts {
-		sum, err := base64.StdEncoding.DecodeString(p.Checksum)
-		if err != nil || len(sum) != len(whole) {
-			return record.Header{}, fmt.Errorf("part %d was stored without its %s", p.Number, a.name())
-		}
-		if checksumType == composite {
-			ofSums.Write(sum)
-		} else {
-			whole = a.polynomial.join(whole, sum, p.Blob.Size)
-		}
-	}
-	if checksumType == composite {
-		return record.Header{Name: a.storedName(), Value: fmt.Sprint(base64.StdEncoding.EncodeToString(ofSums.Sum(nil)), "-", len(parts))}, nil
-	}
-	return record.Header{Name: a.storedName(), Value: base64.StdEncoding.EncodeToString(whole)}, nil
+	return scheme{a.Name(), checksum.FullObject}
 }
 
 func (q *request) completeUpload() error {
@@ -197,27 +178,27 @@ func (q *request) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	d := document{q: q, group: q.bucket}
+	d := document{q: q, group: q.Bucket}
 	defer d.release()
 	c, err := q.parseCompletion(&d)
 	if err != nil {
 		return err
 	}
 	order := upload.Completion{
-		Bucket: q.bucket, Upload: q.upload(), ETag: c.etag, PartETags: c.partETags,
-		If: condition, Abandoned: q.abandoned,
+		Bucket: q.Bucket, Upload: q.upload(), ETag: c.etag, PartETags: c.partETags,
+		If: condition, Abandoned: q.Abandoned,
 		Listed: func(parts int) error { return d.grow(max(entryBytes*parts-d.text, 0)) },
 		Assemble: func(headers []record.Header, stored []upload.Part) ([]record.Part, record.Meta, error) {
 			parts, headers, err := c.assemble(headers, stored)
 			return parts, record.Meta{ETag: c.etag, Modified: q.Now().UnixNano(), Headers: headers}, err
 		},
 	}
-	if order.Reserved, order.Since, err = q.reservationOfFile(); err != nil {
+	if order.Reserved, order.Since, err = q.ext.ReservationOfFile(&q.Exchange); err != nil {
 		return err
 	}
 	file, err := q.Multipart.Complete(q.caller, order)
 	if errors.Is(err, upload.ErrPartLost) {
-		return badRequest("InvalidPart", "The bytes of a part have been lost with their servers. Nothing was stored; upload the parts again.")
+		return s3err.BadRequest("InvalidPart", "The bytes of a part have been lost with their servers. Nothing was stored; upload the parts again.")
 	} else if err != nil {
 		return err
 	}
@@ -226,16 +207,16 @@ func (q *request) completeUpload() error {
 	return q.respondXML(http.StatusOK, struct {
 		XMLName          xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
 		Location, Bucket string
-		Key              exactText
+		Key              spec.ExactText
 		ETag             string
-		fileChecksum
-	}{Location: q.location(q.r.URL.Path), Bucket: q.bucket, Key: q.echoedKey(), ETag: quoted(c.etag), fileChecksum: fileChecksumOf(file.Meta)})
+		checksum.Shown
+	}{Location: q.location(q.R.URL.Path), Bucket: q.Bucket, Key: spec.EchoedKey(q.Key), ETag: spec.Quoted(c.etag), Shown: checksum.ShownOf(file.Meta)})
 }
 
 // location returns the URL of a path on the host that the client has named.
 func (q *request) location(path string) string {
-	location := url.URL{Scheme: "http", Host: q.r.Host, Path: path}
-	if q.r.TLS != nil || q.header("X-Forwarded-Proto") == "https" {
+	location := url.URL{Scheme: "http", Host: q.R.Host, Path: path}
+	if q.R.TLS != nil || q.Header("X-Forwarded-Proto") == "https" {
 		location.Scheme = "https"
 	}
 	return location.String()

@@ -7,11 +7,11 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
-
-func quoted(etag string) string { return `"` + etag + `"` }
 
 // modified returns a file's time as clients see it, in whole seconds.
 func modified(r *record.Record) time.Time {
@@ -44,7 +44,7 @@ func (q *request) setLastModified(r *record.Record) {
 	if latest := q.Backend.Config().Site.LatestDate(q.answerDate()); shown.After(latest) {
 		shown = latest
 	}
-	q.set("Last-Modified", shown.Format(http.TimeFormat))
+	q.Set("Last-Modified", shown.Format(http.TimeFormat))
 }
 
 // etagListed reports whether a list of entity tags, or "*", covers etag. As in S3, the quotes are optional.
@@ -77,7 +77,7 @@ func ownConditions() conditionHeaders {
 }
 
 func sourceConditions() conditionHeaders {
-	const prefix = copySourceHeader + "-If-"
+	const prefix = spec.CopySourceHeader + "-If-"
 	return conditionHeaders{prefix + "Match", prefix + "None-Match", prefix + "Modified-Since", prefix + "Unmodified-Since"}
 }
 
@@ -86,9 +86,9 @@ func (n conditionHeaders) all() []string {
 }
 
 func (q *request) parseReadConditions(n conditionHeaders) (c readConditions, err error) {
-	c = readConditions{match: q.header(n.match), noneMatch: q.header(n.noneMatch), ifRange: q.header("If-Range")}
-	c.ofVersion = q.query.Has(versionParam) || q.source != nil && !q.source.version.IsZero()
-	c.ofID = c.ofVersion && q.query.Get(versionParam) != "null" && (q.source == nil || !q.source.version.Null)
+	c = readConditions{match: q.Header(n.match), noneMatch: q.Header(n.noneMatch), ifRange: q.Header("If-Range")}
+	c.ofVersion = q.Query.Has(spec.VersionParam) || q.source != nil && !q.source.version.IsZero()
+	c.ofID = c.ofVersion && q.Query.Get(spec.VersionParam) != "null" && (q.source == nil || !q.source.version.Null)
 	if c.modifiedSince, err = q.dateHeader(n.modifiedSince); err != nil {
 		return c, err
 	}
@@ -100,7 +100,7 @@ func (q *request) parseReadConditions(n conditionHeaders) (c readConditions, err
 }
 
 func (q *request) dateHeader(name string) (time.Time, error) {
-	value := q.header(name)
+	value := q.Header(name)
 	if value == "" {
 		return time.Time{}, nil
 	}
@@ -111,7 +111,7 @@ func (q *request) dateHeader(name string) (time.Time, error) {
 	if err != nil && strings.HasPrefix(name, "If-") {
 		return time.Time{}, nil // HTTP has a read ignore it
 	} else if err != nil {
-		return t, invalidArgument(name + " is not an HTTP date.")
+		return t, s3err.InvalidArgument(name + " is not an HTTP date.")
 	}
 	return t, nil
 }
@@ -135,30 +135,30 @@ func (c *readConditions) unchanged(r *record.Record) bool {
 // allowsRange reports whether If-Range lets a Range apply. A date never does: two versions can share one,
 // and the client would splice them.
 func (c *readConditions) allowsRange(r *record.Record) bool {
-	return c.ifRange == "" || c.ifRange == quoted(r.Meta.ETag)
+	return c.ifRange == "" || c.ifRange == spec.Quoted(r.Meta.ETag)
 }
 
 // writeCondition returns the Write.If that the request asks for, or nil.
 func (q *request) writeCondition() (func(*record.Record) error, error) {
-	match, noneMatch := q.r.Header["If-Match"] != nil, q.r.Header["If-None-Match"] != nil
+	match, noneMatch := q.R.Header["If-Match"] != nil, q.R.Header["If-None-Match"] != nil
 	switch {
 	case noneMatch && match:
-		return nil, notImplemented("If-None-Match together with If-Match on a write")
+		return nil, s3err.NotImplemented("If-None-Match together with If-Match on a write")
 	case noneMatch:
-		return ifVersion(q.header(extension.IfVersionHeader), ifNoneMatch(q.header("If-None-Match"))), nil
+		return ifVersion(q.Header(extension.IfVersionHeader), ifNoneMatch(q.Header("If-None-Match"))), nil
 	case match:
-		return ifVersion(q.header(extension.IfVersionHeader), ifMatch(q.header("If-Match"))), nil
+		return ifVersion(q.Header(extension.IfVersionHeader), ifMatch(q.Header("If-Match"))), nil
 	}
 	return nil, nil
 }
 
 // expectation is zero unless the write's condition is one of the two usual ones.
 func (q *request) expectation() coord.Expectation {
-	etag := strings.Trim(q.header("If-Match"), `" `)
+	etag := strings.Trim(q.Header("If-Match"), `" `)
 	if strings.ContainsAny(etag, `*,"`) {
 		etag = ""
 	}
-	return coord.Expectation{Absent: q.header("If-None-Match") == "*", ETag: etag}
+	return coord.Expectation{Absent: q.Header("If-None-Match") == "*", ETag: etag}
 }
 
 // ifVersion narrows a condition to one version of the key, unless version is empty.

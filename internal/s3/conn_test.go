@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -68,12 +69,12 @@ func TestAbandonedAsksTheSocket(t *testing.T) {
 
 func TestAnUploadMayTrickleButNotStall(t *testing.T) {
 	t.Parallel()
-	f := start(t, func(f *fixture) { f.limits.idle = time.Second })
+	f := start(t, func(f *fixture) { f.limits.Idle = time.Second })
 	body := strings.Repeat("x", 40)
 	stalled := f.open(f.signed(http.MethodPut, "/files/stalled", body), 1)
 	trickling := f.open(f.signed(http.MethodPut, "/files/trickled", body), len(body))
 	for range len(body) {
-		time.Sleep(f.limits.idle / 20)
+		time.Sleep(f.limits.Idle / 20)
 		_, err := io.WriteString(trickling, "x")
 		f.must(err)
 	}
@@ -113,7 +114,7 @@ func TestAFailedDownloadBreaksTheConnection(t *testing.T) {
 func TestAStalledDownloadIsDropped(t *testing.T) {
 	for name, disk := range map[string]func(*fixture){"spool": func(*fixture) {}, "no spool": noSpool} {
 		ended := make(chan struct{})
-		f := start(t, disk, func(f *fixture) { f.limits.idle = 100 * time.Millisecond }, serving(func(w io.Writer) (int64, error) {
+		f := start(t, disk, func(f *fixture) { f.limits.Idle = 100 * time.Millisecond }, serving(func(w io.Writer) (int64, error) {
 			defer close(ended)
 			// A download catches up between its blobs. One that did not would fill the disk with its spool.
 			for chunk := make([]byte, 1<<20); ; {
@@ -135,16 +136,16 @@ func TestAStalledDownloadIsDropped(t *testing.T) {
 }
 
 func oneStreamPerBucket(f *fixture) {
-	f.limits.bodyBytes, f.limits.admission = 2*streamingBytes, 50*time.Millisecond
+	f.limits.BodyBytes, f.limits.Admission = 2*budget.StreamingBytes, 50*time.Millisecond
 }
 
 func TestWithNoRoomToSpoolUploadsAreAdmittedByBytes(t *testing.T) {
-	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) { f.limits.admission = time.Second })
+	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) { f.limits.Admission = time.Second })
 	f.must(errors.Join(f.backend.CreateBucket(access.Caller{}, "second"), f.backend.CreateBucket(access.Caller{}, "third")))
-	large, medium := strings.Repeat("x", 2*streamingBytes), strings.Repeat("x", freeBytes+1)
+	large, medium := strings.Repeat("x", 2*budget.StreamingBytes), strings.Repeat("x", budget.FreeBytes+1)
 	// fill stalls enough uploads to take a bucket's half, and returns once the probe is refused.
 	fill := func(path, probe string) (last *socket) {
-		for range streamingBytes / record.MaxBlobSize {
+		for range budget.StreamingBytes / record.MaxBlobSize {
 			last = f.open(f.signed(http.MethodPut, path, large), len(large)-len(medium))
 		}
 		for deadline := time.Now().Add(30 * time.Second); f.do(http.MethodPut, probe, medium).code != "SlowDown"; {
@@ -177,7 +178,7 @@ func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 		return 0, coord.ErrUnavailable
 	}))
 	defer close(release)
-	for range streamingBytes / record.MaxBlobSize {
+	for range budget.StreamingBytes / record.MaxBlobSize {
 		f.open(f.signed(http.MethodGet, "/files/k", ""), 0)
 		<-admitted
 	}
@@ -187,13 +188,13 @@ func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 }
 
 // Once a body has ended, net/http reads the connection itself. A deadline on that read would cancel the context of
-// every later request on the connection.
+// TestASlowAnswerDoesNotSpoilTheConnection later request on the connection.
 func TestASlowAnswerDoesNotSpoilTheConnection(t *testing.T) {
 	t.Parallel()
 	f := start(t, func(f *fixture) {
-		f.limits.idle = time.Second
+		f.limits.Idle = time.Second
 		f.backend.write = f.backend.afterCommit(func(ballot record.Ballot, err error) (record.Ballot, error) {
-			time.Sleep(f.limits.idle * 3 / 2)
+			time.Sleep(f.limits.Idle * 3 / 2)
 			return ballot, err
 		})
 	})

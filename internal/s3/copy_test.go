@@ -34,7 +34,7 @@ func raceACopyOntoItself(t *testing.T, source string) {
 			copies := 0
 			f := start(t, func(f *fixture) {
 				f.backend.write = func(w object.Write) (object.Staged, error) {
-					if b, ok := w.Body.(*body); ok && b.pipe != nil {
+					if w.If != nil { // the copy, and not its rival
 						copies++
 						if copies <= test.rivals {
 							f.do(test.method, "/files/k", test.body)

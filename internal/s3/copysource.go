@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/budget"
 )
 
 // sourceSink passes a copy's source on to its write. It is a blob.Sink.
@@ -15,16 +16,16 @@ type sourceSink struct {
 	to     io.Writer
 	ctx    context.Context
 	bucket string
-	budget *budget
-	memory share // zero if the source is too small to count
-	left   int64 // the bytes not yet written
+	budget *budget.Budget
+	memory budget.Share // zero if the source is too small to count
+	left   int64        // the bytes not yet written
 }
 
 // admitSource waits for the memory of a source's first blob.
 func (q *request) admitSource(length int64) (_ *sourceSink, err error) {
-	s := &sourceSink{ctx: q.r.Context(), bucket: q.bucket, budget: q.sources, left: length}
-	if length > freeBytes {
-		s.memory, err = q.awaitShare(s.budget, s.bucket, min(length, record.MaxBlobSize), q.limits.admission)
+	s := &sourceSink{ctx: q.R.Context(), bucket: q.Bucket, budget: q.sources, left: length}
+	if length > budget.FreeBytes {
+		s.memory, err = q.AwaitShare(s.budget, s.bucket, min(length, record.MaxBlobSize), q.limits.Admission)
 	}
 	return s, err
 }
@@ -36,13 +37,13 @@ func (s *sourceSink) Write(p []byte) (int, error) {
 }
 
 func (s *sourceSink) KeepingUp() bool {
-	return s.memory.bytes == 0 || s.budget.waiters.Load() == 0 && s.memory.tryReadAhead(s.left-s.memory.bytes)
+	return s.memory.Bytes() == 0 || !s.budget.Contended() && s.memory.TryReadAhead(s.left-s.memory.Bytes())
 }
 
 func (s *sourceSink) CatchUp() (err error) {
-	if s.memory.bytes > 0 && s.budget.waiters.Load() > 0 {
-		s.memory.release()
-		s.memory, err = s.budget.await(s.ctx, s.bucket, record.MaxBlobSize)
+	if s.memory.Bytes() > 0 && s.budget.Contended() {
+		s.memory.Release()
+		s.memory, err = s.budget.Await(s.ctx, s.bucket, record.MaxBlobSize)
 	}
 	return err
 }

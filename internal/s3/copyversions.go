@@ -5,6 +5,8 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 )
 
 // This file has a standby's worker's calls on a key's versions (rule S7).
@@ -14,13 +16,13 @@ const maxEditBytes = 128 << 10
 
 func (q *request) listVersionsToCopy() error {
 	var below api.VersionsBelow
-	if err := q.readJSON(maxHeaderBytes, &below); err != nil {
+	if err := q.readJSON(spec.MaxHeaderBytes, &below); err != nil {
 		return err
 	}
 	if below.Limit < 1 || below.Limit > api.MostVersionsListed {
-		return invalidArgument(fmt.Sprintf("A page has from 1 to %d versions.", api.MostVersionsListed))
+		return s3err.InvalidArgument(fmt.Sprintf("A page has from 1 to %d versions.", api.MostVersionsListed))
 	}
-	page, err := q.Copies.VersionsBelow(q.caller, q.bucket, q.key, below)
+	page, err := q.Copies.VersionsBelow(q.caller, q.Bucket, q.Key, below)
 	if err != nil {
 		return err
 	}
@@ -28,7 +30,7 @@ func (q *request) listVersionsToCopy() error {
 }
 
 func (q *request) editCopiedVersions() error {
-	reserved, err := q.slot()
+	reserved, err := q.ext.Slot(&q.Exchange)
 	if err != nil {
 		return err
 	}
@@ -37,9 +39,9 @@ func (q *request) editCopiedVersions() error {
 		return err
 	}
 	if len(edit.Remove) > record.MostGone {
-		return invalidArgument(fmt.Sprintf("One call removes at most %d versions.", record.MostGone))
+		return s3err.InvalidArgument(fmt.Sprintf("One call removes at most %d versions.", record.MostGone))
 	}
-	origin, err := q.Copies.EditVersions(q.caller, q.bucket, q.key, reserved, edit)
+	origin, err := q.Copies.EditVersions(q.caller, q.Bucket, q.Key, reserved, edit)
 	if err != nil {
 		return err
 	}

@@ -7,31 +7,33 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/auth"
+	"baton.example/baton/internal/s3/s3err"
 )
 
 // preflight answers a browser's OPTIONS, which is never signed. So it goes by this server's config as it stands,
 // and a bucket that does not exist gets the same answer as one with no matching rule.
 func (q *request) preflight() error {
-	origin, method := q.header("Origin"), q.header("Access-Control-Request-Method")
+	origin, method := q.Header("Origin"), q.Header("Access-Control-Request-Method")
 	if origin == "" || method == "" {
-		return badRequest("BadRequest", "A preflight request needs Origin and Access-Control-Request-Method.")
+		return s3err.BadRequest("BadRequest", "A preflight request needs Origin and Access-Control-Request-Method.")
 	}
-	headers := strings.FieldsFunc(strings.ToLower(q.header("Access-Control-Request-Headers")), func(r rune) bool {
+	headers := strings.FieldsFunc(strings.ToLower(q.Header("Access-Control-Request-Headers")), func(r rune) bool {
 		return r == ',' || r == ' ' || r == '\t'
 	})
 	if len(headers) > maxPreflightHeaders {
-		return badRequest("BadRequest", "A preflight request may name at most 100 headers.")
+		return s3err.BadRequest("BadRequest", "A preflight request may name at most 100 headers.")
 	}
-	q.set("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	q.Set("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
 	rule := q.allowOrigin(origin, method, headers)
 	if rule == nil {
-		return &apiError{http.StatusForbidden, "AccessForbidden", "No CORS rule of the bucket allows this origin, method and headers."}
+		return s3err.New(http.StatusForbidden, "AccessForbidden", "No CORS rule of the bucket allows this origin, method and headers.")
 	}
 	if len(headers) > 0 {
-		q.set("Access-Control-Allow-Headers", strings.Join(headers, ", "))
+		q.Set("Access-Control-Allow-Headers", strings.Join(headers, ", "))
 	}
 	if rule.MaxAge != nil {
-		q.set("Access-Control-Max-Age", strconv.Itoa(int(*rule.MaxAge)))
+		q.Set("Access-Control-Max-Age", strconv.Itoa(int(*rule.MaxAge)))
 	}
 	return q.respond(http.StatusOK)
 }
@@ -42,9 +44,9 @@ func (q *request) setCORSHeaders() {
 		return
 	}
 	// Also without an Origin: a cache must not answer a script with what it fetched for an <img>.
-	q.set("Vary", "Origin")
-	if origin := q.header("Origin"); origin != "" {
-		q.allowOrigin(origin, q.clientsMethod(), nil)
+	q.Set("Vary", "Origin")
+	if origin := q.Header("Origin"); origin != "" {
+		q.allowOrigin(origin, auth.ClientsMethod(&q.Exchange), nil)
 	}
 }
 
@@ -60,14 +62,14 @@ func (q *request) allowOrigin(origin, method string, headers []string) *config.C
 			continue
 		}
 		if slices.Contains(rule.Origins, "*") {
-			q.set("Access-Control-Allow-Origin", "*")
+			q.Set("Access-Control-Allow-Origin", "*")
 		} else {
-			q.set("Access-Control-Allow-Origin", origin)
-			q.set("Access-Control-Allow-Credentials", "true")
+			q.Set("Access-Control-Allow-Origin", origin)
+			q.Set("Access-Control-Allow-Credentials", "true")
 		}
-		q.set("Access-Control-Allow-Methods", strings.Join(rule.Methods, ", "))
+		q.Set("Access-Control-Allow-Methods", strings.Join(rule.Methods, ", "))
 		if len(rule.ExposedHeaders) > 0 {
-			q.set("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
+			q.Set("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
 		}
 		return rule
 	}

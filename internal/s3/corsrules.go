@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/s3err"
 )
 
 // The limits on CORS. The first three are S3's.
@@ -41,7 +42,7 @@ func (q *request) putBucketCORS() error {
 		return err
 	}
 	if document.Unknown != nil || len(document.Rules) == 0 || len(document.Rules) > maxCORSRules {
-		return badRequest("MalformedXML", "CORSConfiguration must hold from 1 to 100 CORSRule elements, and nothing else.")
+		return s3err.BadRequest("MalformedXML", "CORSConfiguration must hold from 1 to 100 CORSRule elements, and nothing else.")
 	}
 	rules := make([]config.CORSRule, len(document.Rules))
 	for i, r := range document.Rules {
@@ -51,13 +52,13 @@ func (q *request) putBucketCORS() error {
 			problem = cmp.Or(problem, originProblem(origin))
 		}
 		if problem != "" {
-			return badRequest("InvalidRequest", fmt.Sprintf("CORS rule %d: %s.", i+1, problem))
+			return s3err.BadRequest("InvalidRequest", fmt.Sprintf("CORS rule %d: %s.", i+1, problem))
 		}
 		rules[i] = config.CORSRule{
 			ID: r.ID, Origins: r.AllowedOrigin, Methods: r.AllowedMethod, Headers: r.AllowedHeader, ExposedHeaders: r.ExposeHeader, MaxAge: r.MaxAgeSeconds,
 		}
 	}
-	if err := q.Backend.SetCORS(q.caller, q.bucket, rules); err != nil {
+	if err := q.Backend.SetCORS(q.caller, q.Bucket, rules); err != nil {
 		return err
 	}
 	return q.respond(http.StatusOK)
@@ -126,7 +127,7 @@ func (q *request) getBucketCORS() error {
 		return err
 	}
 	if len(b.CORS) == 0 {
-		return &apiError{http.StatusNotFound, "NoSuchCORSConfiguration", "The bucket has no CORS rules."}
+		return s3err.New(http.StatusNotFound, "NoSuchCORSConfiguration", "The bucket has no CORS rules.")
 	}
 	document := corsDocument{Namespace: "http://s3.amazonaws.com/doc/2006-03-01/"}
 	for _, r := range b.CORS {
@@ -136,7 +137,7 @@ func (q *request) getBucketCORS() error {
 }
 
 func (q *request) deleteBucketCORS() error {
-	if err := q.Backend.SetCORS(q.caller, q.bucket, nil); err != nil {
+	if err := q.Backend.SetCORS(q.caller, q.Bucket, nil); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)

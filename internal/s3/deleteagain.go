@@ -16,7 +16,7 @@ import (
 func (q *request) deleteListed(write object.Write, version record.VersionRef) (deleted, error) {
 	done, err := q.delete(write, version)
 	expired := errors.Is(err, coord.ErrReservationExpired) && !errors.Is(err, coord.ErrIndeterminate)
-	if !expired || write.Reserved == nil || q.dated == nil {
+	if !expired || write.Reserved == nil || !q.dates.Dated() {
 		return done, err
 	}
 	reserved := write.Reserved.Ballot

@@ -21,7 +21,7 @@ func (e *sharedRefusal) Error() string {
 func (e *sharedRefusal) Unwrap() []error { return []error{coord.ErrIndeterminate, e.cause} }
 
 // sharesDeletion reports whether a DeleteObjects may be one of several attempts.
-func (q *request) sharesDeletion() bool { return q.r.Header[extension.ReservationHeader] != nil }
+func (q *request) sharesDeletion() bool { return q.R.Header[extension.ReservationHeader] != nil }
 
 // doubtIfShared is for the outcome of one delete in a DeleteObjects.
 func (q *request) doubtIfShared(err error) error {
@@ -35,7 +35,7 @@ func (q *request) doubtIfShared(err error) error {
 // speakForThisAttempt takes the doubt out of the refusals that no other server would spare a client, if that has sent
 // extension.SoleHeader. The answer's header sums up their places.
 func (q *request) speakForThisAttempt(failures []error) {
-	if q.r.Header[extension.SoleHeader] == nil {
+	if q.R.Header[extension.SoleHeader] == nil {
 		return
 	}
 	places := fnv.New64a()
@@ -47,12 +47,12 @@ func (q *request) speakForThisAttempt(failures []error) {
 		case errors.Is(refusal.cause, coord.ErrReservationExpired):
 			failures[i] = coord.ErrLate // deleteListed has found the call too old to pass the rival
 		case errors.Is(refusal.cause, coord.ErrLate), errors.Is(refusal.cause, coord.ErrFull),
-			q.explain(refusal.cause).status < http.StatusInternalServerError:
+			q.explain(refusal.cause).Status < http.StatusInternalServerError:
 			failures[i] = refusal.cause
 		default:
 			continue
 		}
 		_, _ = fmt.Fprintln(places, i) // a hash takes everything
-		q.set(extension.SoleHeader, strconv.FormatUint(places.Sum64(), 16))
+		q.Set(extension.SoleHeader, strconv.FormatUint(places.Sum64(), 16))
 	}
 }

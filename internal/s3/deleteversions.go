@@ -25,7 +25,7 @@ func (q *request) removeTogether(
 		return places
 	}
 	for page := range slices.Chunk(places, record.MostGone) {
-		order := object.Removals{Bucket: q.bucket, Key: key}
+		order := object.Removals{Bucket: q.Bucket, Key: key}
 		for _, i := range page {
 			if id := files[i].plainID(); !id.IsZero() {
 				order.IDs, order.Sight = append(order.IDs, id), writes[i].Sight

@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/sys/deletionlog"
 )
 
@@ -22,7 +23,7 @@ func (q *request) deleting(file string, version record.VersionRef, deletion func
 // logDeletion records who has deleted a file or a version of it, or the request's bucket if file is empty.
 func (q *request) logDeletion(file string, version record.VersionRef, outcome error) {
 	if q.mayHaveTakenEffect(outcome) {
-		d := deletionlog.Deletion{Bucket: q.bucket, File: file, Version: version.String(), InDoubt: outcome != nil}
+		d := deletionlog.Deletion{Bucket: q.Bucket, File: file, Version: version.String(), InDoubt: outcome != nil}
 		deletionlog.Write(q.Log, d, q.who()...)
 	}
 }
@@ -34,33 +35,33 @@ func (q *request) setLifecycle(rules []config.LifecycleRule) error {
 			return err
 		}
 	}
-	err := q.Backend.SetLifecycle(q.caller, q.bucket, rules)
+	err := q.Backend.SetLifecycle(q.caller, q.Bucket, rules)
 	if q.mayHaveTakenEffect(err) {
-		facts := []slog.Attr{slog.String("bucket", q.bucket), slog.Int("rules", len(rules)), slog.Bool("sure", err == nil)}
+		facts := []slog.Attr{slog.String("bucket", q.Bucket), slog.Int("rules", len(rules)), slog.Bool("sure", err == nil)}
 		deletionlog.Always(q.Log, "lifecycle rules set", append(facts, q.who()...)...)
 	}
 	return err
 }
 
 func (q *request) mayHaveTakenEffect(outcome error) bool {
-	return outcome == nil || q.explain(outcome).status >= http.StatusInternalServerError
+	return outcome == nil || q.explain(outcome).Status >= http.StatusInternalServerError
 }
 
 func (q *request) who() []slog.Attr {
 	accessKey := "root"
-	if q.access != q.root.access {
+	if !q.auth.IsRoot(q.access) {
 		accessKey = q.access.ID.String()
 	}
 	return []slog.Attr{
 		slog.String("access_key", accessKey), slog.String("key_name", q.access.Name),
-		slog.String("client", q.sender.Client.String()), slog.String("request_id", q.trace.id()),
+		slog.String("client", q.claim.Sender.Client.String()), slog.String("request_id", q.trace.id()),
 	}
 }
 
 func (q *request) refuseUnlogged() error {
 	if q.LogCrowded != nil && q.LogCrowded() {
-		return &apiError{http.StatusServiceUnavailable, "SlowDown",
-			"The server's log is not being read, and every deletion must be logged. Nothing has changed; try again."}
+		return s3err.New(http.StatusServiceUnavailable, "SlowDown",
+			"The server's log is not being read, and every deletion must be logged. Nothing has changed; try again.")
 	}
 	return nil
 }

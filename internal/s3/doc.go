@@ -1,13 +1,7 @@
-// Package s3 is the S3 front end: it authenticates and parses requests, and hands them to a coordinator.
+// Package s3 is the S3 front end. It has the calls, each of which parses a request and hands it to a coordinator.
 //
-// # Slow clients
-//
-// A slow client costs about 40 KiB for its connection, and its bytes wait in the spool: unlinked files in the first --dir.
-// An upload's chunk goes there if it takes over 200 ms, or finds no memory. A download spools up to 4 MiB if its client
-// keeps it waiting for 100 ms. One bucket may hold half of each budget.
-//
-// The spool leaves the last 1/16 of the disk alone, from 64 MiB to 4 GiB. Past that, or while a write to it has hung for
-// 100 ms, slow clients hold memory, and a transfer that finds none for 20 s gets SlowDown.
+// request.serve is the path of every request, and operations is the table of the calls. They stand on transport (the
+// connection, turns and memory), auth (who has signed), payload (the body's digests) and ext (what Baton adds to S3).
 //
 // # Resent conditional writes
 //

@@ -4,6 +4,10 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 )
@@ -23,10 +27,10 @@ const (
 )
 
 // documentBudgets count documents. A heavy one holds a place in both, and takes the light one first.
-type documentBudgets struct{ light, heavy *budget }
+type documentBudgets struct{ light, heavy *budget.Budget }
 
-func newDocumentBudgets(l limits) documentBudgets {
-	return documentBudgets{budgetOf(max(l.bodyBytes/lightBytes, 16)), budgetOf(max(l.bodyBytes/heavyBytes, 2))}
+func newDocumentBudgets(l transport.Limits) documentBudgets {
+	return documentBudgets{budget.Of(max(l.BodyBytes/lightBytes, 16)), budget.Of(max(l.BodyBytes/heavyBytes, 2))}
 }
 
 // document is an answer that is being built. Its maker must release it.
@@ -34,18 +38,18 @@ type document struct {
 	q            *request
 	group        string // which gets half of each budget
 	text         int
-	light, heavy share
+	light, heavy budget.Share
 }
 
 // grow waits for the memory for more text. It fails with SlowDown.
 func (d *document) grow(text int) (err error) {
 	q := d.q
 	d.text += text
-	if d.text > freeBytes && d.light.bytes == 0 {
-		d.light, err = q.awaitShare(q.documents.light, d.group, 1, q.limits.admission)
+	if d.text > budget.FreeBytes && d.light.Bytes() == 0 {
+		d.light, err = q.AwaitShare(q.documents.light, d.group, 1, q.limits.Admission)
 	}
-	if err == nil && d.text > lightText && d.heavy.bytes == 0 {
-		d.heavy, err = q.awaitShare(q.documents.heavy, d.group, 1, q.limits.admission)
+	if err == nil && d.text > lightText && d.heavy.Bytes() == 0 {
+		d.heavy, err = q.AwaitShare(q.documents.heavy, d.group, 1, q.limits.Admission)
 	}
 	return err
 }
@@ -70,8 +74,8 @@ func (d *document) addEntry(f *coord.Listed) error {
 }
 
 func (d *document) release() {
-	d.heavy.release()
-	d.light.release()
+	d.heavy.Release()
+	d.light.Release()
 }
 
 // withDocument runs serve with the memory for a document of a known size.
@@ -90,15 +94,15 @@ func (op *operation) lists() bool {
 
 // serveListing charges a call for its pages as they grow. The owners' answers come before any of that.
 func (q *request) serveListing(op *operation) error {
-	d := document{q: q, group: q.bucket}
+	d := document{q: q, group: q.Bucket}
 	defer d.release()
-	if limit, _ := q.count("max-keys", maxPageKeys); limit > fewFiles { // the operation refuses a bad one
-		if err := d.grow(freeBytes + 1); err != nil {
+	if limit, _ := q.count("max-keys", spec.MaxPageKeys); limit > fewFiles { // the operation refuses a bad one
+		if err := d.grow(budget.FreeBytes + 1); err != nil {
 			return err
 		}
 	}
-	ofFiles, tags := op.need == access.List && op.selector != uploadsParam, q.wantsTags()
-	unshown := func(h record.Header) bool { return ofFiles && !isChecksum(h) && (!tags || !h.IsOfTags()) }
+	ofFiles, tags := op.need == access.List && op.selector != spec.UploadsParam, q.wantsTags()
+	unshown := func(h record.Header) bool { return ofFiles && !checksum.Is(h) && (!tags || !h.IsOfTags()) }
 	q.caller.Listing = func(f *coord.Listed) error {
 		r := &f.Record
 		if slices.ContainsFunc(r.Meta.Headers, unshown) {

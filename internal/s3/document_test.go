@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -20,7 +22,7 @@ type taggedFiles struct{ Backend }
 
 func (taggedFiles) List(c access.Caller, _ string, s coord.Selection) (page coord.Page, _ error) {
 	meta := record.Meta{Headers: record.WithTags(nil, record.Tags("a="+strings.Repeat("x", 1000)))}
-	for i := range maxPageKeys {
+	for i := range spec.MaxPageKeys {
 		f := coord.Listed{Name: fmt.Sprint(s.Prefix, i), Record: record.Record{Live: true, Meta: meta}}
 		if err := c.Listing(&f); err != nil {
 			return page, err
@@ -32,7 +34,7 @@ func (taggedFiles) List(c access.Caller, _ string, s coord.Selection) (page coor
 }
 
 func TestLargeDocumentsWaitForMemory(t *testing.T) {
-	f := start(t, func(f *fixture) { f.limits.admission = time.Millisecond })
+	f := start(t, func(f *fixture) { f.limits.Admission = time.Millisecond })
 	h := f.server.Config.Handler.(*handler)
 	h.Backend = taggedFiles{h.Backend}
 	for i := range lightText/(2*entryBytes-1) + 1 {
@@ -50,21 +52,21 @@ func TestLargeDocumentsWaitForMemory(t *testing.T) {
 		expect(want, "/")
 		expect(want, "/files?prefix="+strings.Repeat("x", 500))
 	}
-	places := f.limits.bodyBytes / heavyBytes
+	places := f.limits.BodyBytes / heavyBytes
 	for range places + 1 { // each gives its place back
 		large(http.StatusOK)
 	}
-	f.must(h.documents.heavy.all.Acquire(t.Context(), places))
+	f.occupy(h.documents.heavy, places)
 	large(http.StatusServiceUnavailable)
 	expect(http.StatusOK, "/?max-buckets=100")
 	expect(http.StatusOK, "/files") // it shows no tags
-	f.must(h.documents.light.all.Acquire(t.Context(), f.limits.bodyBytes/lightBytes))
+	f.occupy(h.documents.light, f.limits.BodyBytes/lightBytes)
 	expect(http.StatusServiceUnavailable, "/files")
 }
 
 func TestCopiesThatLastShutOutNoDownload(t *testing.T) {
-	f := start(t, func(f *fixture) { f.limits.bodyBytes, f.limits.admission = 4*streamingBytes, time.Millisecond })
-	text := strings.Repeat("x", 2*streamingBytes)
+	f := start(t, func(f *fixture) { f.limits.BodyBytes, f.limits.Admission = 4*budget.StreamingBytes, time.Millisecond })
+	text := strings.Repeat("x", 2*budget.StreamingBytes)
 	f.put("k", text)
 	staged, ending := make(chan struct{}), make(chan struct{})
 	f.backend.write = func(w object.Write) (object.Staged, error) {
@@ -75,7 +77,7 @@ func TestCopiesThatLastShutOutNoDownload(t *testing.T) {
 	var copies sync.WaitGroup
 	for range 2 {
 		copies.Go(func() {
-			if r := f.do(http.MethodPut, "/files/copy", "", copySourceHeader+": files/k"); r.status != http.StatusOK {
+			if r := f.do(http.MethodPut, "/files/copy", "", spec.CopySourceHeader+": files/k"); r.status != http.StatusOK {
 				t.Errorf("a copy: %d %s", r.status, r.body)
 				staged <- struct{}{}
 			}
@@ -91,14 +93,14 @@ func TestCopiesThatLastShutOutNoDownload(t *testing.T) {
 
 func TestACopyGivesItsMemoryToThoseThatWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := newBudget(0, time.Hour)
-		first := sourceSink{ctx: t.Context(), budget: b, memory: b.emptyShare(""), left: 1 << 30}
-		first.memory.tryGrow(streamingBytes)
+		b := budget.New(0, time.Hour)
+		first := sourceSink{ctx: t.Context(), budget: b, memory: b.EmptyShare(""), left: 1 << 30}
+		first.memory.TryGrow(budget.StreamingBytes)
 		served := false
 		go func() {
-			s, err := b.await(t.Context(), "", record.MaxBlobSize)
+			s, err := b.Await(t.Context(), "", record.MaxBlobSize)
 			served = err == nil
-			s.release()
+			s.Release()
 		}()
 		synctest.Wait()
 		readsAhead, err := first.KeepingUp(), first.CatchUp()

@@ -3,6 +3,8 @@ package s3
 import (
 	"encoding/xml"
 	"net/http"
+
+	"baton.example/baton/internal/s3/s3err"
 )
 
 // SSE-S3 is a fact about the whole cluster: either every folder is encrypted, or no request may ask for it.
@@ -17,22 +19,22 @@ const (
 
 // screenEncryption refuses a request for any encryption but the cluster's own.
 func (q *request) screenEncryption(op *operation) error {
-	algorithm := q.header(encryptionHeader)
+	algorithm := q.Header(encryptionHeader)
 	if algorithm == "" {
 		return nil
 	}
 	if !op.writes() {
-		return invalidArgument("A read cannot have the header x-amz-server-side-encryption.")
+		return s3err.InvalidArgument("A read cannot have the header x-amz-server-side-encryption.")
 	}
 	return q.requireEncryption(algorithm)
 }
 
 func (q *request) requireEncryption(algorithm string) error {
 	if algorithm != encryptionAlgorithm {
-		return notImplemented("server-side encryption other than " + encryptionAlgorithm)
+		return s3err.NotImplemented("server-side encryption other than " + encryptionAlgorithm)
 	}
 	if !q.config.Encrypted {
-		return notImplemented("server-side encryption until `baton status` shows that the cluster is encrypted")
+		return s3err.NotImplemented("server-side encryption until `baton status` shows that the cluster is encrypted")
 	}
 	return nil
 }
@@ -45,7 +47,7 @@ func (q *request) setEncryption() {
 	switch q.op.name {
 	case "GetObject", "HeadObject", "PutObject", "PostObject", "CopyObject",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload":
-		q.set(encryptionHeader, encryptionAlgorithm)
+		q.Set(encryptionHeader, encryptionAlgorithm)
 	}
 }
 
@@ -72,13 +74,13 @@ func (q *request) putBucketEncryption() error {
 	}
 	asked := document.Rule.ApplyServerSideEncryptionByDefault
 	if asked.SSEAlgorithm == "" {
-		return badRequest("MalformedXML", "ServerSideEncryptionConfiguration must hold one Rule, with an SSEAlgorithm.")
+		return s3err.BadRequest("MalformedXML", "ServerSideEncryptionConfiguration must hold one Rule, with an SSEAlgorithm.")
 	}
 	if err := q.requireEncryption(asked.SSEAlgorithm); err != nil {
 		return err
 	}
 	if asked.KMSMasterKeyID != "" {
-		return invalidArgument("A KMSMasterKeyID does not go with " + encryptionAlgorithm + ".")
+		return s3err.InvalidArgument("A KMSMasterKeyID does not go with " + encryptionAlgorithm + ".")
 	}
 	return q.changeNothing(http.StatusOK)
 }

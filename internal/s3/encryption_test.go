@@ -9,6 +9,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/spec"
 )
 
 func encryptEveryServer(c *config.Config) config.Delta {
@@ -82,7 +83,7 @@ func TestACopyOntoItselfMayAskOnlyForEncryption(t *testing.T) {
 	f := start(t)
 	f.put("k", "text", "X-Amz-Meta-Owner: ink", "X-Amz-Tagging: a=b")
 	f.backend.Change(encryptEveryServer)
-	copied := f.do(http.MethodPut, "/files/k", "", copySourceHeader+": files/k", encryptionHeader+": AES256")
+	copied := f.do(http.MethodPut, "/files/k", "", spec.CopySourceHeader+": files/k", encryptionHeader+": AES256")
 	r := f.do(http.MethodGet, "/files/k", "")
 	if copied.code != "" || r.body != "text" || r.header.Get("X-Amz-Meta-Owner") != "ink" || r.header.Get("X-Amz-Tagging-Count") != "1" {
 		t.Errorf("the copy got %s, and a read %v %s", copied.body, r.header, r.body)

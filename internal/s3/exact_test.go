@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"encoding/json"
 	"mime"
 	"net/http"
 	"strings"
@@ -85,11 +84,6 @@ func TestFormsTakeWhatS3Takes(t *testing.T) {
 	f.post(f.formRequest(signed, fields{"x-amz-meta-name": "named ${filename}"}, "content"))
 	if got := f.do(http.MethodHead, "/files/up/k", "").header.Get("X-Amz-Meta-Name"); got != "named k" {
 		t.Errorf("the file's name in its metadata is %q", got)
-	}
-	var got map[string][]string
-	f.must(json.Unmarshal(strictJSON([]byte(`{"a": ["\$1", "\\$", ",]", ], }`)), &got))
-	if joined := strings.Join(got["a"], " "); joined != `$1 \$ ,]` {
-		t.Errorf("a lax policy reads as %s", joined)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -22,7 +24,7 @@ const (
 // keyPool bounds the keys that all DeleteObjects together have in flight. Admission control counts requests, and
 // in the peers' queues buckets take no turns.
 type keyPool struct {
-	keys    *budget
+	keys    *budget.Budget
 	perCall int
 }
 
@@ -31,8 +33,8 @@ type keyPools struct{ looks, deletes keyPool }
 
 func newKeyPools() keyPools {
 	return keyPools{
-		looks:   keyPool{budgetOf(pooledKeys), parallelLooks},
-		deletes: keyPool{budgetOf(pooledKeys), parallelDeletes},
+		looks:   keyPool{budget.Of(pooledKeys), parallelLooks},
+		deletes: keyPool{budget.Of(pooledKeys), parallelDeletes},
 	}
 }
 
@@ -41,7 +43,7 @@ type fanOut struct {
 	q     *request
 	keys  [][]int // as from byKey
 	width int
-	share share
+	share budget.Share
 }
 
 // awaitFanOut waits for a turn, which must then be run. It fails with SlowDown.
@@ -51,17 +53,17 @@ func (q *request) awaitFanOut(pool keyPool, keys [][]int, patience time.Duration
 		return f, nil
 	}
 	var err error
-	if f.share, err = q.awaitShare(pool.keys, q.bucket, int64(f.width), patience); err != nil {
-		return nil, cmp.Or[error](q.ended(), &apiError{http.StatusServiceUnavailable, "SlowDown",
-			"This server has too many DeleteObjects under way. Nothing has changed; reduce the request rate."})
+	if f.share, err = q.AwaitShare(pool.keys, q.Bucket, int64(f.width), patience); err != nil {
+		return nil, cmp.Or[error](q.ended(), s3err.New(http.StatusServiceUnavailable, "SlowDown",
+			"This server has too many DeleteObjects under way. Nothing has changed; reduce the request rate."))
 	}
 	return f, nil
 }
 
 // run calls do for each key, and ends the turn. It starts no more once one has failed or the request has ended.
 func (f *fanOut) run(do func(places []int) error) error {
-	defer f.share.release()
-	group, ctx := errgroup.WithContext(f.q.r.Context())
+	defer f.share.Release()
+	group, ctx := errgroup.WithContext(f.q.R.Context())
 	group.SetLimit(f.width)
 	for _, places := range f.keys {
 		group.Go(func() error {
@@ -76,7 +78,7 @@ func (f *fanOut) run(do func(places []int) error) error {
 
 // ended returns an error once the request's connection has closed.
 func (q *request) ended() error {
-	if q.r.Context().Err() != nil {
+	if q.R.Context().Err() != nil {
 		return coord.ErrAbandoned
 	}
 	return nil

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -29,7 +31,7 @@ func deletionOfMany(prefix string, keys int) string {
 func TestABucketsBulkDeletesShareAPool(t *testing.T) {
 	entered, release := make(chan struct{}, pooledKeys), make(chan struct{})
 	f := start(t, func(f *fixture) {
-		f.limits.admission = 10 * time.Millisecond
+		f.limits.Admission = 10 * time.Millisecond
 		f.must(f.backend.CreateBucket(access.Caller{}, "others"))
 		write := f.backend.write
 		f.backend.write = func(w object.Write) (object.Staged, error) {
@@ -77,8 +79,8 @@ func TestABucketsBulkDeletesShareAPool(t *testing.T) {
 }
 
 func TestBulkLooksAndReservationsShareAPool(t *testing.T) {
-	f := start(t, func(f *fixture) { f.limits.admission = 10 * time.Millisecond })
-	taken, err := f.limits.keys.looks.keys.await(t.Context(), bucket, pooledKeys/2)
+	f := start(t, func(f *fixture) { f.limits.Admission = 10 * time.Millisecond })
+	taken, err := f.server.Config.Handler.(*handler).pools.looks.keys.Await(t.Context(), bucket, pooledKeys/2)
 	f.must(err)
 	for _, want := range []string{"SlowDown", ""} {
 		for _, target := range []string{"/files?delete", "/files?delete&" + extension.ReserveParam} {
@@ -86,16 +88,16 @@ func TestBulkLooksAndReservationsShareAPool(t *testing.T) {
 				t.Errorf("%s got %d %q, want %q", target, r.status, r.code, want)
 			}
 		}
-		taken.release()
+		taken.Release()
 	}
 }
 
 func TestAFanOutEndsWithItsRequestOrItsFirstFailure(t *testing.T) {
 	for _, want := range []error{coord.ErrAbandoned, coord.ErrLate} {
 		ctx, hangUp := context.WithCancel(t.Context())
-		q := &request{r: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)}
+		q := &request{Exchange: transport.Exchange{R: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)}}
 		var started atomic.Int32
-		err := (&fanOut{q: q, keys: make([][]int, maxPageKeys), width: 1}).run(func([]int) error {
+		err := (&fanOut{q: q, keys: make([][]int, spec.MaxPageKeys), width: 1}).run(func([]int) error {
 			started.Add(1)
 			if errors.Is(want, coord.ErrLate) {
 				return want

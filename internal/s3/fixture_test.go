@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -22,7 +23,9 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/changes"
@@ -71,7 +74,7 @@ type fixture struct {
 	logCrowded func() bool
 	testing.TB
 	backend *hooked
-	limits  limits
+	limits  transport.Limits
 	secure  bool
 	log     *slog.Logger
 	region  string
@@ -89,7 +92,7 @@ type fixture struct {
 
 func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
-	f := &fixture{TB: t, backend: &hooked{Backend: backend}, limits: defaultLimits(), log: slog.New(slog.DiscardHandler)}
+	f := &fixture{TB: t, backend: &hooked{Backend: backend}, limits: transport.DefaultLimits(), log: slog.New(slog.DiscardHandler)}
 	f.backend.write = func(w object.Write) (object.Staged, error) { return backend.Stage(access.Caller{}, w) }
 	f.backend.read = func(r object.Read) (*object.File, error) { return backend.Read(access.Caller{}, r) }
 	f.reservationKey = []byte("key")
@@ -228,4 +231,12 @@ func (f *fixture) open(r *http.Request, withheld int) *socket {
 func (s *socket) reply() reply {
 	s.f.Helper()
 	return s.f.reply(http.ReadResponse(s.responses, nil))
+}
+
+// occupy takes so many places of a budget, for as many teams.
+func (f *fixture) occupy(b *budget.Budget, places int64) {
+	for team := range places {
+		_, err := b.Await(f.Context(), fmt.Sprint("team", team), 1)
+		f.must(err)
+	}
 }

@@ -13,6 +13,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/form"
 )
 
 type fields = map[string]string
@@ -57,7 +60,7 @@ func (f *fixture) post(r *http.Request) reply {
 func TestAFormStoresItsFileAndItsSignedFieldsOnly(t *testing.T) {
 	f := start(t)
 	signed := f.signForm(time.Minute, []any{"starts-with", "$Content-Type", "image/"}, fields{"x-amz-meta-user": "7"})
-	for _, size := range []int{1, 4*freeBytes - 1, 4 * freeBytes, 9<<20 + 1} {
+	for _, size := range []int{1, 4*budget.FreeBytes - 1, 4 * budget.FreeBytes, 9<<20 + 1} {
 		content := strings.Repeat("\r\n--x", size)[:size]
 		r := f.formRequest(signed, fields{"Content-Type": "image/png", "x-amz-meta-user": "7", "x-ignore-me": "x"}, content)
 		r.Header.Set("X-Amz-Meta-Admin", "yes")
@@ -124,7 +127,7 @@ func TestAFormIsHeldToItsPolicy(t *testing.T) {
 		"an added field":  {sized, fields{"Content-Type": "text/html"}, 2, "AccessDenied"},
 		"another policy":  {sized, fields{"policy": forged}, 2, "SignatureDoesNotMatch"},
 		"a bad checksum":  {sized, fields{"x-amz-checksum-crc32": zeros(4)}, 2, "BadDigest"},
-		"long fields":     {sized, fields{"x-ignore-me": strings.Repeat("x", maxFormBytes)}, 2, "MaxPostPreDataLengthExceededError"},
+		"long fields":     {sized, fields{"x-ignore-me": strings.Repeat("x", form.MaxLeadBytes)}, 2, "MaxPostPreDataLengthExceededError"},
 		"unsigned":        {fields{"key": "up/k"}, nil, 2, "AccessDenied"},
 		"expired":         {f.signForm(-time.Minute), nil, 2, "AccessDenied"},
 		"a missing field": {f.signForm(time.Minute, fields{"x-amz-meta-user": "7"}), nil, 2, "AccessDenied"},
@@ -154,13 +157,4 @@ func TestAFormIsHeldToItsPolicy(t *testing.T) {
 	f.holds("up/k", "old")
 	f.post(f.formRequest(sized, nil, strings.Repeat("x", 100_000)))
 	f.holds("up/k", strings.Repeat("x", 100_000))
-}
-
-func FuzzPolicy(f *testing.F) {
-	f.Add(`{"expiration": "2100-01-01T00:00:00Z", "conditions": [{"a": "b"}, ["eq", "$key", "k"], ["content-length-range", 1, "9"]]}`)
-	f.Fuzz(func(t *testing.T, text string) {
-		if p, err := parsePolicy(base64.StdEncoding.EncodeToString([]byte(text))); err == nil && (p.least < 0 || p.most > maxObjectBytes) {
-			t.Errorf("%s allows %d to %d bytes", text, p.least, p.most)
-		}
-	})
 }

@@ -8,6 +8,11 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 )
@@ -17,15 +22,15 @@ type download struct {
 	*request
 	conditions readConditions
 	ranged     bool
-	span       byteRange
+	span       spec.Range
 	part       uint16 // if not zero, the part to read, counted from 1 whatever numbers the upload gave
 
-	memory share
+	memory budget.Share
 }
 
 // getObject serves GetObject and HeadObject.
 func (q *request) getObject() error {
-	d := &download{request: q, ranged: q.header("Range") != ""}
+	d := &download{request: q, ranged: q.Header("Range") != ""}
 	overrides, err := q.overrides()
 	if err != nil {
 		return err
@@ -35,24 +40,24 @@ func (q *request) getObject() error {
 	}
 	if d.ranged {
 		// As in S3, several ranges or a malformed one get the whole file. The status 200 says so.
-		d.span, err = parseRange(q.header("Range"))
+		d.span, err = spec.ParseRange(q.Header("Range"))
 		d.ranged = err == nil
 	}
-	if q.query.Has(partNumberParam) {
+	if q.Query.Has(spec.PartNumberParam) {
 		if d.ranged {
-			return badRequest("InvalidRequest", "A request may give Range or partNumber, not both.")
+			return s3err.BadRequest("InvalidRequest", "A request may give Range or partNumber, not both.")
 		} else if d.part, err = q.partNumber(); err != nil {
 			return err
 		}
 	}
-	file, err := q.readFile(q.r.Method == http.MethodGet)
+	file, err := q.readFile(q.R.Method == http.MethodGet)
 	if err != nil {
 		return err
 	}
-	if q.r.Method != http.MethodGet {
+	if q.R.Method != http.MethodGet {
 		return d.send(file, nil, overrides)
 	}
-	defer d.memory.release()
+	defer d.memory.Release()
 	body, err := d.open(file)
 	for errors.Is(err, object.ErrReread) {
 		body, err = d.open(file)
@@ -75,7 +80,7 @@ func (d *download) plan(r *record.Record) (status int, offset, length int64) {
 	case !d.ranged || !d.conditions.allowsRange(r):
 		return http.StatusOK, 0, r.Size
 	}
-	if offset, length = d.span.within(r.Size); length == 0 {
+	if offset, length = d.span.Within(r.Size); length == 0 {
 		return http.StatusRequestedRangeNotSatisfiable, 0, 0
 	}
 	return http.StatusPartialContent, offset, length
@@ -106,7 +111,7 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 	case d.part > 0 && r.Manifest != nil:
 		return partChecksum(r, r.Manifest.Parts[d.part-1])
 	case d.part > 0 || status == http.StatusOK:
-		return storedChecksum(r.Meta.Headers)
+		return checksum.Stored(r.Meta.Headers)
 	}
 	return record.Header{}
 }
@@ -114,25 +119,24 @@ func (d *download) checksum(r *record.Record, status int) record.Header {
 // open reserves memory for the first blob of the answer, and for reading ahead if that takes no wait.
 // This is the one moment at which the size is known and no bytes are held yet.
 func (d *download) open(file *object.File) (_ blob.Stream, err error) {
-	d.trace.enter(stepBytes)
+	d.Watch.Enter(transport.StepBytes)
 	_, offset, length := d.plan(&file.Record)
-	d.seat.Bytes = length
-	d.memory.release()
-	if d.memory, err = d.downloads.quick.admit(d.r.Context(), d.bucket, min(length, record.MaxBlobSize)); err != nil || length == 0 {
+	d.memory.Release()
+	if d.memory, err = d.AdmitDownload(length); err != nil || length == 0 {
 		return nil, err
 	}
-	return file.Open(offset, length, !d.memory.tryReadAhead(length-record.MaxBlobSize))
+	return file.Open(offset, length, !d.memory.TryReadAhead(length-record.MaxBlobSize))
 }
 
 func (d *download) send(file *object.File, body blob.Stream, overrides []record.Header) error {
 	status, offset, length := d.plan(&file.Record)
 	reign := d.Backend.Config().Site.ShownReign()
-	d.set(extension.VersionHeader, reign.Version(file.CurrentSince()))
+	d.Set(extension.VersionHeader, reign.Version(file.CurrentSince()))
 	if first := file.VersionID(); first != file.CurrentSince() {
-		d.set(extension.FirstVersionHeader, reign.Version(first))
+		d.Set(extension.FirstVersionHeader, reign.Version(first))
 	}
 	d.setVersion(versionHeader, d.found, file.Version)
-	if !d.query.Has(versionParam) {
+	if !d.Query.Has(spec.VersionParam) {
 		d.setExpiration(file.Meta.Modified)
 	}
 	switch status {
@@ -141,37 +145,37 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 	case http.StatusBadRequest:
 		return invalidPart(int(d.part), "is past the file's last")
 	case http.StatusRequestedRangeNotSatisfiable:
-		d.set("Content-Range", fmt.Sprintf("bytes */%d", file.Size))
-		return &apiError{status, "InvalidRange", "The range holds no byte of the file."}
+		d.Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size))
+		return s3err.New(status, "InvalidRange", "The range holds no byte of the file.")
 	case http.StatusPartialContent:
-		d.set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, file.Size))
+		d.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, file.Size))
 	}
-	d.set("ETag", quoted(file.Meta.ETag))
+	d.Set("ETag", spec.Quoted(file.Meta.ETag))
 	d.setLastModified(&file.Record)
-	d.set("Accept-Ranges", "bytes")
-	d.set("Content-Length", strconv.FormatInt(length, 10))
-	d.set("Content-Type", defaultContentType)
+	d.Set("Accept-Ranges", "bytes")
+	d.Set("Content-Length", strconv.FormatInt(length, 10))
+	d.Set("Content-Type", defaultContentType)
 	if d.resumes == nil { // a ticket is for bytes alone
 		d.setStored(file.Meta.Headers)
 		d.setStored(overrides)
 		d.setTags(file.Meta.Tags())
 	}
-	if d.header(checksumModeHeader) == "ENABLED" {
+	if d.Header(checksum.ModeHeader) == "ENABLED" {
 		d.setChecksum(d.checksum(&file.Record, status), file.Meta)
 	}
 	if d.part > 0 && file.Manifest != nil {
-		d.set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(file.Manifest.Parts)))
+		d.Set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(file.Manifest.Parts)))
 	}
-	d.giveTicket(file.Meta.ETag, offset, length)
+	d.ext.GiveTicket(&d.Exchange, d.downloader(), file.Meta.ETag, offset, length)
 	_ = d.respond(status)
 	if body == nil {
 		return nil
 	}
-	if n, err := d.sendBody(body, length, &d.memory); err != nil || n != length {
-		if !d.abandoned() {
-			d.Log.Warn("download cut short", "bucket", d.bucket, "sent", n, "of", length, "error", err)
+	if n, err := d.SendBody(body, length, &d.memory); err != nil || n != length {
+		if !d.Abandoned() {
+			d.Log.Warn("download cut short", "bucket", d.Bucket, "sent", n, "of", length, "error", err)
 		}
-		d.hangUp()
+		d.HangUp()
 	}
 	return nil
 }

@@ -46,8 +46,8 @@ func appendTenure(b []byte, r *record.Record) []byte {
 
 // keeping takes a value that it does not know for the strictest.
 func (q *request) keeping() (none access.Keeping) {
-	switch keep := q.query.Get(extension.KeepParam); {
-	case keep == extension.KeepOlder, keep == "" && q.query.Get(extension.RestoreParam) == extension.RestoreLost:
+	switch keep := q.Query.Get(extension.KeepParam); {
+	case keep == extension.KeepOlder, keep == "" && q.Query.Get(extension.RestoreParam) == extension.RestoreLost:
 		return access.KeepsOlder
 	case keep != "":
 		return access.KeepsAll
@@ -72,15 +72,15 @@ func (q *request) refuseTeamDuringRestore(action access.Action, b *config.Bucket
 
 // namesVersions reports whether a call is about a bucket's versions or one of them, and not about what is current.
 func (q *request) namesVersions() bool {
-	if q.key == "" {
-		return q.query.Has("versions") || q.query.Has("versioning")
+	if q.Key == "" {
+		return q.Query.Has("versions") || q.Query.Has("versioning")
 	}
-	return q.query.Get("versionId") != ""
+	return q.Query.Get("versionId") != ""
 }
 
 // tellTwin lets a restore know the other site's snapshots of a bucket from those of any other bucket of its name.
 func (q *request) tellTwin(b *config.Bucket) {
 	if cfg := q.Backend.Config(); cfg.Site.Source.Cluster != 0 {
-		q.set(extension.TwinHeader, fmt.Sprint(cfg.Site.Source.Cluster, b.Identity().Std().UnixMilli()))
+		q.Set(extension.TwinHeader, fmt.Sprint(cfg.Site.Source.Cluster, b.Identity().Std().UnixMilli()))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -55,7 +56,7 @@ func (d dripping) SendTo(w blob.Sink) (int64, error) {
 		case <-d.heard:
 			_, err := w.Write(make([]byte, drippingSize-sent))
 			return drippingSize, err
-		case <-time.After(heartbeatEvery / 100):
+		case <-time.After(transport.HeartbeatEvery / 100):
 			if _, err := w.Write([]byte{0}); err != nil {
 				return 0, err
 			}
@@ -152,7 +153,7 @@ func TestAStuckCopyOrCompleteGetsItsOwnStatus(t *testing.T) {
 					if w.Body != nil {
 						_, _ = io.Copy(io.Discard, w.Body)
 					}
-					time.Sleep(heartbeatEvery * 3 / 2)
+					time.Sleep(transport.HeartbeatEvery * 3 / 2)
 					return nil, coord.ErrUnavailable
 				}
 				f.multipart = heldUploads{backend: f.backend}

@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/s3err"
 )
 
 // host is what a request's Host says. Both fields are empty for a domain, an IP address or a name with no dot.
@@ -29,7 +30,7 @@ func parseHost(header string, cfg *config.Config) host {
 
 // saysPathStyle goes only by a signed header. Anybody could add another, and so turn a request to a different bucket.
 func (q *request) saysPathStyle() bool {
-	return q.r.Header[extension.PathStyleHeader] != nil && sigv4.Covers(q.r.Header, q.query, "baton-path-style")
+	return q.R.Header[extension.PathStyleHeader] != nil && sigv4.Covers(q.R.Header, q.Query, "baton-path-style")
 }
 
 func isAddress(name string) bool {
@@ -45,7 +46,7 @@ func (q *request) refuseAmbiguousHost() error {
 		return nil
 	}
 	_, domain, _ := strings.Cut(name, ".")
-	return badRequest("InvalidRequest", fmt.Sprintf(
+	return s3err.BadRequest("InvalidRequest", fmt.Sprintf(
 		"The host %[1]s is under none of the cluster's domains, so the request has two meanings. An operator must "+
 			"restart a server with --domain %[1]s if the path names the bucket, or with --domain %[2]s if the host does.",
 		name, domain))

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/s3/transport"
 )
 
 func TestAnEndlessHeaderIsRefusedOnceItHasTooManyNames(t *testing.T) {
-	f := start(t, func(f *fixture) { f.limits.header = time.Hour })
+	f := start(t, func(f *fixture) { f.limits.Header = time.Hour })
 	r := f.signed(http.MethodGet, "/files/k", "")
 	r.Header.Del("Authorization")
-	for i := range 2 * maxHeaderNames {
+	for i := range 2 * transport.MaxHeaderNames {
 		r.Header.Set(fmt.Sprint("A", i), "")
 	}
 	stranger := f.open(r, len("\r\n"))

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 )
 
 const (
@@ -86,7 +88,7 @@ func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	all := orZero(filter.And)
 	unknown := cmp.Or(r.Unknown, filter.Unknown, all.Unknown, current.Unknown, noncurrent.Unknown, uploads.Unknown)
 	if unknown != nil {
-		return rule, notImplemented("the element " + unknown.Local + " in a lifecycle rule")
+		return rule, s3err.NotImplemented("the element " + unknown.Local + " in a lifecycle rule")
 	}
 	rule = config.LifecycleRule{
 		Days: orZero(current.Days), LoneMarkers: orZero(current.ExpiredObjectDeleteMarker),
@@ -96,34 +98,34 @@ func (r *lifecycleRule) parse() (rule config.LifecycleRule, _ error) {
 	if current.Date != "" {
 		date, err := time.Parse(time.RFC3339, current.Date)
 		if err != nil || !date.Truncate(24*time.Hour).Equal(date) || date.Year() <= 1970 || date.Year() > 2200 {
-			return rule, invalidArgument("A lifecycle rule's Date must be a midnight in UTC, such as 2030-01-01T00:00:00Z.")
+			return rule, s3err.InvalidArgument("A lifecycle rule's Date must be a midnight in UTC, such as 2030-01-01T00:00:00Z.")
 		}
 		rule.Date = config.TimeOf(date)
 	}
 	badDays := func(days *int32) bool { return days != nil && (*days < 1 || *days > config.MaxLifecycleDays) }
 	switch {
 	case r.Status != "Enabled" && r.Status != "Disabled":
-		return rule, badRequest("MalformedXML", "A lifecycle rule's Status must be Enabled or Disabled.")
+		return rule, s3err.BadRequest("MalformedXML", "A lifecycle rule's Status must be Enabled or Disabled.")
 	case r.Prefix != nil && r.Filter != nil, filter.And != nil && orZero(filter.Prefix) != "", all.And != nil:
-		return rule, badRequest("MalformedXML", "A lifecycle rule may have only one Prefix.")
+		return rule, s3err.BadRequest("MalformedXML", "A lifecycle rule may have only one Prefix.")
 	case r.Prefix == nil && r.Filter == nil, filter.And != nil && all.Prefix == nil:
-		return rule, badRequest("MalformedXML",
+		return rule, s3err.BadRequest("MalformedXML",
 			"A lifecycle rule must say which files it is for: with a Prefix, or with an empty Filter for all.")
 	case rule.Date != 0 && current.Days != nil, rule.LoneMarkers && (rule.Date != 0 || current.Days != nil):
-		return rule, badRequest("MalformedXML",
+		return rule, s3err.BadRequest("MalformedXML",
 			"Expiration may have only one of Days, Date and ExpiredObjectDeleteMarker.")
 	case slices.ContainsFunc([]*int32{current.Days, noncurrent.NoncurrentDays, uploads.DaysAfterInitiation}, badDays):
-		return rule, invalidArgument(fmt.Sprintf("A lifecycle rule's days must be from 1 to %d.",
+		return rule, s3err.InvalidArgument(fmt.Sprintf("A lifecycle rule's days must be from 1 to %d.",
 			config.MaxLifecycleDays))
 	case noncurrent.NewerNoncurrentVersions != nil && rule.KeepNewer < 1, rule.KeepNewer > maxKeptVersions:
-		return rule, invalidArgument(fmt.Sprintf("NewerNoncurrentVersions must be from 1 to %d.", maxKeptVersions))
+		return rule, s3err.InvalidArgument(fmt.Sprintf("NewerNoncurrentVersions must be from 1 to %d.", maxKeptVersions))
 	case rule == config.LifecycleRule{} && r.Expiration == nil:
-		return rule, badRequest("InvalidRequest", "A lifecycle rule needs at least one action.")
+		return rule, s3err.BadRequest("InvalidRequest", "A lifecycle rule needs at least one action.")
 	}
 	rule.ID, rule.Disabled, rule.BarePrefix = r.ID, r.Status == "Disabled", r.Prefix != nil
 	rule.Prefix = cmp.Or(orZero(r.Prefix), orZero(filter.Prefix), orZero(all.Prefix))
-	if len(rule.ID) > maxRuleID || len(rule.Prefix) > maxKeyBytes {
-		return rule, invalidArgument("A lifecycle rule's ID is at most 255 bytes, and its Prefix at most 1,024.")
+	if len(rule.ID) > maxRuleID || len(rule.Prefix) > spec.MaxKeyBytes {
+		return rule, s3err.InvalidArgument("A lifecycle rule's ID is at most 255 bytes, and its Prefix at most 1,024.")
 	}
 	return rule, nil
 }
@@ -151,7 +153,7 @@ func showRule(r *config.LifecycleRule) lifecycleRule {
 		current.ExpiredObjectDeleteMarker = new(false)
 	}
 	if r.Date != 0 {
-		current.Date = xmlTime(r.Date.Std())
+		current.Date = spec.XMLTime(r.Date.Std())
 	}
 	noncurrent := noncurrentExpiration{NoncurrentDays: orNil(r.NoncurrentDays),
 		NewerNoncurrentVersions: orNil(r.KeepNewer)}
@@ -184,12 +186,12 @@ func (q *request) putBucketLifecycle() error {
 		return err
 	}
 	if document.Unknown != nil || len(document.Rules) == 0 || len(document.Rules) > maxLifecycleRules {
-		return badRequest("MalformedXML",
+		return s3err.BadRequest("MalformedXML",
 			"LifecycleConfiguration must hold from 1 to 1,000 Rule elements, and nothing else.")
 	}
-	size := cmp.Or(q.header(transitionSizeHeader), sizeOfAll)
+	size := cmp.Or(q.Header(transitionSizeHeader), sizeOfAll)
 	if size != sizeOfAll && size != sizeByClass {
-		return invalidArgument(fmt.Sprintf("%s must be %s or %s.", transitionSizeHeader, sizeOfAll, sizeByClass))
+		return s3err.InvalidArgument(fmt.Sprintf("%s must be %s or %s.", transitionSizeHeader, sizeOfAll, sizeByClass))
 	}
 	var rules []config.LifecycleRule
 	for i := range document.Rules {
@@ -203,12 +205,12 @@ func (q *request) putBucketLifecycle() error {
 		}
 		rule.ID = cmp.Or(rule.ID, fmt.Sprintf("%s-%d", q.trace.id(), i+1))
 		if slices.ContainsFunc(rules, func(other config.LifecycleRule) bool { return other.ID == rule.ID }) {
-			return invalidArgument(fmt.Sprintf("Two lifecycle rules have the ID %q.", rule.ID))
+			return s3err.InvalidArgument(fmt.Sprintf("Two lifecycle rules have the ID %q.", rule.ID))
 		}
 		rules = append(rules, rule)
 	}
 	if config.BulkOfLifecycle(rules) > maxLifecycleBulk {
-		return badRequest("EntityTooLarge", "A bucket's lifecycle rules are at most 512 KiB, without their XML.")
+		return s3err.BadRequest("EntityTooLarge", "A bucket's lifecycle rules are at most 512 KiB, without their XML.")
 	}
 	if err := q.setLifecycle(rules); err != nil {
 		return err
@@ -219,9 +221,9 @@ func (q *request) putBucketLifecycle() error {
 
 func (q *request) setTransitionSize(s config.Spelling) {
 	if s.Has(config.SizeByClass) {
-		q.set(transitionSizeHeader, sizeByClass)
+		q.Set(transitionSizeHeader, sizeByClass)
 	} else {
-		q.set(transitionSizeHeader, sizeOfAll)
+		q.Set(transitionSizeHeader, sizeOfAll)
 	}
 }
 
@@ -231,11 +233,11 @@ func (q *request) getBucketLifecycle() error {
 		return err
 	}
 	if len(b.Lifecycle) == 0 {
-		return &apiError{http.StatusNotFound, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle rules."}
+		return s3err.New(http.StatusNotFound, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle rules.")
 	}
 	q.setTransitionSize(b.Lifecycle[0].Spelling)
-	return q.withDocument(q.bucket, config.BulkOfLifecycle(b.Lifecycle), func() error {
-		document := lifecycleDocument{Namespace: s3Namespace}
+	return q.withDocument(q.Bucket, config.BulkOfLifecycle(b.Lifecycle), func() error {
+		document := lifecycleDocument{Namespace: spec.Namespace}
 		for i := range b.Lifecycle {
 			document.Rules = append(document.Rules, showRule(&b.Lifecycle[i]))
 		}
@@ -261,9 +263,9 @@ func (q *request) setExpiration(date int64) {
 		if r.Days > 0 {
 			at = config.TimeOf(time.Unix(0, date).UTC().AddDate(0, 0, int(r.Days)).Add(time.Second))
 		}
-		if at != 0 && !r.Disabled && strings.HasPrefix(q.key, r.Prefix) && (first == 0 || at < first) {
+		if at != 0 && !r.Disabled && strings.HasPrefix(q.Key, r.Prefix) && (first == 0 || at < first) {
 			first = at
-			q.set("X-Amz-Expiration",
+			q.Set("X-Amz-Expiration",
 				fmt.Sprintf(`expiry-date=%q, rule-id=%q`, at.Std().UTC().Format(http.TimeFormat), url.PathEscape(r.ID)))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/spec"
 )
 
 func TestALifecycleRuleIsTakenWholeOrRefused(t *testing.T) {
@@ -41,7 +42,7 @@ func TestALifecycleRuleIsTakenWholeOrRefused(t *testing.T) {
 	} {
 		var given lifecycleRule
 		var rule config.LifecycleRule
-		err := unmarshalStrictly([]byte("<Rule><Status>Enabled</Status>"+content+"</Rule>"), &given)
+		err := spec.UnmarshalStrictly([]byte("<Rule><Status>Enabled</Status>"+content+"</Rule>"), &given)
 		if err == nil {
 			rule, err = given.parse()
 		}

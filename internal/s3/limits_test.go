@@ -12,11 +12,12 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/spec"
 )
 
 // The body is never sent and the server would wait an hour for it, so only a refusal on sight ends each case.
 func TestABodyIsRefusedByItsHeaders(t *testing.T) {
-	f := start(t, func(f *fixture) { f.limits.idle = time.Hour })
+	f := start(t, func(f *fixture) { f.limits.Idle = time.Hour })
 	reader := f.as(f.createKey(1, config.Read, bucket))
 	for _, c := range []struct {
 		by             *fixture
@@ -24,10 +25,10 @@ func TestABodyIsRefusedByItsHeaders(t *testing.T) {
 		size           int64
 		code           string
 	}{
-		{f, http.MethodPut, "/files/k", maxObjectBytes + 1, "EntityTooLarge"},
-		{f, http.MethodPost, "/files?delete", maxXMLBytes + 1, "EntityTooLarge"},
-		{f, http.MethodPost, "/files/k?uploadId=1", maxXMLBytes + 1, "EntityTooLarge"},
-		{f, http.MethodPut, "/more", maxXMLBytes + 1, "EntityTooLarge"},
+		{f, http.MethodPut, "/files/k", spec.MaxObjectBytes + 1, "EntityTooLarge"},
+		{f, http.MethodPost, "/files?delete", spec.MaxXMLBytes + 1, "EntityTooLarge"},
+		{f, http.MethodPost, "/files/k?uploadId=1", spec.MaxXMLBytes + 1, "EntityTooLarge"},
+		{f, http.MethodPut, "/more", spec.MaxXMLBytes + 1, "EntityTooLarge"},
 		{f, http.MethodPut, "/files?cors", 1 << 20, "EntityTooLarge"},
 		{reader, http.MethodPut, "/files/k", 1 << 20, "AccessDenied"},
 	} {
@@ -46,7 +47,7 @@ func TestABodyIsRefusedByItsHeaders(t *testing.T) {
 
 func TestLargeHeadersAndXMLEntitiesAreRefused(t *testing.T) {
 	f := start(t)
-	response, err := f.server.Client().Do(f.signed(http.MethodGet, "/files/k", "", "Cookie: "+strings.Repeat("x", maxHeaderBytes+8<<10)))
+	response, err := f.server.Client().Do(f.signed(http.MethodGet, "/files/k", "", "Cookie: "+strings.Repeat("x", spec.MaxHeaderBytes+8<<10)))
 	f.must(err)
 	if response.Body.Close() != nil || response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
 		t.Errorf("large headers: %s", response.Status)
@@ -62,7 +63,7 @@ func TestLargeHeadersAndXMLEntitiesAreRefused(t *testing.T) {
 func TestASlowHeaderOrHandshakeIsDropped(t *testing.T) {
 	for name, opening := range map[string]string{"http": "GET /files/k HTTP/1.1\r\nCookie: ", "tls": "\x16\x03\x01\x3f\xff"} {
 		t.Run(name, func(t *testing.T) {
-			f := start(t, func(f *fixture) { f.secure, f.limits.header = name == "tls", 100*time.Millisecond })
+			f := start(t, func(f *fixture) { f.secure, f.limits.Header = name == "tls", 100*time.Millisecond })
 			conn, err := net.Dial("tcp", f.server.Listener.Addr().String())
 			f.must(err)
 			defer conn.Close()

@@ -12,6 +12,9 @@ import (
 	"baton.example/baton/client/shared/concat"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/coord"
 )
 
@@ -29,15 +32,15 @@ func pageToken(from string) string {
 func parsePageToken(token string) (string, error) {
 	encoded, ok := strings.CutPrefix(token, pageTokenFormat)
 	from, err := base64.RawURLEncoding.DecodeString(encoded)
-	if token != "" && (!ok || err != nil || len(from) > maxKeyBytes+1) {
-		return "", invalidArgument("The continuation token is not one that Baton gave out.")
+	if token != "" && (!ok || err != nil || len(from) > spec.MaxKeyBytes+1) {
+		return "", s3err.InvalidArgument("The continuation token is not one that Baton gave out.")
 	}
 	return string(from), nil
 }
 
 // count returns a parameter that limits a page. It is at most the given default.
 func (q *request) count(name string, most int) (int, error) {
-	return parseCount(name, q.query.Get(name), most, most)
+	return parseCount(name, q.Query.Get(name), most, most)
 }
 
 func parseCount(name, text string, absent, most int) (int, error) {
@@ -46,7 +49,7 @@ func parseCount(name, text string, absent, most int) (int, error) {
 	}
 	n, err := strconv.ParseUint(text, 10, 31)
 	if err != nil {
-		return 0, invalidArgument(name + " must be a number from 0 to 2147483647.")
+		return 0, s3err.InvalidArgument(name + " must be a number from 0 to 2147483647.")
 	}
 	return min(int(n), most), nil
 }
@@ -59,21 +62,21 @@ type fileForm struct {
 	tags    bool
 }
 
-func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
-	b = key.appendTo(concat.Append(b, "<", f.element, "><Key>"))
+func (f fileForm) appendFile(b []byte, key spec.ExactText, r *record.Record) []byte {
+	b = key.AppendTo(concat.Append(b, "<", f.element, "><Key>"))
 	b = appendXMLTime(concat.Append(b, "</Key><LastModified>"), modified(r))
 	b = append(b, "</LastModified>"...)
 	if r.Live {
-		b = exactText(r.Meta.ETag).appendTo(append(b, "<ETag>&#34;"...))
+		b = spec.ExactText(r.Meta.ETag).AppendTo(append(b, "<ETag>&#34;"...))
 		b = strconv.AppendInt(concat.Append(b, "&#34;</ETag><Size>"), r.Size, 10)
 		b = concat.Append(b, "</Size><StorageClass>", storageClass, "</StorageClass>")
 	}
-	if sum := storedChecksum(r.Meta.Headers); sum.Name != "" {
-		b = concat.Append(b, "<ChecksumAlgorithm>", strings.ToUpper(sum.Name[len(checksumPrefix):]),
-			"</ChecksumAlgorithm><ChecksumType>", checksumTypeOf(r.Meta), "</ChecksumType>")
+	if sum := checksum.Stored(r.Meta.Headers); sum.Name != "" {
+		b = concat.Append(b, "<ChecksumAlgorithm>", strings.ToUpper(sum.Name[len(checksum.Prefix):]),
+			"</ChecksumAlgorithm><ChecksumType>", checksum.TypeOf(r.Meta), "</ChecksumType>")
 	}
 	if f.tags && r.Meta.Tags() != "" {
-		b = append(exactText(r.Meta.Tags()).appendTo(append(b, "<BatonTags>"...)), "</BatonTags>"...)
+		b = append(spec.ExactText(r.Meta.Tags()).AppendTo(append(b, "<BatonTags>"...)), "</BatonTags>"...)
 	}
 	if f.tags {
 		b = appendSource(b, r)
@@ -87,19 +90,19 @@ func (f fileForm) appendFile(b []byte, key exactText, r *record.Record) []byte {
 	return concat.Append(b, f.more, "</", f.element, ">")
 }
 
-// appendXMLTime writes a time of whole seconds in xmlTimeFormat, by way of the one layout that package time has a fast path for.
+// appendXMLTime writes a time of whole seconds in spec.TimeFormat, by way of the one layout that package time has a fast path for.
 func appendXMLTime(b []byte, t time.Time) []byte {
 	b = t.AppendFormat(b, time.RFC3339)
 	return append(b[:len(b)-1], ".000Z"...)
 }
 
-type listedPrefix struct{ Prefix exactText }
+type listedPrefix struct{ Prefix spec.ExactText }
 
 // objectList is what both versions of ListObjects answer.
 type objectList struct {
 	Name           string
-	Prefix         exactText
-	Delimiter      exactText `xml:",omitempty"`
+	Prefix         spec.ExactText
+	Delimiter      spec.ExactText `xml:",omitempty"`
 	MaxKeys        int
 	EncodingType   string `xml:",omitempty"`
 	IsTruncated    bool
@@ -107,33 +110,33 @@ type objectList struct {
 	CommonPrefixes []listedPrefix
 }
 
-func (l *objectList) encode(key string) exactText {
+func (l *objectList) encode(key string) spec.ExactText {
 	if l.EncodingType != "" {
 		key = sigv4.EscapePath(key)
 	}
-	return exactText(key)
+	return spec.ExactText(key)
 }
 
 // newWalk reads the parameters that all listings share. It returns the walk, and the head of the answer.
 func (q *request) newWalk(after, from, limitParam string) (*walk, *objectList, error) {
-	w := &walk{prefix: q.query.Get("prefix"), delimiter: q.query.Get("delimiter"), from: from}
+	w := &walk{prefix: q.Query.Get("prefix"), delimiter: q.Query.Get("delimiter"), from: from}
 	for _, text := range []string{w.prefix, w.delimiter, after} {
-		if len(text) > maxKeyBytes || !utf8.ValidString(text) {
-			return nil, nil, invalidArgument("A prefix, delimiter or marker is at most 1,024 bytes of UTF-8.")
+		if len(text) > spec.MaxKeyBytes || !utf8.ValidString(text) {
+			return nil, nil, s3err.InvalidArgument("A prefix, delimiter or marker is at most 1,024 bytes of UTF-8.")
 		}
 	}
-	encoding := q.query.Get("encoding-type")
+	encoding := q.Query.Get("encoding-type")
 	if encoding != "" && encoding != "url" {
-		return nil, nil, invalidArgument("encoding-type must be url.")
+		return nil, nil, s3err.InvalidArgument("encoding-type must be url.")
 	}
 	var err error
-	if w.limit, err = q.count(limitParam, maxPageKeys); err != nil {
+	if w.limit, err = q.count(limitParam, spec.MaxPageKeys); err != nil {
 		return nil, nil, err
 	}
 	if from == "" && after != "" {
 		w.skip(after)
 	}
-	l := &objectList{Name: q.bucket, MaxKeys: w.limit, EncodingType: encoding}
+	l := &objectList{Name: q.Bucket, MaxKeys: w.limit, EncodingType: encoding}
 	l.Prefix, l.Delimiter = l.encode(w.prefix), l.encode(w.delimiter)
 	return w, l, nil
 }
@@ -145,15 +148,15 @@ func (q *request) listObjects(after, from string, form fileForm) (*objectList, *
 		return nil, nil, err
 	}
 	if w.limit == 0 {
-		err = q.Backend.HeadBucket(q.caller, q.bucket)
+		err = q.Backend.HeadBucket(q.caller, q.Bucket)
 	} else {
 		s := w.selection()
-		s.Abandoned = func() bool { return q.r.Context().Err() != nil }
-		if q.query.Has("list-type") {
+		s.Abandoned = func() bool { return q.R.Context().Err() != nil }
+		if q.Query.Has("list-type") {
 			s.Rounds = pageRounds
 		}
 		var page coord.Page
-		page, err = q.Backend.List(q.caller, q.bucket, s)
+		page, err = q.Backend.List(q.caller, q.Bucket, s)
 		w.collect(page.Files)
 		w.endEarly(&page)
 	}
@@ -172,15 +175,15 @@ func (q *request) listObjects(after, from string, form fileForm) (*objectList, *
 }
 
 func (q *request) listObjectsV1() error {
-	marker := q.query.Get("marker")
+	marker := q.Query.Get("marker")
 	l, w, err := q.listObjects(marker, "", fileForm{element: "Contents", owner: soleOwner()})
 	if err != nil {
 		return err
 	}
 	result := struct {
 		XMLName    xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListBucketResult"`
-		Marker     exactText
-		NextMarker exactText `xml:",omitempty"`
+		Marker     spec.ExactText
+		NextMarker spec.ExactText `xml:",omitempty"`
 		objectList
 	}{Marker: l.encode(marker), objectList: *l}
 	if w.truncated {
@@ -190,16 +193,16 @@ func (q *request) listObjectsV1() error {
 }
 
 func (q *request) listObjectsV2() error {
-	if q.query.Get("list-type") != "2" {
-		return invalidArgument("list-type must be 2.")
+	if q.Query.Get("list-type") != "2" {
+		return s3err.InvalidArgument("list-type must be 2.")
 	}
-	token, after := q.query.Get("continuation-token"), q.query.Get("start-after")
+	token, after := q.Query.Get("continuation-token"), q.Query.Get("start-after")
 	from, err := parsePageToken(token)
 	if err != nil {
 		return err
 	}
 	form := fileForm{element: "Contents"}
-	if strings.EqualFold(q.query.Get("fetch-owner"), "true") {
+	if strings.EqualFold(q.Query.Get("fetch-owner"), "true") {
 		form.owner = soleOwner()
 	}
 	l, w, err := q.listObjects(after, from, form)
@@ -209,12 +212,12 @@ func (q *request) listObjectsV2() error {
 	result := struct {
 		XMLName               xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListBucketResult"`
 		KeyCount              int
-		StartAfter            exactText `xml:",omitempty"`
+		StartAfter            spec.ExactText `xml:",omitempty"`
 		ContinuationToken     *string
 		NextContinuationToken string `xml:",omitempty"`
 		objectList
 	}{KeyCount: w.count(), StartAfter: l.encode(after), objectList: *l}
-	if q.query.Has("continuation-token") {
+	if q.Query.Has("continuation-token") {
 		result.ContinuationToken = &token
 	}
 	if w.truncated {

@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/s3/spec"
 )
 
 type listing struct {
@@ -114,7 +115,7 @@ func TestAnyKeyRoundTripsAndLists(t *testing.T) {
 	f := start(t)
 	keys := []string{
 		"/", "//", "/lead", "trail/", "a//b", ".", "..", "../../etc/passwd", "a/./b", "a", "a/b", "a b+c", "%2F", "100%", "?x=1&y#z",
-		`<a href="x">&amp;'`, "\t\r\n", "\x00", "\x1f\x7f", "\uffff", "世界🙂", `back\slash`, "-/ready", strings.Repeat("é", maxKeyBytes/2),
+		`<a href="x">&amp;'`, "\t\r\n", "\x00", "\x1f\x7f", "\uffff", "世界🙂", `back\slash`, "-/ready", strings.Repeat("é", spec.MaxKeyBytes/2),
 	}
 	for _, key := range keys {
 		_, err := f.sdk.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: &key, Body: strings.NewReader(key)})

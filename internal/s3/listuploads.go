@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 )
 
 type listedPart struct {
@@ -13,7 +16,7 @@ type listedPart struct {
 	LastModified string `xml:",omitempty"`
 	ETag         string `xml:",omitempty"`
 	Size         int64
-	Checksum     checksumElement
+	Checksum     checksum.Element
 }
 
 // partsPage is a page of ListParts or of GetObjectAttributes.
@@ -38,23 +41,23 @@ func newPartsPage(marker, limit string) (p partsPage, err error) {
 	if p.PartNumberMarker, err = parseCount("The part number marker", marker, 0, maxParts); err != nil {
 		return p, err
 	}
-	p.MaxParts, err = parseCount("The number of parts", limit, maxPageKeys, maxPageKeys)
+	p.MaxParts, err = parseCount("The number of parts", limit, spec.MaxPageKeys, spec.MaxPageKeys)
 	return p, err
 }
 
 func (q *request) listParts() error {
-	page, err := newPartsPage(q.query.Get("part-number-marker"), q.query.Get("max-parts"))
+	page, err := newPartsPage(q.Query.Get("part-number-marker"), q.Query.Get("max-parts"))
 	if err != nil {
 		return err
 	}
 	u := q.upload()
-	parts, headers, err := q.Multipart.Parts(q.caller, q.bucket, u, uint16(page.PartNumberMarker+1), page.MaxParts+1)
+	parts, headers, err := q.Multipart.Parts(q.caller, q.Bucket, u, uint16(page.PartNumberMarker+1), page.MaxParts+1)
 	if err != nil {
 		return err
 	}
 	for _, p := range parts {
 		page.add(listedPart{
-			p.Number, xmlTime(time.Unix(0, p.Meta.Modified)), quoted(p.Meta.ETag), p.Blob.Size, elementFor(storedChecksum(p.Meta.Headers)),
+			p.Number, spec.XMLTime(time.Unix(0, p.Meta.Modified)), spec.Quoted(p.Meta.ETag), p.Blob.Size, checksum.ElementFor(checksum.Stored(p.Meta.Headers)),
 		})
 	}
 	return q.respondXML(http.StatusOK, struct {
@@ -62,11 +65,11 @@ func (q *request) listParts() error {
 		Bucket  string
 		listedUpload
 		partsPage
-	}{Bucket: q.bucket, listedUpload: newListedUpload(q.echoedKey(), u.ID, headers), partsPage: page})
+	}{Bucket: q.Bucket, listedUpload: newListedUpload(spec.EchoedKey(q.Key), u.ID, headers), partsPage: page})
 }
 
 type listedUpload struct {
-	Key              exactText
+	Key              spec.ExactText
 	UploadID         string `xml:"UploadId"`
 	Initiator, Owner *owner
 	StorageClass     string
@@ -74,20 +77,20 @@ type listedUpload struct {
 	scheme
 }
 
-func newListedUpload(key exactText, id record.UploadID, headers []record.Header) listedUpload {
+func newListedUpload(key spec.ExactText, id record.UploadID, headers []record.Header) listedUpload {
 	s, _ := schemeOf(headers)
-	return listedUpload{key, uploadIDText(id), soleOwner(), soleOwner(), storageClass, xmlTime(id.Created()), s}
+	return listedUpload{key, uploadIDText(id), soleOwner(), soleOwner(), storageClass, spec.XMLTime(id.Created()), s}
 }
 
 type uploadList struct {
 	XMLName            xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListMultipartUploadsResult"`
 	Bucket             string
-	KeyMarker          exactText
+	KeyMarker          spec.ExactText
 	UploadIDMarker     string `xml:"UploadIdMarker"`
-	NextKeyMarker      exactText
+	NextKeyMarker      spec.ExactText
 	NextUploadIDMarker string `xml:"NextUploadIdMarker"`
-	Prefix             exactText
-	Delimiter          exactText `xml:",omitempty"`
+	Prefix             spec.ExactText
+	Delimiter          spec.ExactText `xml:",omitempty"`
 	MaxUploads         int
 	EncodingType       string `xml:",omitempty"`
 	IsTruncated        bool
@@ -107,25 +110,25 @@ func uploadAfter(u record.Upload) record.Upload {
 }
 
 func (q *request) listUploads() error {
-	marker, idMarker := q.query.Get("key-marker"), q.query.Get("upload-id-marker")
+	marker, idMarker := q.Query.Get("key-marker"), q.Query.Get("upload-id-marker")
 	w, names, err := q.newWalk(marker, "", "max-uploads")
 	if err != nil {
 		return err
 	}
 	l := uploadList{
-		Bucket: q.bucket, KeyMarker: names.encode(marker), UploadIDMarker: idMarker,
+		Bucket: q.Bucket, KeyMarker: names.encode(marker), UploadIDMarker: idMarker,
 		Prefix: names.Prefix, Delimiter: names.Delimiter, MaxUploads: w.limit, EncodingType: names.EncodingType,
 	}
 	from := record.Upload{File: w.from}
 	if marker != "" && idMarker != "" && w.commonPrefix(marker) == "" {
 		id, ok := parseUploadID(idMarker)
 		if !ok {
-			return invalidArgument("upload-id-marker is not an upload id.")
+			return s3err.InvalidArgument("upload-id-marker is not an upload id.")
 		}
 		from = uploadAfter(record.Upload{File: marker, ID: id})
 	}
 	for more := true; more && !l.IsTruncated; {
-		uploads, err := q.Multipart.Uploads(q.caller, q.bucket, w.prefix, from, w.limit+1)
+		uploads, err := q.Multipart.Uploads(q.caller, q.Bucket, w.prefix, from, w.limit+1)
 		if err != nil {
 			return err
 		}

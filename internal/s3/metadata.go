@@ -9,6 +9,9 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 )
 
 const (
@@ -38,30 +41,30 @@ func (q *request) headersOfNewFile() ([]record.Header, error) {
 func (q *request) headersToStore() ([]record.Header, error) {
 	var headers []record.Header
 	user := 0
-	for name := range q.r.Header {
+	for name := range q.R.Header {
 		if strings.HasPrefix(name, metadataPrefix) {
-			value := q.header(name)
+			value := q.Header(name)
 			headers = append(headers, record.Header{Name: strings.ToLower(name), Value: value})
 			user += len(name) - len(metadataPrefix) + metadataSize(value)
 		}
 	}
-	if user > maxMetadataBytes {
-		return nil, badRequest("MetadataTooLarge", "User metadata is at most 2,048 bytes.")
+	if user > spec.MaxMetadataBytes {
+		return nil, s3err.BadRequest("MetadataTooLarge", "User metadata is at most 2,048 bytes.")
 	}
 	slices.SortFunc(headers, func(a, b record.Header) int { return strings.Compare(a.Name, b.Name) })
 	for _, name := range contentHeaders() {
-		value := q.header(name)
+		value := q.Header(name)
 		if name == "Content-Encoding" {
 			value = withoutAWSChunked(value)
 		}
-		if name == "Cache-Control" && value == "no-cache" && q.header("Pragma") == value && q.form == nil && !q.payload.Signs("cache-control") {
+		if name == "Cache-Control" && value == "no-cache" && q.Header("Pragma") == value && q.claim.Form == nil && !q.claim.Payload.Signs("cache-control") {
 			continue // net/http has made it up from the Pragma
 		}
 		if value != "" {
 			headers = append(headers, record.Header{Name: name, Value: value})
 		}
 	}
-	if storedSize(headers) > maxStoredBytes {
+	if storedSize(headers) > spec.MaxStoredBytes {
 		// They may have fitted until inASCII made them longer, and a client must be able to send back what it has read.
 		for i, h := range headers {
 			if text := decoded(h.Value); isMetadata(h) && inASCII(text) == h.Value && httpguts.ValidHeaderFieldValue(text) {
@@ -69,13 +72,13 @@ func (q *request) headersToStore() ([]record.Header, error) {
 			}
 		}
 	}
-	if storedSize(headers) > maxStoredBytes { // a read adds this one too
+	if storedSize(headers) > spec.MaxStoredBytes { // a read adds this one too
 		headers = slices.DeleteFunc(headers, func(h record.Header) bool {
 			return h == record.Header{Name: "Content-Type", Value: defaultContentType}
 		})
 	}
-	if storedSize(headers) > maxStoredBytes {
-		return nil, badRequest("RequestHeaderSectionTooLarge", "The headers stored with a file are at most 8,192 bytes.")
+	if storedSize(headers) > spec.MaxStoredBytes {
+		return nil, s3err.BadRequest("RequestHeaderSectionTooLarge", "The headers stored with a file are at most 8,192 bytes.")
 	}
 	return headers, nil
 }
@@ -111,16 +114,16 @@ func withoutAWSChunked(encoding string) string {
 // overrides returns the headers that the response-* parameters ask for.
 func (q *request) overrides() ([]record.Header, error) {
 	var headers []record.Header
-	for _, p := range q.query {
+	for _, p := range q.Query {
 		wanted, ok := strings.CutPrefix(p.Name, overridePrefix)
 		if !ok {
 			continue
 		}
 		if q.isPublicsOnly() { // or a link could have any file shown as a page
-			return nil, badRequest("InvalidRequest", "The parameter "+p.Name+" needs a key that may read the file.")
+			return nil, s3err.BadRequest("InvalidRequest", "The parameter "+p.Name+" needs a key that may read the file.")
 		}
 		if !httpguts.ValidHeaderFieldValue(p.Value) {
-			return nil, invalidArgument("The parameter " + p.Name + " is not valid as a header.")
+			return nil, s3err.InvalidArgument("The parameter " + p.Name + " is not valid as a header.")
 		}
 		for _, name := range contentHeaders() {
 			if strings.EqualFold(name, wanted) {
@@ -135,9 +138,9 @@ func (q *request) overrides() ([]record.Header, error) {
 func (q *request) setStored(headers []record.Header) {
 	for _, h := range headers {
 		if isMetadata(h) {
-			q.set(h.Name, inASCII(h.Value))
-		} else if !isChecksum(h) && !h.IsOfTags() {
-			q.set(h.Name, h.Value)
+			q.Set(h.Name, inASCII(h.Value))
+		} else if !checksum.Is(h) && !h.IsOfTags() {
+			q.Set(h.Name, h.Value)
 		}
 	}
 }
@@ -157,4 +160,12 @@ func decoded(value string) string {
 		return text
 	}
 	return value
+}
+
+// setChecksum sets the checksum of a file or of one of its parts, if there is one.
+func (q *request) setChecksum(sum record.Header, of record.Meta) {
+	if sum.Value != "" {
+		q.Set(sum.Name, sum.Value)
+		q.Set(checksum.TypeHeader, checksum.TypeOf(of))
+	}
 }

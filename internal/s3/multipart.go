@@ -9,6 +9,10 @@ import (
 	"strings"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/payload"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
@@ -29,9 +33,6 @@ const (
 	maxParts     = 10000
 	minPartBytes = 5 << 20 // of every part but the last
 
-	uploadsParam    = "uploads"
-	uploadIDParam   = "uploadId"
-	partNumberParam = "partNumber"
 	// uploadIDFormat starts every upload id. It also keeps an id from looking like a flag on a command line.
 	uploadIDFormat = "1."
 )
@@ -51,14 +52,14 @@ func parseUploadID(text string) (id record.UploadID, ok bool) {
 
 // upload returns the upload that the request names. A malformed id becomes zero, which no upload has.
 func (q *request) upload() record.Upload {
-	id, _ := parseUploadID(q.query.Get(uploadIDParam))
-	return record.Upload{File: q.key, ID: id}
+	id, _ := parseUploadID(q.Query.Get(spec.UploadIDParam))
+	return record.Upload{File: q.Key, ID: id}
 }
 
 func (q *request) partNumber() (uint16, error) {
-	n, err := strconv.ParseUint(q.query.Get(partNumberParam), 10, 16)
+	n, err := strconv.ParseUint(q.Query.Get(spec.PartNumberParam), 10, 16)
 	if err != nil || n < 1 || n > maxParts {
-		return 0, invalidArgument("partNumber must be a number from 1 to 10000.")
+		return 0, s3err.InvalidArgument("partNumber must be a number from 1 to 10000.")
 	}
 	return uint16(n), nil
 }
@@ -73,9 +74,9 @@ type scheme struct {
 func schemeOf(headers []record.Header) (s scheme, rest []record.Header) {
 	for _, h := range headers {
 		switch h.Name {
-		case algorithmHeader:
+		case checksum.AlgorithmHeader:
 			s.Algorithm = h.Value
-		case checksumTypeHeader:
+		case checksum.TypeHeader:
 			s.Type = h.Value
 		default:
 			rest = append(rest, h)
@@ -85,19 +86,19 @@ func schemeOf(headers []record.Header) (s scheme, rest []record.Header) {
 }
 
 func (q *request) parseScheme() (scheme, error) {
-	s := scheme{strings.ToUpper(q.header(algorithmHeader)), strings.ToUpper(q.header(checksumTypeHeader))}
+	s := scheme{strings.ToUpper(q.Header(checksum.AlgorithmHeader)), strings.ToUpper(q.Header(checksum.TypeHeader))}
 	if s == (scheme{}) {
 		return s, nil
 	}
-	a, err := algorithmNamed(s.Algorithm)
+	a, err := checksum.Named(s.Algorithm)
 	if err != nil {
 		return s, err
 	}
-	types := a.multipartTypes()
+	types := a.MultipartTypes()
 	if s.Type == "" {
 		s.Type = types[0]
 	} else if !slices.Contains(types, s.Type) {
-		return s, badRequest("InvalidRequest", "With "+s.Algorithm+", x-amz-checksum-type must be "+strings.Join(types, " or ")+".")
+		return s, s3err.BadRequest("InvalidRequest", "With "+s.Algorithm+", x-amz-checksum-type must be "+strings.Join(types, " or ")+".")
 	}
 	return s, nil
 }
@@ -113,38 +114,38 @@ func (q *request) createUpload() error {
 	}
 	var chosen []record.Header
 	if s.Algorithm != "" {
-		chosen = []record.Header{{Name: algorithmHeader, Value: s.Algorithm}, {Name: checksumTypeHeader, Value: s.Type}}
+		chosen = []record.Header{{Name: checksum.AlgorithmHeader, Value: s.Algorithm}, {Name: checksum.TypeHeader, Value: s.Type}}
 	}
-	reserved, err := q.reservation()
+	reserved, err := q.ext.Reservation(&q.Exchange)
 	if err != nil {
 		return err
 	}
-	id, err := q.Multipart.CreateUpload(q.caller, q.bucket, q.key, append(headers, chosen...), reserved)
+	id, err := q.Multipart.CreateUpload(q.caller, q.Bucket, q.Key, append(headers, chosen...), reserved)
 	if err != nil {
 		return err
 	}
 	for _, h := range chosen {
-		q.set(h.Name, h.Value)
+		q.Set(h.Name, h.Value)
 	}
 	return q.respondXML(http.StatusOK, struct {
 		XMLName  xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ InitiateMultipartUploadResult"`
 		Bucket   string
-		Key      exactText
+		Key      spec.ExactText
 		UploadID string `xml:"UploadId"`
-	}{Bucket: q.bucket, Key: q.echoedKey(), UploadID: uploadIDText(id)})
+	}{Bucket: q.Bucket, Key: spec.EchoedKey(q.Key), UploadID: uploadIDText(id)})
 }
 
 // storePart stores the body that open returns as the request's part. No byte is read for an upload that has ended.
-func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err error) {
+func (q *request) storePart(open func() (*payload.Body, error)) (meta record.Meta, err error) {
 	number, err := q.partNumber()
 	if err != nil {
 		return meta, err
 	}
-	reserved, once, err := q.reservationOfFile()
+	reserved, once, err := q.ext.ReservationOfFile(&q.Exchange)
 	if err != nil {
 		return meta, err
 	}
-	upload, err := q.Multipart.Resume(q.caller, q.bucket, q.upload())
+	upload, err := q.Multipart.Resume(q.caller, q.Bucket, q.upload())
 	if err != nil {
 		return meta, err
 	}
@@ -152,14 +153,14 @@ func (q *request) storePart(open func() (*body, error)) (meta record.Meta, err e
 	if err != nil {
 		return meta, err
 	}
-	defer b.close()
+	defer b.Close()
 	if s, _ := schemeOf(upload.Headers()); s.Algorithm != "" {
-		if err := b.needChecksum(s.Algorithm); err != nil {
+		if err := b.NeedChecksum(s.Algorithm); err != nil {
 			return meta, err
 		}
 	}
 	stage := func(w object.Write) (object.Staged, error) { return upload.Stage(number, w) }
-	_, err = q.store(stage, object.Write{Abandoned: q.abandoned, Reserved: reserved, Since: once}, b, &meta)
+	_, err = q.store(stage, object.Write{Abandoned: q.Abandoned, Reserved: reserved, Since: once}, b, &meta)
 	return meta, err
 }
 
@@ -167,19 +168,19 @@ func (q *request) uploadPart() error {
 	if err := q.requireLength(); err != nil {
 		return err
 	}
-	meta, err := q.storePart(func() (*body, error) { return q.openBody(maxObjectBytes) })
+	meta, err := q.storePart(func() (*payload.Body, error) { return q.openBody(spec.MaxObjectBytes) })
 	if err != nil {
 		return err
 	}
-	q.set("ETag", quoted(meta.ETag))
-	if sum := storedChecksum(meta.Headers); sum.Name != "" {
-		q.set(sum.Name, sum.Value)
+	q.Set("ETag", spec.Quoted(meta.ETag))
+	if sum := checksum.Stored(meta.Headers); sum.Name != "" {
+		q.Set(sum.Name, sum.Value)
 	}
 	return q.respond(http.StatusOK)
 }
 
 func (q *request) abortUpload() error {
-	if err := q.Multipart.Abort(q.caller, q.bucket, q.upload()); err != nil {
+	if err := q.Multipart.Abort(q.caller, q.Bucket, q.upload()); err != nil {
 		return err
 	}
 	return q.respond(http.StatusNoContent)

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/s3/ext"
+	"baton.example/baton/internal/s3/transport"
 )
 
 const (
@@ -51,8 +53,6 @@ type Answer struct {
 // trace is what is noted of a request on its way.
 type trace struct {
 	Answer
-	began time.Time
-	watch stopwatch
 	code  string   // S3's, if the answer is an error
 	cause error    // of that error
 	idHex [16]byte // never changes once begin has returned
@@ -65,12 +65,12 @@ func (t *trace) id() string { return unsafe.String(&t.idHex[0], len(t.idHex)) } 
 
 // probe answers a load balancer, and reports whether the request was from one.
 func (q *request) probe() bool {
-	path := q.r.URL.Path
-	if path != extension.ReadyPath && path != livePath && path != balancerPath || q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
+	path := q.R.URL.Path
+	if path != extension.ReadyPath && path != livePath && path != balancerPath || q.R.Method != http.MethodGet && q.R.Method != http.MethodHead {
 		return false
 	}
-	cfg, signed := q.Backend.Config(), q.r.URL.RawQuery != "" || q.r.Header["Authorization"] != nil
-	if bucket := parseHost(q.r.Host, cfg).bucket; bucket != "" && (signed || cfg.BucketNamed(bucket).Publishes(path[1:])) {
+	cfg, signed := q.Backend.Config(), q.R.URL.RawQuery != "" || q.R.Header["Authorization"] != nil
+	if bucket := parseHost(q.R.Host, cfg).bucket; bucket != "" && (signed || cfg.BucketNamed(bucket).Publishes(path[1:])) {
 		return false // in a bucket that the host names, the path is a key like any other
 	}
 	status := http.StatusOK
@@ -78,83 +78,83 @@ func (q *request) probe() bool {
 	case path == livePath:
 	case path == balancerPath && q.stopping():
 		status = http.StatusNotFound
-		q.Stopping.watched.Store(true)
+		q.Stopping.NoteBalancer()
 	case q.Unfit != nil && q.Unfit():
 		status = http.StatusServiceUnavailable
 	case q.stopping():
 		status = http.StatusServiceUnavailable
-		q.set(extension.StoppingHeader, "true")
+		q.Set(extension.StoppingHeader, "true")
 	case q.aside():
 		status = http.StatusServiceUnavailable
-	case cfg.Site.Standby && q.r.Header[extension.AskTimeHeader] != nil: // the write would follow
+	case cfg.Site.Standby && q.R.Header[extension.AskTimeHeader] != nil: // the write would follow
 		status = http.StatusServiceUnavailable
 	}
-	q.tellTime()
-	q.tellCluster(cfg)
-	q.set(extension.TailHeader, "true")
+	q.ext.TellTime(&q.Exchange)
+	ext.TellCluster(&q.Exchange, cfg)
+	q.Set(extension.TailHeader, "true")
 	_ = q.respond(status)
 	return true
 }
 
-func (h *handler) stopping() bool { return h.Stopping.begun.Load() }
+func (h *handler) stopping() bool { return h.Stopping.Begun() }
 
 func (h *handler) aside() bool { return h.Aside != nil && h.Aside() }
 
 func (q *request) begin() {
-	q.sender = q.senderOf(q.r)
+	q.claim.Sender = q.auth.SenderOf(q.R)
 	var id [8]byte
-	binary.BigEndian.PutUint64(id[:], q.sender.Call)
+	binary.BigEndian.PutUint64(id[:], q.claim.Sender.Call)
 	hex.Encode(q.trace.idHex[:], id[:])
-	q.trace.began = time.Now()
-	q.set("X-Amz-Request-Id", q.trace.id())
+	q.Watch.Began = time.Now()
+	q.Set("X-Amz-Request-Id", q.trace.id())
 }
 
 // responding is called just before the response's header is sent.
 func (q *request) responding(status int) {
-	q.trace.Status, q.trace.Wait = status, time.Since(q.trace.began)
+	q.trace.Status, q.trace.Wait = status, time.Since(q.Watch.Began)
 	// Caches compare this with Last-Modified, and SDKs correct their signatures by it.
-	q.set("Date", q.answerDate().Format(http.TimeFormat))
+	q.Set("Date", q.answerDate().Format(http.TimeFormat))
 	q.tellTiming()
 	if q.aside() {
-		q.set(extension.AsideHeader, "true")
+		q.Set(extension.AsideHeader, "true")
 	}
 	if q.stopping() {
 		// Closing an idle connection instead would race with the client's next request.
-		q.set("Connection", "close")
+		q.Set("Connection", "close")
 	}
 }
 
 func (q *request) end() {
-	q.arrival.Stop()
+	q.Close()
 	t := &q.trace
-	t.Kind = q.kind()
+	t.Kind, t.Received, t.Sent = q.kind(), q.Received, q.Sent
 	if t.Status == 0 {
-		t.Status, t.Wait = http.StatusInternalServerError, time.Since(t.began) // it has panicked
+		t.Status, t.Wait = http.StatusInternalServerError, time.Since(q.Watch.Began) // it has panicked
 	}
 	if q.Observe != nil {
-		t.watch.settle(t.Wait)
-		t.Queued = time.Duration(t.watch.spent[stepQueue].Load())
+		q.Watch.Settle(t.Wait)
+		t.Queued = q.Watch.Spent(transport.StepQueue)
 		q.Observe(t.Answer)
 	}
 	q.logAccess()
 	q.logTrouble()
 	if q.Log.Enabled(context.Background(), slog.LevelDebug) {
 		// The query is left out, as it may hold a signature.
-		q.log().Debug("request", "method", q.r.Method, "path", q.r.URL.Path, "status", t.Status, "wait", t.Wait,
-			"received", t.Received, "sent", t.Sent, "client", q.sender.Client)
+		q.log().Debug("request", "method", q.R.Method, "path", q.R.URL.Path, "status", t.Status, "wait", t.Wait,
+			"received", t.Received, "sent", t.Sent, "client", q.claim.Sender.Client)
 	}
 }
 
 func (q *request) log() *slog.Logger { return q.Log.With("request_id", q.trace.id()) }
 
 func (q *request) kind() Kind {
-	if q.key == "" {
-		if q.bucket != "" && q.r.Method == http.MethodGet && !q.query.Has(extension.RoutesParam) {
+	if q.Key == "" {
+		if q.Bucket != "" && q.R.Method == http.MethodGet && !q.Query.Has(extension.RoutesParam) {
 			return KindList
 		}
 		return KindOther
 	}
-	switch q.r.Method {
+	switch q.R.Method {
 	case http.MethodGet:
 		return KindGet
 	case http.MethodHead:

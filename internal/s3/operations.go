@@ -7,6 +7,9 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
 )
 
@@ -34,21 +37,21 @@ type operation struct {
 
 // operations returns every call that is served. The first match wins.
 func operations() []operation {
-	digests := []string{"X-Amz-Decoded-Content-Length", "X-Amz-Trailer", sdkAlgorithmHeader, algorithmHeader}
-	for _, a := range checksumAlgorithms() {
-		digests = append(digests, a.header)
+	digests := []string{"X-Amz-Decoded-Content-Length", "X-Amz-Trailer", checksum.SDKAlgorithmHeader, checksum.AlgorithmHeader}
+	for _, a := range checksum.Algorithms() {
+		digests = append(digests, a.Header)
 	}
 	conditions := []string{"If-Match", "If-None-Match"}
 	reservation := []string{extension.ReservationHeader}
 	writeConditions := slices.Concat(conditions, reservation)
 	putHeaders := slices.Concat(digests, writeConditions)
-	readHeaders := append(ownConditions().all(), "Range", "If-Range", checksumModeHeader)
-	sourceHeaders := append(sourceConditions().all(), copySourceHeader)
-	copyHeaders := slices.Concat(sourceHeaders, writeConditions, []string{directiveHeader, algorithmHeader})
-	completeHeaders := slices.Concat(digests, writeConditions, []string{checksumTypeHeader, objectSizeHeader})
-	partNumber := []string{partNumberParam}
-	version := []string{versionParam}
-	readParams := []string{partNumberParam, versionParam}
+	readHeaders := append(ownConditions().all(), "Range", "If-Range", checksum.ModeHeader)
+	sourceHeaders := append(sourceConditions().all(), spec.CopySourceHeader)
+	copyHeaders := slices.Concat(sourceHeaders, writeConditions, []string{directiveHeader, checksum.AlgorithmHeader})
+	completeHeaders := slices.Concat(digests, writeConditions, []string{checksum.TypeHeader, objectSizeHeader})
+	partNumber := []string{spec.PartNumberParam}
+	version := []string{spec.VersionParam}
+	readParams := []string{spec.PartNumberParam, spec.VersionParam}
 	for _, name := range contentHeaders() {
 		readParams = append(readParams, overridePrefix+strings.ToLower(name))
 	}
@@ -58,7 +61,7 @@ func operations() []operation {
 		{"BatonReadOriginal", onKey, http.MethodGet, extension.CopyParam, access.Read, (*request).readOriginal,
 			version, []string{"Range"}},
 		{"BatonWriteCopy", onKey, http.MethodPut, extension.CopyParam, access.Write, (*request).writeCopy,
-			[]string{uploadIDParam}, reservation},
+			[]string{spec.UploadIDParam}, reservation},
 		{"BatonListCopies", onKey, http.MethodPost, extension.CopyVersionsParam, access.Read,
 			(*request).listVersionsToCopy, nil, nil},
 		{"BatonEditCopies", onKey, http.MethodPut, extension.CopyVersionsParam, access.Write,
@@ -94,23 +97,23 @@ func operations() []operation {
 			(*request).deleteBucketEncryption, nil, nil},
 		{"GetBucketPolicyStatus", onBucket, http.MethodGet, "policyStatus", access.Read,
 			(*request).getPolicyStatus, nil, nil},
-		{"ListParts", onKey, http.MethodGet, uploadIDParam, access.Write, (*request).listParts,
+		{"ListParts", onKey, http.MethodGet, spec.UploadIDParam, access.Write, (*request).listParts,
 			[]string{"max-parts", "part-number-marker"}, nil},
 		{"GetObjectAttributes", onKey, http.MethodGet, "attributes", access.Read, (*request).getAttributes,
 			version, append(ownConditions().all(), attributesHeader, maxPartsHeader, partMarkerHeader)},
 		{"PutObjectAcl", onKey, http.MethodPut, "acl", access.Write, (*request).putACL, version, digests},
-		{"UploadPart", onKey, http.MethodPut, uploadIDParam, access.Write, (*request).uploadPart,
+		{"UploadPart", onKey, http.MethodPut, spec.UploadIDParam, access.Write, (*request).uploadPart,
 			partNumber, slices.Concat(digests, reservation)},
-		{"AbortMultipartUpload", onKey, http.MethodDelete, uploadIDParam, access.Write, (*request).abortUpload, nil, nil},
+		{"AbortMultipartUpload", onKey, http.MethodDelete, spec.UploadIDParam, access.Write, (*request).abortUpload, nil, nil},
 		{"BatonReserve", onKey, http.MethodPost, extension.ReserveParam, access.Write, (*request).reserve,
-			[]string{uploadsParam, uploadIDParam, partNumberParam, versionParam}, conditions},
+			[]string{spec.UploadsParam, spec.UploadIDParam, spec.PartNumberParam, spec.VersionParam}, conditions},
 		{"BatonReserve", onCopy, http.MethodPost, extension.ReserveParam, access.Write, (*request).reserve,
-			[]string{uploadIDParam, partNumberParam}, slices.Concat(conditions, sourceHeaders, []string{copyRangeHeader})},
-		{"CompleteMultipartUpload", onKey, http.MethodPost, uploadIDParam, access.Write, (*request).completeUpload,
+			[]string{spec.UploadIDParam, spec.PartNumberParam}, slices.Concat(conditions, sourceHeaders, []string{copyRangeHeader})},
+		{"CompleteMultipartUpload", onKey, http.MethodPost, spec.UploadIDParam, access.Write, (*request).completeUpload,
 			nil, completeHeaders},
-		{"CreateMultipartUpload", onKey, http.MethodPost, uploadsParam, access.Write, (*request).createUpload,
-			nil, []string{algorithmHeader, checksumTypeHeader, extension.ReservationHeader}},
-		{"UploadPartCopy", onCopy, http.MethodPut, uploadIDParam, access.Write, (*request).copyPart,
+		{"CreateMultipartUpload", onKey, http.MethodPost, spec.UploadsParam, access.Write, (*request).createUpload,
+			nil, []string{checksum.AlgorithmHeader, checksum.TypeHeader, extension.ReservationHeader}},
+		{"UploadPartCopy", onCopy, http.MethodPut, spec.UploadIDParam, access.Write, (*request).copyPart,
 			partNumber, slices.Concat(sourceHeaders, reservation, []string{copyRangeHeader})},
 		{"CopyObject", onCopy, http.MethodPut, "", access.Write, (*request).copyObject, nil, copyHeaders},
 		{"GetObject", onKey, http.MethodGet, "", access.Download, (*request).getObject, readParams, readHeaders},
@@ -167,9 +170,9 @@ func (q *request) operation() (*operation, error) {
 		serve := (*request).confirmRepeatable
 		return &operation{name: "BatonReserve", method: http.MethodPost, need: access.Write, serve: serve}, nil
 	}
-	op := q.match(q.r.Method)
+	op := q.match(q.R.Method)
 	if op == nil {
-		return nil, notImplemented("this " + q.r.Method + " request")
+		return nil, s3err.NotImplemented("this " + q.R.Method + " request")
 	}
 	if err := q.screenParams(op); err != nil {
 		return &operation{name: "Unknown"}, err // the parameter may select a call that Baton lacks
@@ -180,12 +183,12 @@ func (q *request) operation() (*operation, error) {
 // match returns the operation that a method and the request's path and query select, or nil.
 func (q *request) match(method string, ignoredParams ...string) *operation {
 	on := onService
-	switch named := q.key != "" && q.form == nil; {
-	case named && q.r.Header[copySourceHeader] != nil:
+	switch named := q.Key != "" && q.claim.Form == nil; {
+	case named && q.R.Header[spec.CopySourceHeader] != nil:
 		on = onCopy
 	case named:
 		on = onKey
-	case q.bucket != "":
+	case q.Bucket != "":
 		on = onBucket
 	}
 	for i := range q.operations {
@@ -193,7 +196,7 @@ func (q *request) match(method string, ignoredParams ...string) *operation {
 		if op.target != on || op.method != method {
 			continue
 		}
-		if op.selector == "" || q.query.Has(op.selector) && !slices.Contains(ignoredParams, op.selector) {
+		if op.selector == "" || q.Query.Has(op.selector) && !slices.Contains(ignoredParams, op.selector) {
 			return op
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/s3/sealed"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -53,11 +55,11 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 		{"PUT /files/k", chunked + "4", "3\r\nnew\r\n0\r\n" + trailer, "IncompleteBody"},
 		{"PUT /files/k", chunked + "2", "3\r\nnew\r\n0\r\n" + trailer, "InvalidRequest"},
 		{"PUT /files/k", chunked + "x", "0\r\n", "MissingContentLength"},
-		{"PUT /files/k", chunked + fmt.Sprint(maxObjectBytes+1), "0\r\n", "EntityTooLarge"},
+		{"PUT /files/k", chunked + fmt.Sprint(spec.MaxObjectBytes+1), "0\r\n", "EntityTooLarge"},
 		{"PUT /files/k", "Content-Encoding: aws-chunked", "3\r\nnew\r\n0\r\n", "InvalidRequest"},
 		{"PUT /files/k", "Content-Encoding: aws-chunked|X-Amz-Decoded-Content-Length: 3", "3\r\nnew\r\n0\r\n", "InvalidRequest"},
-		{"PUT /files/k", "X-Amz-Meta-A: " + strings.Repeat("x", maxMetadataBytes), "new", "MetadataTooLarge"},
-		{"PUT /files/k", "Cache-Control: " + strings.Repeat("x", maxStoredBytes), "new", "RequestHeaderSectionTooLarge"},
+		{"PUT /files/k", "X-Amz-Meta-A: " + strings.Repeat("x", spec.MaxMetadataBytes), "new", "MetadataTooLarge"},
+		{"PUT /files/k", "Cache-Control: " + strings.Repeat("x", spec.MaxStoredBytes), "new", "RequestHeaderSectionTooLarge"},
 		{"PUT /files/k", "If-None-Match: *", "new", "PreconditionFailed"},
 		{"PUT /files/k", `If-Match: "other"`, "new", "PreconditionFailed"},
 		{"PUT /files/k", "If-Match: ", "new", "PreconditionFailed"},
@@ -93,7 +95,7 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 		{"PUT /files/k?x-amz-meta-a=%0D%0ASet-Cookie:x", "", "new", "InvalidArgument"},
 		{"PUT /files/k?tagging", "", "<Tagging/>", "MalformedXML"},
 		{"PUT /files/k?partNumber=1", "", "new", "NotImplemented"},
-		{"PUT /files/" + strings.Repeat("k", maxKeyBytes+1), "", "new", "KeyTooLongError"},
+		{"PUT /files/" + strings.Repeat("k", spec.MaxKeyBytes+1), "", "new", "KeyTooLongError"},
 		{"PUT /files/%FF", "", "new", "InvalidURI"},
 		{"PUT /absent/k", "", "new", "NoSuchBucket"},
 		{"POST /files/k?uploads", "X-Amz-Tagging: =b", "", "InvalidTag"},
@@ -104,7 +106,7 @@ func TestRefusedRequestsChangeNothing(t *testing.T) {
 		{"DELETE /files", "", "", "BucketNotEmpty"},
 		{"POST /files?delete", "Content-MD5: " + zeros(16), "<Delete>" + one + "</Delete>", "BadDigest"},
 		{"POST /files?delete", "", "<Delete>" + one, "MalformedXML"},
-		{"POST /files?delete", "", "<Delete>" + strings.Repeat(one, maxPageKeys+1) + "</Delete>", "MalformedXML"},
+		{"POST /files?delete", "", "<Delete>" + strings.Repeat(one, spec.MaxPageKeys+1) + "</Delete>", "MalformedXML"},
 		{"POST /files?delete", "", "<Delete>" + strings.Repeat("<a>", maxXMLTags), "MalformedXML"},
 		{"PUT /files", "", "", "BucketAlreadyOwnedByYou"},
 		{"PUT /files?versioning", "", "", "MalformedXML"},
@@ -175,18 +177,6 @@ func TestConditionsAndRanges(t *testing.T) {
 	}
 }
 
-func FuzzRange(f *testing.F) {
-	for _, header := range []string{"bytes=0-0", "bytes=5-", "bytes=-5", "bytes=0-9223372036854775807", "bytes=-", "bytes=+1-2"} {
-		f.Add(header, uint32(10))
-	}
-	f.Fuzz(func(t *testing.T, header string, size uint32) {
-		r, err := parseRange(header)
-		if offset, length := r.within(int64(size)); err == nil && (offset < 0 || length < 0 || length > int64(size)-offset) {
-			t.Errorf("%q of %d bytes: %d from %d", header, size, length, offset)
-		}
-	})
-}
-
 func TestBackendErrors(t *testing.T) {
 	for err, want := range map[error]int{
 		coord.ErrUnavailable: 503, coord.ErrBusy: 503, coord.ErrFull: 507, coord.ErrReservationExpired: 410, errors.New("/secret/path"): 500,
@@ -221,7 +211,7 @@ func TestAReservationHoldsItsPlaceForOneKey(t *testing.T) {
 	}
 	for i, r := range refused {
 		want := "InvalidArgument"
-		if i >= len(refused)-keyTagBytes { // the token names another key, as after a rotation of the secret
+		if i >= len(refused)-sealed.TagBytes { // the token names another key, as after a rotation of the secret
 			want = "ReservationExpired"
 		}
 		if r.code != want {

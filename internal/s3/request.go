@@ -4,60 +4,37 @@ import (
 	"cmp"
 	"encoding/json"
 	"encoding/xml"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/s3/auth"
+	"baton.example/baton/internal/s3/ext"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/access"
-	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/connlimit"
-)
-
-const (
-	// strangersBodyWait lets a refused client that is quick with its body keep its connection.
-	strangersBodyWait = time.Second
-	// maxHeaderNames is more than the metadata of any file can have. net/http takes 100 bytes for each, however short.
-	maxHeaderNames = 1200
 )
 
 // request is one request being served.
 type request struct {
 	*handler
-	w    http.ResponseWriter
-	r    *http.Request
-	conn net.Conn
+	transport.Exchange
 
-	sender      sender
-	op          *operation // once it has been picked
-	claimed     string     // the access key that the request names, once its signature is being checked
-	resumes     *ticket    // by which a gateway goes on with a download, or nil
-	host        host
-	bucket, key string
-	source      *source // of a copy, once authorize has passed it
-	query       sigv4.Query
-	payload     sigv4.Payload
-	form        *form // nil unless the request is a browser's form
-
+	claim   auth.Claim
+	op      *operation  // once it has been picked
+	resumes *ext.Ticket // by which a gateway goes on with a download, or nil
+	dates   ext.Dates
+	host    host
+	source  *source // of a copy, once authorize has passed it
 	trace   trace
-	seat    admission.Seat
-	turn    turn
-	arrival *arrival.Request       // nil unless the request is a write
-	tail    func() ([]byte, error) // reads the tail that follows the body, if one does
-	heldUp  bool                   // that tail has a date, since a gateway has got no newer reservation in time
-	dated   *datedWrite            // nil unless the request has come with a date
-	answer  *backlog               // what the client has yet to take of a large document, or nil
-	// answerBegun is set once keepWaiting has sent the status and the XML declaration.
-	answerBegun bool
-	moved       chan struct{} // by which a copy tells keepWaiting that it is not stuck
-	date        time.Time     // the answer's, once something has needed it
+	date    time.Time // the answer's, once something has needed it
 
 	// caller is what the backends are told of the request. Like access, it is set once the request is authenticated.
 	caller   access.Caller
@@ -66,9 +43,6 @@ type request struct {
 	config   *config.Config
 	found    *config.Bucket // the bucket in that config, or nil
 
-	// values backs the response's header values, which would otherwise cost an allocation each.
-	values [12]string
-	used   int
 	// made is the version that the request has written, and copied the one that it has copied.
 	made, copied record.VersionRef
 	// copiedEarlier says that an earlier attempt has made the copy, so the version that it read is not known.
@@ -76,69 +50,60 @@ type request struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	q := &request{handler: h, w: w, r: r, conn: r.Context().Value(connKey{}).(net.Conn)}
-	if len(r.Header) > maxHeaderNames {
+	q := &request{handler: h}
+	h.port.Open(&q.Exchange, w, r)
+	if q.HasTooManyHeaders() {
 		q.begin()
 		defer q.logAccess()
 		q.trace.Status = http.StatusRequestHeaderFieldsTooLarge
-		http.Error(w, "431 Request Header Fields Too Large", http.StatusRequestHeaderFieldsTooLarge)
-		_ = q.conn.SetReadDeadline(time.Now())
+		q.RefuseHeaders()
 		return
 	}
 	if q.probe() {
 		return
 	}
-	if !h.Stopping.noticed.Load() {
-		h.Stopping.earlier.Add(1)
-		defer h.Stopping.earlier.Add(-1)
+	if h.Stopping.Enter() {
+		defer h.Stopping.Leave()
 	}
 	q.begin()
 	defer q.end()
-	if r.ContentLength != 0 {
-		// This also covers what net/http does by itself: sending 100 Continue, and draining a refused body.
-		_ = q.conn.SetDeadline(time.Now().Add(h.limits.idle))
-	}
+	q.AwaitBody()
 	err := q.serve()
-	if q.access == nil && r.ContentLength != 0 {
-		// A stranger's request must not hold memory while net/http waits for the rest of its body.
-		_ = q.conn.SetReadDeadline(time.Now().Add(strangersBodyWait))
+	if q.access == nil {
+		q.HurryBody()
 	}
-	if err != nil && q.stillSending() {
-		q.answerAndLinger(func() { q.fail(err) })
+	if err != nil && q.access != nil && q.StillSending() {
+		q.AnswerAndLinger(func() { q.fail(err) })
 	} else if err != nil {
 		q.fail(err)
 	}
-	q.sendSpooledAnswer()
+	q.SendSpooledAnswer()
 }
 
 // serve returns an error only if the response has not begun, so that the error can still be sent.
 func (q *request) serve() (err error) {
-	if q.r.ContentLength == 0 && q.expectsContinue() {
-		// net/http skips this for an empty body, and botocore then misreads the connection's next response.
-		q.w.WriteHeader(http.StatusContinue)
-	}
-	if err := q.refuseMisdirected(); err != nil {
+	if err := q.ext.RefuseMisdirected(&q.Exchange); err != nil {
 		return err
 	}
 	if q.Refusal != nil && q.Refusal() != nil {
-		q.set("Connection", "close") // so that a balancer takes the next attempt elsewhere
-		return &apiError{http.StatusServiceUnavailable, "ServiceUnavailable", "This process has been replaced. Nothing has changed; try another server."}
+		q.Set("Connection", "close") // so that a balancer takes the next attempt elsewhere
+		return s3err.New(http.StatusServiceUnavailable, "ServiceUnavailable", "This process has been replaced. Nothing has changed; try another server.")
 	}
-	if q.query, err = sigv4.ParseQuery(q.r.URL.RawQuery); err != nil {
+	if q.Query, err = sigv4.ParseQuery(q.R.URL.RawQuery); err != nil {
 		return err
 	}
-	if err := q.hideTail(); err != nil {
+	if err := ext.HideTail(&q.Exchange); err != nil {
 		return err
 	}
 	if err := q.parsePath(); err != nil {
 		return err
 	}
 	q.useConfig(q.Backend.Config())
-	if q.r.Method == http.MethodOptions {
+	if q.R.Method == http.MethodOptions {
 		return q.preflight()
 	}
 	q.setCORSHeaders()
-	if q.config.Site.Standby && q.r.Header[extension.WorkerHeader] == nil {
+	if q.config.Site.Standby && q.R.Header[extension.WorkerHeader] == nil {
 		return q.refuseAsStandby() // before its key is judged, which may be one that only the primary has yet
 	}
 	if err := q.authenticate(); err != nil {
@@ -147,8 +112,8 @@ func (q *request) serve() (err error) {
 	if err := cmp.Or(q.may(access.SignIn, nil, ""), q.refuseSessionToken()); err != nil {
 		return err
 	}
-	if q.asksForPublicFile() {
-		defer connlimit.KeepStranger(q.r)()
+	if q.claim.Stranger && q.found.Publishes(q.Key) {
+		defer connlimit.KeepStranger(q.R)()
 	}
 	if err := q.refuseAmbiguousHost(); err != nil {
 		return err
@@ -172,61 +137,32 @@ func (q *request) serve() (err error) {
 
 // parsePath takes the key exactly as it was sent: "a//b" and "../a" are keys like any other.
 func (q *request) parsePath() error {
-	path, rooted := strings.CutPrefix(q.r.URL.Path, "/")
+	path, rooted := strings.CutPrefix(q.R.URL.Path, "/")
 	if !q.saysPathStyle() {
-		q.host = parseHost(q.r.Host, q.Backend.Config())
+		q.host = parseHost(q.R.Host, q.Backend.Config())
 	}
-	q.bucket, q.key = q.host.bucket, path
-	if q.bucket == "" {
-		q.bucket, q.key, _ = strings.Cut(path, "/")
+	q.Bucket, q.Key = q.host.bucket, path
+	if q.Bucket == "" {
+		q.Bucket, q.Key, _ = strings.Cut(path, "/")
 	}
-	if !rooted || q.bucket == "" && path != "" {
-		return badRequest("InvalidURI", "The path must be /, /BUCKET or /BUCKET/KEY.")
+	if !rooted || q.Bucket == "" && path != "" {
+		return s3err.BadRequest("InvalidURI", "The path must be /, /BUCKET or /BUCKET/KEY.")
 	}
-	return checkKey(q.key)
-}
-
-func checkKey(key string) error {
-	if len(key) > maxKeyBytes {
-		return badRequest("KeyTooLongError", "A key is at most 1,024 bytes.")
-	}
-	if !utf8.ValidString(key) {
-		return badRequest("InvalidURI", "A key must be UTF-8.")
-	}
-	return nil
-}
-
-// header returns a request header by its canonical name. Repeats are joined, so that none is overlooked.
-func (q *request) header(name string) string { return strings.Join(q.r.Header[name], ",") }
-
-func (q *request) expectsContinue() bool {
-	return strings.EqualFold(q.header("Expect"), "100-continue")
-}
-
-// set sets a response header under exactly the given spelling.
-func (q *request) set(name, value string) {
-	if q.used == len(q.values) {
-		q.w.Header()[name] = []string{value}
-		return
-	}
-	q.values[q.used] = value
-	q.used++
-	q.w.Header()[name] = q.values[q.used-1 : q.used : q.used]
+	return spec.CheckKey(q.Key)
 }
 
 // respond sends the status and headers. Its result is always nil, for operations to return.
 func (q *request) respond(status int) error {
-	q.allowWrite()
 	q.responding(status)
-	q.w.WriteHeader(status)
+	q.WriteHeader(status)
 	return nil
 }
 
 func (q *request) respondWith(status int, contentType string, body []byte) error {
-	q.set("Content-Type", contentType)
-	q.set("Content-Length", strconv.Itoa(len(body)))
+	q.Set("Content-Type", contentType)
+	q.Set("Content-Length", strconv.Itoa(len(body)))
 	_ = q.respond(status)
-	q.writeAnswer(body)
+	q.WriteAnswer(body)
 	return nil
 }
 
@@ -245,7 +181,7 @@ func (q *request) respondXML(status int, document any) error {
 	if err != nil {
 		return err
 	}
-	if q.answerBegun {
+	if q.AnswerBegun() {
 		q.trace.Status = status
 		_, _ = q.Write(body) // if the client has gone, there is nobody to tell
 		return nil

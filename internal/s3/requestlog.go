@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/s3/transport"
 )
 
 const (
@@ -21,70 +22,23 @@ const (
 	linesAtOnce = 10
 )
 
-// step is a part of a request's time before its answer begins.
-type step int
-
-const (
-	stepAuth   step = iota // the signature, and the config by which the key is judged
-	stepQueue              // the wait for a turn
-	stepClient             // the wait for the body
-	stepBytes              // storing a file's bytes, or fetching the first of them
-	stepRecord             // queries and commits, and whatever else the operation does
-	steps
-)
-
-func (s step) String() string { return [steps]string{"auth", "queue", "client", "bytes", "record"}[s] }
-
-// stopwatch shares out a request's time among its steps. A copy runs on several tasks, hence the atomics.
-type stopwatch struct {
-	spent   [steps]atomic.Int64
-	counted atomic.Int64 // the sum of those
-	current atomic.Int32 // the step under way
-}
-
-func (s *stopwatch) add(to step, d time.Duration) {
-	s.spent[to].Add(int64(d))
-	s.counted.Add(int64(d))
-}
-
-// settle gives the current step all of the time so far that no other has.
-func (s *stopwatch) settle(total time.Duration) {
-	s.add(step(s.current.Load()), max(0, total-time.Duration(s.counted.Load())))
-}
-
-func (t *trace) enter(next step) {
-	t.watch.settle(time.Since(t.began))
-	t.watch.current.Store(int32(next))
-}
-
-func (s *stopwatch) describe(total time.Duration) string {
-	s.settle(total)
-	var words []string
-	for i := range steps {
-		if spent := time.Duration(s.spent[i].Load()).Round(time.Millisecond); spent > 0 {
-			words = append(words, i.String()+" "+spent.String())
-		}
-	}
-	return strings.Join(words, ", ")
-}
-
 // tellTiming gives a client that has asked for them the facts of a slow request's log line, in the W3C's Server-Timing.
 func (q *request) tellTiming() {
 	t := &q.trace
-	if q.r.Header[extension.TimingHeader] == nil || t.Status >= http.StatusMultipleChoices || q.key == "" {
+	if q.R.Header[extension.TimingHeader] == nil || t.Status >= http.StatusMultipleChoices || q.Key == "" {
 		return
 	}
-	t.watch.settle(t.Wait)
+	q.Watch.Settle(t.Wait)
 	var metrics []string
-	for i := range steps {
-		metrics = append(metrics, fmt.Sprintf("%v;dur=%.2f", i, float64(t.watch.spent[i].Load())/1e6))
+	for i := range transport.Steps {
+		metrics = append(metrics, fmt.Sprintf("%v;dur=%.2f", i, float64(q.Watch.Spent(i))/1e6))
 	}
-	if q.Delays != nil && q.claimed != "" { // strangers learn no server's name
+	if q.Delays != nil && q.claim.AccessKey != "" { // strangers learn no server's name
 		if delays := q.Delays(t.Wait); delays != "" {
 			metrics = append(metrics, fmt.Sprintf("waited-for;desc=%q", delays))
 		}
 	}
-	q.set("Server-Timing", strings.Join(metrics, ", "))
+	q.Set("Server-Timing", strings.Join(metrics, ", "))
 }
 
 // logLine is one kind of line about requests. Each has a limit of its own, so that a flood of one hides no other.
@@ -107,8 +61,8 @@ func newRequestLog() requestLog {
 }
 
 // lineFor returns nil for a request that went well. A missing file or a condition that fails is an answer like any other.
-func (l requestLog) lineFor(t *trace) *logLine {
-	allowed := slowAfter + time.Duration(t.Received>>20)*slowPerMiB + time.Duration(t.watch.spent[stepClient].Load())
+func (l requestLog) lineFor(t *trace, forClient time.Duration) *logLine {
+	allowed := slowAfter + time.Duration(t.Received>>20)*slowPerMiB + forClient
 	switch {
 	case t.code == "SlowDown":
 		return l.shed
@@ -126,7 +80,7 @@ func (l requestLog) lineFor(t *trace) *logLine {
 // logTrouble leaves out the key and the query: a log outlives the erasing of a file, and a query may hold a signature.
 func (q *request) logTrouble() {
 	t := &q.trace
-	line := q.lines.lineFor(t)
+	line := q.lines.lineFor(t, q.Watch.Spent(transport.StepClient))
 	if line == nil {
 		return
 	}
@@ -135,17 +89,17 @@ func (q *request) logTrouble() {
 		return
 	}
 	facts := []slog.Attr{
-		slog.String("operation", t.Kind.String()), slog.String("bucket", cut(q.bucket, maxBucketName)), slog.Int("status", t.Status),
-		slog.Duration("wait", t.Wait.Round(time.Millisecond)), slog.String("client", q.sender.Client.String()),
+		slog.String("operation", t.Kind.String()), slog.String("bucket", cut(q.Bucket, maxBucketName)), slog.Int("status", t.Status),
+		slog.Duration("wait", t.Wait.Round(time.Millisecond)), slog.String("client", q.claim.Sender.Client.String()),
 	}
 	note := func(name, value string) {
 		if value != "" {
 			facts = append(facts, slog.String(name, value))
 		}
 	}
-	note("steps", t.watch.describe(t.Wait))
+	note("steps", q.Watch.Describe(t.Wait))
 	if q.Delays != nil && line != q.lines.refused {
-		note("waited_for", q.Delays(time.Since(t.began)))
+		note("waited_for", q.Delays(time.Since(q.Watch.Began)))
 	}
 	note("code", t.code)
 	if t.cause != nil && line == q.lines.failed {

@@ -76,8 +76,7 @@ func TestASlowRequestNamesItsSlowStep(t *testing.T) {
 
 func TestASlowClientIsNoSlowRequest(t *testing.T) {
 	tr := &trace{Answer: Answer{Status: http.StatusOK, Wait: time.Minute}}
-	tr.watch.add(stepClient, time.Minute-slowAfter/2)
-	if line := newRequestLog().lineFor(tr); line != nil {
+	if line := newRequestLog().lineFor(tr, time.Minute-slowAfter/2); line != nil {
 		t.Errorf("it is logged as %q", line.message)
 	}
 }

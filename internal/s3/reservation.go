@@ -1,62 +1,32 @@
 package s3
 
 import (
-	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
-	"encoding/binary"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/auth"
+	"baton.example/baton/internal/s3/ext"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
 
-// token is what a client is given for a reservation. It is sent in base64: its format (1 byte), its fields in order
-// (big-endian), and an HMAC-SHA256 of those bytes and of the write that it is for, under each reservation key.
-// A tag of each of those keys follows.
-// A change to the fields needs a new format.
-type token struct {
-	coord.Reservation
-	// Source pins the file that a copy reads, so that all its attempts write the same.
-	// Of a removal, it is not zero if the version is a delete marker, so that all its attempts answer the same.
-	Source record.Ballot
-}
-
-const (
-	wholeFormat = 3
-	// namedFormat is wholeFormat for a gateway, all of whose attempts have the name that an SDK gave the call.
-	namedFormat = 4
-
-	keyTagBytes = 8
-)
-
-// tokenScope says what kind of write a request is, or is the reservation of. It is empty for a plain PUT or DELETE.
-func (q *request) tokenScope() string {
-	match, noneMatch := q.r.Header["If-Match"], q.r.Header["If-None-Match"]
-	if match == nil && noneMatch == nil && q.source == nil && !q.query.Has(uploadIDParam) && !q.query.Has(uploadsParam) {
-		return ""
-	}
-	// No key has the first byte.
-	return fmt.Sprintf("\xff%q %q %q %t %q %q", match, noneMatch, q.header(copySourceHeader),
-		q.query.Has(uploadsParam), q.query.Get(uploadIDParam), q.query.Get(partNumberParam))
-}
-
 func (q *request) reserve() error {
-	if q.r.Header[extension.ReservationHeader] != nil {
+	if q.R.Header[extension.ReservationHeader] != nil {
 		return q.confirmToken()
 	}
-	if q.abandoned() {
+	if q.Abandoned() {
 		return coord.ErrAbandoned // conditional writes would wait for its ballot
 	}
-	scope, size := q.tokenScope(), q.clientsBytes()
-	var t token
+	size := auth.ClientsBytes(&q.Exchange)
+	var t ext.Token
 	var err error
 	if t.Reservation, err = q.reserveWrite(); errors.Is(err, errBusyKey) {
 		return q.confirmRepeatable()
@@ -70,7 +40,7 @@ func (q *request) reserve() error {
 			return err
 		}
 		t.Source, size = pinOf(&file.Record), file.Size
-		q.set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
+		q.Set(extension.SourceSizeHeader, strconv.FormatInt(file.Size, 10))
 		if !q.call("").MayBeRetry() { // or an earlier try may have copied another version
 			q.copied = file.Version
 			q.setSourceVersion()
@@ -82,26 +52,9 @@ func (q *request) reserve() error {
 		t.Source = t.Ballot
 	}
 	if !t.Swap && q.wouldStarve(size) {
-		return notImplemented("the reservation of a large write beside conditional ones")
+		return s3err.NotImplemented("the reservation of a large write beside conditional ones")
 	}
-	tokenFormat := byte(wholeFormat)
-	if q.r.Header[extension.SignedAsHeader] != nil {
-		tokenFormat = namedFormat
-	}
-	fields, err := binary.Append([]byte{tokenFormat}, binary.BigEndian, t)
-	if err != nil {
-		return err
-	}
-	signed := fields
-	for _, key := range q.reservationKeys {
-		signed = append(signed, q.tokenMAC(key, fields, scope)...)
-	}
-	for _, key := range q.reservationKeys {
-		signed = append(signed, keyTag(key)...)
-	}
-	q.offerTail(scope)
-	q.tellTime()
-	q.set(extension.ReservationHeader, base64.RawURLEncoding.EncodeToString(signed))
+	q.ext.Issue(&q.Exchange, t)
 	return q.respond(http.StatusOK)
 }
 
@@ -110,7 +63,7 @@ func (q *request) removesMarker() (bool, error) {
 	if q.source != nil {
 		return false, nil
 	}
-	return q.isMarker(q.key, q.query.Get(versionParam))
+	return q.isMarker(q.Key, q.Query.Get(spec.VersionParam))
 }
 
 // isMarker reports whether some text is the id of a delete marker of a key.
@@ -119,7 +72,7 @@ func (q *request) isMarker(key, id string) (bool, error) {
 	if !named || version.IsZero() {
 		return false, nil
 	}
-	_, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: key, Version: version})
+	_, err := q.Backend.Read(q.caller, object.Read{Bucket: q.Bucket, Key: key, Version: version})
 	if errors.Is(err, coord.ErrUnavailable) {
 		return false, err
 	}
@@ -129,112 +82,98 @@ func (q *request) isMarker(key, id string) (bool, error) {
 
 // reservedMarker reports whether the reservation of a removal has found a delete marker.
 func (q *request) reservedMarker() bool {
-	t, _ := q.token() // newWrite has refused a bad one
+	t, _ := q.ext.Token(&q.Exchange) // newWrite has refused a bad one
 	return t != nil && !t.Source.IsZero()
 }
 
 // confirmToken gives a write that has a reservation the same one back. A gateway asks so for the Go client's writes.
 func (q *request) confirmToken() error {
-	q.set(extension.ReservationHeader, q.header(extension.ReservationHeader))
+	q.Set(extension.ReservationHeader, q.Header(extension.ReservationHeader))
 	return q.respond(http.StatusOK)
 }
 
 // reserveWrite picks the kind of reservation. A Complete and a copy onto itself are conditional writes, whatever their headers say.
 func (q *request) reserveWrite() (none coord.Reservation, _ error) {
-	if q.query.Has(partNumberParam) {
+	if q.Query.Has(spec.PartNumberParam) {
 		number, err := q.partNumber()
 		if err != nil {
 			return none, err
 		}
-		return q.Backend.Reserve(q.caller, q.bucket, q.upload().PartName(record.Part{Number: number}))
+		return q.Backend.Reserve(q.caller, q.Bucket, q.upload().PartName(record.Part{Number: number}))
 	}
 	switch condition, err := q.writeCondition(); {
 	case err != nil:
 		return none, err
-	case q.query.Has(uploadsParam):
-		return q.Backend.Reserve(q.caller, q.bucket, record.Upload{File: q.key}.Name()) // the upload takes its id from the reservation
-	case q.query.Has(uploadIDParam):
-		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, q.refuseBusyKey) // one that is repeated succeeds, though its condition no longer holds
-	case condition != nil && q.query.Has(versionParam):
-		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, nil) // the condition is on that version, and not on the head
+	case q.Query.Has(spec.UploadsParam):
+		return q.Backend.Reserve(q.caller, q.Bucket, record.Upload{File: q.Key}.Name()) // the upload takes its id from the reservation
+	case q.Query.Has(spec.UploadIDParam):
+		return q.Backend.ReserveSwap(q.caller, q.Bucket, q.Key, q.refuseBusyKey) // one that is repeated succeeds, though its condition no longer holds
+	case condition != nil && q.Query.Has(spec.VersionParam):
+		return q.Backend.ReserveSwap(q.caller, q.Bucket, q.Key, nil) // the condition is on that version, and not on the head
 	case condition != nil, q.source != nil && q.copiesOntoItself():
-		return q.Backend.ReserveSwap(q.caller, q.bucket, q.key, condition)
+		return q.Backend.ReserveSwap(q.caller, q.Bucket, q.Key, condition)
 	}
-	return q.Backend.Reserve(q.caller, q.bucket, q.key)
+	return q.Backend.Reserve(q.caller, q.Bucket, q.Key)
 }
 
-func (q *request) tokenMAC(key, fields []byte, scope string) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(fields)
-	mac.Write([]byte(q.bucket + "/" + q.key + scope))
-	return mac.Sum(nil)
-}
+// autosaveEvery is how long after a conditional write its key is expected to get another.
+const autosaveEvery = time.Minute
 
-// keyTag names a reservation key, and reveals nothing of it.
-func keyTag(key []byte) []byte { return hmac.New(sha256.New, key).Sum(nil)[:keyTagBytes] }
-
-// splitProofs parts a token's MACs from its tags. retired says that it has tags, and none of a key that this server has.
-func (q *request) splitProofs(proofs []byte) (macs []byte, retired bool) {
-	keys := len(proofs) / (sha256.Size + keyTagBytes)
-	if keys == 0 || len(proofs) != keys*(sha256.Size+keyTagBytes) {
-		return nil, false
+// wouldStarve reports whether a gateway's write is large, and its key is being saved with conditions. Each such save
+// would end the reservation. With none, the write has a pulse, and outlasts them (rule L5). A reservation from after the last
+// byte has nothing to outlast.
+func (q *request) wouldStarve(size int64) bool {
+	if q.R.Header[extension.PlacedHeader] != nil {
+		return false
 	}
-	macs, tags := proofs[:keys*sha256.Size], proofs[keys*sha256.Size:]
-	return macs, !slices.ContainsFunc(q.reservationKeys, func(key []byte) bool { return bytes.Contains(tags, keyTag(key)) })
+	if size <= record.MaxBlobSize || q.R.Header[extension.SignedAsHeader] == nil || q.Query.Has(spec.UploadIDParam) {
+		return false
+	}
+	present, err := q.Backend.Read(q.caller, object.Read{Bucket: q.Bucket, Key: q.Key})
+	return err == nil && len(present.Lineage) > 0 && !present.Blind && q.Now().Sub(modified(&present.Record)) < autosaveEvery
 }
 
-// vouched reports whether one of the MACs is that of the fields under a key that this server has.
-func (q *request) vouched(fields, macs []byte, scope string) bool {
-	for _, key := range q.reservationKeys {
-		want := q.tokenMAC(key, fields, scope)
-		for mac := range slices.Chunk(macs, sha256.Size) {
-			if hmac.Equal(mac, want) {
-				return len(macs) == sha256.Size || len(macs) == 2*sha256.Size
-			}
+var errBusyKey = errors.New("the key's next write would end the reservation")
+
+// refuseBusyKey spares a Complete a reservation that would only make it late, if its client can do without one.
+// Its attempts take effect once by their claim on the upload.
+func (q *request) refuseBusyKey(present *record.Record) error {
+	if q.R.Header[extension.MayRepeatHeader] != nil && ext.IsBusy(present, q.Now(), q.Backend.CommitTime()) {
+		return errBusyKey
+	}
+	return nil
+}
+
+// finalIfCondition marks a gateway's reservation whose condition has failed, so that it serves as the write's answer.
+// It cannot for an SDK's retry: the first try may have landed, which only the write's own body can show.
+func (q *request) finalIfCondition(err error) error {
+	failed := errors.Is(err, object.ErrPrecondition) || errors.Is(err, object.ErrNoSuchKey)
+	call := q.call("")
+	if failed && q.R.Header[extension.SignedAsHeader] != nil && (call.Name == "" || call.First) {
+		return fmt.Errorf("%w: %w", coord.ErrNoAttempt, err)
+	}
+	return err
+}
+
+// reservesRepeatable reports whether a gateway asks to reserve a write that may be sent twice as it is. An upload that
+// has been aborted never comes back, and the attempts at a call on a bucket know each other by its name.
+func (q *request) reservesRepeatable() bool {
+	if q.R.Header[extension.SignedAsHeader] == nil {
+		return false
+	}
+	method := auth.ClientsMethod(&q.Exchange)
+	return q.Key == "" && method != http.MethodPost || method == http.MethodDelete && q.Query.Has(spec.UploadIDParam)
+}
+
+// confirmRepeatable gives the write the name that its attempts share.
+func (q *request) confirmRepeatable() error {
+	if q.Key == "" && auth.ClientsMethod(&q.Exchange) == http.MethodDelete {
+		// After this, the config has any bucket of the name that was made before the call.
+		if err := q.Backend.HeadBucket(q.caller, q.Bucket); err != nil && !errors.Is(err, coord.ErrNoSuchBucket) {
+			return err
 		}
 	}
-	return false
-}
-
-// token returns the request's token, or nil if it has none.
-func (q *request) token() (*token, error) {
-	if q.r.Header[extension.ReservationHeader] == nil {
-		return nil, nil
-	}
-	t := new(token)
-	raw, err := base64.RawURLEncoding.DecodeString(q.header(extension.ReservationHeader))
-	n := 1 + binary.Size(t)
-	macs, retired := q.splitProofs(raw[min(n, len(raw)):])
-	if err == nil && retired {
-		return nil, coord.ErrReservationExpired // the cluster's secret has been rotated
-	}
-	if err != nil || len(raw) < n || raw[0] > namedFormat || !q.vouched(raw[:n], macs, q.tokenScope()) {
-		return nil, invalidArgument("The reservation is not one that this cluster gave out for this write.")
-	}
-	_, err = binary.Decode(raw[1:n], binary.BigEndian, t)
-	return t, err
-}
-
-// attemptsMayDiffer reports whether the request may share its reservation with others that an SDK has named otherwise.
-func (q *request) attemptsMayDiffer() bool {
-	raw, _ := base64.RawURLEncoding.DecodeString(q.header(extension.ReservationHeader)) // token refuses a bad one
-	return len(raw) > 0 && raw[0] != namedFormat && q.r.Header[extension.OnceHeader] == nil
-}
-
-// reservation returns the request's reservation, or nil if it has none.
-func (q *request) reservation() (*coord.Reservation, error) {
-	t, err := q.token()
-	if t == nil {
-		return nil, err
-	}
-	return &t.Reservation, err
-}
-
-// reservationOfFile returns the request's reservation either as one that several attempts share, or as that of the only one.
-func (q *request) reservationOfFile() (shared, once *coord.Reservation, _ error) {
-	r, err := q.reservation()
-	if q.r.Header[extension.OnceHeader] != nil {
-		return nil, r, err
-	}
-	return r, nil, err
+	q.ext.TellTime(&q.Exchange)
+	q.Set(extension.RepeatableHeader, object.NameBucketCall(rand.Text(), q.Backend.Config()))
+	return q.respond(http.StatusOK)
 }

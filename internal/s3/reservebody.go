@@ -1,34 +1,28 @@
 package s3
 
 import (
-	"bytes"
-	"compress/flate"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/server/coord"
 )
 
 // A form and a DeleteObjects name their keys in the body. So the request for their reservation has a body too:
 // the start of the form, or the whole list of keys.
 
-// maxDeletionToken leaves room for the rest of a request's header. A thousand keys take about half of it.
-const maxDeletionToken = maxHeaderBytes * 3 / 4
-
 func (q *request) reserveByBody() error {
 	switch {
-	case q.r.Header[extension.ReservationHeader] != nil:
+	case q.R.Header[extension.ReservationHeader] != nil:
 		return q.confirmToken()
-	case q.form != nil:
-		q.key = q.form.fields.Get("Key")
+	case q.claim.Form != nil:
+		q.Key = q.claim.Form.Fields.Get("Key")
 		return q.reserve()
-	case !q.query.Has(extension.DeleteParam):
-		return notImplemented("this reservation")
-	case q.r.ContentLength == 0:
+	case !q.Query.Has(extension.DeleteParam):
+		return s3err.NotImplemented("this reservation")
+	case q.R.ContentLength == 0:
 		return q.respond(http.StatusOK) // a gateway asks so whether the body is worth holding
 	}
 	return q.withDeletion(q.reserveDeletion)
@@ -38,7 +32,7 @@ func (q *request) reserveByBody() error {
 // A removal by id is safe to repeat, so it gets no ballot. Its Base is that id if the version is a delete marker.
 func (q *request) reserveDeletion(order deleteRequest) error {
 	if !q.mayReserveAll(order.Objects) {
-		return notImplemented("the reservation of a DeleteObjects with conditions, or with these versions")
+		return s3err.NotImplemented("the reservation of a DeleteObjects with conditions, or with these versions")
 	}
 	var groups [][]int
 	for _, ofKey := range byKey(order.Objects) {
@@ -73,7 +67,7 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 		}
 		// Each delete of the key needs an id of its own, or it would take another's work for its earlier attempt's.
 		// One announcement serves them all, since later writes count past its counter.
-		reserved, err := q.Backend.Reserve(q.caller, q.bucket, key)
+		reserved, err := q.Backend.Reserve(q.caller, q.Bucket, key)
 		for _, i := range places {
 			reservations[i] = reserved
 			reserved.Ballot.Write++
@@ -86,17 +80,9 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 	if err != nil {
 		return err
 	}
-	var packed bytes.Buffer
-	packer, _ := flate.NewWriter(&packed, flate.DefaultCompression) // the level is valid
-	if err := errors.Join(binary.Write(packer, binary.BigEndian, reservations), packer.Close()); err != nil {
+	if err := q.ext.IssueDeletions(&q.Exchange, deletionScope(order.Objects), reservations); err != nil {
 		return err
 	}
-	token := q.seal(forDeletion, deletionScope(order.Objects), packed.Bytes())
-	if len(token) > maxDeletionToken {
-		return notImplemented("so large a reservation")
-	}
-	q.tellTime()
-	q.set(extension.ReservationHeader, token)
 	return q.respond(http.StatusOK)
 }
 
@@ -118,7 +104,7 @@ func (q *request) mayReserveAll(files []keyToDelete) bool {
 		plain[file.Key] = plain[file.Key] || file.VersionID == ""
 	}
 	// Without that header, the sender would get a doubt for each removal that is refused.
-	understood := q.r.Header[extension.SoleHeader] != nil
+	understood := q.R.Header[extension.SoleHeader] != nil
 	return !slices.ContainsFunc(files, func(file keyToDelete) bool {
 		return file.ETag != nil || file.byID() && !understood || file.VersionID != "" && plain[file.Key]
 	})
@@ -127,12 +113,12 @@ func (q *request) mayReserveAll(files []keyToDelete) bool {
 // awaitReserving waits only briefly for a gateway, which has no use for a late reservation. Told that there is none,
 // it sends the call with its date.
 func (q *request) awaitReserving(keys [][]int) (*fanOut, error) {
-	if q.r.Header[extension.SignedAsHeader] == nil {
-		return q.awaitFanOut(q.limits.keys.looks, keys, q.limits.admission)
+	if q.R.Header[extension.SignedAsHeader] == nil {
+		return q.awaitFanOut(q.pools.looks, keys, q.limits.Admission)
 	}
-	reserving, err := q.awaitFanOut(q.limits.keys.looks, keys, coord.Lenient)
+	reserving, err := q.awaitFanOut(q.pools.looks, keys, coord.Lenient)
 	if err != nil {
-		return nil, notImplemented("a reservation behind so many others")
+		return nil, s3err.NotImplemented("a reservation behind so many others")
 	}
 	return reserving, nil
 }
@@ -147,13 +133,8 @@ func deletionScope(files []keyToDelete) string {
 
 // deletionsReserved returns the reservation of each key of a DeleteObjects, or nil if the request has no token.
 func (q *request) deletionsReserved(files []keyToDelete) ([]coord.Reservation, error) {
-	if q.r.Header[extension.ReservationHeader] == nil {
+	if q.R.Header[extension.ReservationHeader] == nil {
 		return nil, nil
 	}
-	packed, ok := q.unseal(forDeletion, deletionScope(files), q.header(extension.ReservationHeader))
-	if !ok {
-		return nil, coord.ErrReservationExpired // as it has if the cluster's secret has been rotated
-	}
-	reservations := make([]coord.Reservation, len(files))
-	return reservations, binary.Read(flate.NewReader(bytes.NewReader(packed)), binary.BigEndian, reservations)
+	return q.ext.Deletions(&q.Exchange, deletionScope(files), len(files))
 }

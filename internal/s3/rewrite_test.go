@@ -4,12 +4,14 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"baton.example/baton/internal/s3/spec"
 )
 
 func TestTheHeadersThatAReadShowsCanBeWrittenAgain(t *testing.T) {
 	f := start(t)
 	for name, value := range map[string]string{
-		"Cache-Control": strings.Repeat("x", maxStoredBytes-len("Cache-Control")),
+		"Cache-Control": strings.Repeat("x", spec.MaxStoredBytes-len("Cache-Control")),
 		"X-Amz-Meta-A":  "é" + strings.Repeat(" =?UTF-8?b?w6k=?=", 200),
 	} {
 		f.put("k", "", name+": "+value)

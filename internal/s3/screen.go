@@ -9,6 +9,9 @@ import (
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 )
 
 // Clients send much that S3 ignores, so Baton ignores it too. It refuses only what names a feature that the operation lacks
@@ -16,22 +19,22 @@ import (
 
 // screenParams also turns x-amz-* parameters into the headers that they stand for in a presigned URL.
 func (q *request) screenParams(op *operation) error {
-	for _, p := range q.query {
+	for _, p := range q.Query {
 		switch lower := strings.ToLower(p.Name); {
 		case p.Name == op.selector, slices.Contains(op.params, p.Name), sigv4.IsAuthParam(p.Name):
-		case p.Name == versionParam && p.Value == nullVersion && q.key != "": // an unversioned file's only version
+		case p.Name == spec.VersionParam && p.Value == nullVersion && q.Key != "": // an unversioned file's only version
 		case strings.HasPrefix(lower, "x-amz-"), lower == "content-md5":
 			if !httpguts.ValidHeaderFieldName(p.Name) || !httpguts.ValidHeaderFieldValue(p.Value) {
-				return invalidArgument("The parameter " + p.Name + " is not valid as a header.")
+				return s3err.InvalidArgument("The parameter " + p.Name + " is not valid as a header.")
 			}
-			if !slices.Contains(q.r.Header.Values(p.Name), p.Value) {
-				q.r.Header.Add(p.Name, p.Value)
+			if !slices.Contains(q.R.Header.Values(p.Name), p.Value) {
+				q.R.Header.Add(p.Name, p.Value)
 			}
 		case strings.HasPrefix(lower, "x-"): // S3 leaves these to clients, and SDKs send x-id
 		case op.mayNotIgnore(p.Name), op.writes() && (p.Value == "" || strings.HasPrefix(lower, "if-")):
 			// A bare name on a write may be a subresource that S3 has gained since. Ignoring it would store that call's XML
 			// as the file, or delete the bucket in place of one of its settings.
-			return notImplemented("the parameter " + p.Name + " on this request")
+			return s3err.NotImplemented("the parameter " + p.Name + " on this request")
 		}
 	}
 	return nil
@@ -52,18 +55,18 @@ func subresources() []string {
 		"abac", "accelerate", "acl", "analytics", "annotation", "attributes", "cors", "delete", "encryption", "events",
 		"intelligent-tiering", "inventory", "legal-hold", "lifecycle", "location", "logging", "metadataAnnotationTable",
 		"metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics", "notification",
-		"object-lock", "ownershipControls", partNumberParam, "policy", "policyStatus", "publicAccessBlock", "renameObject",
-		"replication", "requestPayment", "restore", "retention", "select", "session", "tagging", "torrent", uploadIDParam,
-		uploadsParam, "versionId", "versioning", "versions", "website",
+		"object-lock", "ownershipControls", spec.PartNumberParam, "policy", "policyStatus", "publicAccessBlock", "renameObject",
+		"replication", "requestPayment", "restore", "retention", "select", "session", "tagging", "torrent", spec.UploadIDParam,
+		spec.UploadsParam, "versionId", "versioning", "versions", "website",
 	}
 }
 
 func (q *request) screenHeaders(op *operation) error {
-	for name := range q.r.Header {
+	for name := range q.R.Header {
 		if op.honours(name) {
 			continue
 		}
-		if err := refuseFeature(op, name, q.header(name)); err != nil {
+		if err := refuseFeature(op, name, q.Header(name)); err != nil {
 			return err
 		}
 	}
@@ -94,21 +97,21 @@ func refuseFeature(op *operation, name, value string) error {
 		return nil
 	case in("Server-Side-Encryption"):
 	case in("Expected-Bucket-Owner", "Source-Expected-Bucket-Owner") && value != soleOwner().ID:
-		return &apiError{http.StatusForbidden, "AccessDenied", "The owner of every bucket is " + soleOwner().ID + "."}
+		return s3err.New(http.StatusForbidden, "AccessDenied", "The owner of every bucket is "+soleOwner().ID+".")
 	case !op.writes():
 		return nil
 	case in("Grant-"), name == aclHeader && value != "private" && value != "bucket-owner-full-control":
 		return errACLsOff()
 	case in("Storage-Class") && value != storageClass:
-		return badRequest("InvalidStorageClass", "The only storage class is "+storageClass+".")
+		return s3err.BadRequest("InvalidStorageClass", "The only storage class is "+storageClass+".")
 	case in("Bucket-Object-Lock-Enabled") && !strings.EqualFold(value, "false"):
 	case in("Bucket-Namespace") && value != "global":
 	case in("Object-Ownership") && value != ownerEnforced:
 	case in("Object-Lock-") && value != "OFF":
-	case in("Checksum-") && !knownChecksumHeader(name):
+	case in("Checksum-") && !checksum.IsKnownHeader(name):
 	case in("Copy-Source", "If-", "Object-If-", "Rename-", "Website-", "Write-Offset-"):
 	default:
 		return nil
 	}
-	return notImplemented("the header " + strings.ToLower(name) + " on this request")
+	return s3err.NotImplemented("the header " + strings.ToLower(name) + " on this request")
 }

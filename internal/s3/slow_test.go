@@ -10,6 +10,8 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/transport"
 )
 
 func noSpool(f *fixture) { f.spool = nil }
@@ -21,7 +23,7 @@ func noise(size int) string {
 }
 
 func TestStalledUploadsShutNobodyOut(t *testing.T) {
-	f := start(t, oneStreamPerBucket, func(f *fixture) { f.limits.prompt = time.Millisecond })
+	f := start(t, oneStreamPerBucket, func(f *fixture) { f.limits.Prompt = time.Millisecond })
 	large := noise(2*record.MaxBlobSize + 5)
 	withheld := []int{1, 5, 6, record.MaxBlobSize, len(large) - 1, len(large)}
 	var stalled []*socket
@@ -50,11 +52,11 @@ func TestStalledDownloadsShutNobodyOut(t *testing.T) {
 		"tls":      {8, func(f *fixture) { f.secure = true }},
 		"no spool": {1, noSpool},
 		// The stalled one keeps the memory that it read ahead with, and the bucket has exactly one blob more.
-		"no spool, reading ahead": {1, func(f *fixture) { f.spool, f.limits.bodyBytes = nil, 2*(streamingBytes+record.MaxBlobSize) }},
-		"reading ahead":           {8, func(f *fixture) { f.limits.bodyBytes = 2 * (streamingBytes + record.MaxBlobSize) }},
+		"no spool, reading ahead": {1, func(f *fixture) { f.spool, f.limits.BodyBytes = nil, 2*(budget.StreamingBytes+record.MaxBlobSize) }},
+		"reading ahead":           {8, func(f *fixture) { f.limits.BodyBytes = 2 * (budget.StreamingBytes + record.MaxBlobSize) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := start(t, func(f *fixture) { f.limits.bodyBytes = 2 * streamingBytes }, c.adjust)
+			f := start(t, func(f *fixture) { f.limits.BodyBytes = 2 * budget.StreamingBytes }, c.adjust)
 			f.put("k", large)
 			var stalled []*http.Response
 			for range c.stalled {
@@ -62,7 +64,7 @@ func TestStalledDownloadsShutNobodyOut(t *testing.T) {
 				f.must(err)
 				stalled = append(stalled, response) //nolint:bodyclose // reply closes it
 			}
-			time.Sleep(2 * holdFor)
+			time.Sleep(2 * transport.HoldFor)
 			f.holds("k", large)
 			for i, response := range stalled {
 				if got := f.reply(response, nil); got.body != large {
@@ -82,7 +84,7 @@ func (g yieldingGate) Yield(*admission.Seat)                             { g <- 
 
 func TestARequestThatWaitsForItsClientGivesUpItsTurn(t *testing.T) {
 	yields := make(yieldingGate, 1)
-	f := start(t, func(f *fixture) { f.limits.gate = yields }, serving(func(w io.Writer) (int64, error) {
+	f := start(t, func(f *fixture) { f.limits.Gate = yields }, serving(func(w io.Writer) (int64, error) {
 		n, err := w.Write(make([]byte, 12<<20))
 		return int64(n), err
 	}))

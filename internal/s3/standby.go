@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -16,6 +15,10 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/payload"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -36,7 +39,7 @@ type Copies interface {
 
 // signsAsWorker ignores an unsigned header, which the holder of a link or a form of the root's could have added.
 func (q *request) signsAsWorker() bool {
-	return q.r.Header[extension.WorkerHeader] != nil && q.payload.Signs(strings.ToLower(extension.WorkerHeader))
+	return q.R.Header[extension.WorkerHeader] != nil && q.claim.Payload.Signs(strings.ToLower(extension.WorkerHeader))
 }
 
 // admitToSite keeps clients from a standby, and from the workers' calls at either site.
@@ -55,7 +58,7 @@ func (q *request) admitToSite(op *operation) error {
 }
 
 func (q *request) refuseAsStandby() error {
-	q.set("Connection", "close") // so that the client's next one follows its DNS or balancer to the other site
+	q.Set("Connection", "close") // so that the client's next one follows its DNS or balancer to the other site
 	return coord.ErrStandby
 }
 
@@ -68,8 +71,8 @@ func (q *request) admitDrop() error {
 	case !cfg.Site.Standby:
 		return coord.ErrPrimary
 	}
-	b := cfg.BucketNamed(q.bucket)
-	if b == nil || fmt.Sprint(b.ID) != q.query.Get(api.BucketIDParam) {
+	b := cfg.BucketNamed(q.Bucket)
+	if b == nil || fmt.Sprint(b.ID) != q.Query.Get(api.BucketIDParam) {
 		return coord.ErrNoSuchBucket
 	}
 	q.caller.Bucket, q.caller.Found = b.Name, b.ID
@@ -77,7 +80,7 @@ func (q *request) admitDrop() error {
 }
 
 func (q *request) reserveCopy() error {
-	slot, err := q.Copies.ReserveCopy(q.caller, q.bucket, q.key)
+	slot, err := q.Copies.ReserveCopy(q.caller, q.Bucket, q.Key)
 	if err != nil {
 		return err
 	}
@@ -85,27 +88,16 @@ func (q *request) reserveCopy() error {
 	if err != nil {
 		return err
 	}
-	fields, _ := binary.Append(nil, binary.BigEndian, slot.Reservation) // it has a fixed size
-	q.set(extension.ReservationHeader, q.seal(forCopy, "", fields))
-	q.set(api.IdentityHeader, strconv.FormatInt(int64(slot.Identity), 10))
-	q.set(api.SlotHeader, fmt.Sprintf(api.SlotLayout, slot.Bucket, slot.Term, slot.Versioning))
+	q.ext.IssueSlot(&q.Exchange, slot.Reservation)
+	q.Set(api.IdentityHeader, strconv.FormatInt(int64(slot.Identity), 10))
+	q.Set(api.SlotHeader, fmt.Sprintf(api.SlotLayout, slot.Bucket, slot.Term, slot.Versioning))
 	return q.respondWith(http.StatusOK, "binary/octet-stream", frame)
-}
-
-// slot returns the reservation that reserveCopy has given out.
-func (q *request) slot() (*coord.Reservation, error) {
-	fields, ok := q.unseal(forCopy, "", q.header(extension.ReservationHeader))
-	r := new(coord.Reservation)
-	if _, err := binary.Decode(fields, binary.BigEndian, r); err != nil || !ok {
-		return nil, coord.ErrReservationExpired // the cluster's secret may have been rotated
-	}
-	return r, nil
 }
 
 // trust is zero unless the request has one, and no history is then intact.
 func (q *request) trust() api.Trust {
-	point, _ := config.ParsePoint(q.query.Get(api.PointParam))
-	accepted, _ := strconv.ParseUint(q.query.Get(api.AcceptedParam), 10, 64)
+	point, _ := config.ParsePoint(q.Query.Get(api.PointParam))
+	accepted, _ := strconv.ParseUint(q.Query.Get(api.AcceptedParam), 10, 64)
 	return api.Trust{Point: point, Accepted: config.Version(accepted)}
 }
 
@@ -115,10 +107,10 @@ func (q *request) readOriginal() error {
 	if err != nil {
 		return err
 	}
-	read := object.Read{Bucket: q.bucket, Key: q.key, Version: version, ToOpen: !q.query.Has(api.NoBodyParam)}
+	read := object.Read{Bucket: q.Bucket, Key: q.Key, Version: version, ToOpen: !q.Query.Has(api.NoBodyParam)}
 	d := &download{request: q}
-	if q.header("Range") != "" {
-		if d.span, err = parseRange(q.header("Range")); err != nil {
+	if q.Header("Range") != "" {
+		if d.span, err = spec.ParseRange(q.Header("Range")); err != nil {
 			return err
 		}
 		d.ranged = true
@@ -127,10 +119,10 @@ func (q *request) readOriginal() error {
 	if err != nil {
 		return err
 	}
-	defer d.memory.release()
+	defer d.memory.Release()
 	var answer framed
 	var length int64
-	if read.ToOpen && original.Live && original.Source().String() != q.query.Get(api.UnlessParam) {
+	if read.ToOpen && original.Live && original.Source().String() != q.Query.Get(api.UnlessParam) {
 		answer.body, err = d.open(original.File)
 		for errors.Is(err, object.ErrReread) {
 			original.Intact = false // that spoke for the earlier read
@@ -145,13 +137,13 @@ func (q *request) readOriginal() error {
 		return err
 	}
 	length += int64(len(answer.frame))
-	q.set(api.IdentityHeader, strconv.FormatInt(int64(original.Identity()), 10))
-	q.set(api.IntactHeader, strconv.FormatBool(original.Intact))
-	q.set("Content-Length", strconv.FormatInt(length, 10))
-	q.set("Content-Type", "binary/octet-stream")
+	q.Set(api.IdentityHeader, strconv.FormatInt(int64(original.Identity()), 10))
+	q.Set(api.IntactHeader, strconv.FormatBool(original.Intact))
+	q.Set("Content-Length", strconv.FormatInt(length, 10))
+	q.Set("Content-Type", "binary/octet-stream")
 	_ = q.respond(http.StatusOK)
-	if n, err := q.sendBody(answer, length, &d.memory); err != nil || n != length {
-		q.hangUp()
+	if n, err := q.SendBody(answer, length, &d.memory); err != nil || n != length {
+		q.HangUp()
 	}
 	return nil
 }
@@ -173,25 +165,25 @@ func (f framed) SendTo(to blob.Sink) (int64, error) {
 
 // writeCopy stores what readOriginal has sent. The bytes of a file of parts are in an upload instead.
 func (q *request) writeCopy() error {
-	reserved, err := q.slot()
+	reserved, err := q.ext.Slot(&q.Exchange)
 	if err != nil {
 		return err
 	}
-	b, err := q.openBody(maxObjectBytes + api.MaxFrameBytes)
+	b, err := q.openBody(spec.MaxObjectBytes + api.MaxFrameBytes)
 	if err != nil {
 		return err
 	}
-	defer b.close()
+	defer b.Close()
 	original, err := api.ReadFrame(b)
 	if err != nil {
-		return invalidArgument("The body does not begin with a record: " + err.Error() + ".")
+		return s3err.InvalidArgument("The body does not begin with a record: " + err.Error() + ".")
 	}
 	from, meta := original.Source(), original.Meta
 	meta.Headers = record.WithTags(meta.Headers, meta.Tags()) // the ballot of their last change is the other site's
-	if original.Manifest != nil && !q.query.Has(api.MendParam) {
+	if original.Manifest != nil && !q.Query.Has(api.MendParam) {
 		_, err = q.Multipart.Complete(q.caller, upload.Completion{
-			Bucket: q.bucket, Upload: q.upload(), ETag: cmp.Or(meta.ETag, "-"),
-			If: object.AnyValue, Abandoned: q.abandoned, Reserved: reserved, Copy: &from, Placing: original.Placing(),
+			Bucket: q.Bucket, Upload: q.upload(), ETag: cmp.Or(meta.ETag, "-"),
+			If: object.AnyValue, Abandoned: q.Abandoned, Reserved: reserved, Copy: &from, Placing: original.Placing(),
 			Assemble: func(_ []record.Header, stored []upload.Part) ([]record.Part, record.Meta, error) {
 				parts, err := partsOfCopy(&original, stored)
 				return parts, meta, err
@@ -206,35 +198,37 @@ func (q *request) writeCopy() error {
 	return q.respond(http.StatusOK)
 }
 
-func errDamagedCopy() error { return badRequest("BadDigest", "The copy does not match its original.") }
+func errDamagedCopy() error {
+	return s3err.BadRequest("BadDigest", "The copy does not match its original.")
+}
 
-func (q *request) storeOriginal(original *record.Record, meta record.Meta, b *body, write object.Write) error {
-	b.size = b.left
-	if b.size != original.Size {
+func (q *request) storeOriginal(original *record.Record, meta record.Meta, b *payload.Body, write object.Write) error {
+	b.DropRead()
+	if b.Size != original.Size {
 		return errDamagedCopy()
 	}
-	present := q.query.Get(api.PresentParam)
-	write.Bucket, write.Key, write.Abandoned = q.bucket, q.key, q.abandoned
+	present := q.Query.Get(api.PresentParam)
+	write.Bucket, write.Key, write.Abandoned = q.Bucket, q.Key, q.Abandoned
 	write.Expects = coord.Expectation{Absent: present == "", ETag: present}
 	if original.Live {
-		write.Body, write.Size, write.Digest = b, b.size, b.digest()
+		write.Body, write.Size, write.Digest = b, b.Size, b.Digest()
 	}
-	q.trace.enter(stepBytes)
+	q.Watch.Enter(transport.StepBytes)
 	staged, err := q.stage(write)
 	if err != nil {
 		return err
 	}
 	defer staged.Close()
-	q.trace.enter(stepRecord)
-	etag, err := b.finish()
+	q.Watch.Enter(transport.StepRecord)
+	etag, err := b.Finish()
 	if err != nil {
 		return err
 	}
 	if isMD5 := !strings.Contains(meta.ETag, "-"); original.Live && isMD5 && etag != meta.ETag {
 		return errDamagedCopy()
 	}
-	if q.query.Has(api.MendParam) {
-		version, ok := record.ParseVersionRef(q.query.Get(api.MendParam))
+	if q.Query.Has(api.MendParam) {
+		version, ok := record.ParseVersionRef(q.Query.Get(api.MendParam))
 		if !ok {
 			return errBadVersion()
 		}

@@ -9,6 +9,8 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -33,14 +35,14 @@ type tagSet struct {
 // taken puts the refusal of some tags in S3's words.
 func taken(tags record.Tags, err error) (record.Tags, error) {
 	if err != nil {
-		return "", badRequest("InvalidTag", "Nothing was changed, because "+err.Error()+".")
+		return "", s3err.BadRequest("InvalidTag", "Nothing was changed, because "+err.Error()+".")
 	}
 	return tags, nil
 }
 
 func tagsIn(document tagging, most int) (record.Tags, error) {
 	if document.TagSet == nil || document.Unknown != nil || document.TagSet.Unknown != nil {
-		return "", badRequest("MalformedXML", "Tagging must hold only a TagSet, and that only Tag elements.")
+		return "", s3err.BadRequest("MalformedXML", "Tagging must hold only a TagSet, and that only Tag elements.")
 	}
 	return taken(record.NewTags(document.TagSet.Tags, most))
 }
@@ -55,15 +57,15 @@ func (q *request) tagsInBody(most int) (record.Tags, error) {
 
 // tagsOfNewFile returns the tags that a write brings. A form has them as XML.
 func (q *request) tagsOfNewFile() (record.Tags, error) {
-	text := q.header(tagsHeader)
+	text := q.Header(tagsHeader)
 	switch {
 	case text == "":
 		return "", nil
-	case q.form == nil || q.form.fields["Tagging"] == nil:
+	case q.claim.Form == nil || q.claim.Form.Fields["Tagging"] == nil:
 		return taken(record.ParseTags(text, record.MaxFileTags))
 	}
 	var document tagging
-	if err := unmarshalStrictly([]byte(text), &document); err != nil {
+	if err := spec.UnmarshalStrictly([]byte(text), &document); err != nil {
 		return "", err
 	}
 	return tagsIn(document, record.MaxFileTags)
@@ -71,19 +73,19 @@ func (q *request) tagsOfNewFile() (record.Tags, error) {
 
 // tagsOfCopy returns nil if the copy gets its source's.
 func (q *request) tagsOfCopy() (*record.Tags, error) {
-	switch q.header(tagsDirectiveHeader) {
+	switch q.Header(tagsDirectiveHeader) {
 	case "", "COPY":
 		return nil, nil
 	case "REPLACE":
 		tags, err := q.tagsOfNewFile()
 		return &tags, err
 	}
-	return nil, invalidArgument("x-amz-tagging-directive must be COPY or REPLACE.")
+	return nil, s3err.InvalidArgument("x-amz-tagging-directive must be COPY or REPLACE.")
 }
 
 // wantsTags needs the signer's word, or the holder of a URL for a download could read the file's tags too.
 func (q *request) wantsTags() bool {
-	return q.r.Header[extension.TagsHeader] != nil && q.payload.Signs(strings.ToLower(extension.TagsHeader))
+	return q.R.Header[extension.TagsHeader] != nil && q.claim.Payload.Signs(strings.ToLower(extension.TagsHeader))
 }
 
 // setTags tells of a file's tags in the answer to a download.
@@ -91,14 +93,14 @@ func (q *request) setTags(tags record.Tags) {
 	if tags == "" || q.isPublicsOnly() {
 		return
 	}
-	q.set("X-Amz-Tagging-Count", strconv.Itoa(1+strings.Count(string(tags), "&")))
+	q.Set("X-Amz-Tagging-Count", strconv.Itoa(1+strings.Count(string(tags), "&")))
 	if q.wantsTags() {
-		q.set(tagsHeader, string(tags))
+		q.Set(tagsHeader, string(tags))
 	}
 }
 
 func (q *request) respondTags(tags record.Tags) error {
-	return q.respondXML(http.StatusOK, tagging{Namespace: s3Namespace, TagSet: &tagSet{Tags: tags.List()}})
+	return q.respondXML(http.StatusOK, tagging{Namespace: spec.Namespace, TagSet: &tagSet{Tags: tags.List()}})
 }
 
 func (q *request) getObjectTagging() error {
@@ -125,7 +127,7 @@ func (q *request) retag(tags record.Tags, status int) error {
 	if err != nil {
 		return err
 	}
-	version, err := q.Backend.SetTags(q.caller, object.Read{Bucket: q.bucket, Key: q.key, Version: asked}, tags)
+	version, err := q.Backend.SetTags(q.caller, object.Read{Bucket: q.Bucket, Key: q.Key, Version: asked}, tags)
 	if err != nil {
 		return q.explainMarker(err, asked)
 	}
@@ -139,7 +141,7 @@ func (q *request) getBucketTagging() error {
 		return err
 	}
 	if b.Tags == "" {
-		return &apiError{http.StatusNotFound, "NoSuchTagSet", "The bucket has no tags."}
+		return s3err.New(http.StatusNotFound, "NoSuchTagSet", "The bucket has no tags.")
 	}
 	return q.respondTags(b.Tags)
 }

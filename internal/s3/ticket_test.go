@@ -3,7 +3,6 @@ package s3
 import (
 	"net/http"
 	"testing"
-	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
@@ -75,9 +74,6 @@ func TestATicketGivesAGatewayTheBytesOfOneDownloadAndNoOthers(t *testing.T) {
 	}
 	newer := "If-Match: " + f.put("a", "abcdefghij").header.Get("Etag")
 	refused("a later save", gateway.do(http.MethodGet, "/files/a", "", given, newer, rest))
-	if (terms{Last: 9, Until: 100}).covers(byteRange{last: 9}, time.Unix(101, 0)) {
-		t.Error("a ticket never expires")
-	}
 }
 
 // beginDownload returns the header lines with which a gateway asks for the rest.

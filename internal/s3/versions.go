@@ -9,12 +9,13 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
 )
 
 const (
-	versionParam        = "versionId"
 	versionHeader       = "X-Amz-Version-Id"
 	sourceVersionHeader = "X-Amz-Copy-Source-Version-Id"
 	markerHeader        = "X-Amz-Delete-Marker"
@@ -22,12 +23,14 @@ const (
 	nullVersion = "null"
 )
 
-func errBadVersion() error { return invalidArgument("The version id is not one that Baton gave out.") }
+func errBadVersion() error {
+	return s3err.InvalidArgument("The version id is not one that Baton gave out.")
+}
 
 // versionAsked is zero unless the request names a version.
 func (q *request) versionAsked() (record.VersionRef, error) {
-	version, ok := record.ParseVersionRef(q.query.Get(versionParam))
-	if !ok && q.query.Has(versionParam) {
+	version, ok := record.ParseVersionRef(q.Query.Get(spec.VersionParam))
+	if !ok && q.Query.Has(spec.VersionParam) {
 		return version, errBadVersion()
 	}
 	return version, nil
@@ -39,7 +42,7 @@ func (q *request) readFile(toOpen bool) (*object.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.bucket, Key: q.key, Version: version, ToOpen: toOpen})
+	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.Bucket, Key: q.Key, Version: version, ToOpen: toOpen})
 	return file, q.explainMarker(err, version)
 }
 
@@ -49,20 +52,20 @@ func (q *request) explainMarker(err error, asked record.VersionRef) error {
 	if !found || q.isPublicsOnly() {
 		return err
 	}
-	q.set(markerHeader, "true")
-	q.set(versionHeader, marker.Version.String())
+	q.Set(markerHeader, "true")
+	q.Set(versionHeader, marker.Version.String())
 	if asked.IsZero() {
 		return err
 	}
 	q.setLastModified(&record.Record{Meta: record.Meta{Modified: marker.Modified}})
-	q.set("Allow", http.MethodDelete)
-	return &apiError{http.StatusMethodNotAllowed, "MethodNotAllowed", "The version is a delete marker."}
+	q.Set("Allow", http.MethodDelete)
+	return s3err.New(http.StatusMethodNotAllowed, "MethodNotAllowed", "The version is a delete marker.")
 }
 
 // setVersion names the version that was read from a bucket, which may be nil, unless that has never had versioning.
 func (q *request) setVersion(header string, b *config.Bucket, v record.VersionRef) {
 	if !v.IsZero() || b != nil && b.Versioning != record.Unversioned {
-		q.set(header, cmp.Or(v.String(), nullVersion))
+		q.Set(header, cmp.Or(v.String(), nullVersion))
 	}
 }
 
@@ -89,26 +92,14 @@ func (q *request) latestBucket() (*config.Bucket, error) {
 
 // getBucketVersioning needs no control plane. A change of mode fences the owners, whom HeadBucket asks.
 func (q *request) getBucketVersioning() error {
-	if err := q.Backend.HeadBucket(q.caller, q.bucket); err != nil {
+	if err := q.Backend.HeadBucket(q.caller, q.Bucket); err != nil {
 		return err
 	}
 	b, err := q.bucketIn(q.Backend.Config(), access.Find)
 	if err != nil {
 		return err
 	}
-	return q.respondXML(http.StatusOK, versioningDocument{Namespace: s3Namespace, Status: b.Versioning.String()})
-}
-
-const s3Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
-
-// readDocument decodes the request's body, which may have so many bytes.
-func (q *request) readDocument(most int64, document any) error {
-	b, err := q.openBody(most)
-	if err != nil {
-		return err
-	}
-	defer b.close()
-	return decodeXML(b, maxXMLTags, document)
+	return q.respondXML(http.StatusOK, versioningDocument{Namespace: spec.Namespace, Status: b.Versioning.String()})
 }
 
 func (q *request) putBucketVersioning() error {
@@ -117,19 +108,19 @@ func (q *request) putBucketVersioning() error {
 		return err
 	}
 	if document.MfaDelete != "" && document.MfaDelete != "Disabled" {
-		return notImplemented("MfaDelete")
+		return s3err.NotImplemented("MfaDelete")
 	}
 	var mode record.Versioning
 	if mode.UnmarshalText([]byte(document.Status)) != nil || document.Unknown != nil {
-		return badRequest("MalformedXML",
+		return s3err.BadRequest("MalformedXML",
 			"VersioningConfiguration must hold only a Status, which is Enabled or Suspended.")
 	}
 	if mode == record.Suspended {
-		if restoring, err := q.Backend.Restoring(q.caller, q.bucket); restoring || err != nil {
+		if restoring, err := q.Backend.Restoring(q.caller, q.Bucket); restoring || err != nil {
 			return cmp.Or(err, access.ErrBeingRestored)
 		}
 	}
-	if err := q.Backend.SetVersioning(q.caller, q.bucket, mode); err != nil {
+	if err := q.Backend.SetVersioning(q.caller, q.Bucket, mode); err != nil {
 		return err
 	}
 	return q.respond(http.StatusOK)
@@ -138,13 +129,13 @@ func (q *request) putBucketVersioning() error {
 // selectVersions reads the markers of a listing of versions.
 func (q *request) selectVersions(w *walk, key, version string) (object.VersionSelection, error) {
 	s := object.VersionSelection{Selection: w.selection()}
-	s.Limit, s.Abandoned = w.limit, func() bool { return q.r.Context().Err() != nil }
+	s.Limit, s.Abandoned = w.limit, func() bool { return q.R.Context().Err() != nil }
 	if version == "" {
 		return s, nil
 	}
 	below, ok := record.ParseVersionRef(version)
 	if !ok || key == "" {
-		return s, invalidArgument("version-id-marker must be an id that Baton gave out, and needs a key-marker.")
+		return s, s3err.InvalidArgument("version-id-marker must be an id that Baton gave out, and needs a key-marker.")
 	}
 	if key >= w.prefix && w.commonPrefix(key) == "" {
 		s.From, s.Below = key, below
@@ -153,7 +144,7 @@ func (q *request) selectVersions(w *walk, key, version string) (object.VersionSe
 }
 
 func (q *request) listVersions() error {
-	marker, versionMarker := q.query.Get("key-marker"), q.query.Get("version-id-marker")
+	marker, versionMarker := q.Query.Get("key-marker"), q.Query.Get("version-id-marker")
 	w, l, err := q.newWalk(marker, "", "max-keys")
 	if err != nil {
 		return err
@@ -161,19 +152,19 @@ func (q *request) listVersions() error {
 	selection, err := q.selectVersions(w, marker, versionMarker)
 	var page object.VersionPage
 	if err == nil && w.limit == 0 {
-		err = q.Backend.HeadBucket(q.caller, q.bucket)
+		err = q.Backend.HeadBucket(q.caller, q.Bucket)
 	} else if err == nil {
-		page, err = q.Backend.ListVersions(q.caller, q.bucket, selection)
+		page, err = q.Backend.ListVersions(q.caller, q.Bucket, selection)
 	}
 	if err != nil {
 		return err
 	}
 	result := struct {
 		XMLName             xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListVersionsResult"`
-		KeyMarker           exactText
-		VersionIDMarker     string    `xml:"VersionIdMarker"`
-		NextKeyMarker       exactText `xml:",omitempty"`
-		NextVersionIDMarker string    `xml:"NextVersionIdMarker,omitempty"`
+		KeyMarker           spec.ExactText
+		VersionIDMarker     string         `xml:"VersionIdMarker"`
+		NextKeyMarker       spec.ExactText `xml:",omitempty"`
+		NextVersionIDMarker string         `xml:"NextVersionIdMarker,omitempty"`
 		*objectList
 	}{KeyMarker: l.encode(marker), VersionIDMarker: versionMarker, objectList: l}
 	l.IsTruncated = page.More

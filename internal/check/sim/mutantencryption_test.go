@@ -40,6 +40,6 @@ func encryptionMutants() []scriptedMutant {
 		{"encrypt-and-take-a-plain-boot", "control", confirmed, "a plain boot",
 			one("control/register.go", "d.Config.RefusesPlain(s)", "false")},
 		{"encrypt-by-a-header-alone", "s3", "TestOnlyAnEncryptedClusterClaimsSSE", "encrypted=false",
-			one("s3/encryption.go", "!q.config.Encrypted {\n\t\treturn notImpl", "false {\n\t\treturn notImpl")},
+			one("s3/encryption.go", "!q.config.Encrypted {\n\t\treturn s3err.NotImpl", "false {\n\t\treturn s3err.NotImpl")},
 	}
 }

@@ -18,8 +18,8 @@ func gatewayMutants() []scriptedMutant {
 			one(forward, "extension.InTime(k.sender.Waited())", "true")},
 		{"l7-dated-afresh", routing, late, "the servers got", one(forward, "-int64(waited)", "")},
 		{"gateway-form-loses-its-token", routing, everyKind, `want "later"`,
-			append(one("s3/form.go", "extension.ReservationHeader, ", ""),
-				one("s3/tail.go", `case tail != "":`, `case tail != "" && q.form == nil:`)...)},
+			append(one("s3/form/form.go", "extension.ReservationHeader, ", ""),
+				one("s3/ext/tail.go", `case tail != "":`, `case tail != "" && p.R.Method != "POST":`)...)},
 		{"gateway-deletion-loses-its-token", routing, everyKind, `want "later"`,
 			one("s3/delete.go", "writes[i].Reserved = &reservations[i]", "_ = i")},
 		{"gateway-needs-a-forms-end", routing, "TestAFormThatLacksOnlyItsEndIsNotSaidToHaveFailed", "got 503",
@@ -34,7 +34,7 @@ func gatewayMutants() []scriptedMutant {
 			"the third attempt", one("server/upload/complete.go", "m.reopen(found)", "error(nil)")},
 		{"long-copy-keeps-its-date", "check/sim", "TestALongReservedCopyIsDatedAtItsEnd", "is dated",
 			one("server/coord/reservation.go", "!w.Outlasted ||", "true ||")},
-		{"ticket-for-any-range", "s3", tickets, "got 206", one("s3/ticket.go", "t.First <= span.first && ", "")},
-		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ticket.go", "!own && !q.access.ReadsRoutes", "!own && false")},
+		{"ticket-for-any-range", "s3", tickets, "got 206", one("s3/ext/ticket.go", "t.First <= span.First && ", "")},
+		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ext/ticket.go", "!own && !signer.ReadsRoutes", "!own && false")},
 	}
 }

@@ -53,6 +53,6 @@ func keyMutants() []scriptedMutant {
 			one(decide, "case named && ", "case false && named && ")},
 		{"key-without-expiry", s3, narrow, "an expired key", one(decide, "key.HasExpired(now)", "false")},
 		{"public-versions", s3, public, "a stranger gets",
-			one("s3/access.go", "q.query.Has(versionParam)", "false")},
+			one("s3/access.go", "access.Download && q.Query.Has(spec.VersionParam)", "access.Download && false")},
 	}
 }

@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/spool"
+)
+
+// Limits are the bounds on what all clients together may hold, and for how long.
+type Limits struct {
+	Header    time.Duration // for a request's whole header
+	Idle      time.Duration // for any progress on a body, in either direction
+	KeepAlive time.Duration // longer than clients keep idle connections, so that they close first
+	BodyBytes int64         // held by uploads, and again by downloads
+	Admission time.Duration // the wait for a share of BodyBytes
+	Prompt    time.Duration // a client that takes longer to send a chunk is slow
+	Gate      Gate
+}
+
+// DefaultLimits has a new Gate.
+func DefaultLimits() Limits {
+	return Limits{
+		Header: 20 * time.Second, Idle: time.Minute, KeepAlive: 2 * time.Minute,
+		BodyBytes: 512 << 20, Admission: 20 * time.Second, Prompt: 200 * time.Millisecond,
+		Gate: admission.New(runtime.GOMAXPROCS(0)),
+	}
+}
+
+// Gate is an admission.Gate.
+type Gate interface {
+	Enter(ctx context.Context, t *admission.Seat, bucket string) bool
+	Yield(*admission.Seat)
+	Leave(*admission.Seat)
+}
+
+// budgets bound the memory of bodies in one direction, uploads or downloads. Slow clients have a separate budget, so that quick
+// ones never queue behind them, here or at the owners' disks.
+type budgets struct{ quick, slow *budget.Budget }
+
+func newBudgets(l Limits) budgets {
+	return budgets{quick: budget.New(l.BodyBytes, l.Admission), slow: budget.New(l.BodyBytes/8, l.Admission)}
+}
+
+// Port is what the exchanges of one server share.
+type Port struct {
+	limits             Limits
+	spool              *spool.Spool
+	uploads, downloads budgets
+	bodyReaders        sync.Pool // of *bufio.Reader
+	drainBuffers       sync.Pool // of *drainBuffer
+}
+
+// NewPort takes a spool for the bytes of slow clients. If that is nil, they wait in memory.
+func NewPort(l Limits, s *spool.Spool) *Port {
+	return &Port{
+		limits: l, spool: s, uploads: newBudgets(l), downloads: newBudgets(l),
+		bodyReaders:  sync.Pool{New: func() any { return bufio.NewReaderSize(nil, budget.FreeBytes) }},
+		drainBuffers: sync.Pool{New: func() any { return new(drainBuffer) }},
+	}
+}
+
+// connKey finds a request's net.Conn in its context.
+type connKey struct{}
+
+// Server returns a server for a TCP or TLS listener. It speaks HTTP/1 only, where a client that gives up
+// Server a request closes a socket, which is how abandoned writes are recognized.
+func (p *Port) Server(h http.Handler, log *slog.Logger) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler: h, Protocols: &protocols, DisableGeneralOptionsHandler: true,
+		MaxHeaderBytes: spec.MaxHeaderBytes, ReadHeaderTimeout: p.limits.Header, IdleTimeout: p.limits.KeepAlive,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+}
