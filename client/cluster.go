@@ -132,7 +132,7 @@ func (c *Client) reconsider(urgent bool) <-chan struct{} {
 	return r.done
 }
 
-// successor returns the cluster to change to, if the pool's own serves nobody. That is nil if its servers are too old to name it.
+// successor returns the cluster to change to, if the pool's own serves nobody. That is nil if its servers do not name it.
 func (p *pool) successor() (_ *cluster, moved bool) {
 	p.mu.RLock()
 	all := p.all

@@ -19,9 +19,7 @@ const maxOutcome = 1 << 20
 
 // awaitsOutcome reports whether a response may be the early 200 of a long copy, which acknowledges nothing.
 func awaitsOutcome(r *http.Request, response *http.Response) bool {
-	// Servers of release 0.2 send one for a Complete too.
-	slow := r.Header[copySourceHeader] != nil || r.Method == http.MethodPost && r.URL.Query().Has(uploadIDParam)
-	return slow && response.StatusCode == http.StatusOK && response.ContentLength < 0
+	return r.Header[copySourceHeader] != nil && response.StatusCode == http.StatusOK && response.ContentLength < 0
 }
 
 // readOutcome waits for the document that ends an early 200, and gives the response the status that it would have had.

@@ -61,9 +61,9 @@ func saveOf(response *http.Response) save {
 	return save{version, cmp.Or(h.Get(extension.FirstVersionHeader), version), h.Get("X-Amz-Version-Id")}
 }
 
-// is allows for a version that has become current again. An older server then shows only its id.
+// is allows for a version that has become current again.
 func (s save) is(other save) bool {
-	return s.version == other.version || s.first == other.first || s.id != "" && s.id != "null" && s.id == other.id
+	return s.version == other.version || s.first == other.first
 }
 
 // watched returns the body of a document that is not held. It fails once its server has been gone for maxSilence.

@@ -10,7 +10,7 @@ import (
 
 func TestOldAndNewServersRefillEachOther(t *testing.T) {
 	share(t)
-	c := startRelease(t, buildRelease(t, release4), "code=auto", "code-after=1s")
+	c := startRelease(t, buildRelease(t, release6), "code=auto", "code-after=1s")
 	c.switchTo(binary, "s1", "s2", "s3")
 	c.addStage(binary, "halfway")
 	c.awaitShards()

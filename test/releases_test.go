@@ -25,6 +25,7 @@ const (
 	release3 = "0db1ea2"
 	release4 = "f375ef6"
 	release5 = "12b2ab5b"
+	release6 = "a6fdd5b9"
 )
 
 // buildRelease builds a commit of this repository.

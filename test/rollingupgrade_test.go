@@ -12,13 +12,10 @@ import (
 	"baton.example/baton/internal/proto/format"
 )
 
-func TestRollingUpgradeFromTheLastRelease(t *testing.T) { rollOutFrom(t, release5, format.Five) }
-func TestRollingUpgradeFromTheOldestPeer(t *testing.T)  { rollOutFrom(t, release4, format.OldestPeer) }
-
-// rollOutFrom upgrades under a load with conditional writes and slow uploads, whose whole history is checked.
-func rollOutFrom(t *testing.T, release string, level format.Level) {
+// The load has conditional writes and slow uploads, and its whole history is checked.
+func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	old := buildRelease(t, release)
+	old := buildRelease(t, release6)
 	for name, upgrade := range map[string]func(c *upgrading, mixed func(stage string)){
 		"servers first": func(c *upgrading, mixed func(string)) {
 			c.switchInOrder(slices.Concat(c.serversBut(), c.controls()), mixed)
@@ -43,7 +40,7 @@ func rollOutFrom(t *testing.T, release string, level format.Level) {
 				c.awaitFloorRise(l.hot)
 				stopMoving()
 				c.awaitComplete()
-				same(t, "the format while a process is older", c.status().Format, level)
+				same(t, "the format while a process is older", c.status().Format, format.OldestPeer)
 				c.expectEverything()
 			})
 			c.awaitFormat(format.Newest)

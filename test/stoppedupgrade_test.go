@@ -5,24 +5,27 @@ package test
 import (
 	"bytes"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/ops/admin"
-	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 )
 
-func TestAClusterOfFormat3UpgradesAfterAStop(t *testing.T) {
-	share(t)
-	c, l := upgradeAfterAStop(t, release3, "code=auto", "code-after=1s")
-	c.awaitShards()
-	l.verify(fullRestartLimit)
-	c.expectCleanAudit()
+func TestAClusterWithCodesUpgradesAfterAStop(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{release3, release4, release5} {
+		t.Run(release, func(t *testing.T) {
+			share(t)
+			c, l := upgradeAfterAStop(t, release, "code=auto", "code-after=1s")
+			c.awaitShards()
+			l.verify(fullRestartLimit)
+			c.expectCleanAudit()
+		})
+	}
 }
 
 func TestAClusterOfFormat2UpgradesAfterAStopAndKeepsCopiesUntilACodeIsChosen(t *testing.T) {
@@ -47,44 +50,6 @@ func TestAClusterOfFormat2UpgradesAfterAStopAndKeepsCopiesUntilACodeIsChosen(t *
 	c.expectCleanAudit()
 }
 
-// The manual's other way has no stop. Clients use a balancer's name that 0.3.0 never had to be told.
-func TestAClusterOfFormat3UpgradesThroughTheLastReleaseAndKeepsItsHost(t *testing.T) {
-	share(t)
-	const host = "lb.corp.test"
-	old, bridge := buildRelease(t, release3), buildRelease(t, release4)
-	options := forgetful()
-	options.Servers, options.Adjust = 4, func(p *local.Process) { p.Command[0] = old }
-	c := startCluster(t, options)
-	must(t, c.user("s1").createBucket("logs"))
-	must(t, c.putVia(host, "logs/first", "first", http.StatusOK))
-	for _, name := range slices.Concat(c.controls(), c.serversBut()) {
-		must(t, c.Terminate(name))
-		c.Process(name).Command[0] = bridge
-		c.restart(name)
-		c.awaitStatus(c.Process(name).Monitor+"/-/ready", http.StatusOK)
-		askWith[any](c, bridge, "wait", "--until", "complete")
-	}
-	c.awaitFormat(format.OldestPeer)
-
-	c.switchTo(binary, append(c.controls(), "s1")...)
-	must(t, c.putVia(host, "logs/today", "during", http.StatusOK))
-	c.switchTo(binary, c.serversBut("s1")...)
-	c.awaitFloorRise("logs")
-	c.awaitFloorRise("logs") // that takes longer than grace, for which the controller watches
-	same(t, "the format while clients use an unknown host", c.status().Format, format.OldestPeer)
-	c.prints("status", "--domain "+host+" ")
-	must(t, c.putVia(host, "logs/today", "held", http.StatusOK))
-
-	c.Process("s2").Command = append(c.Process("s2").Command, "--domain", host)
-	c.switchTo(binary, "s2")
-	c.awaitFormat(format.Newest)
-	c.eventually(func() error { return c.putVia("misspelt.corp.test", "logs/other", "", http.StatusBadRequest) })
-	must(t, c.putVia(host, "logs/today", "after", http.StatusOK))
-	must(t, c.putVia("misspelt.corp.test", "logs/today", "misplaced", http.StatusBadRequest))
-	must(t, c.user("s3").expect("logs", "today", []byte("after")))
-	must(t, c.user("s3").expect("logs", "first", []byte("first")))
-}
-
 // upgradeAfterAStop kills all the processes of a release under load, and starts them with this program.
 func upgradeAfterAStop(t *testing.T, commit string, settings ...string) (*upgrading, *load) {
 	old := buildRelease(t, commit)
@@ -96,7 +61,7 @@ func upgradeAfterAStop(t *testing.T, commit string, settings ...string) (*upgrad
 			return isCoded(askWith[admin.Location](c.cluster, old, "locate", codedBucket, "29").Blobs[0], c.code)
 		})
 	}
-	c.fails("status", "either stop every process and start them all with this program, or first roll out 0.4.0")
+	c.fails("status", "either stop every process and start them all with this program, or first roll out the releases up to 0.6.0")
 	l := c.startWorkloadUnder(time.Second, collidingWorkload())
 	askWith[any](c.cluster, old, "move", "--bucket", l.hot, "--in", "2s")
 	askWith[any](c.cluster, old, "wait", "--until", "complete")

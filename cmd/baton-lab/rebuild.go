@@ -102,7 +102,7 @@ func (c *coding) timeRebuild(ctx context.Context, out io.Writer) (began time.Tim
 	look := func() (bytes float64, servers int) {
 		for i, p := range repairers {
 			stored, failure := counter(p.Monitor, repairBytes)
-			decoded, _ := counter(p.Monitor, "baton_repair_rebuilt_shards_total") // 0.4.0 decodes only what it stores
+			decoded, _ := counter(p.Monitor, "baton_repair_rebuilt_shards_total")
 			err = errors.Join(err, failure)
 			if stored > last[i].stored || decoded > last[i].decoded {
 				servers++

@@ -81,11 +81,6 @@ func showStatus(w io.Writer, s *api.Status) {
 		}
 	}
 	fmt.Fprintf(w, "Config:\tversion %d, in format %d, at %s\n", s.Version, s.Format, timeText(s.Time))
-	for _, host := range s.UnknownHosts {
-		_, parent, _ := strings.Cut(host, ".")
-		fmt.Fprintf(w, "Upgrade waits:\tclients use the host %[1]s, which format 5 would refuse; restart a server with "+
-			"--domain %[1]s if their paths name the bucket, or with --domain %[2]s if the host does\n", host, parent)
-	}
 	fmt.Fprint(w, "Settings:\t")
 	for _, name := range slices.Sorted(maps.Keys(s.Settings)) {
 		fmt.Fprintf(w, "%s=%s ", name, s.Settings[name])

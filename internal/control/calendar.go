@@ -3,14 +3,13 @@ package control
 import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 // stepCalendar adds the time that this controller has counted. A step that is not written is lost, which only
 // delays expiry. If the cluster's time has gone back, that is noted at once: new files now get old dates.
 // The calendar believes all dates from before its first step, so it begins with the first bucket, rules or none.
 func (t *controller) stepCalendar(d *core.Draft) {
-	if !d.Timed || d.Config.Format < format.Five {
+	if !d.Timed {
 		return
 	}
 	if d.Config.KeepsSourcesCalendar() {

@@ -48,8 +48,7 @@ type cluster struct {
 	copied   int64
 	migrated map[config.ServerID]bool
 
-	unknownHosts sync.Map // what each server reports of them, by its id
-	unreached    sync.Map // likewise
+	unreached sync.Map // likewise
 }
 
 // withCluster runs a test on servers s1, s2, ... which are dealt into three zones.
@@ -215,9 +214,6 @@ func (c *cluster) report(id config.ServerID, progress ...wire.RouteProgress) *wi
 	report := &wire.Report{Term: 1, Progress: progress, Usage: c.diskOf(id), Clock: config.TimeOf(time.Now())}
 	c.addGroups(cfg, id, report)
 	report.Old = c.oldBytesOf(id)
-	if host, ok := c.unknownHosts.Load(id); ok {
-		report.UnknownHosts = []string{host.(string)}
-	}
 	if missed, ok := c.unreached.Load(id); ok {
 		report.Unreached = missed.([]config.ServerID)
 	}

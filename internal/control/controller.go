@@ -36,8 +36,7 @@ type controller struct {
 	reached  time.Duration   // when it last noted the servers' logs in the config
 	settings config.Settings // that the timers were drawn up under
 
-	formatHeld time.Duration // when something last kept the format from rising
-	mustProbe  bool          // a server has gone down since the config was last known to be able to change
+	mustProbe bool // a server has gone down since the config was last known to be able to change
 	// stepped is when it last stepped the calendar on.
 	stepped time.Duration
 }

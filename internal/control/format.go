@@ -1,33 +1,19 @@
 package control
 
 import (
-	"time"
-
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 )
 
-// hostWatch is how long an old cluster's servers must all have run this program, and served no unknown host, before
-// it takes the format that refuses such hosts. A server that has just started has yet to meet its clients.
-const hostWatch = 30 * time.Second
-
 // raiseFormat takes the cluster to the next level, once every process speaks that.
 // A server's boot is a config change too, so the ledger's compare-and-swap orders the two.
 func (t *controller) raiseFormat() {
 	m, next := t.member, t.Config.Format+1
-	watching := !t.Config.KnowsEveryDomain()
-	if !t.allSpeak(next) || watching && len(t.UnknownHosts(t.Config)) > 0 {
-		t.formatHeld = m.rt.Elapsed()
+	if !t.allSpeak(next) || !t.current() {
 		return
 	}
-	quiet := m.rt.Elapsed() - max(t.formatHeld, t.Began)
-	if watching && quiet < min(hostWatch, t.Config.Settings.GracePeriod()) || !t.current() {
-		return
-	}
-	delta := m.riseTo(next)
-	m.addSettings(delta)
-	if err := m.write(delta.Encode()); err != nil {
+	if err := m.write(m.riseTo(next).Encode()); err != nil {
 		m.note(err)
 		return
 	}
@@ -42,7 +28,7 @@ func (t *controller) allSpeak(level format.Level) bool {
 // declareEncrypted lets servers accept SSE-S3, and has plain folders refused from then on.
 // It waits for a first server, since the servers may run with --plain where the members do not.
 func (t *controller) declareEncrypted() {
-	if t.Config.Encrypted || t.Config.Format < format.Five || t.Config.ServerCount() == 0 {
+	if t.Config.Encrypted || t.Config.ServerCount() == 0 {
 		return
 	}
 	m := t.member

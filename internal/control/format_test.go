@@ -1,7 +1,6 @@
 package control
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +30,7 @@ func TestAnUpgradedClusterHasNoCodeButOneThatIsChosen(t *testing.T) {
 }
 
 func TestTheFirstWriteRaisesAnOldClusterOnlyToTheOldestPeer(t *testing.T) {
-	for level, id := range map[format.Level]config.ClusterID{0: {}, 2: {}, 3: {Random: 7}} {
+	for level, id := range map[format.Level]config.ClusterID{0: {}, 2: {}, 3: {Random: 7}, 4: {Random: 7}, 5: {Random: 7}} {
 		withClusterAfter(t, historyAt(level, id, "s1"), 0, Options{}, func(c *cluster) {
 			time.Sleep(time.Minute)
 			equal(c, "the format before s1 has booted", c.config().Format, format.OldestPeer)
@@ -54,27 +53,6 @@ func TestAChosenCodeOutlastsAFailedWriteAsTheFormatRises(t *testing.T) {
 			time.Sleep(time.Minute)
 			equal(c, "the format", m.Config().Format, format.OldestPeer)
 			equal(c, "the code", m.Config().Settings.Code, config.AutoCode)
-		})
-	}
-}
-
-func TestAnUnknownHostHoldsFormat5Back(t *testing.T) {
-	for name, release := range map[string]func(*cluster){
-		"it goes out of use": func(c *cluster) { c.unknownHosts.Clear() },
-		"its server dies":    func(c *cluster) { c.kill(2) },
-	} {
-		withClusterAfter(t, historyAt(3, config.ClusterID{Random: 7}, "s1"), 4, Options{}, func(c *cluster) {
-			time.Sleep(hostWatch / 2) // the first client comes only now
-			c.unknownHosts.Store(config.ServerID(2), "lb.corp.test")
-			time.Sleep(2 * hostWatch)
-			c.failOver()
-			time.Sleep(2 * hostWatch)
-			status := must(c.admin.Status())(c)
-			equal(c, "the format while the host is in use", status.Format, format.Five-1)
-			equal(c, "the hosts", strings.Join(status.UnknownHosts, " "), "lb.corp.test")
-			release(c)
-			time.Sleep(2 * hostWatch)
-			equal(c, "the format once "+name, c.config().Format, format.Newest)
 		})
 	}
 }

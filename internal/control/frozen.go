@@ -6,7 +6,6 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -21,8 +20,7 @@ func (t *controller) probe() {
 	}
 	health := *t.Health.Load()
 	heard := func(s *config.Server) bool { return core.DescribeHealth(health, s.ID) != api.Down }
-	// Before format 5, a version that waits holds up every question too.
-	if t.Config.Format >= format.Five && config.Weigh(t.Config.Voters(), heard) < 0 {
+	if config.Weigh(t.Config.Voters(), heard) < 0 {
 		t.Frozen.CompareAndSwap(nil, new(wire.ConfigFrozen+wire.FrozenUntil))
 		err := t.member.write(new(config.Delta).Encode())
 		if frozen, is := errors.AsType[FrozenError](err); is {

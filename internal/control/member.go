@@ -225,10 +225,10 @@ func (m *Member) adoptConfig() error {
 	return m.write(delta.Encode())
 }
 
-// addSettings adds this member's settings to a change, as far as the format after that change can hold them.
+// addSettings adds this member's settings to a change.
 func (m *Member) addSettings(delta *config.Delta) {
-	stored, level := m.Config().Settings, max(m.Config().Format, delta.Format)
-	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)).At(level); wanted != stored {
+	stored := m.Config().Settings
+	if wanted := m.opts.Overrides.On(cmp.Or(stored, m.opts.Settings)); wanted != stored {
 		delta.Settings, delta.Changes = &wanted, settingChanges(config.TimeOf(m.rt.Now()), stored, wanted)
 	}
 }

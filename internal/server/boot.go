@@ -61,7 +61,7 @@ func (s *Server) tryToRegister(stored *config.Config, boot config.Boot) (*config
 		return nil, err
 	}
 	boot.Encryption, err = s.encryption(stored, cfg)
-	restored := errors.Is(err, errRestoredPlain) && cfg.Format >= format.Six
+	restored := errors.Is(err, errRestoredPlain)
 	if err != nil && !restored {
 		return nil, err
 	}

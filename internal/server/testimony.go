@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
@@ -47,7 +46,7 @@ type depositor struct {
 // deposit tells the keepers how far the log has come, for as long as the config lacks a change that is depositAfter old.
 func (s *Server) deposit(d *depositor) {
 	cfg, p, now := s.follower.newest.Current(), s.answeringPeers(), s.Runtime.Elapsed()
-	if p == nil || cfg.Format < format.Six {
+	if p == nil {
 		return
 	}
 	known := cfg.Server(p.Self).Furthest().Seq

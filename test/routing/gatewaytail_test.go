@@ -51,7 +51,7 @@ func TestADatedUploadsTailIsNoPartOfItsFile(t *testing.T) {
 	}
 }
 
-// A gateway whose reservation is refused dates the write, as one of 0.5.0 does.
+// A gateway whose reservation is refused dates the write.
 func TestAnUploadIsWholeThoughAGatewayAddsATailToItsOwn(t *testing.T) {
 	large := strings.Repeat("0123456789a", hugeUpload/8)
 	for _, confirmed := range []bool{true, false} {

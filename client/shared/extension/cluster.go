@@ -4,7 +4,7 @@ import "net/http"
 
 const (
 	// ClusterHeader has, in a request, the Routes.Cluster that it is meant for, and in the response the server's own.
-	// If they differ the status is StatusMisdirected, and nothing has happened. Older servers ignore this name.
+	// If they differ the status is StatusMisdirected, and nothing has happened.
 	ClusterHeader = "Baton-Cluster"
 	// StatusMisdirected answers a request that is meant for another cluster.
 	StatusMisdirected = http.StatusMisdirectedRequest

@@ -14,7 +14,6 @@ const (
 	VersionHeader = "X-Baton-Version"
 	// IfVersionHeader narrows a write's If-Match to the file with this VersionHeader, since two saves can share an ETag.
 	// Beside If-Match or If-None-Match, it may also be the BatonSource of the key's current version in a listing, or NoVersion.
-	// Its name is not of the others' family, so that older servers go by the ETag alone.
 	IfVersionHeader = "Baton-If-Version"
 	// StampHeader carries, in responses, the config version that last gave the key's route a window.
 	// Routes whose Version is lower are out of date.
@@ -33,7 +32,6 @@ const (
 	// OnceHeader comes with a reservation that only one server will ever get. It then outlasts handovers.
 	OnceHeader = "X-Baton-Once"
 	// CallHeader has the same random text in all of one write's requests with ReserveParam. They are then not each other's rivals.
-	// Its name is not of the others' family, since older servers refuse those that they do not know.
 	CallHeader = "Baton-Call"
 	// TailHeader comes with OnceHeader, if it came with the reservation. The body is then followed by TailBytes more, which Content-Length
 	// counts and the signature does not. They are spaces, after a newer token if the client has one. That shows that it had not given up.
@@ -45,7 +43,7 @@ const (
 	// no reservation sends it back, and so undoes nothing that began later. A cluster that gives none knows no OnceHeader either.
 	TimeHeader = "X-Baton-Time"
 	// TicketHeader is TicketWanted in a gateway's GET, and has a ticket in the response. With that, If-Match and a Range
-	// within the response, the same key or one that reads routes may fetch those bytes again. Older servers ignore this name.
+	// within the response, the same key or one that reads routes may fetch those bytes again.
 	TicketHeader = "Baton-Ticket"
 	// FirstVersionHeader has the VersionHeader that a file had at first, if it has become current again since.
 	FirstVersionHeader = "Baton-First-Version"

@@ -1,6 +1,6 @@
 package extension
 
-// RestoreParam marks the calls of a restore. It begins with x-, so that other stores and earlier releases ignore it.
+// RestoreParam marks the calls of a restore. It begins with x-, so that other stores ignore it.
 const RestoreParam = "x-baton-restore"
 
 // The values of RestoreParam.

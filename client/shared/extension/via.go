@@ -13,7 +13,7 @@ import (
 )
 
 // ViaHeader comes with every request that a gateway makes for a client's call. It has the gateway's access key,
-// a space, and in base64 a Via and its MAC under that key's secret. Older servers ignore this name.
+// a space, and in base64 a Via and its MAC under that key's secret.
 const ViaHeader = "Baton-Via"
 
 // Via is what a gateway tells the servers' logs of a call.
@@ -92,8 +92,8 @@ func (v *Voucher) Check(header string) (Via, bool) {
 	return Via{binary.BigEndian.Uint64(s.given[:]), client, s.given[viaBytes-1] == 1}, true
 }
 
-// AnswersTheWrite reports whether the refusal of a gateway's reservation is the write's answer too. A 403 may only mean
-// an older server, and a 501 that the write takes no reservation. Such a write goes to one server, which answers it.
+// AnswersTheWrite reports whether the refusal of a gateway's reservation is the write's answer too. A 403 need not hold
+// for the write itself, and a 501 means that it takes no reservation. Such a write goes to one server, which answers it.
 func AnswersTheWrite(status int, h http.Header) bool {
 	return status > http.StatusNotImplemented || h[FinalHeader] != nil
 }

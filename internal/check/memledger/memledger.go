@@ -50,8 +50,11 @@ func New(w *world.World, leaders ...string) *Ledger {
 // BeginAt makes an empty ledger that of an older cluster, which stays at its level until Format is raised.
 func (l *Ledger) BeginAt(level format.Level) error {
 	l.Format = level
-	return l.append(1, (&config.Delta{Format: level}).Encode())
+	return l.Write(&config.Delta{Format: level})
 }
+
+// Write appends a change that no member has made.
+func (l *Ledger) Write(d *config.Delta) error { return l.append(l.latest()+1, d.Encode()) }
 
 // Member returns the ledger as p sees it.
 func (l *Ledger) Member(p *world.Process) control.Ledger { return member{l, p} }

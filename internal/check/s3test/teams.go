@@ -54,7 +54,7 @@ func (b *Backend) SetTags(_ access.Caller, file object.Read, tags record.Tags) (
 func (b *Backend) set(bucket string, of config.Removable, set func(*config.Options)) error {
 	return b.in(bucket, func(id record.BucketID, _ map[string]record.Record) error {
 		var d config.Delta
-		d.ChangeOptions(b.config, b.config.Bucket(id), of, set)
+		d.ChangeOptions(b.config.Bucket(id), of, set)
 		b.apply(d)
 		return nil
 	})

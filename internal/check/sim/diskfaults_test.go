@@ -2,13 +2,11 @@ package sim
 
 import (
 	"testing"
-
-	"baton.example/baton/internal/proto/format"
 )
 
 // The checks count the pieces of an absent disk. A backup that stayed absent would hold pieces that no server could drop.
 func TestABackupOfADiskThatHasGoneIsMounted(t *testing.T) {
-	s := newLabelled(t, 1, format.Newest)
+	s := newLabelled(t, 1, true)
 	n := s.nodes[0]
 	b := n.bays[0]
 	b.backup = b.disk.Clone(s.Rand)

@@ -27,16 +27,16 @@ type labelled struct {
 	t *testing.T
 }
 
-// newLabelled starts a cluster at a format. Below the newest it has no id, so its disks are like those of format 2.
+// newLabelled starts a cluster. The disks of one that has no id are like those of format 2.
 // Clusters of different seeds share their servers' names and their secret.
-func newLabelled(t *testing.T, seed uint64, level format.Level) labelled {
+func newLabelled(t *testing.T, seed uint64, hasID bool) labelled {
 	w := newWorld(t, seed)
 	s := labelled{newSim(w, profile{servers: 3, zones: 3, controls: 1, syncTime: ms, furtherDisks: 1,
 		settings: config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour},
 		tuning:   records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10}}), t}
 	s.startControlPlane()
-	if level < format.Newest {
-		s.must(s.ledger.BeginAt(level))
+	if !hasID {
+		s.must(s.ledger.BeginAt(format.Newest))
 	}
 	s.startNodes()
 	s.must(s.try(s.nodes[0], func(c *session) error { return c.CreateBucket("b") }))
@@ -150,7 +150,7 @@ func (s labelled) adopt(n *node) *node {
 }
 
 func TestAServerRefusesAnotherServersDisks(t *testing.T) {
-	s := newLabelled(t, 1, format.Newest)
+	s := newLabelled(t, 1, true)
 	s1, s2 := s.nodes[0], s.nodes[1]
 	s.kill(s1)
 	wrong := s.renamed(s1, "s1.example.com")
@@ -167,7 +167,7 @@ func TestAServerRefusesAnotherServersDisks(t *testing.T) {
 }
 
 func TestAServerRefusesAnotherClustersDisks(t *testing.T) {
-	s, theirs := newLabelled(t, 1, format.Newest), newLabelled(t, 2, format.Newest).nodes[0]
+	s, theirs := newLabelled(t, 1, true), newLabelled(t, 2, true).nodes[0]
 	s.kill(s.nodes[0])
 	whole := s.adopt(theirs)
 	s.expectRefusal(whole, "s1/records belongs to another cluster", whole.disks()...)
@@ -190,7 +190,7 @@ func TestAServerRefusesAnotherClustersDisks(t *testing.T) {
 }
 
 func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
-	s, other := newLabelled(t, 1, format.OldestPeer), newLabelled(t, 2, format.OldestPeer)
+	s, other := newLabelled(t, 1, false), newLabelled(t, 2, false)
 	s1, theirs := s.nodes[0], other.nodes[0]
 	s.kill(s1)
 	wrong := s.asOfFormat2(s.renamed(s1, "s1.example.com"), "s1")
@@ -217,7 +217,7 @@ func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
 
 	s.Run(5 * time.Second)
 	late := s.copyOf(s1)
-	s.ledger.Format = format.Newest
+	s.must(s.ledger.Write(&config.Delta{Cluster: config.ClusterID{Random: 7, Upgraded: true}}))
 	s.Run(5 * time.Second)
 	if s.config.Cluster.IsZero() {
 		t.Fatal("the cluster has not taken an id")
@@ -231,7 +231,7 @@ func TestDisksOfEarlierFormatsAreCheckedAndThenLabelled(t *testing.T) {
 
 // The two clusters have the same groups and eras, so only the other members can tell whose the blobs are.
 func TestAnOldDiskIsTakenOnlyIfAnotherMemberHasItsBlobs(t *testing.T) {
-	s, other := newLabelled(t, 1, format.OldestPeer), newLabelled(t, 2, format.OldestPeer)
+	s, other := newLabelled(t, 1, false), newLabelled(t, 2, false)
 	s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket("ahead") })
 	for _, n := range s.nodes {
 		s.kill(n)
@@ -248,7 +248,7 @@ func TestAnOldDiskIsTakenOnlyIfAnotherMemberHasItsBlobs(t *testing.T) {
 }
 
 func TestADamagedLabelIsNoStrangers(t *testing.T) {
-	s := newLabelled(t, 1, format.Newest)
+	s := newLabelled(t, 1, true)
 	n := s.nodes[0]
 	sound := s.labelsOf(n)
 	for i, folder := range n.folders() {
@@ -268,7 +268,7 @@ func TestADamagedLabelIsNoStrangers(t *testing.T) {
 
 // With the one other holder that it can reach, its own disk would make two.
 func TestAReplacedProcessDoesNotCountItsOwnDisk(t *testing.T) {
-	s := &script{sim: newLabelled(t, 1, format.Newest).sim, t: t, key: &key{Key: history.Key{Bucket: "b", Name: "k"}}}
+	s := &script{sim: newLabelled(t, 1, true).sim, t: t, key: &key{Key: history.Key{Bucket: "b", Name: "k"}}}
 	s.pBlob = 1
 	n := s.nodes[0]
 	old := s.replaceMachine(n)
@@ -337,7 +337,7 @@ func (s *sim) claimName(first *node, address string) (hasBooted func() bool) {
 }
 
 func TestASecondProcessWaitsWhileTheFirstReports(t *testing.T) {
-	s := newLabelled(t, 1, format.Newest)
+	s := newLabelled(t, 1, true)
 	first, boot := s.nodes[0], s.config.Server(1).Boot
 	booted := s.claimName(first, "elsewhere")
 	s.Run(20 * time.Second)

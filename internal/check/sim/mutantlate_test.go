@@ -45,10 +45,6 @@ func lateMutants() []scriptedMutant {
 			one(late, "return v.Origin.Above(s.ceiling)", "return true")},
 		{"l4-hidden-by-a-late-write", sim, "TestALongCopyHidesBeneathNoWriteThatWasHeldUpSinceBeforeIt", undone,
 			one(late, "len(v.Lineage) == 0 || v.Blind", "true")},
-		{"l4-hidden-by-an-older-program", sim, "TestALongCopyHidesBeneathNoLateWriteOfAnOlderProgram", undone,
-			one(late, " && v.Began == 0", "")},
-		{"l4-older-program-in-a-lineage", sim, "TestALongCopyHidesBeneathNoLateWriteOfAnOlderProgram", undone,
-			one(late, "!s.mixed && ", "")},
 
 		{"l5-delete-forgotten", sim, "TestALongCopySucceedsAndUndoesNothingThatCameMeanwhile", "held up",
 			one(pulse, "p.hidden || hidden", "hidden")},

@@ -15,10 +15,6 @@ func unevenMutants() []scriptedMutant {
 		{"coder-is-replaced-for-good", dir, takeOver, "beside a coder", in("stripes.go", "h.standBack(q.Group)", "")},
 		{"queued-shards-time-out", dir, "TestCodingKeepsUpWhileEverySyncIsSlow", stuck,
 			in("courier.go", "put, batchTimeout)", "put, putTimeout)")},
-		{"unsized-piece-takes-a-mib", dir, "TestSmallPiecesOfFormat4ShareABusyServersAllowance", stuck,
-			in("repair.go", "r.noteSize(c, p)", "")},
-		{"unsized-piece-needs-a-mib", dir, "TestASmallPieceOfFormat4IsFetchedIntoLittleRoom", stuck,
-			in("repair.go", "s.sizeOr(record.InlineLimit, o.kind)", "s.sizeOf(o.kind)")},
 		{"refused-shard-is-decoded-again", dir, "TestAShardThatTheDiskRefusesIsNotDecodedAgain", "twice: ",
 			in("repair.go", "!errors.Is(failure, errAbsent)", "failure == nil")},
 

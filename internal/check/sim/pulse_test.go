@@ -13,7 +13,6 @@ import (
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/blob"
@@ -88,26 +87,13 @@ func TestAnAbandonedLongCopyUndoesNoSaveBeneathManySwaps(t *testing.T) {
 	succeeds(t, newSlowWriter(t).saveBeneathSwaps(saveK("plain", nil), 16))
 }
 
-func newSlowWriterAtFormat4(t *testing.T) slowWriter {
-	s := slowWriter{sim: scriptedAt(t, format.Five-1, 6, config.Settings{RenewEvery: time.Hour}, "b"), t: t}
-	s.Run(aWhile)
-	s.n = s.nonOwners()[0]
-	return s
-}
-
-// Rule L4 trusts no lineage before format 5.
-func TestAnAbandonedLongCopyUndoesNoSaveBeneathOneSwapAtFormat4(t *testing.T) {
-	succeeds(t, newSlowWriterAtFormat4(t).saveBeneathSwaps(saveK("plain", nil), 1))
+func TestAnAbandonedLongCopyUndoesNoSaveBeneathOneSwap(t *testing.T) {
+	succeeds(t, newSlowWriter(t).saveBeneathSwaps(saveK("plain", nil), 1))
 }
 
 // A Complete has a lineage, though its client gave no condition.
 func TestAnAbandonedLongCopyUndoesNoSaveInPartsBeneathOneSwap(t *testing.T) {
 	succeeds(t, newSlowWriter(t).saveBeneathSwaps(saveKInParts("plain"), 1))
-}
-
-// The ballots of a program of format 4 do not tell a Complete from a swap.
-func TestAnAbandonedLongCopyUndoesNoSaveInPartsAtFormat4(t *testing.T) {
-	succeeds(t, newSlowWriterAtFormat4(t).saveBeneathSwaps(saveKInParts("plain"), 1))
 }
 
 // The pulse has seen the delete, and could not use it. The key then looks as it did at the copy's look.
@@ -167,13 +153,6 @@ func TestSwapsWaitForALongCopy(t *testing.T) {
 	for _, s := range []slowWriter{newSlowWriter(t), newVersionScene(t).slowWriter, suspended.slowWriter} {
 		succeeds(t, s.copyBesideSwaps(2*time.Second))
 		succeeds(t, s.copyBesideSwaps(9*time.Second))
-	}
-}
-
-func TestALongCopyOutlastsSwapsAtFormat4(t *testing.T) {
-	s := newSlowWriterAtFormat4(t)
-	for range 3 {
-		succeeds(t, s.copyBesideSwaps(2*time.Second))
 	}
 }
 
@@ -275,7 +254,7 @@ func TestALongPutThatTurnsLateAtOnceOutlastsAHandover(t *testing.T) {
 
 // The pulse sees a swap on one owner. That swap then loses to a plain save with a lower ballot.
 func TestAnAbandonedLongCopyUndoesNoSaveBelowASwapThatLost(t *testing.T) {
-	s := newSlowWriterAtFormat4(t)
+	s := newSlowWriter(t)
 	owners := s.config.Route(1).Last().Owners
 	a, b, c := s.node(owners[0]), s.node(owners[1]), s.node(owners[2])
 	saver, swapper := s.nonOwners()[1], s.nonOwners()[2]

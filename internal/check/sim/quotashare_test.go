@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/known"
-	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
@@ -78,11 +77,4 @@ func TestAnOwnerThatTakesNoCommitHoldsUpNoWriteUnderAQuota(t *testing.T) {
 	if took := s.Elapsed() - began; took > 2*time.Second {
 		t.Errorf("7 writes took %v", took)
 	}
-}
-
-func TestOwnersOfFormat4CreditTheFileThatASaveReplaces(t *testing.T) {
-	s := quotaAtFormat4(t, 0, 0).splitWithQuota(t, 0, 0, 10_000)
-	s.net.Meddle = func(p *world.Packet) { p.Lost = comparesKeys(p) }
-	s.do(t, s.nodes[0], putOf("b", "poster", 6000))
-	s.do(t, s.nonOwners()[0], putOf("b", "poster", 6001))
 }

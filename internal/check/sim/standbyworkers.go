@@ -156,7 +156,7 @@ func (f *following) copy(key string, pauses func(writes bool) bool) error {
 		release := func(*record.Record) bool { return f.released }
 		outcome = standby.Attempt{
 			Sites: c, Runtime: p.outside, Release: release, Break: f.lastBreak, HasLost: f.hasLost,
-			CanMend: true, OfSource: f.ofSource, Cleared: f.cleared,
+			OfSource: f.ofSource, Cleared: f.cleared,
 			Resolved: p.outside.Now().Add(f.resolved - f.to.clock()),
 		}.Copy()
 		p.Logf("a copy of %s (paused: %v) ends: %v", key, c.hasPaused, outcome)

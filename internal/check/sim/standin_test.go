@@ -10,7 +10,6 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 // doWithoutStandIns is for a script in which a silent server must go on owning its routes.
@@ -184,17 +183,6 @@ func TestNobodyStandsInForAServerThatOnlyTheControllerCannotHear(t *testing.T) {
 	s.wait(time.Minute)
 	if len(s.chain().Windows) > 1 {
 		t.Errorf("the route was lent out\n%s", s.describeRoutes())
-	}
-}
-
-// A controller of format 4 may take over until then, and would take the hand-back for a redeploy's.
-func TestNobodyStandsInUntilEveryProcessHasFormat5(t *testing.T) {
-	s := newScriptAt(t, format.Five-1, config.DefaultSettings())
-	a, _, _ := s.owners()
-	s.kill(a)
-	s.wait(time.Minute)
-	if s.config.Format >= format.Five || len(s.chain().Windows) > 1 {
-		t.Errorf("the route was lent out in format %d\n%s", s.config.Format, s.describeRoutes())
 	}
 }
 

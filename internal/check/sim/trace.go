@@ -169,8 +169,6 @@ func describeRequest(req *wire.Request) (text string) {
 		for _, u := range req.List.Routes {
 			text += fmt.Sprintf(" (%s)", describeUnder(u))
 		}
-	case req.OldHold != nil:
-		text = fmt.Sprintf("old hold %+v", *req.OldHold)
 	case req.PutCopy != nil:
 		text = fmt.Sprintf("put blob %s under epoch %d", blobText(req.PutCopy.Blob), req.PutCopy.Epoch)
 	case req.PutShard != nil:

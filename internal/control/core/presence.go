@@ -6,7 +6,6 @@ import (
 
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -67,7 +66,7 @@ func (t *Term) checkPresence(health place.Healths, now time.Duration) {
 		switch {
 		case !slices.Contains(unreached, s.ID):
 			state.reachedAt = now
-		case t.Config.Format >= format.Five && now-state.reachedAt+wire.UnreachedAfter >= t.Config.Settings.StandInWait():
+		case now-state.reachedAt+wire.UnreachedAfter >= t.Config.Settings.StandInWait():
 			state.presence = Silent
 			continue
 		default:
@@ -76,8 +75,7 @@ func (t *Term) checkPresence(health place.Healths, now time.Duration) {
 		switch {
 		case health[s.ID] == place.Up && now-state.flaps.upSince >= state.flaps.holdDown:
 			state.presence = Present
-		// A controller of format 4 takes every hand-back for a redeploy's, and may yet take over.
-		case health[s.ID] == place.Down && t.Config.Format >= format.Five:
+		case health[s.ID] == place.Down:
 			since := max(state.DownSince-Silence, t.Heartbeats.overheardAt(s.ID), t.deafAt)
 			if now-since >= t.Config.Settings.StandInWait() {
 				state.presence = Silent

@@ -11,7 +11,6 @@ import (
 
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -107,8 +106,7 @@ func (t *Term) Observe(next *config.Config, changed []config.RouteID) {
 		if old == nil || old.Zone != s.Zone || old.Address != s.Address || old.Weight != s.Weight || old.Leaves != s.Leaves {
 			t.copysets, t.ServersChanged = nil, now
 		}
-		// Before format 6, a new term cannot tell whether its predecessor has just seen that happen.
-		if old != nil && old.Address != s.Address || t.Config.Version == 0 && (s.HasFormer || next.Format < format.Six) {
+		if old != nil && old.Address != s.Address || t.Config.Version == 0 && s.HasFormer {
 			t.replacedAt.Store(int64(max(now, 1)))
 		}
 		if state := &t.Servers[s.ID]; state.boot != s.Boot {

@@ -11,7 +11,6 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 // afterHandover returns the holders once what is left of a handover has been done.
@@ -70,9 +69,6 @@ func (m *slotMover) runPlans() groupSet {
 
 // withEnds sets EndsAt in handovers that have all begun, so that later moves of their groups are not taken for them.
 func (m *slotMover) withEnds(handovers []config.GroupHandover) []config.GroupHandover {
-	if m.Config.Format < format.Six {
-		return handovers
-	}
 	handovers = slices.Clone(handovers)
 	for i, h := range handovers {
 		_, changesNow := m.claimedGroups[h.Group]

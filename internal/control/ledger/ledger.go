@@ -60,7 +60,7 @@ func (s *session) Append(v config.Version, delta []byte) error {
 	if !s.current().shows(v - 1) {
 		return control.ErrConflict
 	}
-	stored := s.sealer.storedForm(s.archive.ring, s.archive.contents().history, v, delta)
+	stored := sealConfig(s.archive.ring, delta)
 	result, err := s.client.Txn(ctx).
 		If(clientv3.Compare(clientv3.Version(headKey), "=", int64(v-1-s.origin))).
 		Then(clientv3.OpPut(headKey, string(stored))).Commit()
@@ -101,13 +101,8 @@ func (s *session) Read(after config.Version, wait time.Duration) (deltas [][]byt
 
 // Latest implements control.Ledger. It leaves out a version that waits for receipts, so questions are answered meanwhile.
 func (s *session) Latest() (config.Version, error) {
-	allAnnounce := s.allAnnounce.Load()
-	written, shown, err := s.head()
-	// Once every member has been upgraded, the cluster's format no longer matters.
-	if allAnnounce || s.CommonFormat() >= quorumFormat && uint64(written) > s.unannounced.Load() {
-		return shown, err
-	}
-	return written, err
+	_, shown, err := s.head()
+	return shown, err
 }
 
 // head reads, linearizably, the last version that has been written and the last that has been announced as noted.

@@ -188,7 +188,7 @@ func (m *member) status(lost []string) (status, error) {
 	return status{
 		Members: m.Members, Waiting: m.waiting, Leads: m.handler != nil && m.session.Leads(), Rank: c.rank(), Promised: c.promised,
 		Heard: max(m.heard, m.heardOnce), Lost: m.lost, Problem: problem, Formats: format.Spoken(), Cluster: m.cluster,
-		Standing: mayBeOld, Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
+		Moved: maps.Clone(m.moved), Admits: m.session != nil && m.session.Leads(),
 		Unshown: m.session != nil && m.session.current().shown < c.version(), Encrypted: m.session != nil && !m.session.isPlain(),
 		Retired: m.retired, Stale: m.session != nil && m.session.mayOpenWith(m.retired), Renews: m.renews,
 	}, nil

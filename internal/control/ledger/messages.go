@@ -52,7 +52,6 @@ type status struct {
 	Problem  string // why it is waiting
 	Formats  format.Range
 	Cluster  config.ClusterID  // of its archive, when it last began to wait
-	Standing uint8             // always mayBeOld
 	Moved    map[string]string // by name, where each server has last called from, if its config gives another address
 
 	Encrypted bool // its whole directory is, which it knows only in an epoch
@@ -61,9 +60,6 @@ type status struct {
 	Stale   bool        // one of those may open what its etcd holds
 	Renews  epoch       // the last that it has ended for that reason. The others must leave it too.
 }
-
-// mayBeOld tells a founder of format 4 that an archive may have gone back. It would take zero for proof that it has not.
-const mayBeOld = 1
 
 // addresses are where servers have called from, by name, if their configs give other addresses.
 type addresses map[string][]string

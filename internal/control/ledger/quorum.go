@@ -7,7 +7,8 @@ import (
 	"baton.example/baton/internal/proto/format"
 )
 
-// quorumFormat is the first format whose members all keep to canShow. A member of format 4 shows a version after two receipts.
+// quorumFormat is the first format whose members all keep to canShow. A stopped cluster of format 4 may have shown
+// a version after two receipts.
 const quorumFormat = format.Five
 
 // electorate is the servers that note the version after a config.
@@ -19,7 +20,7 @@ type electorate struct {
 
 func electorateOf(c *config.Config) electorate {
 	e := electorate{voters: c.Voters()}
-	// A member of format 5 would start on the word of servers that are none of those.
+	// A stopped cluster of format 5 has shown no version on the word of those alone.
 	if excused := c.Excused(); len(excused) > 0 && c.Format >= format.Six {
 		e.staying = slices.DeleteFunc(slices.Clone(e.voters), func(s *config.Server) bool { return slices.Contains(excused, s.ID) })
 	}

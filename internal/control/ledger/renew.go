@@ -41,7 +41,7 @@ func (m *member) renewIfStale(s *session) error {
 		}
 		h := m.archive.contents().history
 		c = h.advance(c, h.version())
-		if c.Format < quorumFormat || !s.couldBeFounded(c) {
+		if !s.couldBeFounded(c) {
 			sleep(s.ctx, renewRetry)
 			continue
 		}

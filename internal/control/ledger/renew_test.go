@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/rpc"
 	"baton.example/baton/internal/store/keyfile"
 )
@@ -56,29 +54,4 @@ func TestAMemberThatCannotLeaveItsEpochHoldsUpNoOther(t *testing.T) {
 	p.stop(1, 2)
 	p.start(1, 2)
 	p.append(1)
-}
-
-func TestUpgradedMembersAnswerBesideAVersionThatWaitsInFormat4(t *testing.T) {
-	p := newPlane(t, 3)
-	p.format = format.Five - 1
-	p.run()
-	p.eventually("hearing every member's format", func() error {
-		p.append(1)
-		if s := p.leader().(*session); s.CommonFormat() < format.Five || uint64(p.config.Version) <= s.unannounced.Load() {
-			return errors.New("it has not")
-		}
-		return nil
-	})
-	for _, s := range p.servers[1:] {
-		s.stop()
-	}
-	p.eventually("answering beside the version", func() error {
-		s := p.leader().(*session)
-		_ = s.Append(p.config.Version+1, p.deltas[len(p.deltas)-1]) // too few servers note it
-		written, _, _ := s.head()
-		if latest, err := s.Latest(); err != nil || latest != p.config.Version || written <= latest {
-			return errors.Join(err, fmt.Errorf("the latest version is %d, with %d written and %d shown", latest, written, p.config.Version))
-		}
-		return nil
-	})
 }

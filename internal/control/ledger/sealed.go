@@ -2,10 +2,7 @@ package ledger
 
 import (
 	"bytes"
-	"sync"
 
-	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/seal"
 )
@@ -31,27 +28,6 @@ func openConfig(ring keyfile.Ring, stored []byte) ([]byte, error) {
 		return stored, nil
 	}
 	return ring.Open(useConfig, stored[len(sealedMark):])
-}
-
-// etcdSealer seals deltas once the config has format 5. Until then a member of 0.4.0 may have to read them.
-type etcdSealer struct {
-	mu     sync.Mutex
-	seals  bool
-	before *config.Config // the last that was too old
-}
-
-// storedForm takes the delta of version v, which follows a version of h.
-func (e *etcdSealer) storedForm(ring keyfile.Ring, h history, v config.Version, delta []byte) []byte {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if !e.seals {
-		e.before = h.advance(e.before, v-1)
-		if e.before.Format < format.Five {
-			return delta
-		}
-		e.seals, e.before = true, nil
-	}
-	return sealConfig(ring, delta)
 }
 
 // isPlain reports whether the member's directory may show a part of the config. A member that joins an epoch gets

@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/secret"
 )
@@ -47,19 +45,12 @@ func TestAnArchiveStaysSealedOrPlainThroughARotation(t *testing.T) {
 	}
 }
 
-func TestDeltasAreSealedOnceNoOldMemberMustReadThem(t *testing.T) {
-	both := must(secret.Generate().Extended())
-	h := history{Deltas: [][]byte{(&config.Delta{Format: format.Five - 1}).Encode(), (&config.Delta{Format: format.Five}).Encode()}}
-	sealer, delta := etcdSealer{before: &config.Config{}}, []byte("a new bucket")
-	for v := config.Version(1); v <= 3; v++ {
-		stored := sealer.storedForm(keyfile.RingOf(both, false), h, v, delta)
-		if bytes.Contains(stored, delta) != (v < 3) {
-			t.Errorf("version %d is stored as %q", v, stored)
-		}
-		for _, one := range both.All() {
-			if got, err := openConfig(keyfile.RingOf(one, false), stored); !bytes.Equal(got, delta) {
-				t.Errorf("version %d opens as %q, %v", v, got, err)
-			}
+func TestEitherSecretOpensASealedDelta(t *testing.T) {
+	both, delta := must(secret.Generate().Extended()), []byte("a new bucket")
+	stored := sealConfig(keyfile.RingOf(both, false), delta)
+	for _, one := range both.All() {
+		if got, err := openConfig(keyfile.RingOf(one, false), stored); !bytes.Equal(got, delta) || bytes.Contains(stored, delta) {
+			t.Errorf("%q opens as %q, %v", stored, got, err)
 		}
 	}
 }

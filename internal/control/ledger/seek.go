@@ -169,7 +169,7 @@ func (m *member) found(present, absent []answer[status]) error {
 	// An absent member gets an identity that never runs, and replaces it when it joins.
 	// The members start in turn, because an etcd that is starting makes the others' starts wait for it.
 	t := admission{Founding: true, Token: rand.Text(), Peers: m.Members, Origin: h.version(), History: h, Lost: lost}
-	t.Sealed, t.Unused = c.Version == 0 || c.Format >= format.Five, retiredBy(present, m.retired)
+	t.Sealed, t.Unused = true, retiredBy(present, m.retired)
 	if err := m.enter(present[own].value.Waiting, t); err != nil {
 		return err
 	}

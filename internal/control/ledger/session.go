@@ -33,7 +33,6 @@ const (
 const announceTimeout = time.Second
 
 // announcement is the version that a member has synced, and the last for which it has the servers' receipts, if any.
-// A member of format 4 writes and reads only the first.
 type announcement struct {
 	synced, noted config.Version
 	anyNoted      bool
@@ -84,7 +83,6 @@ type session struct {
 	net     wire.Network
 	log     *slog.Logger
 	archive *archive
-	sealer  etcdSealer
 	etcd    *embed.Etcd
 	client  *clientv3.Client
 	ctx     context.Context
@@ -95,9 +93,7 @@ type session struct {
 	allSealed     atomic.Bool                 // as admission.Sealed
 	unused        atomic.Pointer[[]clusterID] // as admission.Unused
 	ended         atomic.Pointer[time.Time]   // when ctx did
-	unannounced   atomic.Uint64               // the last config.Version that a member of format 4 may have shown
 	commonFormat  atomic.Uint32               // a format.Level, as of the last poll of the members
-	allAnnounce   atomic.Bool                 // no member shows a version without an announcement, as those of format 4 do
 	problem       atomic.Pointer[string]      // why a released version is not shown, if that has lasted
 
 	mu       sync.Mutex
@@ -133,12 +129,11 @@ func startSession(ctx context.Context, o *Options, net wire.Network, a *archive,
 	}
 	s := &session{
 		self: o.Self, members: o.Members, epoch: t.History.Epoch, origin: t.Origin, net: net, log: o.Log,
-		archive: a, sealer: etcdSealer{before: &config.Config{}}, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
+		archive: a, etcd: e, client: v3client.New(e.Server), changed: make(chan struct{}),
 	}
 	s.lost.Store(&t.Lost)
 	s.allSealed.Store(t.Sealed)
 	s.unused.Store(&t.Unused)
-	s.unannounced.Store(uint64(t.History.version() + 1))
 	s.moved.Store(&addresses{})
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	context.AfterFunc(s.ctx, func() { s.ended.Store(new(time.Now())) })

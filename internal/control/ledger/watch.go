@@ -19,11 +19,7 @@ func (m *member) watchEpoch(s *session) error {
 		s.promote()
 		established := s.current().anyReleased // before that, members that wait may yet enter
 		present, absent := m.poll()
-		common := commonFormat(present, absent)
-		if common < quorumFormat {
-			s.unannounced.Store(max(s.unannounced.Load(), uint64(m.archive.contents().version()+1)))
-		}
-		s.commonFormat.Store(uint32(common))
+		s.commonFormat.Store(uint32(commonFormat(present, absent)))
 		s.unused.Store(new(retiredBy(present, *s.unused.Load())))
 		s.polled.Store(&present)
 		moved := movedServers(present)

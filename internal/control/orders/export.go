@@ -9,7 +9,6 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -44,9 +43,6 @@ func ListRevoked(c *config.Config, query api.RevokedQuery) (*[]api.KeyToken, err
 // ImportBucket gives a bucket the settings that it lacks, unless they were removed here.
 // What it has is newer than any export. If the bucket is to be created first, the result says so.
 func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
-	if order.IsNew() && d.Config.Format < format.Five {
-		return nil, api.ErrTooNew
-	}
 	result, b := &api.Imported{}, d.Config.BucketNamed(order.Bucket)
 	if b == nil {
 		if d.Config.HasRemoved(config.WholeBucket, order.Bucket) {
@@ -104,7 +100,7 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 		}
 	}
 	if cors {
-		d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = order.Rules() })
+		d.Delta.ChangeOptions(b, config.ItsCORS, func(o *config.Options) { o.CORS = order.Rules() })
 	}
 	return result, d.importTagsAndAccess(b, order, takes)
 }

@@ -10,7 +10,6 @@ import (
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 // Draft is a draft with its parts for routes and for groups, since an order may concern both.
@@ -93,7 +92,7 @@ func (d *Draft) Undrain(order *api.Undrain) (*api.Undrain, error) {
 		}
 	}
 	for p := range d.Config.Plans() {
-		if p.Server == s.ID && p.Cancelled == nil && !p.Undone && d.Config.Format >= format.Six {
+		if p.Server == s.ID && p.Cancelled == nil && !p.Undone {
 			undone := *p
 			undone.Undone = true
 			d.Delta.PutPlans = append(d.Delta.PutPlans, undone)

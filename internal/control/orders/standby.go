@@ -7,7 +7,6 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 var errRoleChanged = errors.New("the cluster's role has been changed meanwhile")
@@ -30,18 +29,12 @@ func (d *Draft) Demote(order *api.RoleOrder) (*struct{}, error) {
 
 // sourceReign returns what the site is to know of its source's reign, once it has been told of one (rule S10).
 func (d *Draft) sourceReign(told uint32) uint32 {
-	if d.Config.Format < format.Six {
-		return 0
-	}
 	return max(d.Config.Site.SourceReign, told)
 }
 
 // Promote makes the cluster a primary.
 func (d *Draft) Promote(order *api.RoleOrder) (*struct{}, error) {
-	change := config.SiteChange{Following: d.Config.Site.Following}
-	if d.Config.Format >= format.Six {
-		change.Now = d.Now
-	}
+	change := config.SiteChange{Following: d.Config.Site.Following, Now: d.Now}
 	return &struct{}{}, d.setRole(order.RoleAt, change)
 }
 
@@ -52,8 +45,6 @@ func (d *Draft) setRole(seen config.Version, change config.SiteChange) error {
 		return nil
 	case site.RoleAt != seen:
 		return errRoleChanged
-	case d.Config.Format < format.Five:
-		return errors.New("a standby needs format 5: finish the upgrade first")
 	case !d.Timed || d.changesSite():
 		return core.ErrUnmeasured
 	}
@@ -122,7 +113,7 @@ func (d *Draft) CarryTeams(order *api.CarriedTeams) (*struct{}, error) {
 		d.Delta.Site.Calendar = c
 	}
 	for _, id := range order.Drop {
-		if k := d.Config.Key(id); k != nil && k.Role == config.NoRole && d.Config.Format >= format.Six {
+		if k := d.Config.Key(id); k != nil && k.Role == config.NoRole {
 			d.Delta.DropKeys = append(d.Delta.DropKeys, id)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -52,9 +51,6 @@ func (d *Draft) draftKey(order *api.CreateKey) (_ config.Key, err error) {
 	}
 	if err := order.Check(); err != nil {
 		return k, err
-	}
-	if order.IsNew() && d.Config.Format < format.Five {
-		return k, api.ErrTooNew
 	}
 	if k.Expires, err = order.ExpiresAt(d.Now); err != nil {
 		return k, err
@@ -146,10 +142,6 @@ func ListKeys(c *config.Config, query api.KeysQuery) (_ *api.KeysPage, err error
 			page.Next = k.ID.Token
 			break
 		}
-		if k.IsNarrowed() && query.Format < format.Five {
-			// Its export would hold a wider key.
-			return nil, errors.New("some keys have limits that this program does not know: upgrade it")
-		}
 		if k.Role == config.NoRole && (query.Name == "" || k.Name == query.Name) && (bucket == nil || k.RightOn(bucket) != config.NoRight) {
 			page.Keys, size = append(page.Keys, api.KeyOf(c, k)), size+1+len(k.Grants)
 		}
@@ -170,7 +162,7 @@ func (d *Draft) SetQuota(order *api.SetQuota) (*api.QuotaSet, error) {
 	}
 	version := d.Config.Version
 	if quota != old {
-		d.Delta.ChangeOptions(d.Config, b, config.ItsQuota, func(o *config.Options) { o.Quota = quota })
+		d.Delta.ChangeOptions(b, config.ItsQuota, func(o *config.Options) { o.Quota = quota })
 	}
 	if quota != old || quota != b.Quota {
 		version++

@@ -9,7 +9,6 @@ import (
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -52,7 +51,7 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 		return d.setOnce(b, req, d.setVersioning)
 	}
 	if req.Action == wire.EndRestore {
-		d.Delta.ChangeOptions(d.Config, b, config.NotExported, func(o *config.Options) { o.Restoring = false })
+		d.Delta.ChangeOptions(b, config.NotExported, func(o *config.Options) { o.Restoring = false })
 		return &wire.Reply{}
 	}
 	routes := OfBucket(d.Config, b)
@@ -176,14 +175,11 @@ func (d *Draft) setCORS(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
 	if d.Config.CheckBulk(&d.Delta, config.BulkOf(req.CORS)-config.BulkOf(b.CORS)) != nil {
 		return &wire.Reply{Status: wire.Full}
 	}
-	d.Delta.ChangeOptions(d.Config, b, config.ItsCORS, func(o *config.Options) { o.CORS = req.CORS })
+	d.Delta.ChangeOptions(b, config.ItsCORS, func(o *config.Options) { o.CORS = req.CORS })
 	return &wire.Reply{}
 }
 
 func (d *Draft) setLifecycle(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
-	if d.Config.Format < format.Five {
-		return &wire.Reply{Status: wire.Conflict}
-	}
 	if slices.ContainsFunc(req.Lifecycle, func(r config.LifecycleRule) bool { return !r.IsValid() }) {
 		return wire.Fail(errors.New("a lifecycle rule has a number that is out of range"))
 	}
@@ -223,7 +219,7 @@ func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Re
 	switch {
 	case req.Versioning != record.Enabled && req.Versioning != record.Suspended:
 		return wire.Fail(fmt.Errorf("unknown mode of versioning %d", req.Versioning))
-	case d.Config.Format < format.Five, migrating:
+	case migrating:
 		return &wire.Reply{Status: wire.Conflict}
 	case req.Versioning == b.Versioning:
 		return &wire.Reply{}
@@ -234,7 +230,7 @@ func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Re
 	case slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }):
 		return core.NotReady("the bucket's versioning cannot be changed until its handovers complete")
 	}
-	d.Delta.ChangeOptions(d.Config, b, config.NotExported, func(o *config.Options) { o.Versioning = req.Versioning })
+	d.Delta.ChangeOptions(b, config.NotExported, func(o *config.Options) { o.Versioning = req.Versioning })
 	d.renewAll(routes)
 	return &wire.Reply{}
 }
@@ -279,7 +275,7 @@ func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.R
 	d.created[name] = true
 	bucket := config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token, Tags: req.Tags}
 	bucket.Restoring = req.Action == wire.BeginRestore
-	if bucket.Restoring && d.Config.Format >= format.Five {
+	if bucket.Restoring {
 		bucket.Snapshot = req.Snapshot
 	}
 	d.Delta.CreateBuckets = append(d.Delta.CreateBuckets, bucket)

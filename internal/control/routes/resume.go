@@ -1,7 +1,6 @@
 package routes
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"baton.example/baton/internal/control/place"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 // A machine that has rebooted cannot prove that its disk was not put back to a snapshot. Beside an owner that is down,
@@ -67,10 +65,6 @@ func (d *Draft) Resume(order *api.Resume) (*api.Resumed, error) {
 			waiting, buckets = append(waiting, r), append(buckets, d.Config.Bucket(r.Span.Bucket).Name)
 		}
 	}
-	if len(waiting) > 0 && d.Config.Format < format.Five {
-		return nil, errors.New("the cluster's upgrade to format 5 has not ended: start the servers that are down, " +
-			"even with empty disks, or give them up with `baton salvage`")
-	}
 	if err := d.checkTrust(waiting); err != nil {
 		return nil, err
 	}
@@ -112,7 +106,7 @@ func (d *Draft) resume(r *config.Route) {
 // resumeUnasked resumes a route once none of its owners has booted or gone down for resume-after.
 func (d *Draft) resumeUnasked(r *config.Route) {
 	wait := d.Config.Settings.ResumeAfter
-	if wait == 0 || d.Config.Format < format.Five || !needsResume(d.Config, r, d.notDown) {
+	if wait == 0 || !needsResume(d.Config, r, d.notDown) {
 		return
 	}
 	var changed time.Duration

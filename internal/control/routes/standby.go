@@ -61,7 +61,7 @@ func (d *Draft) CarryBucket(from api.CarriedBucket) error {
 		}
 	}
 	d.Delta.ReplaceOptions(b, options)
-	if from.Removed != nil && d.Config.TakesRemovals() {
+	if from.Removed != nil && d.Config.RecordsRemovals() {
 		d.Delta.TakeRemovals = append(d.Delta.TakeRemovals, config.Removals{Bucket: b.Name, What: from.Removed})
 	}
 	return nil

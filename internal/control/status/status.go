@@ -55,7 +55,7 @@ func (v *View) QueryStatus(c *config.Config, query api.StatusQuery) (*api.Status
 func (v *View) Status(c *config.Config) *api.Status {
 	now := v.Time.Now()
 	s := &api.Status{Version: c.Version, Cluster: c.Cluster.Random, Time: now.Std(), Settings: c.Settings.Named(), Servers: []api.Server{}, Plans: []api.Plan{}}
-	s.Format, s.UnknownHosts = c.Format, v.UnknownHosts(c)
+	s.Format = c.Format
 	if frozen := v.Frozen.Load(); frozen != nil {
 		s.Frozen = *frozen
 	}

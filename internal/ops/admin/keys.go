@@ -16,23 +16,8 @@ func (c *Client) CreateKey(k api.CreateKey) (*api.Key, error) {
 	if err := k.Check(); err != nil {
 		return nil, Refusal(err.Error())
 	}
-	if err := c.checkFormat(k.IsNew()); err != nil {
-		return nil, err
-	}
 	k.Token = c.token(k.Token)
 	return call[api.Key](c, api.CommandCreateKey, k, patience)
-}
-
-// checkFormat keeps a new kind of order from an older controller, which would drop its limits.
-func (c *Client) checkFormat(orderIsNew bool) error {
-	if !orderIsNew {
-		return nil
-	}
-	status, err := c.Status()
-	if err == nil && status.Format < format.Five {
-		return Refusal(api.ErrTooNew.Error())
-	}
-	return err
 }
 
 // RevokeExpired revokes every key that has expired, and returns those. Servers refuse them already, so it asks none.

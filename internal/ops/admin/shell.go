@@ -63,7 +63,7 @@ func (s RestartShell) Restart(t api.Turn) error {
 }
 
 // Succeeded reports whether the command that was to stop a turn's boot has ended well on this machine.
-// A controller of 0.5.0 does not name that boot, so a receipt could be of any earlier redeploy.
+// A turn that 0.5.0 began does not name that boot, so a receipt could be of any earlier redeploy.
 // One reboot during a command may have been a power cut. Two in a row are what the command does.
 func (s RestartShell) Succeeded(t api.Turn) bool {
 	if t.Stopped == 0 {

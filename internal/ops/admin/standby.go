@@ -30,7 +30,7 @@ func (c *Client) Config() (*config.Config, error) {
 		}
 		if known.Version >= latest.Version {
 			c.known.Store(known)
-			return known, nil
+			return known, format.CheckCluster(known.Format)
 		}
 	}
 	return nil, errors.New("the controller does not send its config")
@@ -80,12 +80,6 @@ func give[Args any](c *Client, command string, args Args) error {
 
 // Demote makes the cluster a standby of source, unless its role has changed since its config own.
 func (c *Client) Demote(own, source *config.Config) error {
-	if source.Format < format.Five {
-		return errors.New("a standby's source needs format 5: finish its upgrade first")
-	}
-	if own.Format < format.Five { // its controller may not know the order
-		return errors.New("a standby needs format 5: finish the upgrade first")
-	}
 	following := config.Following{Source: source.Point(), Accepted: source.Version, SourceLed: !source.Site.Standby}
 	following.SourceReign = source.Site.Reign
 	if source.Site.Standby {

@@ -10,7 +10,6 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/s3"
 	"baton.example/baton/internal/sys/env"
@@ -107,11 +106,8 @@ func (t Teams) Export() (*api.Export, error) {
 	return export, err
 }
 
-// revoked lists the revoked keys. Until the cluster has format 5 it lists none, as the controller may not know how.
+// revoked lists the revoked keys.
 func (c *Client) revoked() (tokens []api.KeyToken, _ error) {
-	if status, err := c.Status(); err != nil || status.Format < format.Five {
-		return nil, err
-	}
 	for query := (api.RevokedQuery{}); ; query.After = tokens[len(tokens)-1] {
 		page, err := call[[]api.KeyToken](c, api.CommandRevoked, query, patience)
 		if err != nil || len(*page) == 0 {
@@ -126,11 +122,6 @@ func (c *Client) revoked() (tokens []api.KeyToken, _ error) {
 func (t Teams) Import(export *api.Export) (*api.Imported, error) {
 	garbled := export.TakeGarbledPolicies()
 	if err := t.check(export); err != nil {
-		return nil, err
-	}
-	isNew := func(k api.Key) bool { return (*api.ImportKey)(&k).Order().IsNew() }
-	anyNew := slices.ContainsFunc(export.Keys, isNew) || slices.ContainsFunc(export.Buckets, api.Bucket.IsNew)
-	if err := t.Client.checkFormat(anyNew); err != nil {
 		return nil, err
 	}
 	buckets := slices.DeleteFunc(slices.Clone(export.Buckets), func(b api.Bucket) bool { return export.Untouched[b.Bucket] })

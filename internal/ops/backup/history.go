@@ -119,5 +119,5 @@ func fetchExport(ctx context.Context, cluster *remote.Store) (_ *api.Export, err
 			return &export, nil
 		}
 	}
-	return nil, fmt.Errorf("no server exports the cluster's teams, as none of 0.4.0 does: %w", err)
+	return nil, fmt.Errorf("no server exports the cluster's teams: %w", err)
 }

@@ -39,13 +39,12 @@ type Attempt struct {
 	Cleared  config.Version
 	Resolved time.Time
 	Reopen   func() error
-	CanMend  bool
 }
 
 func (p Pair) attempt(ctx context.Context, j job) Attempt {
 	return Attempt{
 		Sites: overS3{p, ctx, j}, Runtime: env.Real(0), Release: j.Release, Break: j.Break, HasLost: j.HasLost,
-		OfSource: j.OfSource, Cleared: j.Cleared, Resolved: j.Resolved, Reopen: j.Reopen, CanMend: j.CanMend,
+		OfSource: j.OfSource, Cleared: j.Cleared, Resolved: j.Resolved, Reopen: j.Reopen,
 	}
 }
 

@@ -48,8 +48,6 @@ type job struct {
 	Cleared config.Version
 	// Reopen, when set, is called before the standby gives up versions that it will copy again (rule S7).
 	Reopen func() error
-	// CanMend says that all of the standby's servers know api.MendParam and record.Placing's Fills.
-	CanMend bool
 	// Inherited says that an earlier worker or try may have left an upload of the key open.
 	Inherited bool
 

@@ -5,7 +5,6 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 )
 
 // settleDoubt makes a doubt a break as soon as one partition has found a loss, and ends it once all have compared
@@ -24,8 +23,6 @@ func (s *Site) settleDoubt(v *view, all [partitions]summary) error {
 	case slices.ContainsFunc(all[:], foundLoss):
 		order.Broken = true
 	case slices.ContainsFunc(all[:], isBusy), len(v.Gone) > 0:
-		return nil
-	case v.Standby.Format < format.Six: // an older controller cannot end a doubt, so it lasts until the upgrade
 		return nil
 	default:
 		order.Cleared = v.breaks.Source

@@ -7,7 +7,6 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/abandon"
 )
@@ -22,8 +21,6 @@ func (t *teams) awaitsVersions(b, copied *config.Bucket) bool {
 	switch {
 	case b.Restoring || b.Snapshot == "":
 		return false
-	case b.Versioning == record.Unversioned && t.Standby.Format < format.Six:
-		return false // its servers would refuse the workers' deletes too
 	case copied.Snapshot != "": // so it has been given its settings
 		return copied.Restoring
 	}

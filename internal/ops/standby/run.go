@@ -16,7 +16,6 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/abandon"
 )
@@ -68,7 +67,7 @@ func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
 	release := func(present *record.Record) bool { return isReleased(present, v.released) }
 	return job{
 		Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: release, Break: v.lastBreak(), OfSource: v.Break,
-		Cleared: v.Standby.Site.Accepted, CanMend: v.Standby.Format >= format.Six,
+		Cleared: v.Standby.Site.Accepted,
 	}
 }
 

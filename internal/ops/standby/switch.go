@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/abandon"
 )
 
@@ -200,8 +199,6 @@ func (p Pair) maySwitch(ctx context.Context, from, to *config.Config) error {
 	switch sum := total(all, to); {
 	case err != nil:
 		return err
-	case to.Site.BreakOf(from) == config.Doubted && to.Format < format.Six:
-		return fmt.Errorf("%s cannot finish checking that %s has lost nothing: upgrade it first", p.To.Name, p.From.Name)
 	case to.Site.BreakOf(from) == config.Doubted:
 		return fmt.Errorf("the workers are still checking that %s has lost nothing: wait until its lag is a few seconds", p.From.Name)
 	case !to.Site.Trusts(from):

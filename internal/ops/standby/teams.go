@@ -11,7 +11,6 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -92,10 +91,8 @@ func (p Pair) carryTeams(ctx context.Context, last *teams) (*teams, error) {
 func (s *Site) carryBreak(source, own *config.Config) error {
 	d := &differences{CarriedTeams: orderFor(source, own)}
 	d.Broken = true
-	if own.Format >= format.Six { // an older controller would pass over them
-		d.findRevocations(source, own)
-		d.findEndedPolicies(source, own)
-	}
+	d.findRevocations(source, own)
+	d.findEndedPolicies(source, own)
 	if own.Site.SawBreak && d.bytes == 0 && d.Reign == 0 {
 		return nil
 	}
@@ -105,7 +102,7 @@ func (s *Site) carryBreak(source, own *config.Config) error {
 // orderFor begins an order with what the standby lacks of its source's reign and calendar (rule S10).
 func orderFor(source, own *config.Config) api.CarriedTeams {
 	order := api.CarriedTeams{Base: own.Site, Source: source.Point()}
-	if own.Format >= format.Six && own.Site.SourceReign < source.Site.Reign {
+	if own.Site.SourceReign < source.Site.Reign {
 		order.Reign = source.Site.Reign
 	}
 	if own.KeepsSourcesCalendar() && !reflect.DeepEqual(own.Calendar, source.Calendar) {
@@ -181,9 +178,6 @@ func (t *teams) mayCarry(id record.BucketID) bool {
 // sameTeams reports whether a later config of a standby has the teams of an earlier one, from the same history.
 func sameTeams(earlier, later *config.Config) bool {
 	a, b := earlier.Site, later.Site
-	if earlier.Format != later.Format { // it can now keep more of them
-		return false
-	}
 	return a.TeamsAt == b.TeamsAt && a.AcceptedAt == b.AcceptedAt && later.HasMarksOf(earlier.Point())
 }
 
@@ -202,21 +196,10 @@ func carriedOptions(b *config.Bucket) []byte {
 	return encoded
 }
 
-// inFormat5 returns a bucket without the parts of its rules that a controller of 0.5.0 would drop.
-// Its copy would otherwise differ for ever.
-func inFormat5(b *config.Bucket) *config.Bucket {
-	old := *b
-	old.RulesOffset, old.Lifecycle = 0, slices.Clone(b.Lifecycle)
-	for i := range old.Lifecycle {
-		old.Lifecycle[i].Spelling = 0
-	}
-	return &old
-}
-
 // removalsToCarry returns nil unless a restore has created the bucket. Its snapshot's settings can then be imported
 // at either site, which must know the same removals.
 func (t *teams) removalsToCarry(b *config.Bucket) []config.Removable {
-	if b.Snapshot == "" || !t.Standby.TakesRemovals() {
+	if b.Snapshot == "" || !t.Standby.RecordsRemovals() {
 		return nil
 	}
 	return t.Source.RemovalsOf(b.Name)
@@ -233,9 +216,6 @@ func (t *teams) matchBuckets(d *differences) {
 		matches := isCopy(copied, b)
 		if matches && t.awaitsVersions(b, copied) {
 			b, t.EndedRestores = stillRestoring(b), append(t.EndedRestores, b.ID)
-		}
-		if t.Standby.Format < format.Six {
-			b = inFormat5(b)
 		}
 		options := carriedOptions(b)
 		removed := t.removalsToCarry(b)
@@ -278,12 +258,8 @@ func (d *differences) findRevocations(source, own *config.Config) {
 // findLostKeys drops the keys that the source lacks with no revocation. An import may yet bring them back there.
 func (d *differences) findLostKeys(source, own *config.Config) {
 	for k := range own.KeysFrom(0) {
-		switch {
-		case k.Role != config.NoRole || source.Key(k.ID) != nil || source.HasRevoked(k.ID) || !d.fits(0):
-		case own.Format >= format.Six:
+		if k.Role == config.NoRole && source.Key(k.ID) == nil && !source.HasRevoked(k.ID) && d.fits(0) {
 			d.Drop = append(d.Drop, k.ID)
-		default:
-			d.Revoke = append(d.Revoke, k.ID.Token)
 		}
 	}
 }

@@ -21,9 +21,6 @@ type sourceTenures struct {
 
 // tenureOfNext returns the Placing's Tenure for an original that goes on top of the slot's head.
 func (c *versionCopy) tenureOfNext(original *record.Record) record.Tenure {
-	if !c.CanMend { // servers of format 5 cannot read it
-		return record.Tenure{}
-	}
 	t := original.ForCopy()
 	t.Born, t.Until = c.ofHead.Born, c.untilOf(&c.slot.Present)
 	c.last = *original

@@ -57,7 +57,7 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 	if a.showsLoss(&slot.Present, &head.Record) {
 		return errKept
 	}
-	c.State, c.Intact, c.Released, c.CanFill = head.Record.State(), head.Intact, c.isReleased, a.CanMend
+	c.State, c.Intact, c.Released = head.Record.State(), head.Intact, c.isReleased
 	if c.State != (record.Source{}) && c.State == slot.Present.State() && c.isUndamaged() {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (a Attempt) copyVersions(slot *remote.Slot) error {
 func (c *versionCopy) mendLost() error {
 	lost := map[record.Ballot]*record.Listed{}
 	for i, v := range c.Have {
-		if c.CanMend && v.Lost && v.ID != c.slot.Present.VersionID() {
+		if v.Lost && v.ID != c.slot.Present.VersionID() {
 			lost[v.Source.Origin] = &c.Have[i]
 		}
 	}
@@ -399,7 +399,7 @@ func (c *versionCopy) edit(edit api.VersionEdit) error {
 		return err
 	}
 	edit.Placing.CopiedAfter = uint64(c.Break)
-	if !edit.Placing.CopyOf.IsZero() && c.CanMend { // the two heads then have the same version
+	if !edit.Placing.CopyOf.IsZero() { // the two heads then have the same version
 		edit.Placing.Tenure = c.ofHead
 	}
 	origin, err := c.Edit(c.slot, edit)

@@ -30,7 +30,7 @@ const PresentParam = "x-baton-present"
 const (
 	// BucketIDParam has the id of the only bucket that a worker's DeleteBucket may delete.
 	BucketIDParam = "x-baton-bucket-id"
-	// MendParam has a copy mend the noncurrent version with that id of the standby's own. It needs format 6.
+	// MendParam has a copy mend the noncurrent version with that id of the standby's own.
 	MendParam = "x-baton-mend"
 	// IntactHeader comes with an original, and says whether the source's history is intact.
 	IntactHeader = "X-Baton-Intact"

@@ -12,7 +12,6 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
-	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -102,20 +101,6 @@ func (k *CreateKey) ExpiresAt(now config.Time) (config.Time, error) {
 	return config.TimeOf(at), nil
 }
 
-// IsNew reports whether the order has a part that programs before format 5 would ignore.
-func (k *CreateKey) IsNew() bool {
-	return k.Gateway || k.NoDestroy || k.Prefix != nil || k.Expires != nil
-}
-
-// IsNew reports whether the bucket has a setting that format 4 cannot hold.
-func (b Bucket) IsNew() bool {
-	return b.Tags != "" || b.Policy != "" || b.PublicBlock != nil || len(b.Lifecycle) > 0 || b.Versioning != record.Unversioned
-}
-
-// ErrTooNew refuses an order that IsNew.
-var ErrTooNew = errors.New("keys with --gateway, --no-destroy, --prefix or --expires, and buckets' tags, " +
-	"versioning, lifecycle rules and public access, need format 5: finish the upgrade first")
-
 // Arguments implements Logged.
 func (k *CreateKey) Arguments() (string, bool) {
 	return k.Name + flagText("admin", k.Admin) + flagText("read-all", k.ReadAll) + flagText("gateway", k.Gateway) +
@@ -171,7 +156,7 @@ type KeysQuery struct {
 	Bucket string `json:"bucket,omitempty"` // those that can read it
 	From   uint64 `json:"from,omitempty"`   // the Next of the page before
 	Only   bool   `json:"only,omitempty"`   // no key but the one at From
-	// Format is the newest that the asker knows. One before format 5 sends none.
+	// Format is the newest that the asker knows. A controller of 0.6.0 shows narrowed keys to no other.
 	Format format.Level `json:"format,omitempty"`
 }
 

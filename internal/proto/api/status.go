@@ -46,8 +46,6 @@ type Status struct {
 	FormerTrust time.Duration `json:"former_trust_ns,omitempty"`
 	// Unanswered is about the query's roll call, if it has one.
 	Unanswered Unanswered `json:"unanswered,omitzero"`
-	// UnknownHosts keep the format from rising: clients use them, and they are under none of the cluster's domains.
-	UnknownHosts []string `json:"unknown_hosts,omitempty"`
 	// Departed are the servers that Servers leaves out, since they hold nothing any more and have stopped.
 	Departed []Departed `json:"departed,omitempty"`
 	// Lost counts the files that a read or an audit has found lost, and that have not been deleted or replaced since.

@@ -25,7 +25,7 @@ func (c *Config) BreakAfter(v Version) Break {
 	switch {
 	case c.Site.BrokenAt <= v:
 		return Unbroken
-	case c.Format >= format.Six && c.Site.LostAt <= v:
+	case c.Site.LostAt <= v:
 		return Doubted
 	}
 	return Broken

@@ -25,7 +25,7 @@ func full(t *testing.T) *Config {
 		Spend:    []Token{1}, Calls: []BucketCall{CallOn("a", 1)}, Changes: []Change{{Order: "an order"}},
 		Site: &SiteChange{true, Following{Point{2, 3, Hash{4}, 5}, 6, 7, true, true, 0}, 0, nil},
 	}
-	d.ChangeOptions(c, c.Bucket(1), ItsCORS, func(o *Options) { o.CORS = []CORSRule{{ID: "rule"}} })
+	d.ChangeOptions(c.Bucket(1), ItsCORS, func(o *Options) { o.CORS = []CORSRule{{ID: "rule"}} })
 	c = apply(t, c, d)
 	c.forgotRevoked = true // which takes more revocations than a test has time for
 	c.Encrypted = true

@@ -95,9 +95,6 @@ type Key struct {
 // HasExpired goes by the cluster's time, which can jump. So an expired key stays in the config until it is revoked.
 func (k *Key) HasExpired(now Time) bool { return k.Expires != 0 && now >= k.Expires }
 
-// IsNarrowed reports whether the key has a limit that programs before format 5 do not know.
-func (k *Key) IsNarrowed() bool { return k.NoDestroy || k.Prefix != "" || k.Expires != 0 }
-
 // Role is what a credential may do with the cluster. Each includes those before it.
 type Role uint8
 

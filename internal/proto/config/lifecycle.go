@@ -2,8 +2,6 @@ package config
 
 import (
 	"slices"
-
-	"baton.example/baton/internal/proto/format"
 )
 
 //msgp:vartuple LifecycleRule
@@ -54,10 +52,10 @@ func HasDate(rules []LifecycleRule) bool {
 // SetLifecycle adds a bucket's new rules to a delta that is to follow c. If any has a Date, now is the cluster's time.
 func (d *Delta) SetLifecycle(c *Config, b *Bucket, rules []LifecycleRule, now Time) {
 	var offset Time
-	if HasDate(rules) && c.Format >= format.Six && c.Calendar != nil {
+	if HasDate(rules) && c.Calendar != nil {
 		offset = now - Time(c.Calendar.Counted)
 	}
-	d.ChangeOptions(c, b, ItsLifecycle, func(o *Options) { o.Lifecycle, o.RulesOffset = rules, offset })
+	d.ChangeOptions(b, ItsLifecycle, func(o *Options) { o.Lifecycle, o.RulesOffset = rules, offset })
 }
 
 // BulkOfLifecycle returns what lifecycle rules add to a config's.

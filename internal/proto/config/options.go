@@ -74,21 +74,17 @@ func (d *Delta) OptionsOf(b *Bucket) Options {
 			return change.Options
 		}
 	}
-	return d.optionsInFormat4(b)
+	return b.Options
 }
 
 // ChangeOptions adds a change of one option to a delta that is to follow c.
-func (d *Delta) ChangeOptions(c *Config, b *Bucket, of Removable, set func(*Options)) {
+func (d *Delta) ChangeOptions(b *Bucket, of Removable, set func(*Options)) {
 	change := OptionsChange{Bucket: b.ID, Options: d.OptionsOf(b), Of: of}
 	set(&change.Options)
-	if c.Format < format.Five {
-		d.changeInFormat4(change)
-		return
-	}
 	d.Options = append(d.Options, change)
 }
 
-// ReplaceOptions adds a change of all of a bucket's options, in format 5. Those that it loses count as removed.
+// ReplaceOptions adds a change of all of a bucket's options. Those that it loses count as removed.
 func (d *Delta) ReplaceOptions(b *Bucket, o Options) {
 	d.Options = append(d.Options, OptionsChange{Bucket: b.ID, Options: o, Of: WholeBucket})
 	for _, what := range []Removable{ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock} {

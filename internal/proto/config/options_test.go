@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
 )
 
 func TestChangesOfOptionsAddUpInEitherFormat(t *testing.T) {
@@ -15,13 +16,13 @@ func TestChangesOfOptionsAddUpInEitherFormat(t *testing.T) {
 		})
 		want := Options{Quota: Quota{Bytes: 1, Files: 2}, CORS: []CORSRule{{ID: "rule"}}}
 		var d Delta
-		d.ChangeOptions(c, c.Bucket(1), ItsQuota, func(o *Options) { o.Quota.Bytes = 1 })
-		d.ChangeOptions(c, c.Bucket(1), ItsCORS, func(o *Options) { o.CORS = want.CORS })
-		d.ChangeOptions(c, c.Bucket(2), ItsCORS, func(o *Options) { o.CORS = nil })
-		d.ChangeOptions(c, c.Bucket(1), NotExported, func(o *Options) { o.Restoring = false })
-		d.ChangeOptions(c, c.Bucket(1), ItsQuota, func(o *Options) { o.Quota.Files = 2 })
-		if isNew := len(d.Options) > 0; isNew != (level == format.Five) {
-			t.Errorf("in format %d the delta is %+v", level, d)
+		d.ChangeOptions(c.Bucket(1), ItsQuota, func(o *Options) { o.Quota.Bytes = 1 })
+		d.ChangeOptions(c.Bucket(1), ItsCORS, func(o *Options) { o.CORS = want.CORS })
+		d.ChangeOptions(c.Bucket(2), ItsCORS, func(o *Options) { o.CORS = nil })
+		d.ChangeOptions(c.Bucket(1), NotExported, func(o *Options) { o.Restoring = false })
+		d.ChangeOptions(c.Bucket(1), ItsQuota, func(o *Options) { o.Quota.Files = 2 })
+		if level < format.Five { // as that format stored it
+			d = Delta{Quotas: []QuotaChange{{1, want.Quota}}, CORS: []CORSChange{{1, want.CORS}, {2, nil}}, EndRestores: []record.BucketID{1}}
 		}
 		c = apply(t, c, d)
 		if got := c.Bucket(1).Options; !reflect.DeepEqual(got, want) {

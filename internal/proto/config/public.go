@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"baton.example/baton/internal/proto/bucketpolicy"
-	"baton.example/baton/internal/proto/format"
 )
 
 //msgp:vartuple Policy PublicBlock
@@ -61,9 +60,6 @@ func (o *Options) Take(what Removable, from *Options) error {
 
 // TakeOption adds a Take to a delta that is to follow c.
 func (d *Delta) TakeOption(c *Config, b *Bucket, what Removable, from *Options) error {
-	if c.Format < format.Five {
-		return errors.New("a bucket's " + string(what) + " can be set only at format 5: finish the upgrade first")
-	}
 	options := d.OptionsOf(b)
 	before := options.Bulk()
 	if err := options.Take(what, from); err != nil {
@@ -72,6 +68,6 @@ func (d *Delta) TakeOption(c *Config, b *Bucket, what Removable, from *Options) 
 	if err := c.CheckBulk(d, options.Bulk()-before); err != nil {
 		return err
 	}
-	d.ChangeOptions(c, b, what, func(o *Options) { *o = options })
+	d.ChangeOptions(b, what, func(o *Options) { *o = options })
 	return nil
 }

@@ -44,9 +44,6 @@ func (c *Config) RemovalsOf(bucket string) []Removable {
 	})
 }
 
-// TakesRemovals reports whether a standby can replace a bucket's removals by its source's.
-func (c *Config) TakesRemovals() bool { return c.Format >= format.Six && c.RecordsRemovals() }
-
 func (e *editor) takeRemovals(r Removals) error {
 	for _, what := range everyRemovable() {
 		if slices.Contains(r.What, what) {
@@ -75,7 +72,7 @@ type Term string
 
 // Term returns the present one. Whatever an export of it has, and has been removed since, was removed at this site.
 func (c *Config) Term() Term {
-	if c.Format < format.Six || c.Site.Standby || c.Site.RoleAt == 0 {
+	if c.Site.Standby || c.Site.RoleAt == 0 {
 		return ""
 	}
 	return Term(fmt.Sprint(c.Cluster.Random, "-", c.Site.RoleAt))

@@ -63,7 +63,7 @@ func TestARemovalOutlastsARestoreOfFormat5(t *testing.T) {
 	apply(Delta{CreateBuckets: []NewBucket{{Name: "ink", Owners: owners}, {Name: "paper", Owners: owners}}})
 	for _, rules := range [][]LifecycleRule{{{}}, nil} {
 		var d Delta
-		d.ChangeOptions(c, c.BucketNamed("ink"), ItsLifecycle, func(o *Options) { o.Lifecycle = rules })
+		d.ChangeOptions(c.BucketNamed("ink"), ItsLifecycle, func(o *Options) { o.Lifecycle = rules })
 		apply(d)
 	}
 	if !c.HasRemoved(ItsLifecycle, "ink") {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/sys/typed"
 )
 
@@ -129,14 +128,6 @@ func (s Settings) check() error { return s.spelledOut().checkRanges() }
 func (s Settings) spelledOut() Settings {
 	s.EraseWithin, s.CodeAfter, s.StandInAfter = s.EraseDeadline(), s.CodingAge(), s.StandInWait()
 	s.LifecycleDay = s.DayLength()
-	return s
-}
-
-// At returns the settings that a config of that format can hold.
-func (s Settings) At(level format.Level) Settings {
-	if level < format.Five {
-		s.StandInAfter, s.ResumeAfter, s.LifecycleDay = 0, 0, 0
-	}
 	return s
 }
 

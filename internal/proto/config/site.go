@@ -93,7 +93,7 @@ type SiteChange struct {
 }
 
 // KeepsSourcesCalendar reports whether the site's files are dated by another site's clocks, which its own do not age.
-func (c *Config) KeepsSourcesCalendar() bool { return c.Site.Standby && c.Format >= format.Six }
+func (c *Config) KeepsSourcesCalendar() bool { return c.Site.Standby }
 
 // RoleHasSettled reports whether no request can be answered any more in the cluster's former role.
 func (c *Config) RoleHasSettled() bool {

@@ -24,7 +24,7 @@ type Receipt struct {
 	Epoch   uint64
 	Version config.Version
 	List    List
-	// Server names who answers with the receipt, so that none counts for another whose address it has. Format 4 names nobody.
+	// Server names who answers with the receipt, so that none counts for another whose address it has.
 	Server string `json:",omitempty"`
 }
 

@@ -30,7 +30,7 @@ const (
 	// OldestPeer is the lowest level to which this program can confine what it sends and writes. A controller raises
 	// a cluster to it with its first write, and no server boots before that. So no other code meets a lower level,
 	// except that which replays stored changes of the config.
-	OldestPeer Level = 4
+	OldestPeer Level = 6
 	// Newest is the highest level that this program understands.
 	Newest Level = 6
 )
@@ -61,7 +61,7 @@ func (r Range) String() string {
 const (
 	runNewer = "run a newer Baton"
 	bridge   = "either stop every process and start them all with this program, " +
-		"or first roll out 0.4.0 (commit f375ef6) until baton status shows format 4"
+		"or first roll out the releases up to 0.6.0 (commit a6fdd5b9), until baton status shows format 6"
 )
 
 // Check returns ErrUnsupported, with what an operator can do, unless this program opens stored data of that level.

@@ -3,10 +3,7 @@ package record
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
-
-	"baton.example/baton/internal/proto/format"
 )
 
 //msgp:vartuple Claim
@@ -38,7 +35,7 @@ type UploadState struct {
 // Claimed reports whether a Complete holds the upload.
 func (s UploadState) Claimed() bool { return !s.Ended && s.ETag != "" }
 
-// Before format 5 a claim is kept in the record's Meta. The ETag is the claim's, after a mark if it is fenced.
+// Before format 5 a claim was kept in the record's Meta. The ETag is the claim's, after a mark if it is fenced.
 // First is in a last header, unless it is zero.
 const (
 	oldFenceMark   = FirstInternal
@@ -65,23 +62,11 @@ func UploadStateOf(r *Record) UploadState {
 	return s
 }
 
-// Record returns a value that says s to every server of a cluster with the given format.
-func (s UploadState) Record(level format.Level) Record {
+// Record returns a value that says s.
+func (s UploadState) Record() Record {
 	r := Record{Live: !s.Ended, Meta: Meta{Headers: s.Headers}}
-	if s.ETag == "" {
-		return r
-	}
-	if level >= format.Five {
+	if s.ETag != "" {
 		r.Claim = &s.Claim
-		return r
-	}
-	r.Meta.ETag = s.ETag
-	if s.Fenced {
-		r.Meta.ETag = oldFenceMark + s.ETag
-	}
-	if b := s.First; !b.IsZero() {
-		first := Header{Name: oldFirstHeader, Value: fmt.Sprintf(oldFirstLayout, b.Window, b.Counter, b.Write, b.Attempt)}
-		r.Meta.Headers = append(slices.Clip(s.Headers), first)
 	}
 	return r
 }

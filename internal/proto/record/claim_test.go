@@ -3,8 +3,6 @@ package record
 import (
 	"reflect"
 	"testing"
-
-	"baton.example/baton/internal/proto/format"
 )
 
 func TestAnUploadsStateSurvivesEitherFormat(t *testing.T) {
@@ -13,7 +11,7 @@ func TestAnUploadsStateSurvivesEitherFormat(t *testing.T) {
 	withFirst := []Header{own[0], {"\xffclaimed", "1.2a.3.4"}}
 	for name, test := range map[string]struct {
 		state UploadState
-		old   Meta // what a program of format 4 writes and reads
+		old   Meta // what format 4 stored
 	}{
 		"open":    {UploadState{Headers: own}, Meta{Headers: own}},
 		"claimed": {UploadState{Claim: Claim{ETag: "e"}, Headers: own}, Meta{ETag: "e", Headers: own}},
@@ -23,10 +21,7 @@ func TestAnUploadsStateSurvivesEitherFormat(t *testing.T) {
 		"aborted": {UploadState{Ended: true}, Meta{}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			old, typed := test.state.Record(format.Five-1), test.state.Record(format.Five)
-			if old.Claim != nil || !reflect.DeepEqual(old.Meta, test.old) {
-				t.Errorf("format 4 has %+v", old)
-			}
+			old, typed := Record{Live: !test.state.Ended, Meta: test.old}, test.state.Record()
 			if !reflect.DeepEqual(typed.Meta, Meta{Headers: test.state.Headers}) {
 				t.Errorf("format 5 hides something in %+v", typed.Meta)
 			}

@@ -74,8 +74,6 @@ type Histories struct {
 	Intact bool
 	// Released reports whether an operator has let one of the standby's versions go.
 	Released func(Listed) bool
-	// CanFill says that the standby takes a version beneath newer ones, as it does from format 6.
-	CanFill bool
 }
 
 // VersionPlan has the steps that make a standby's key equal to its source's, in their order. Each list is oldest first.
@@ -83,7 +81,7 @@ type VersionPlan struct {
 	// Retag has the source's versions under the standby's ids.
 	Retag []Listed
 	// Clear has the versions that are copied again, and a null version that makes way for another.
-	// Without CanFill it has all that are newer than a missing one. Only a loss or a fail-back needs either.
+	// If a hole cannot be filled, it has all that are newer. Only a loss or a fail-back needs either.
 	Clear []Listed
 	// Fill has the missing versions that go beneath newer ones.
 	Fill   []Hole
@@ -138,7 +136,7 @@ func (h *Histories) Plan() (p VersionPlan) {
 		case held[v.Source.Origin], v.Lost && v.Date() < newest:
 		case v.Date() <= pinned:
 			p.Kept = true
-		case h.CanFill && p.fill(h.Have, h.Want[i:], held):
+		case p.fill(h.Have, h.Want[i:], held):
 			return p
 		default:
 			isOlder := func(other Listed) bool { return other.Date() < v.Date() }

@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Histories) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 4
 	// string "Have"
-	o = append(o, 0x85, 0xa4, 0x48, 0x61, 0x76, 0x65)
+	o = append(o, 0x84, 0xa4, 0x48, 0x61, 0x76, 0x65)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Have)))
 	for za0001 := range z.Have {
 		o, err = z.Have[za0001].MarshalMsg(o)
@@ -43,9 +43,6 @@ func (z *Histories) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Intact"
 	o = append(o, 0xa6, 0x49, 0x6e, 0x74, 0x61, 0x63, 0x74)
 	o = msgp.AppendBool(o, z.Intact)
-	// string "CanFill"
-	o = append(o, 0xa7, 0x43, 0x61, 0x6e, 0x46, 0x69, 0x6c, 0x6c)
-	o = msgp.AppendBool(o, z.CanFill)
 	return
 }
 
@@ -155,12 +152,6 @@ func (z *Histories) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Intact")
 				return
 			}
-		case "CanFill":
-			z.CanFill, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CanFill")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -183,7 +174,7 @@ func (z *Histories) Msgsize() (s int) {
 	for za0002 := range z.Want {
 		s += z.Want[za0002].Msgsize()
 	}
-	s += 6 + 1 + z.State.Origin.Msgsize() + msgp.Uint64Size + 7 + msgp.BoolSize + 8 + msgp.BoolSize
+	s += 6 + 1 + z.State.Origin.Msgsize() + msgp.Uint64Size + 7 + msgp.BoolSize
 	return
 }
 

@@ -43,13 +43,13 @@ func TestThePlanForAStandbysVersions(t *testing.T) {
 		{name: "new and removed", standby: "1 2", source: "2 3 4", want: "add3 add4 remove1"},
 		{name: "newer ones flow after a break", standby: "1 2", source: "1 3", broken: true, want: "add3 kept"},
 		{name: "later than the source's head", standby: "1 9", source: "1 3", want: "kept"},
-		{name: "later, and released", standby: "1 9", source: "1 3", released: true, want: "clear9 add3"},
-		{name: "a hole", standby: "1 3", source: "1 2 3", want: "clear3 add2 add3"},
+		{name: "later, and released", standby: "1 9", source: "1 3", released: true, want: "fill3 remove9"},
+		{name: "a hole", standby: "1 3", source: "1 2 3", want: "fill2"},
 		{name: "a hole after a break", standby: "1 3", source: "1 2 3 4", broken: true, want: "add4 kept"},
 		{name: "a hole below the only good copy", standby: "1 3", source: "1 2 3L", want: "kept"},
 		{name: "a hole for lost bytes", standby: "1 3", source: "1 2L 3 4", want: "add4"},
 		{name: "a lost current copy", standby: "1 2L", source: "1 2", want: "clear2 add2"},
-		{name: "a lost older copy", standby: "1 2L 3", source: "1 2 3", want: "clear2 clear3 add2 add3"},
+		{name: "a lost older copy", standby: "1 2L 3", source: "1 2 3", want: "clear2 fill2"},
 		{name: "each site has lost one", standby: "1L 2", source: "1 2L", want: "kept"},
 		{name: "lost at both", standby: "1 2L", source: "1 2L"},
 		{name: "new tags", standby: "1 2", source: "1t 2", want: "tag1"},
@@ -66,7 +66,7 @@ func TestThePlanForAStandbysVersions(t *testing.T) {
 	}
 }
 
-func TestAPlanThatCanFillClearsNoVersionForAnother(t *testing.T) {
+func TestAPlanClearsNoVersionForAnother(t *testing.T) {
 	for _, c := range []struct{ standby, source, want string }{
 		{"1 2", "2 3 4", "add3 add4 remove1"},
 		{"1 4", "1 2 3 4 5", "fill2 fill3 add5"},
@@ -78,7 +78,7 @@ func TestAPlanThatCanFillClearsNoVersionForAnother(t *testing.T) {
 		{"1n", "2n", "add2 remove1"},
 	} {
 		h := Histories{
-			Have: listed(c.standby), Want: listed(c.source), State: listed("5")[0].Source, Intact: true, CanFill: true,
+			Have: listed(c.standby), Want: listed(c.source), State: listed("5")[0].Source, Intact: true,
 			Released: func(Listed) bool { return true },
 		}
 		plan := h.Plan()

@@ -7,7 +7,7 @@ import (
 
 //msgp:vartuple PieceHead
 
-// These requests carry many pieces of one group in a message. They are sent from format 5 on.
+// These requests carry many pieces of one group in a message.
 
 // A batch has at most BatchPieces pieces, of BatchBytes together. So a batch holds a link no longer than one large
 // copy.

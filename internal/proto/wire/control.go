@@ -32,7 +32,7 @@ type WatchReply struct {
 // A server also answers, as Version, with the newest config that it has seen that server have.
 type Witness struct {
 	Server config.ServerID
-	// Keep, from format 6, has the receiver save the request's own stamp, so that it still knows of it after a power cut.
+	// Keep has the receiver save the request's own stamp, so that it still knows of it after a power cut.
 	Keep bool `msg:",omitempty"`
 }
 
@@ -41,7 +41,7 @@ type Witness struct {
 type Register struct {
 	Boot     config.Boot
 	Previous config.Version
-	// Restored, from format 6, says that a plain server of an encrypted cluster has records from before the encryption.
+	// Restored says that a plain server of an encrypted cluster has records from before the encryption.
 	Restored bool `msg:",omitempty"`
 }
 
@@ -80,7 +80,7 @@ type Report struct {
 	Heard []config.ServerID `msg:",omitempty"`
 	// Unreached are the servers that have owed it an answer for UnreachedAfter, though the controller does not call them down.
 	Unreached []config.ServerID `msg:",omitempty"`
-	// Refuting, from format 6, are the positions that it has saved for others, and that their disks in doubt fall short of.
+	// Refuting are the positions that it has saved for others, and that their disks in doubt fall short of.
 	Refuting []Sender `msg:",omitempty"`
 }
 
@@ -187,9 +187,9 @@ const (
 	// SetVersioning renews each of the bucket's routes in a mode. It answers Conflict if the cluster cannot yet.
 	SetVersioning
 	SetLifecycle
-	// SetOption is as config.Options.Take. It is from format 5.
+	// SetOption is as config.Options.Take.
 	SetOption
-	// RenewRoutes names no bucket. It asks for new floors ahead of their time (rules F5 and Q5), and is from format 5.
+	// RenewRoutes names no bucket. It asks for new floors ahead of their time (rules F5 and Q5).
 	RenewRoutes
 )
 
@@ -218,11 +218,11 @@ type BucketChange struct {
 	// These come with SetOption.
 	Option config.Removable `msg:",omitempty"`
 	From   *config.Options  `msg:",omitempty"`
-	// Tags come with CreateBucket, from format 5.
+	// Tags come with CreateBucket.
 	Tags record.Tags `msg:",omitzero"`
 	// Floors come with RenewRoutes: each route, with the floor that it is to leave behind.
 	Floors []config.Progress `msg:",omitempty"`
-	// Awaited comes with RenewRoutes, from format 6. Writes are waiting, so a plan that is near is no reason to do without.
+	// Awaited comes with RenewRoutes. Writes are waiting, so a plan that is near is no reason to do without.
 	Awaited bool `msg:",omitempty"`
 }
 

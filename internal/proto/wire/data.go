@@ -34,7 +34,7 @@ type Query struct {
 	// KnowsEarlier says that the write has kept the Rival which it heard as it announced its ballot, or is announcing
 	// it now. Rival may then leave out what cannot share the second of a new ballot. Otherwise it can be too high.
 	KnowsEarlier bool
-	// Bid may come with Turn. A program of format 4 ignores it.
+	// Bid may come with Turn.
 	Bid *Bid
 	// Carry includes the rows that a head carries.
 	Carry bool

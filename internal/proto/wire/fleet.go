@@ -24,7 +24,6 @@ type ShardRoom struct {
 }
 
 // PingFor asks the receiver to ping some servers that do not answer the sender. Has says which of them answered soon.
-// It needs format 6.
 type PingFor struct {
 	Servers []config.ServerID
 }

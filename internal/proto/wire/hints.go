@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// Hints asks a server for the hints that its change log has after a cursor. It is from format 5.
+// Hints asks a server for the hints that its change log has after a cursor.
 type Hints struct {
 	Config config.Version // the server must have it
 	Scope  record.Scope

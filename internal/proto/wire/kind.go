@@ -21,11 +21,9 @@ const (
 	KindCollect
 	KindPing
 	KindLocate
-	KindMeasure
 	KindTally
 	KindCount
 	KindChanges
-	KindOldHold
 	KindCover
 	KindAskTime
 	KindPingFor
@@ -95,11 +93,9 @@ var kinds = [kindCount]traits{
 	KindCollect:    {name: "Collect", bulk: true},
 	KindPing:       {name: "Ping"},
 	KindLocate:     {name: "Locate"},
-	KindMeasure:    {name: "Measure"},
 	KindTally:      {name: "Tally"},
 	KindCount:      {name: "Count"},
 	KindChanges:    {name: "Changes"},
-	KindOldHold:    {name: "OldHold"},
 	KindCover:      {name: "Cover", bulk: true},
 	KindAskTime:    {name: "AskTime", prompt: true},
 	KindPingFor:    {name: "PingFor"},
@@ -185,16 +181,12 @@ func (r *Request) Kind() Kind {
 		return KindPing
 	case r.Locate != nil:
 		return KindLocate
-	case r.Count != nil: // it may come with a Measure, for a program of format 4
+	case r.Count != nil:
 		return KindCount
 	case r.Changes != nil:
 		return KindChanges
-	case r.Measure != nil:
-		return KindMeasure
 	case r.Tally != nil:
 		return KindTally
-	case r.OldHold != nil:
-		return KindOldHold
 	case r.Cover != nil:
 		return KindCover
 	case r.AskTime != nil:

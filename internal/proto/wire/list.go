@@ -18,7 +18,7 @@ type List struct {
 	// Markers has a key whose current version is a delete marker count as a live entry. A row that holds one always
 	// does.
 	Markers bool `msg:",omitempty"`
-	// Bytes ends the answer once its names and headers have so many. Zero, as before format 6, is ListBytes.
+	// Bytes ends the answer once its names and headers have so many. Zero is ListBytes.
 	Bytes int `msg:",omitempty"`
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Show asks a member which synced pieces it has of some blobs of a group (rule B6). It answers OK only under the Epoch.
 // The answer is in Shown, in the same order. Sizes has about the size of each blob that it shows, and CaughtUp says
-// that it has no backlog of the group's copies to code. A program of format 4 sets neither.
+// that it has no backlog of the group's copies to code.
 type Show struct {
 	Group record.GroupID
 	Epoch config.Epoch

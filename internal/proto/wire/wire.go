@@ -91,11 +91,9 @@ type Request struct {
 	Collect  *Collect  `msg:",omitempty"`
 	Ping     *Ping     `msg:",omitempty"`
 	Locate   *Locate   `msg:",omitempty"`
-	Measure  *Measure  `msg:",omitempty"`
 	Tally    *Tally    `msg:",omitempty"`
 	Count    *Count    `msg:",omitempty"`
 	Changes  *Scan     `msg:",omitempty"` // a Scan for a count, which merges nothing
-	OldHold  *OldHold  `msg:"Claim,omitempty"`
 	Cover    *Cover    `msg:",omitempty"`
 	AskTime  *AskTime  `msg:",omitempty"`
 	PingFor  *PingFor  `msg:",omitempty"`
@@ -198,11 +196,8 @@ type Reply struct {
 	Touched *Touched      `msg:",omitempty"`
 	Report  *ReportReply  `msg:",omitempty"`
 	Locate  *LocateReply  `msg:",omitempty"`
-	Held    []Held        `msg:",omitempty"`
 	Usage   []BucketUsage `msg:",omitempty"`
 	Counts  []RouteCount  `msg:",omitempty"`
-
-	OldHolds *OldHold `msg:"Claimed,omitempty"`
 
 	Inspect *InspectReply    `msg:",omitempty"`
 	Cover   *CoverReply      `msg:",omitempty"`

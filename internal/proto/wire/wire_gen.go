@@ -47,8 +47,8 @@ func (z Lag) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(44)
+	var zb0001Mask uint64 /* 44 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -126,89 +126,81 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Held == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Usage == nil {
+	if z.Counts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Counts == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.OldHolds == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Inspect == nil {
+	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Cover == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Time == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Cluster.IsZero() {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Arrivals == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Key == nil {
+	if z.Codes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Has == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Codes == nil {
+	if z.Sizes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Shown == nil {
+	if z.CaughtUp == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Sizes == nil {
+	if z.Pieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.CaughtUp == false {
+	if z.Stored == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Pieces == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Stored == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Lags == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Presence == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80000000000
-	}
-	if z.Audit == nil {
-		zb0001Len--
-		zb0001Mask |= 0x100000000000
-	}
 	if z.Disk == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000000
+		zb0001Mask |= 0x80000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -429,55 +421,30 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "Held"
-			o = append(o, 0xa4, 0x48, 0x65, 0x6c, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-			for za0003 := range z.Held {
-				o, err = z.Held[za0003].MarshalMsg(o)
+			// string "Usage"
+			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
+			for za0003 := range z.Usage {
+				o, err = z.Usage[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0003)
+					err = msgp.WrapError(err, "Usage", za0003)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "Usage"
-			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0004 := range z.Usage {
-				o, err = z.Usage[za0004].MarshalMsg(o)
+			// string "Counts"
+			o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
+			for za0004 := range z.Counts {
+				o, err = z.Counts[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0004)
+					err = msgp.WrapError(err, "Counts", za0004)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "Counts"
-			o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
-			for za0005 := range z.Counts {
-				o, err = z.Counts[za0005].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Counts", za0005)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "Claimed"
-			o = append(o, 0xa7, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
-			if z.OldHolds == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.OldHolds.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "OldHolds")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -490,7 +457,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -500,12 +467,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Routes"
 				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Cover.Routes)))
-				for za0006 := range z.Cover.Routes {
-					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0006]))
+				for za0005 := range z.Cover.Routes {
+					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0005]))
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -524,7 +491,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -533,7 +500,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -546,7 +513,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -559,102 +526,102 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
-			for za0007 := range z.Has {
-				o = msgp.AppendBool(o, z.Has[za0007])
+			for za0006 := range z.Has {
+				o = msgp.AppendBool(o, z.Has[za0006])
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
-			for za0008 := range z.Codes {
+			for za0007 := range z.Codes {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.Codes[za0008].Group.MarshalMsg(o)
+				o, err = z.Codes[za0007].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0008, "Group")
+					err = msgp.WrapError(err, "Codes", za0007, "Group")
 					return
 				}
 				// string "Code"
 				o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
-				o, err = z.Codes[za0008].Code.MarshalMsg(o)
+				o, err = z.Codes[za0007].Code.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0008, "Code")
+					err = msgp.WrapError(err, "Codes", za0007, "Code")
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Shown"
 			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
-			for za0009 := range z.Shown {
-				o, err = z.Shown[za0009].MarshalMsg(o)
+			for za0008 := range z.Shown {
+				o, err = z.Shown[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Shown", za0009)
+					err = msgp.WrapError(err, "Shown", za0008)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Sizes"
 			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
-			for za0010 := range z.Sizes {
-				o = msgp.AppendInt(o, z.Sizes[za0010])
+			for za0009 := range z.Sizes {
+				o = msgp.AppendInt(o, z.Sizes[za0009])
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "CaughtUp"
 			o = append(o, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 			o = msgp.AppendBool(o, z.CaughtUp)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Pieces"
 			o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
-			for za0011 := range z.Pieces {
-				o, err = z.Pieces[za0011].MarshalMsg(o)
+			for za0010 := range z.Pieces {
+				o, err = z.Pieces[za0010].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pieces", za0011)
+					err = msgp.WrapError(err, "Pieces", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "Stored"
+			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
+			for za0011 := range z.Stored {
+				o = msgp.AppendUint8(o, uint8(z.Stored[za0011]))
+			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "Lags"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
+			for za0012 := range z.Lags {
+				o, err = z.Lags[za0012].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0012)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "Stored"
-			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
-			for za0012 := range z.Stored {
-				o = msgp.AppendUint8(o, uint8(z.Stored[za0012]))
-			}
-		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "Lags"
-			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0013 := range z.Lags {
-				o, err = z.Lags[za0013].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0013)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
-			for za0014 := range z.Presence {
-				o = msgp.AppendUint8(o, uint8(z.Presence[za0014]))
+			for za0013 := range z.Presence {
+				o = msgp.AppendUint8(o, uint8(z.Presence[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -667,7 +634,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -1047,89 +1014,49 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Held":
+		case "Usage":
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Held")
+				err = msgp.WrapError(err, "Usage")
 				return
 			}
 			if zb0008 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Held) >= int(zb0008) {
-				z.Held = (z.Held)[:zb0008]
+			if cap(z.Usage) >= int(zb0008) {
+				z.Usage = (z.Usage)[:zb0008]
 			} else {
-				z.Held = make([]Held, zb0008)
+				z.Usage = make([]BucketUsage, zb0008)
 			}
-			for za0003 := range z.Held {
-				bts, err = z.Held[za0003].UnmarshalMsg(bts)
+			for za0003 := range z.Usage {
+				bts, err = z.Usage[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0003)
+					err = msgp.WrapError(err, "Usage", za0003)
 					return
 				}
 			}
-		case "Usage":
+		case "Counts":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Usage")
+				err = msgp.WrapError(err, "Counts")
 				return
 			}
 			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Usage) >= int(zb0009) {
-				z.Usage = (z.Usage)[:zb0009]
+			if cap(z.Counts) >= int(zb0009) {
+				z.Counts = (z.Counts)[:zb0009]
 			} else {
-				z.Usage = make([]BucketUsage, zb0009)
+				z.Counts = make([]RouteCount, zb0009)
 			}
-			for za0004 := range z.Usage {
-				bts, err = z.Usage[za0004].UnmarshalMsg(bts)
+			for za0004 := range z.Counts {
+				bts, err = z.Counts[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0004)
-					return
-				}
-			}
-		case "Counts":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Counts")
-				return
-			}
-			if zb0010 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Counts) >= int(zb0010) {
-				z.Counts = (z.Counts)[:zb0010]
-			} else {
-				z.Counts = make([]RouteCount, zb0010)
-			}
-			for za0005 := range z.Counts {
-				bts, err = z.Counts[za0005].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Counts", za0005)
-					return
-				}
-			}
-		case "Claimed":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.OldHolds = nil
-			} else {
-				if z.OldHolds == nil {
-					z.OldHolds = new(OldHold)
-				}
-				bts, err = z.OldHolds.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OldHolds")
+					err = msgp.WrapError(err, "Counts", za0004)
 					return
 				}
 			}
@@ -1161,18 +1088,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cover == nil {
 					z.Cover = new(CoverReply)
 				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cover")
 					return
 				}
-				if zb0011 > zf88ce922limitMaps {
+				if zb0010 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0011 > 0 {
-					zb0011--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cover")
@@ -1180,30 +1107,30 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Routes":
-						var zb0012 uint32
-						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0011 uint32
+						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Cover", "Routes")
 							return
 						}
-						if zb0012 > zf88ce922limitArrays {
+						if zb0011 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Cover.Routes) >= int(zb0012) {
-							z.Cover.Routes = (z.Cover.Routes)[:zb0012]
+						if cap(z.Cover.Routes) >= int(zb0011) {
+							z.Cover.Routes = (z.Cover.Routes)[:zb0011]
 						} else {
-							z.Cover.Routes = make([]Coverage, zb0012)
+							z.Cover.Routes = make([]Coverage, zb0011)
 						}
-						for za0006 := range z.Cover.Routes {
+						for za0005 := range z.Cover.Routes {
 							{
-								var zb0013 uint8
-								zb0013, bts, err = msgp.ReadUint8Bytes(bts)
+								var zb0012 uint8
+								zb0012, bts, err = msgp.ReadUint8Bytes(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "Cover", "Routes", za0006)
+									err = msgp.WrapError(err, "Cover", "Routes", za0005)
 									return
 								}
-								z.Cover.Routes[za0006] = Coverage(zb0013)
+								z.Cover.Routes[za0005] = Coverage(zb0012)
 							}
 						}
 					default:
@@ -1226,18 +1153,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Time == nil {
 					z.Time = new(ClusterTime)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Time")
 					return
 				}
-				if zb0014 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Time")
@@ -1306,127 +1233,127 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Has":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Has")
+				return
+			}
+			if zb0014 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Has) >= int(zb0014) {
+				z.Has = (z.Has)[:zb0014]
+			} else {
+				z.Has = make([]bool, zb0014)
+			}
+			for za0006 := range z.Has {
+				z.Has[za0006], bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Has", za0006)
+					return
+				}
+			}
+		case "Codes":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Has")
+				err = msgp.WrapError(err, "Codes")
 				return
 			}
 			if zb0015 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Has) >= int(zb0015) {
-				z.Has = (z.Has)[:zb0015]
+			if cap(z.Codes) >= int(zb0015) {
+				z.Codes = (z.Codes)[:zb0015]
 			} else {
-				z.Has = make([]bool, zb0015)
+				z.Codes = make([]GroupCode, zb0015)
 			}
-			for za0007 := range z.Has {
-				z.Has[za0007], bts, err = msgp.ReadBoolBytes(bts)
+			for za0007 := range z.Codes {
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Has", za0007)
+					err = msgp.WrapError(err, "Codes", za0007)
 					return
 				}
-			}
-		case "Codes":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Codes")
-				return
-			}
-			if zb0016 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Codes) >= int(zb0016) {
-				z.Codes = (z.Codes)[:zb0016]
-			} else {
-				z.Codes = make([]GroupCode, zb0016)
-			}
-			for za0008 := range z.Codes {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0008)
-					return
-				}
-				if zb0017 > zf88ce922limitMaps {
+				if zb0016 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Codes", za0008)
+						err = msgp.WrapError(err, "Codes", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.Codes[za0008].Group.UnmarshalMsg(bts)
+						bts, err = z.Codes[za0007].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0008, "Group")
+							err = msgp.WrapError(err, "Codes", za0007, "Group")
 							return
 						}
 					case "Code":
-						bts, err = z.Codes[za0008].Code.UnmarshalMsg(bts)
+						bts, err = z.Codes[za0007].Code.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0008, "Code")
+							err = msgp.WrapError(err, "Codes", za0007, "Code")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0008)
+							err = msgp.WrapError(err, "Codes", za0007)
 							return
 						}
 					}
 				}
 			}
 		case "Shown":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shown")
+				return
+			}
+			if zb0017 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Shown) >= int(zb0017) {
+				z.Shown = (z.Shown)[:zb0017]
+			} else {
+				z.Shown = make([]record.PieceKinds, zb0017)
+			}
+			for za0008 := range z.Shown {
+				bts, err = z.Shown[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shown", za0008)
+					return
+				}
+			}
+		case "Sizes":
 			var zb0018 uint32
 			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Shown")
+				err = msgp.WrapError(err, "Sizes")
 				return
 			}
 			if zb0018 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Shown) >= int(zb0018) {
-				z.Shown = (z.Shown)[:zb0018]
+			if cap(z.Sizes) >= int(zb0018) {
+				z.Sizes = (z.Sizes)[:zb0018]
 			} else {
-				z.Shown = make([]record.PieceKinds, zb0018)
+				z.Sizes = make([]int, zb0018)
 			}
-			for za0009 := range z.Shown {
-				bts, err = z.Shown[za0009].UnmarshalMsg(bts)
+			for za0009 := range z.Sizes {
+				z.Sizes[za0009], bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shown", za0009)
-					return
-				}
-			}
-		case "Sizes":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sizes")
-				return
-			}
-			if zb0019 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Sizes) >= int(zb0019) {
-				z.Sizes = (z.Sizes)[:zb0019]
-			} else {
-				z.Sizes = make([]int, zb0019)
-			}
-			for za0010 := range z.Sizes {
-				z.Sizes[za0010], bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Sizes", za0010)
+					err = msgp.WrapError(err, "Sizes", za0009)
 					return
 				}
 			}
@@ -1437,103 +1364,103 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Pieces":
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pieces")
+				return
+			}
+			if zb0019 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Pieces) >= int(zb0019) {
+				z.Pieces = (z.Pieces)[:zb0019]
+			} else {
+				z.Pieces = make([]PieceHead, zb0019)
+			}
+			for za0010 := range z.Pieces {
+				bts, err = z.Pieces[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pieces", za0010)
+					return
+				}
+			}
+		case "Stored":
 			var zb0020 uint32
 			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pieces")
+				err = msgp.WrapError(err, "Stored")
 				return
 			}
 			if zb0020 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Pieces) >= int(zb0020) {
-				z.Pieces = (z.Pieces)[:zb0020]
+			if cap(z.Stored) >= int(zb0020) {
+				z.Stored = (z.Stored)[:zb0020]
 			} else {
-				z.Pieces = make([]PieceHead, zb0020)
+				z.Stored = make([]Status, zb0020)
 			}
-			for za0011 := range z.Pieces {
-				bts, err = z.Pieces[za0011].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pieces", za0011)
-					return
-				}
-			}
-		case "Stored":
-			var zb0021 uint32
-			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stored")
-				return
-			}
-			if zb0021 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Stored) >= int(zb0021) {
-				z.Stored = (z.Stored)[:zb0021]
-			} else {
-				z.Stored = make([]Status, zb0021)
-			}
-			for za0012 := range z.Stored {
+			for za0011 := range z.Stored {
 				{
-					var zb0022 uint8
-					zb0022, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0021 uint8
+					zb0021, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Stored", za0012)
+						err = msgp.WrapError(err, "Stored", za0011)
 						return
 					}
-					z.Stored[za0012] = Status(zb0022)
+					z.Stored[za0011] = Status(zb0021)
 				}
 			}
 		case "Lags":
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lags")
+				return
+			}
+			if zb0022 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Lags) >= int(zb0022) {
+				z.Lags = (z.Lags)[:zb0022]
+			} else {
+				z.Lags = make([]GroupLag, zb0022)
+			}
+			for za0012 := range z.Lags {
+				bts, err = z.Lags[za0012].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0012)
+					return
+				}
+			}
+		case "Presence":
 			var zb0023 uint32
 			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lags")
+				err = msgp.WrapError(err, "Presence")
 				return
 			}
 			if zb0023 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Lags) >= int(zb0023) {
-				z.Lags = (z.Lags)[:zb0023]
+			if cap(z.Presence) >= int(zb0023) {
+				z.Presence = (z.Presence)[:zb0023]
 			} else {
-				z.Lags = make([]GroupLag, zb0023)
+				z.Presence = make([]Presence, zb0023)
 			}
-			for za0013 := range z.Lags {
-				bts, err = z.Lags[za0013].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0013)
-					return
-				}
-			}
-		case "Presence":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Presence")
-				return
-			}
-			if zb0024 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Presence) >= int(zb0024) {
-				z.Presence = (z.Presence)[:zb0024]
-			} else {
-				z.Presence = make([]Presence, zb0024)
-			}
-			for za0014 := range z.Presence {
+			for za0013 := range z.Presence {
 				{
-					var zb0025 uint8
-					zb0025, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0024 uint8
+					zb0024, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Presence", za0014)
+						err = msgp.WrapError(err, "Presence", za0013)
 						return
 					}
-					z.Presence[za0014] = Presence(zb0025)
+					z.Presence[za0013] = Presence(zb0024)
 				}
 			}
 		case "Audit":
@@ -1640,23 +1567,13 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Locate.Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize
-	for za0003 := range z.Held {
-		s += z.Held[za0003].Msgsize()
-	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0004 := range z.Usage {
-		s += z.Usage[za0004].Msgsize()
+	for za0003 := range z.Usage {
+		s += z.Usage[za0003].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0005 := range z.Counts {
-		s += z.Counts[za0005].Msgsize()
-	}
-	s += 8
-	if z.OldHolds == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.OldHolds.Msgsize()
+	for za0004 := range z.Counts {
+		s += z.Counts[za0004].Msgsize()
 	}
 	s += 8
 	if z.Inspect == nil {
@@ -1689,20 +1606,20 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Key.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize
-	for za0008 := range z.Codes {
-		s += 1 + 6 + z.Codes[za0008].Group.Msgsize() + 5 + z.Codes[za0008].Code.Msgsize()
+	for za0007 := range z.Codes {
+		s += 1 + 6 + z.Codes[za0007].Group.Msgsize() + 5 + z.Codes[za0007].Code.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0009 := range z.Shown {
-		s += z.Shown[za0009].Msgsize()
+	for za0008 := range z.Shown {
+		s += z.Shown[za0008].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + 9 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
-	for za0011 := range z.Pieces {
-		s += z.Pieces[za0011].Msgsize()
+	for za0010 := range z.Pieces {
+		s += z.Pieces[za0010].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize + (len(z.Stored) * (msgp.Uint8Size)) + 5 + msgp.ArrayHeaderSize
-	for za0013 := range z.Lags {
-		s += z.Lags[za0013].Msgsize()
+	for za0012 := range z.Lags {
+		s += z.Lags[za0012].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + 6
 	if z.Audit == nil {
@@ -1723,8 +1640,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(51)
-	var zb0001Mask uint64 /* 51 bits */
+	zb0001Len := uint32(49)
+	var zb0001Mask uint64 /* 49 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -1770,157 +1687,149 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Measure == nil {
+	if z.Tally == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Tally == nil {
+	if z.Count == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Count == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Changes == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.OldHold == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Cover == nil {
+	if z.PingFor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.AskTime == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.PingFor == nil {
+	if z.Hints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Audit == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Hints == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Inspect == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Downloads == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Notes == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Compare == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.FetchPiece == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Arrived == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.HasPieces == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.CatchUp == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Census == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Mend == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Retire == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Show == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.PutShard == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Coded == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.ShardRoom == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.PutShards == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FetchPieces == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.MakeShards == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.FetchOld == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.DropOld == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Watch == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Witness == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Register == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Report == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Bucket == nil {
+	if z.Admin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Latest == nil {
-		zb0001Len--
-		zb0001Mask |= 0x1000000000000
-	}
-	if z.Admin == nil {
-		zb0001Len--
-		zb0001Mask |= 0x2000000000000
-	}
 	if z.PassOnFor == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000000
+		zb0001Mask |= 0x1000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2136,25 +2045,6 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
-			// string "Measure"
-			o = append(o, 0xa7, 0x4d, 0x65, 0x61, 0x73, 0x75, 0x72, 0x65)
-			if z.Measure == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				// map header, size 1
-				// string "Buckets"
-				o = append(o, 0x81, 0xa7, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74, 0x73)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Measure.Buckets)))
-				for za0002 := range z.Measure.Buckets {
-					o, err = z.Measure.Buckets[za0002].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Measure", "Buckets", za0002)
-						return
-					}
-				}
-			}
-		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Tally"
 			o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
 			if z.Tally == nil {
@@ -2169,7 +2059,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Tally.Limit)
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			if z.Count == nil {
@@ -2179,25 +2069,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Routes"
 				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Count.Routes)))
-				for za0003 := range z.Count.Routes {
+				for za0002 := range z.Count.Routes {
 					// map header, size 2
 					// string "Under"
 					o = append(o, 0x82, 0xa5, 0x55, 0x6e, 0x64, 0x65, 0x72)
-					o, err = z.Count.Routes[za0003].Under.MarshalMsg(o)
+					o, err = z.Count.Routes[za0002].Under.MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Count", "Routes", za0003, "Under")
+						err = msgp.WrapError(err, "Count", "Routes", za0002, "Under")
 						return
 					}
 					// string "Names"
 					o = append(o, 0xa5, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-					o = msgp.AppendArrayHeader(o, uint32(len(z.Count.Routes[za0003].Names)))
-					for za0004 := range z.Count.Routes[za0003].Names {
-						o = msgp.AppendString(o, z.Count.Routes[za0003].Names[za0004])
+					o = msgp.AppendArrayHeader(o, uint32(len(z.Count.Routes[za0002].Names)))
+					for za0003 := range z.Count.Routes[za0002].Names {
+						o = msgp.AppendString(o, z.Count.Routes[za0002].Names[za0003])
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Changes"
 			o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			if z.Changes == nil {
@@ -2210,20 +2100,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
-			// string "Claim"
-			o = append(o, 0xa5, 0x43, 0x6c, 0x61, 0x69, 0x6d)
-			if z.OldHold == nil {
-				o = msgp.AppendNil(o)
-			} else {
-				o, err = z.OldHold.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "OldHold")
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -2236,7 +2113,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "AskTime"
 			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
 			if z.AskTime == nil {
@@ -2247,7 +2124,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "PingFor"
 			o = append(o, 0xa7, 0x50, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
 			if z.PingFor == nil {
@@ -2257,16 +2134,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Servers"
 				o = append(o, 0x81, 0xa7, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.PingFor.Servers)))
-				for za0005 := range z.PingFor.Servers {
-					o, err = z.PingFor.Servers[za0005].MarshalMsg(o)
+				for za0004 := range z.PingFor.Servers {
+					o, err = z.PingFor.Servers[za0004].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "PingFor", "Servers", za0005)
+						err = msgp.WrapError(err, "PingFor", "Servers", za0004)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -2279,7 +2156,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Hints"
 			o = append(o, 0xa5, 0x48, 0x69, 0x6e, 0x74, 0x73)
 			if z.Hints == nil {
@@ -2292,7 +2169,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -2305,7 +2182,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -2318,7 +2195,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -2328,16 +2205,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Adopt"
 				o = append(o, 0x81, 0xa5, 0x41, 0x64, 0x6f, 0x70, 0x74)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Notes.Adopt)))
-				for za0006 := range z.Notes.Adopt {
-					o, err = z.Notes.Adopt[za0006].MarshalMsg(o)
+				for za0005 := range z.Notes.Adopt {
+					o, err = z.Notes.Adopt[za0005].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Notes", "Adopt", za0006)
+						err = msgp.WrapError(err, "Notes", "Adopt", za0005)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -2367,7 +2244,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -2390,7 +2267,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -2400,16 +2277,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Groups"
 				o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Arrived.Groups)))
-				for za0007 := range z.Arrived.Groups {
-					o, err = z.Arrived.Groups[za0007].MarshalMsg(o)
+				for za0006 := range z.Arrived.Groups {
+					o, err = z.Arrived.Groups[za0006].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Arrived", "Groups", za0007)
+						err = msgp.WrapError(err, "Arrived", "Groups", za0006)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -2419,16 +2296,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.HasPieces.Blobs)))
-				for za0008 := range z.HasPieces.Blobs {
-					o, err = z.HasPieces.Blobs[za0008].MarshalMsg(o)
+				for za0007 := range z.HasPieces.Blobs {
+					o, err = z.HasPieces.Blobs[za0007].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "HasPieces", "Blobs", za0008)
+						err = msgp.WrapError(err, "HasPieces", "Blobs", za0007)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2441,7 +2318,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2454,7 +2331,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2464,16 +2341,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Mend.Blobs)))
-				for za0009 := range z.Mend.Blobs {
-					o, err = z.Mend.Blobs[za0009].MarshalMsg(o)
+				for za0008 := range z.Mend.Blobs {
+					o, err = z.Mend.Blobs[za0008].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Mend", "Blobs", za0009)
+						err = msgp.WrapError(err, "Mend", "Blobs", za0008)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2491,7 +2368,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2504,7 +2381,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2517,7 +2394,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2530,7 +2407,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2549,7 +2426,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "PutShards"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.PutShards == nil {
@@ -2562,7 +2439,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "FetchPieces"
 			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.FetchPieces == nil {
@@ -2575,7 +2452,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "MakeShards"
 			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.MakeShards == nil {
@@ -2588,7 +2465,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2601,7 +2478,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2617,7 +2494,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2630,25 +2507,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0020Len := uint32(2)
-				var zb0020Mask uint8 /* 2 bits */
-				_ = zb0020Mask
+				zb0019Len := uint32(2)
+				var zb0019Mask uint8 /* 2 bits */
+				_ = zb0019Mask
 				if z.Witness.Keep == false {
-					zb0020Len--
-					zb0020Mask |= 0x2
+					zb0019Len--
+					zb0019Mask |= 0x2
 				}
-				// variable map header, size zb0020Len
-				o = append(o, 0x80|uint8(zb0020Len))
+				// variable map header, size zb0019Len
+				o = append(o, 0x80|uint8(zb0019Len))
 
 				// skip if no fields are to be emitted
-				if zb0020Len != 0 {
+				if zb0019Len != 0 {
 					// string "Server"
 					o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 					o, err = z.Witness.Server.MarshalMsg(o)
@@ -2656,7 +2533,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Witness", "Server")
 						return
 					}
-					if (zb0020Mask & 0x2) == 0 { // if not omitted
+					if (zb0019Mask & 0x2) == 0 { // if not omitted
 						// string "Keep"
 						o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
 						o = msgp.AppendBool(o, z.Witness.Keep)
@@ -2664,25 +2541,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0021Len := uint32(3)
-				var zb0021Mask uint8 /* 3 bits */
-				_ = zb0021Mask
+				zb0020Len := uint32(3)
+				var zb0020Mask uint8 /* 3 bits */
+				_ = zb0020Mask
 				if z.Register.Restored == false {
-					zb0021Len--
-					zb0021Mask |= 0x4
+					zb0020Len--
+					zb0020Mask |= 0x4
 				}
-				// variable map header, size zb0021Len
-				o = append(o, 0x80|uint8(zb0021Len))
+				// variable map header, size zb0020Len
+				o = append(o, 0x80|uint8(zb0020Len))
 
 				// skip if no fields are to be emitted
-				if zb0021Len != 0 {
+				if zb0020Len != 0 {
 					// string "Boot"
 					o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
 					o, err = z.Register.Boot.MarshalMsg(o)
@@ -2697,7 +2574,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Register", "Previous")
 						return
 					}
-					if (zb0021Mask & 0x4) == 0 { // if not omitted
+					if (zb0020Mask & 0x4) == 0 { // if not omitted
 						// string "Restored"
 						o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
 						o = msgp.AppendBool(o, z.Register.Restored)
@@ -2705,7 +2582,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2718,7 +2595,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2731,7 +2608,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2742,7 +2619,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2757,7 +2634,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -3142,67 +3019,6 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Measure":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Measure = nil
-			} else {
-				if z.Measure == nil {
-					z.Measure = new(Measure)
-				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Measure")
-					return
-				}
-				if zb0007 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0007 > 0 {
-					zb0007--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Measure")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Buckets":
-						var zb0008 uint32
-						zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Measure", "Buckets")
-							return
-						}
-						if zb0008 > zf88ce922limitArrays {
-							err = msgp.ErrLimitExceeded
-							return
-						}
-						if cap(z.Measure.Buckets) >= int(zb0008) {
-							z.Measure.Buckets = (z.Measure.Buckets)[:zb0008]
-						} else {
-							z.Measure.Buckets = make([]record.BucketID, zb0008)
-						}
-						for za0002 := range z.Measure.Buckets {
-							bts, err = z.Measure.Buckets[za0002].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Measure", "Buckets", za0002)
-								return
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Measure")
-							return
-						}
-					}
-				}
-			}
 		case "Tally":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3214,18 +3030,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Tally == nil {
 					z.Tally = new(Tally)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Tally")
 					return
 				}
-				if zb0009 > zf88ce922limitMaps {
+				if zb0007 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Tally")
@@ -3264,18 +3080,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Count == nil {
 					z.Count = new(Count)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Count")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0008 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Count")
@@ -3283,73 +3099,73 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Routes":
-						var zb0011 uint32
-						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Count", "Routes")
 							return
 						}
-						if zb0011 > zf88ce922limitArrays {
+						if zb0009 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Count.Routes) >= int(zb0011) {
-							z.Count.Routes = (z.Count.Routes)[:zb0011]
+						if cap(z.Count.Routes) >= int(zb0009) {
+							z.Count.Routes = (z.Count.Routes)[:zb0009]
 						} else {
-							z.Count.Routes = make([]CountRoute, zb0011)
+							z.Count.Routes = make([]CountRoute, zb0009)
 						}
-						for za0003 := range z.Count.Routes {
-							var zb0012 uint32
-							zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+						for za0002 := range z.Count.Routes {
+							var zb0010 uint32
+							zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Count", "Routes", za0003)
+								err = msgp.WrapError(err, "Count", "Routes", za0002)
 								return
 							}
-							if zb0012 > zf88ce922limitMaps {
+							if zb0010 > zf88ce922limitMaps {
 								err = msgp.ErrLimitExceeded
 								return
 							}
-							for zb0012 > 0 {
-								zb0012--
+							for zb0010 > 0 {
+								zb0010--
 								field, bts, err = msgp.ReadMapKeyZC(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "Count", "Routes", za0003)
+									err = msgp.WrapError(err, "Count", "Routes", za0002)
 									return
 								}
 								switch msgp.UnsafeString(field) {
 								case "Under":
-									bts, err = z.Count.Routes[za0003].Under.UnmarshalMsg(bts)
+									bts, err = z.Count.Routes[za0002].Under.UnmarshalMsg(bts)
 									if err != nil {
-										err = msgp.WrapError(err, "Count", "Routes", za0003, "Under")
+										err = msgp.WrapError(err, "Count", "Routes", za0002, "Under")
 										return
 									}
 								case "Names":
-									var zb0013 uint32
-									zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+									var zb0011 uint32
+									zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 									if err != nil {
-										err = msgp.WrapError(err, "Count", "Routes", za0003, "Names")
+										err = msgp.WrapError(err, "Count", "Routes", za0002, "Names")
 										return
 									}
-									if zb0013 > zf88ce922limitArrays {
+									if zb0011 > zf88ce922limitArrays {
 										err = msgp.ErrLimitExceeded
 										return
 									}
-									if cap(z.Count.Routes[za0003].Names) >= int(zb0013) {
-										z.Count.Routes[za0003].Names = (z.Count.Routes[za0003].Names)[:zb0013]
+									if cap(z.Count.Routes[za0002].Names) >= int(zb0011) {
+										z.Count.Routes[za0002].Names = (z.Count.Routes[za0002].Names)[:zb0011]
 									} else {
-										z.Count.Routes[za0003].Names = make([]string, zb0013)
+										z.Count.Routes[za0002].Names = make([]string, zb0011)
 									}
-									for za0004 := range z.Count.Routes[za0003].Names {
-										z.Count.Routes[za0003].Names[za0004], bts, err = msgp.ReadStringBytes(bts)
+									for za0003 := range z.Count.Routes[za0002].Names {
+										z.Count.Routes[za0002].Names[za0003], bts, err = msgp.ReadStringBytes(bts)
 										if err != nil {
-											err = msgp.WrapError(err, "Count", "Routes", za0003, "Names", za0004)
+											err = msgp.WrapError(err, "Count", "Routes", za0002, "Names", za0003)
 											return
 										}
 									}
 								default:
 									bts, err = msgp.Skip(bts)
 									if err != nil {
-										err = msgp.WrapError(err, "Count", "Routes", za0003)
+										err = msgp.WrapError(err, "Count", "Routes", za0002)
 										return
 									}
 								}
@@ -3381,23 +3197,6 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Claim":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.OldHold = nil
-			} else {
-				if z.OldHold == nil {
-					z.OldHold = new(OldHold)
-				}
-				bts, err = z.OldHold.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OldHold")
-					return
-				}
-			}
 		case "Cover":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3426,18 +3225,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AskTime == nil {
 					z.AskTime = new(AskTime)
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AskTime")
 					return
 				}
-				if zb0014 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AskTime")
@@ -3464,18 +3263,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.PingFor == nil {
 					z.PingFor = new(PingFor)
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PingFor")
 					return
 				}
-				if zb0015 > zf88ce922limitMaps {
+				if zb0013 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "PingFor")
@@ -3483,25 +3282,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Servers":
-						var zb0016 uint32
-						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0014 uint32
+						zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "PingFor", "Servers")
 							return
 						}
-						if zb0016 > zf88ce922limitArrays {
+						if zb0014 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.PingFor.Servers) >= int(zb0016) {
-							z.PingFor.Servers = (z.PingFor.Servers)[:zb0016]
+						if cap(z.PingFor.Servers) >= int(zb0014) {
+							z.PingFor.Servers = (z.PingFor.Servers)[:zb0014]
 						} else {
-							z.PingFor.Servers = make([]config.ServerID, zb0016)
+							z.PingFor.Servers = make([]config.ServerID, zb0014)
 						}
-						for za0005 := range z.PingFor.Servers {
-							bts, err = z.PingFor.Servers[za0005].UnmarshalMsg(bts)
+						for za0004 := range z.PingFor.Servers {
+							bts, err = z.PingFor.Servers[za0004].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "PingFor", "Servers", za0005)
+								err = msgp.WrapError(err, "PingFor", "Servers", za0004)
 								return
 							}
 						}
@@ -3593,18 +3392,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Notes == nil {
 					z.Notes = new(Notes)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Notes")
 					return
 				}
-				if zb0017 > zf88ce922limitMaps {
+				if zb0015 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Notes")
@@ -3612,25 +3411,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Adopt":
-						var zb0018 uint32
-						zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0016 uint32
+						zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Notes", "Adopt")
 							return
 						}
-						if zb0018 > zf88ce922limitArrays {
+						if zb0016 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Notes.Adopt) >= int(zb0018) {
-							z.Notes.Adopt = (z.Notes.Adopt)[:zb0018]
+						if cap(z.Notes.Adopt) >= int(zb0016) {
+							z.Notes.Adopt = (z.Notes.Adopt)[:zb0016]
 						} else {
-							z.Notes.Adopt = make([]record.Note, zb0018)
+							z.Notes.Adopt = make([]record.Note, zb0016)
 						}
-						for za0006 := range z.Notes.Adopt {
-							bts, err = z.Notes.Adopt[za0006].UnmarshalMsg(bts)
+						for za0005 := range z.Notes.Adopt {
+							bts, err = z.Notes.Adopt[za0005].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Notes", "Adopt", za0006)
+								err = msgp.WrapError(err, "Notes", "Adopt", za0005)
 								return
 							}
 						}
@@ -3654,18 +3453,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Compare == nil {
 					z.Compare = new(Compare)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Compare")
 					return
 				}
-				if zb0019 > zf88ce922limitMaps {
+				if zb0017 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Compare")
@@ -3710,18 +3509,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FetchPiece == nil {
 					z.FetchPiece = new(FetchPiece)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FetchPiece")
 					return
 				}
-				if zb0020 > zf88ce922limitMaps {
+				if zb0018 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FetchPiece")
@@ -3760,18 +3559,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Arrived == nil {
 					z.Arrived = new(Arrived)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Arrived")
 					return
 				}
-				if zb0021 > zf88ce922limitMaps {
+				if zb0019 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Arrived")
@@ -3779,25 +3578,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Groups":
-						var zb0022 uint32
-						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0020 uint32
+						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Arrived", "Groups")
 							return
 						}
-						if zb0022 > zf88ce922limitArrays {
+						if zb0020 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Arrived.Groups) >= int(zb0022) {
-							z.Arrived.Groups = (z.Arrived.Groups)[:zb0022]
+						if cap(z.Arrived.Groups) >= int(zb0020) {
+							z.Arrived.Groups = (z.Arrived.Groups)[:zb0020]
 						} else {
-							z.Arrived.Groups = make([]record.GroupID, zb0022)
+							z.Arrived.Groups = make([]record.GroupID, zb0020)
 						}
-						for za0007 := range z.Arrived.Groups {
-							bts, err = z.Arrived.Groups[za0007].UnmarshalMsg(bts)
+						for za0006 := range z.Arrived.Groups {
+							bts, err = z.Arrived.Groups[za0006].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Arrived", "Groups", za0007)
+								err = msgp.WrapError(err, "Arrived", "Groups", za0006)
 								return
 							}
 						}
@@ -3821,18 +3620,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.HasPieces == nil {
 					z.HasPieces = new(HasPieces)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HasPieces")
 					return
 				}
-				if zb0023 > zf88ce922limitMaps {
+				if zb0021 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HasPieces")
@@ -3840,25 +3639,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0024 uint32
-						zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0022 uint32
+						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "HasPieces", "Blobs")
 							return
 						}
-						if zb0024 > zf88ce922limitArrays {
+						if zb0022 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.HasPieces.Blobs) >= int(zb0024) {
-							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0024]
+						if cap(z.HasPieces.Blobs) >= int(zb0022) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0022]
 						} else {
-							z.HasPieces.Blobs = make([]record.BlobID, zb0024)
+							z.HasPieces.Blobs = make([]record.BlobID, zb0022)
 						}
-						for za0008 := range z.HasPieces.Blobs {
-							bts, err = z.HasPieces.Blobs[za0008].UnmarshalMsg(bts)
+						for za0007 := range z.HasPieces.Blobs {
+							bts, err = z.HasPieces.Blobs[za0007].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HasPieces", "Blobs", za0008)
+								err = msgp.WrapError(err, "HasPieces", "Blobs", za0007)
 								return
 							}
 						}
@@ -3916,18 +3715,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Mend == nil {
 					z.Mend = new(Mend)
 				}
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Mend")
 					return
 				}
-				if zb0025 > zf88ce922limitMaps {
+				if zb0023 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Mend")
@@ -3935,25 +3734,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0026 uint32
-						zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0024 uint32
+						zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Mend", "Blobs")
 							return
 						}
-						if zb0026 > zf88ce922limitArrays {
+						if zb0024 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Mend.Blobs) >= int(zb0026) {
-							z.Mend.Blobs = (z.Mend.Blobs)[:zb0026]
+						if cap(z.Mend.Blobs) >= int(zb0024) {
+							z.Mend.Blobs = (z.Mend.Blobs)[:zb0024]
 						} else {
-							z.Mend.Blobs = make([]record.BlobID, zb0026)
+							z.Mend.Blobs = make([]record.BlobID, zb0024)
 						}
-						for za0009 := range z.Mend.Blobs {
-							bts, err = z.Mend.Blobs[za0009].UnmarshalMsg(bts)
+						for za0008 := range z.Mend.Blobs {
+							bts, err = z.Mend.Blobs[za0008].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Mend", "Blobs", za0009)
+								err = msgp.WrapError(err, "Mend", "Blobs", za0008)
 								return
 							}
 						}
@@ -3977,18 +3776,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retire == nil {
 					z.Retire = new(Retire)
 				}
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retire")
 					return
 				}
-				if zb0027 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0027 > 0 {
-					zb0027--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Retire")
@@ -4084,18 +3883,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ShardRoom == nil {
 					z.ShardRoom = new(ShardRoom)
 				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ShardRoom")
 					return
 				}
-				if zb0028 > zf88ce922limitMaps {
+				if zb0026 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0028 > 0 {
-					zb0028--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ShardRoom")
@@ -4202,18 +4001,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DropOld == nil {
 					z.DropOld = new(DropOld)
 				}
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropOld")
 					return
 				}
-				if zb0029 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0029 > 0 {
-					zb0029--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropOld")
@@ -4263,18 +4062,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0030 > zf88ce922limitMaps {
+				if zb0028 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0030 > 0 {
-					zb0030--
+				for zb0028 > 0 {
+					zb0028--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -4313,18 +4112,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0031 uint32
-				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0031 > zf88ce922limitMaps {
+				if zb0029 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0031 > 0 {
-					zb0031--
+				for zb0029 > 0 {
+					zb0029--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -4403,18 +4202,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0032 uint32
-				zb0032, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0032 > zf88ce922limitMaps {
+				if zb0030 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0032 > 0 {
-					zb0032--
+				for zb0030 > 0 {
+					zb0030--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -4441,18 +4240,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0033 uint32
-				zb0033, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0031 uint32
+				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0033 > zf88ce922limitMaps {
+				if zb0031 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0033 > 0 {
-					zb0033--
+				for zb0031 > 0 {
+					zb0031--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -4574,15 +4373,6 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Locate.Msgsize()
 	}
-	s += 8
-	if z.Measure == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + 8 + msgp.ArrayHeaderSize
-		for za0002 := range z.Measure.Buckets {
-			s += z.Measure.Buckets[za0002].Msgsize()
-		}
-	}
 	s += 6
 	if z.Tally == nil {
 		s += msgp.NilSize
@@ -4594,10 +4384,10 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0003 := range z.Count.Routes {
-			s += 1 + 6 + z.Count.Routes[za0003].Under.Msgsize() + 6 + msgp.ArrayHeaderSize
-			for za0004 := range z.Count.Routes[za0003].Names {
-				s += msgp.StringPrefixSize + len(z.Count.Routes[za0003].Names[za0004])
+		for za0002 := range z.Count.Routes {
+			s += 1 + 6 + z.Count.Routes[za0002].Under.Msgsize() + 6 + msgp.ArrayHeaderSize
+			for za0003 := range z.Count.Routes[za0002].Names {
+				s += msgp.StringPrefixSize + len(z.Count.Routes[za0002].Names[za0003])
 			}
 		}
 	}
@@ -4606,12 +4396,6 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Changes.Msgsize()
-	}
-	s += 6
-	if z.OldHold == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.OldHold.Msgsize()
 	}
 	s += 6
 	if z.Cover == nil {
@@ -4630,8 +4414,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 8 + msgp.ArrayHeaderSize
-		for za0005 := range z.PingFor.Servers {
-			s += z.PingFor.Servers[za0005].Msgsize()
+		for za0004 := range z.PingFor.Servers {
+			s += z.PingFor.Servers[za0004].Msgsize()
 		}
 	}
 	s += 6
@@ -4663,8 +4447,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0006 := range z.Notes.Adopt {
-			s += z.Notes.Adopt[za0006].Msgsize()
+		for za0005 := range z.Notes.Adopt {
+			s += z.Notes.Adopt[za0005].Msgsize()
 		}
 	}
 	s += 8
@@ -4684,8 +4468,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0007 := range z.Arrived.Groups {
-			s += z.Arrived.Groups[za0007].Msgsize()
+		for za0006 := range z.Arrived.Groups {
+			s += z.Arrived.Groups[za0006].Msgsize()
 		}
 	}
 	s += 10
@@ -4693,8 +4477,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0008 := range z.HasPieces.Blobs {
-			s += z.HasPieces.Blobs[za0008].Msgsize()
+		for za0007 := range z.HasPieces.Blobs {
+			s += z.HasPieces.Blobs[za0007].Msgsize()
 		}
 	}
 	s += 8
@@ -4714,8 +4498,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0009 := range z.Mend.Blobs {
-			s += z.Mend.Blobs[za0009].Msgsize()
+		for za0008 := range z.Mend.Blobs {
+			s += z.Mend.Blobs[za0008].Msgsize()
 		}
 	}
 	s += 7

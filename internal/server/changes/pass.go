@@ -7,7 +7,6 @@ import (
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/access"
@@ -105,8 +104,6 @@ func (p *pass) begin(c access.Caller, req api.Pass) (err error) {
 	}
 	p.config, p.isLatest = p.latestConfig()
 	switch {
-	case p.config.Format < format.Five:
-		return ErrUpgrading
 	case isFirst && !p.isLatest:
 		return fmt.Errorf("%w: a first pass needs the controller", coord.ErrUnavailable)
 	case p.isLatest && p.isOutside(p.config):

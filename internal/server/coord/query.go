@@ -198,16 +198,3 @@ func (o *op) query(q question) (*findings, error) {
 	o.counter = max(o.counter, t.counter())
 	return t, err
 }
-
-// AskOwners sends a request to the servers that a query of a key would hear from, and returns their answers.
-// With an error, those are too few.
-func (c *Coordinator) AskOwners(k record.Key, req wire.Request, timeout time.Duration) (replies []*wire.Reply, err error) {
-	o := c.newOp(ByID(k)).within(timeout)
-	err = o.run(func() error {
-		replies = nil
-		return o.consult(func(bool, bool) wire.Request { return req },
-			func(_ config.Voter, r *wire.Reply) { replies = append(replies, r) },
-			func() verdict { return enough })
-	})
-	return replies, err
-}

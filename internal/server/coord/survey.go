@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -153,7 +152,7 @@ func (s *survey) request(id config.ServerID) wire.Request {
 		share += r.chain.Span.Share()
 	}
 	list.Files = min(list.Limit, int(1.25*float64(list.Limit)*share/s.share)+8)
-	if s.routes[0].config.Format >= format.Six && share < s.share {
+	if share < s.share {
 		list.Bytes = max(int(wire.ListBytes*share/s.share), wire.ListBytes/16)
 	}
 	return wire.Request{List: &list}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/assert"
 )
@@ -101,7 +100,7 @@ func (r *Retag) IsHiddenBy(version *record.Record) bool {
 
 // markLate notes a late write's place in its version. Every version has a lineage, so that cannot show it.
 func (w *writer) markLate() {
-	if w.config.Format < format.Six || w.Copy || w.Removal != nil {
+	if w.Copy || w.Removal != nil {
 		return
 	}
 	w.Value.Began = max(1, w.Sight.ticket.Counter)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/assert"
@@ -162,9 +161,6 @@ func (w *writer) succeed(winner *record.Record) {
 }
 
 func (w *writer) noteTenure(winner, heir *record.Record) {
-	if w.config.Format < format.Six {
-		return
-	}
 	w.Value.NoteTenure(winner, heir, w.Restores)
 	if w.Placing.Fills.IsZero() {
 		w.Value.AdoptTenure(w.Placing.Tenure)

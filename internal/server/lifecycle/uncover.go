@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/pace"
 )
@@ -14,12 +13,11 @@ import (
 const rowsPerStep = 512
 
 // uncoverer finds the versions that lie under no head, and gives them a delete marker again (rule V16).
-// A program of format 5 could take their marker for a lone one.
+// A program of format 5 may have taken their marker for a lone one.
 type uncoverer struct {
 	Options
-	// searched has this server's places among each bucket's owners, as of its last whole search under the format.
+	// searched has this server's places among each bucket's owners, as of its last whole search.
 	searched map[record.BucketID][]place
-	format   format.Level
 }
 
 func (u *uncoverer) pass() (err error) {
@@ -34,14 +32,14 @@ func (u *uncoverer) pass() (err error) {
 			continue
 		}
 		places := basisOf(cfg, b, u.Owner.Self).places
-		if cfg.Format != u.format || !slices.Equal(places, u.searched[b.ID]) {
+		if !slices.Equal(places, u.searched[b.ID]) {
 			if failure := u.search(cfg, b.ID); failure != nil {
 				err, places = failure, nil
 			}
 		}
 		searched[b.ID] = places
 	}
-	u.searched, u.format = searched, cfg.Format
+	u.searched = searched
 	return err
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -21,7 +20,7 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 	}
 	t := &tagging{pass: p, file: file, waited: p.Waited()}
 	t.Tags, t.Follows = tags, t.follows
-	t.InTime = func() bool { return s.Config().Format >= format.Six && !coord.Late(t.waited()) }
+	t.InTime = func() bool { return !coord.Late(t.waited()) }
 	t.Allowed = func() error { return p.AllowsWaiting(t.Key.Bucket, access.Write) }
 	err := untilSteady(p.Records, t.try)
 	switch {

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/assert"
@@ -12,7 +11,7 @@ func (o *Owner) Pulled(u wire.Under) {
 	o.progress(u, func(h *holding) {
 		assert.That(u.Window <= h.Fence, "window %d is pulled under the fence %d", u.Window, h.Fence)
 		h.pulled = u.Window
-		if cfg := o.Feed.Current(); h.PulledIn != o.Boot && cfg.Format >= format.Six && o.ownedBeforeBoot(cfg.Route(u.Route)) {
+		if h.PulledIn != o.Boot && o.ownedBeforeBoot(o.Feed.Current().Route(u.Route)) {
 			h.PulledIn = o.Boot
 			o.save(h)
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -13,7 +12,7 @@ import (
 // It does not block.
 func (p *Peers) askAboutSilent(cfg *config.Config, others []sighting) {
 	near := nearest(cfg.Server(p.Self), others)
-	if cfg.Format < format.Six || len(near) == 0 || near[0].silence >= silentAfter {
+	if len(near) == 0 || near[0].silence >= silentAfter {
 		return
 	}
 	now, every := p.Runtime.Elapsed(), max(probeEvery, p.QueryHedge())

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/peers"
@@ -77,9 +76,6 @@ func (c *census) try(buckets []record.BucketID, linger time.Duration, compared f
 	}
 	c.compare(routes)
 	c.weigh(routes)
-	if c.config.Format < format.Five {
-		c.proveBesideFormat4(slices.DeleteFunc(routes, func(r *route) bool { return r.count.current }))
-	}
 }
 
 func (c *census) plan(buckets []record.BucketID) (all []*route) {
@@ -150,9 +146,6 @@ func (c *census) countRequest(routes []*route, withNames bool) wire.Request {
 			req.Routes[i].Names = r.names
 		}
 	}
-	if c.config.Format < format.Five {
-		return wire.Request{Count: req, Measure: measureOf(routes)}
-	}
 	return wire.Request{Count: req}
 }
 
@@ -160,15 +153,9 @@ func (c *census) countRequest(routes []*route, withNames bool) wire.Request {
 func (c *census) answersIn(reply *wire.Reply, asked errands) iter.Seq2[*route, *answer] {
 	return func(yield func(*route, *answer) bool) {
 		for i, r := range asked[reply.From.Server] {
-			var a *answer
-			if reply.Scan == nil {
-				a = c.oldAnswer(r, reply)
-			} else if v := reply.Scan.Routes[i]; v.Status == wire.OK {
-				a = &answer{reply.Counts[i], reply.From, v.Since}
-			} else {
+			if v := reply.Scan.Routes[i]; v.Status != wire.OK {
 				c.opened[r.ID] = max(c.opened[r.ID], v.Fence)
-			}
-			if a != nil && !yield(r, a) {
+			} else if !yield(r, &answer{reply.Counts[i], reply.From, v.Since}) {
 				return
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -31,8 +30,6 @@ type Charge struct {
 	// sent is the highest ballot under which the record may have left, and sentUnder the Config of the hold then.
 	sent      record.Ballot
 	sentUnder uint64
-	// releaseOld, when set, ends what programs of format 4 have been told of the hold.
-	releaseOld func(inDoubt bool)
 }
 
 // Delete stands for the size of a delete. It needs room only in a bucket with versions, for its marker.
@@ -135,7 +132,7 @@ func (c *Charge) take(ballot record.Ballot, beforeAsking func() error) (err erro
 		if asNewFile := whole("", c.hold.Size); (first || next == hold) && c.meter.likelyFits(asNewFile) {
 			next, c.hold.Adds = hold, asNewFile
 		}
-		c.hold.Ceiling, c.hold.Config = c.service.ceiling(c.key(), ballot.Max(c.sent), headroom)
+		c.hold.Ceiling, c.hold.Config = c.service.ceiling(c.key(), ballot.Max(c.sent))
 		was := next
 		if next, err = c.try(was); err != nil || next == admit {
 			return err
@@ -152,9 +149,9 @@ func (c *Charge) take(ballot record.Ballot, beforeAsking func() error) (err erro
 }
 
 // ceiling returns the Ceiling and the Config of a hold that is made now, for at least a ballot.
-func (s *Service) ceiling(k record.Key, least record.Ballot, ahead time.Duration) (record.Ballot, uint64) {
+func (s *Service) ceiling(k record.Key, least record.Ballot) (record.Ballot, uint64) {
 	cfg := s.records.Config()
-	ceiling := record.Ballot{Window: least.Window, Counter: max(s.counterIn(ahead), least.Counter+1)}
+	ceiling := record.Ballot{Window: least.Window, Counter: max(s.counterIn(headroom), least.Counter+1)}
 	if r := cfg.RouteOf(k); r != nil {
 		ceiling.Window = r.Current(s.peers.Now(), least.Window).Num
 	}
@@ -177,11 +174,8 @@ func (c *Charge) try(step verdict) (verdict, error) {
 	m := c.meter
 	c.hold.Keeps = c.keepsVersions()
 	var own stored
-	var old oldHolds
 	if step == hold && m.set(entry{c.hold, holding}) {
-		if own = m.storing.Await(m.rt, m.store); own.err == nil {
-			old, own.err = c.tellFormat4()
-		}
+		own = m.storing.Await(m.rt, m.store)
 	} else {
 		c.giveUp()
 	}
@@ -192,7 +186,7 @@ func (c *Charge) try(step verdict) (verdict, error) {
 	if r == nil || own.err != nil {
 		return standBack, nil //nolint:nilerr // the write tries again
 	}
-	next, adds, refusal := m.judge(r, c.hold, own, old)
+	next, adds, refusal := m.judge(r, c.hold, own)
 	if refusal != nil {
 		m.records.Feed.Await(r.newest, askTimeout)
 		if m.meterOf(c.bucket) != m { // the quota has been changed
@@ -219,10 +213,6 @@ func (c *Charge) giveUp() bool {
 	e := entry{c.hold, asking}
 	if !c.sent.IsZero() {
 		e.state, e.Ceiling, e.Config, e.Adds = left, c.sent, c.sentUnder, whole(e.Name, e.Size)
-	}
-	if c.releaseOld != nil {
-		c.releaseOld(e.state == left)
-		c.releaseOld = nil
 	}
 	return c.meter.set(e)
 }

@@ -36,8 +36,6 @@ type keyCount struct {
 	values []wire.Weighed // highest ballot first
 	// confirmed is the highest ballot that a quorum has reached. No lower one can win.
 	confirmed record.Ballot
-	// apart says that the values were not read in the same instant as the route's weight.
-	apart bool
 }
 
 func (k keyCount) bounds() (least, most weight) {

@@ -4,7 +4,5 @@ import "baton.example/baton/internal/proto/wire"
 
 // Register adds the handlers of the requests about quotas.
 func (s *Service) Register(m *wire.Mux) {
-	m.On(wire.KindOldHold, func(req *wire.Request) *wire.Reply { return s.keepOldHold(req.OldHold) })
-	m.On(wire.KindMeasure, func(req *wire.Request) *wire.Reply { return s.measure(req.Measure) })
 	m.On(wire.KindTally, func(req *wire.Request) *wire.Reply { return s.Tally(req.Tally) })
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/coord"
@@ -282,9 +281,7 @@ func (m *meter) readOthers(r *meterReading) error {
 // hasten sees to what may have kept a reading from deciding on a write.
 func (m *meter) hasten(r *meterReading) {
 	m.confirm(r.count)
-	if f := m.records.Config().Format; f >= format.Five {
-		m.renewer.Ask(m.records, wire.BucketChange{Floors: r.floors, Awaited: f >= format.Six})
-	}
+	m.renewer.Ask(m.records, wire.BucketChange{Floors: r.floors, Awaited: true})
 }
 
 // await returns a reading that begins after the call. With ofAll, that or the one before compares every owner.
@@ -362,11 +359,11 @@ func (m *meter) confirm(c count) {
 // judge is reading.judge with this server's own uncounted writes. A write that it admits, and that has
 // announced growth of every kind, also renews the allowance. own is what was stored with the write's hold, or
 // zero if it has none.
-func (m *meter) judge(shared *meterReading, h record.Hold, own stored, old oldHolds) (verdict, weight, error) {
+func (m *meter) judge(shared *meterReading, h record.Hold, own stored) (verdict, weight, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r, uncounted := shared.reading, m.spent.Minus(shared.ended)
-	r.extra, r.extraAdds = r.extra.Plus(uncounted).Plus(old.most), old.adds
+	r.extra = r.extra.Plus(uncounted)
 	v, adds, err := r.judge(h, own.config != 0)
 	m.lastRoom = weight{}
 	if r.bounded {

@@ -16,8 +16,8 @@ type reading struct {
 	limit weight
 	// holds has none that is known to be spent.
 	holds []record.Hold
-	// extra is room that is taken by no known key, and extraAdds says in which ways the bucket may grow by it.
-	extra, extraAdds weight
+	// extra is room that is taken by no known key.
+	extra weight
 }
 
 // verdict is what a write does next, unless it is refused.
@@ -40,7 +40,7 @@ func (r *reading) judge(own record.Hold, held bool) (_ verdict, adds weight, ref
 	}
 	// A replacement has to fit too if a rival adds something. That rival may have read the holds too early to see this
 	// one, and have counted the bucket after the file was deleted.
-	grows := own.Adds.Max(r.extraAdds)
+	grows := own.Adds
 	for _, rival := range r.holds {
 		grows = grows.Max(rival.Adds)
 	}
@@ -125,7 +125,7 @@ func (k keyCount) growth(h record.Hold) (least, most weight) {
 
 // rise returns by how much a write to the key can take the bucket past the most that the count allows for.
 func (k keyCount) rise(h record.Hold) weight {
-	if len(k.values) == 0 || k.apart {
+	if len(k.values) == 0 {
 		return whole(h.Name, h.Size)
 	}
 	var after weight

@@ -3,7 +3,6 @@ package upload
 import (
 	"slices"
 
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 )
@@ -23,10 +22,7 @@ func initiatorOf(c access.Caller) record.Header {
 
 func isInitiator(h record.Header) bool { return h.Name == initiatorHeader }
 
-func (s *Service) withInitiator(headers []record.Header, c access.Caller) []record.Header {
-	if s.files.Config().Format < format.Six {
-		return headers
-	}
+func withInitiator(headers []record.Header, c access.Caller) []record.Header {
 	return append(slices.Clip(headers), initiatorOf(c))
 }
 

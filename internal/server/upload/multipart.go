@@ -76,7 +76,7 @@ func (m *multipart) state() (record.Record, error) {
 
 // become returns a write that gives the upload a state.
 func (m *multipart) become(s record.UploadState) coord.Write {
-	return coord.Write{Value: s.Record(m.files.Config().Format)}
+	return coord.Write{Value: s.Record()}
 }
 
 // swap makes a write to the upload's record, if that is still the one that was written as from.
@@ -110,7 +110,7 @@ func (s *Service) CreateUpload(c access.Caller, bucket, key string, headers []re
 	}
 	staged, err := s.files.Stage(c, object.Write{Bucket: bucket, Key: u.Name(), Body: blob.From(strings.NewReader("")), Reserved: r})
 	if err == nil {
-		_, err = staged.Commit(record.Meta{Headers: s.withInitiator(headers, c)})
+		_, err = staged.Commit(record.Meta{Headers: withInitiator(headers, c)})
 	}
 	return u.ID, err
 }

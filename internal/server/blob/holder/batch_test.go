@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -78,22 +77,6 @@ func TestAHolderDecodesForItselfIfNoMemberCan(t *testing.T) {
 	r.saveCoded(2 * smallPage)
 	r.block(func(p *world.Packet) bool { return fetches(p) && p.From != r.spare(0).name })
 	r.destroy(4)
-	r.settle()
-}
-
-func TestCodingAndRepairSendNoBatchAtFormat4(t *testing.T) {
-	r := newWideRig(t, 3, 3, func(r *rig) { r.format = format.OldestPeer })
-	r.net.Meddle = func(p *world.Packet) {
-		if req := p.Request; req.PutShards != nil || req.FetchPieces != nil || req.MakeShards != nil {
-			t.Errorf("%s has sent a %v", p.From, req.Kind())
-		}
-		if p.Reply != nil {
-			p.Reply.Sizes = nil
-		}
-	}
-	r.saveCoded(2 * smallPage)
-	r.save(smallPage)
-	r.destroy(0, 4)
 	r.settle()
 }
 

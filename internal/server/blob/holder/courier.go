@@ -123,7 +123,7 @@ func (k courier) fetch(c *config.Group, offers []offer) ([]pieces.Piece, error) 
 	var messages [][]offer
 	for _, member := range slices.Sorted(maps.Keys(byMember)) {
 		size := func(o offer) int { return o.size }
-		messages = append(messages, batches(byMember[member], k.perMessage(), wire.BatchBytes, size)...)
+		messages = append(messages, batches(byMember[member], k.Batch, wire.BatchBytes, size)...)
 	}
 	got, failures := make([][]pieces.Piece, len(messages)), make([]error, len(messages))
 	eachIndex(k.Runtime, len(messages), fetchesAtOnce, func(i int) {
@@ -133,9 +133,6 @@ func (k courier) fetch(c *config.Group, offers []offer) ([]pieces.Piece, error) 
 }
 
 func (k courier) fetchBatch(c *config.Group, offers []offer) ([]pieces.Piece, error) {
-	if !k.speaksBatches() {
-		return k.fetchAlone(c, offers[0])
-	}
 	q := &wire.FetchPieces{Group: c.ID, Epoch: c.Epoch}
 	for _, o := range offers {
 		q.IDs = append(q.IDs, o.id)
@@ -182,9 +179,6 @@ func (k courier) callForPieces(
 func (k courier) sendShards(
 	c *config.Group, holder config.ServerID, shards []wire.PieceHead, payload buffer.Buffer,
 ) (outcomes []error) {
-	if !k.speaksBatches() {
-		return k.sendEachAlone(c, holder, shards, payload)
-	}
 	put := wire.Request{PutShards: &wire.PutShards{Group: c.ID, Epoch: c.Epoch, Shards: shards}, Payload: payload}
 	reply, err := k.call(holder, put, batchTimeout)
 	if err == nil && len(reply.Stored) != len(shards) {

@@ -24,10 +24,9 @@ type order struct {
 
 func (o order) group() *config.Group { return o.blobs[0].group }
 
-// bytes takes a blob whose size no member has said to be of the usual size.
-func (o order) bytes(usual int) (total int) {
+func (o order) bytes() (total int) {
 	for _, s := range o.blobs {
-		total += s.sizeOr(usual, o.kind)
+		total += s.sizeOf(o.kind)
 	}
 	return total
 }

@@ -39,8 +39,6 @@ type repairer struct {
 	// helping counts the batches that it is rebuilding for others.
 	helping                     int
 	fetchedPieces, fetchedBytes int64
-	// usual is a moving average of the sizes of the blobs that it has repaired, or zero.
-	usual int
 
 	rebuiltShards atomic.Int64
 }
@@ -97,17 +95,17 @@ func (r *repairer) restore(c *config.Group, ids []record.BlobID) (o outcome, err
 func (r *repairer) fill(o order) (lacking []shown, _ error) {
 	lead := r.nextLead()
 	supplier := o.supplier(r.prefer(o.group(), lead))
-	if o.step == rebuild && r.speaksBatches() && supplier != r.Peers.Self {
+	if o.step == rebuild && supplier != r.Peers.Self {
 		// A member that has a piece of the blobs decodes them, so this server receives one shard and not k.
 		var failure error
-		o.blobs, failure = r.inTurn(o, supplier, o.bytes(r.usualSize()), func(blobs []shown) ([]pieces.Piece, error) {
+		o.blobs, failure = r.inTurn(o, supplier, o.bytes(), func(blobs []shown) ([]pieces.Piece, error) {
 			return r.delegate(supplier, o.kind, blobs)
 		})
 		if !errors.Is(failure, errAbsent) {
 			return o.blobs, failure // decoding here mends only a failure of that member
 		}
 	}
-	bytes := o.bytes(r.usualSize())
+	bytes := o.bytes()
 	if o.step == rebuild {
 		supplier, bytes = 0, bytes*(o.group().Code.K+1)
 	}
@@ -135,7 +133,7 @@ func (r *repairer) inTurn(
 	var worthwhile []shown
 	room := r.Pieces.Room()
 	for _, s := range o.blobs {
-		if int64(s.sizeOr(record.InlineLimit, o.kind)) > room {
+		if int64(s.sizeOf(o.kind)) > room {
 			failure = pieces.ErrFull
 		} else if !r.depot.isDead(s.blob) {
 			worthwhile = append(worthwhile, s)
@@ -178,7 +176,6 @@ func (r *repairer) keep(c *config.Group, batch []pieces.Piece) (stored []record.
 			stored = append(stored, p.ID)
 			r.fetchedPieces++
 			r.fetchedBytes += int64(sizeOf(p))
-			r.noteSize(c, p)
 		}
 	}
 	return stored, cmp.Or(outcomes...)

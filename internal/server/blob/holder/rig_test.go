@@ -139,7 +139,7 @@ func announcements(p *world.Packet) bool { return p.Request.Arrived != nil }
 func everything(*world.Packet) bool      { return true }
 
 func fetches(p *world.Packet) bool {
-	return p.Request.FetchPiece != nil || p.Request.FetchPieces != nil || p.Request.MakeShards != nil
+	return p.Request.FetchPieces != nil || p.Request.MakeShards != nil
 }
 
 func to(s *server, r requests) requests {
@@ -156,7 +156,7 @@ func singly(r *rig) { r.batch = 1 }
 // fullSize gives pages and batches their default sizes.
 func fullSize(r *rig) { r.page, r.batch = 0, 0 }
 
-// varied lets the seed choose the size of batches, and now and then the format before them.
+// varied lets the seed choose the size of batches, and now and then the last release's format.
 func varied(r *rig) {
 	r.batch = world.Pick(r.World, 1, smallBatch, 0)
 	r.format = world.Pick(r.World, format.OldestPeer, format.Newest, format.Newest, format.Newest)

@@ -80,12 +80,9 @@ func (s shown) spare() int {
 	return max(copies-1, s.all().Shards().Count()-s.group.Code.K)
 }
 
-// sizeOf returns about the most that one of the blob's pieces takes. It only decides how many go into a batch.
-func (s shown) sizeOf(kind record.PieceKind) int { return s.sizeOr(record.MaxBlobSize, kind) }
-
-// sizeOr is sizeOf with a guess at the size of the blob, in case only members of format 4 have shown it.
-func (s shown) sizeOr(guess int, kind record.PieceKind) int {
-	size := cmp.Or(s.size, guess)
+// sizeOf returns about the most that one of the blob's pieces takes.
+func (s shown) sizeOf(kind record.PieceKind) int {
+	size := cmp.Or(s.size, record.MaxBlobSize)
 	if kind == record.Copy {
 		return size
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/world"
-	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/pieces"
 )
@@ -31,25 +30,6 @@ func (r *rig) delay(which requests, by time.Duration) {
 		}
 	}
 }
-
-// keepBusy has a server's pacer see requests from now on.
-func (r *rig) keepBusy(s *server) {
-	s.holder.Peers.Pacer.CountRequest()
-	r.After(10*ms, func() { r.keepBusy(s) })
-}
-
-// showAsFormat4 takes from each answer to a Show what a program of format 4 does not say.
-func (r *rig) showAsFormat4() {
-	others := r.net.Meddle
-	r.net.Meddle = func(p *world.Packet) {
-		others(p)
-		if p.Reply != nil {
-			p.Reply.Sizes, p.Reply.CaughtUp = nil, false
-		}
-	}
-}
-
-func atFormat4(r *rig) { r.format = format.OldestPeer }
 
 func TestASlowMemberDoesNotSetThePaceOfRepairingCopies(t *testing.T) {
 	const count = 400
@@ -102,22 +82,8 @@ func TestAnotherHolderCodesWhileTheCoderCannot(t *testing.T) {
 	}
 }
 
-func TestSmallPiecesOfFormat4ShareABusyServersAllowance(t *testing.T) {
-	const count, trip = 160, 100 * ms
-	r, a, b, c := newRig(t, fullSize, atFormat4)
-	r.fillWith(1, count, 20_000, a, b, c)
-	d := r.servers[3]
-	r.keepBusy(d)
-	r.wait(time.Second)
-	r.delay(fetches, trip)
-	r.showAsFormat4()
-	r.replace(c, d)
-	r.within((count/ordersAtOnce+6)*trip, "the repair", func() bool { return d.holder.Stats().FetchedPieces == count })
-}
-
-func TestASmallPieceOfFormat4IsFetchedIntoLittleRoom(t *testing.T) {
-	r, a, b, c := newRig(t, atFormat4)
-	r.showAsFormat4()
+func TestASmallPieceIsFetchedIntoLittleRoom(t *testing.T) {
+	r, a, b, c := newRig(t)
 	for _, d := range c.disks {
 		d.SetCapacity(record.MaxBlobSize / 2)
 	}
@@ -143,4 +109,10 @@ func TestAShardThatTheDiskRefusesIsNotDecodedAgain(t *testing.T) {
 	if n := heir.repair.rebuiltShards.Load(); n > 0 {
 		t.Errorf("twice: the holder has decoded %d shards that a member had supplied", n)
 	}
+}
+
+// keepBusy has a server's pacer see requests from now on.
+func (r *rig) keepBusy(s *server) {
+	s.holder.Peers.Pacer.CountRequest()
+	r.After(10*ms, func() { r.keepBusy(s) })
 }
