@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/cond"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/server/object"
 )
@@ -27,7 +28,7 @@ func (q *request) getAttributes() error {
 	if err != nil {
 		return err
 	}
-	conditions, err := q.parseReadConditions(ownConditions())
+	conditions, err := cond.ParseRead(&q.Exchange, cond.Own(), record.VersionRef{}, q.Now)
 	if err != nil {
 		return err
 	}
@@ -35,9 +36,9 @@ func (q *request) getAttributes() error {
 	switch {
 	case err != nil:
 		return err
-	case conditions.failed(&file.Record):
+	case conditions.Failed(&file.Record):
 		return object.ErrPrecondition
-	case conditions.unchanged(&file.Record):
+	case conditions.Unchanged(&file.Record):
 		return q.respond(http.StatusNotModified)
 	}
 	var result struct {

@@ -7,6 +7,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/cond"
 	"baton.example/baton/internal/s3/ext"
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/coord"
@@ -50,7 +51,7 @@ func (q *request) copyCall(stored []record.Header, tags *record.Tags) coord.Call
 		return call
 	}
 	call.Name, call.Whole = call.Name+fmt.Sprintf(" %q", stored), true
-	for _, name := range append(sourceConditions().all(), spec.CopySourceHeader, directiveHeader, checksum.AlgorithmHeader) {
+	for _, name := range append(cond.OnSource().All(), spec.CopySourceHeader, directiveHeader, checksum.AlgorithmHeader) {
 		call.Name += fmt.Sprintf(" %q", q.R.Header[name])
 	}
 	if tags != nil {

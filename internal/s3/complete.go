@@ -15,6 +15,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/cond"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/upload"
@@ -174,7 +175,7 @@ func (c *completion) lateScheme(stored []upload.Part) scheme {
 }
 
 func (q *request) completeUpload() error {
-	condition, err := q.writeCondition()
+	condition, err := cond.OfWrite(&q.Exchange)
 	if err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func (q *request) putBucketEncryption() error {
 			Ignored *xml.Name `xml:",any"`
 		}
 	}
-	if err := q.readDocument(maxCORSBytes, &document); err != nil {
+	if err := q.readDocument(maxSettingBytes, &document); err != nil {
 		return err
 	}
 	asked := document.Rule.ApplyServerSideEncryptionByDefault

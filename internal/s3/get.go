@@ -5,11 +5,17 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/cond"
+	"baton.example/baton/internal/s3/metadata"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/s3/transport"
@@ -20,7 +26,7 @@ import (
 // download is a GET or HEAD of a file.
 type download struct {
 	*request
-	conditions readConditions
+	conditions cond.Read
 	ranged     bool
 	span       spec.Range
 	part       uint16 // if not zero, the part to read, counted from 1 whatever numbers the upload gave
@@ -35,7 +41,7 @@ func (q *request) getObject() error {
 	if err != nil {
 		return err
 	}
-	if d.conditions, err = q.parseReadConditions(ownConditions()); err != nil {
+	if d.conditions, err = cond.ParseRead(&q.Exchange, cond.Own(), record.VersionRef{}, q.Now); err != nil {
 		return err
 	}
 	if d.ranged {
@@ -71,13 +77,13 @@ func (q *request) getObject() error {
 // plan decides the response to a record: its status, and the bytes that it covers.
 func (d *download) plan(r *record.Record) (status int, offset, length int64) {
 	switch {
-	case d.conditions.failed(r):
+	case d.conditions.Failed(r):
 		return http.StatusPreconditionFailed, 0, 0
-	case d.conditions.unchanged(r):
+	case d.conditions.Unchanged(r):
 		return http.StatusNotModified, 0, 0
 	case d.part > 0:
 		return planPart(r, int(d.part))
-	case !d.ranged || !d.conditions.allowsRange(r):
+	case !d.ranged || !d.conditions.AllowsRange(r):
 		return http.StatusOK, 0, r.Size
 	}
 	if offset, length = d.span.Within(r.Size); length == 0 {
@@ -154,10 +160,10 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 	d.setLastModified(&file.Record)
 	d.Set("Accept-Ranges", "bytes")
 	d.Set("Content-Length", strconv.FormatInt(length, 10))
-	d.Set("Content-Type", defaultContentType)
+	d.Set("Content-Type", metadata.DefaultContentType)
 	if d.resumes == nil { // a ticket is for bytes alone
-		d.setStored(file.Meta.Headers)
-		d.setStored(overrides)
+		metadata.Show(&d.Exchange, file.Meta.Headers)
+		metadata.Show(&d.Exchange, overrides)
 		d.setTags(file.Meta.Tags())
 	}
 	if d.Header(checksum.ModeHeader) == "ENABLED" {
@@ -178,4 +184,58 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 		d.HangUp()
 	}
 	return nil
+}
+
+// answerDate returns the answer's Date, which is read from the clock once.
+func (q *request) answerDate() time.Time {
+	if q.date.IsZero() {
+		q.date = q.Now().UTC()
+	}
+	return q.date
+}
+
+// setLastModified shows no date after the answer's own (RFC 9110, 8.8.2.1). A file has one if the clocks were ahead.
+// Only just after a promotion may it show one, which the other site may have shown already.
+func (q *request) setLastModified(r *record.Record) {
+	shown := cond.Modified(r)
+	if latest := q.Backend.Config().Site.LatestDate(q.answerDate()); shown.After(latest) {
+		shown = latest
+	}
+	q.Set("Last-Modified", shown.Format(http.TimeFormat))
+}
+
+const (
+	overridePrefix = "response-"
+	storageClass   = "STANDARD"
+)
+
+// overrides returns the headers that the response-* parameters ask for.
+func (q *request) overrides() ([]record.Header, error) {
+	var headers []record.Header
+	for _, p := range q.Query {
+		wanted, ok := strings.CutPrefix(p.Name, overridePrefix)
+		if !ok {
+			continue
+		}
+		if q.isPublicsOnly() { // or a link could have any file shown as a page
+			return nil, s3err.BadRequest("InvalidRequest", "The parameter "+p.Name+" needs a key that may read the file.")
+		}
+		if !httpguts.ValidHeaderFieldValue(p.Value) {
+			return nil, s3err.InvalidArgument("The parameter " + p.Name + " is not valid as a header.")
+		}
+		for _, name := range metadata.ContentHeaders() {
+			if strings.EqualFold(name, wanted) {
+				headers = append(headers, record.Header{Name: name, Value: p.Value})
+			}
+		}
+	}
+	return headers, nil
+}
+
+// setChecksum sets the checksum of a file or of one of its parts, if there is one.
+func (q *request) setChecksum(sum record.Header, of record.Meta) {
+	if sum.Value != "" {
+		q.Set(sum.Name, sum.Value)
+		q.Set(checksum.TypeHeader, checksum.TypeOf(of))
+	}
 }

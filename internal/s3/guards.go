@@ -6,35 +6,18 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/cond"
 	"baton.example/baton/internal/server/access"
 )
 
 // This file has what lets a restore or a rewind write on exactly the version that it has listed, and destroy none.
-
-// sourceOf names a record's version together with its tags. That is its id, never null, until its tags are changed.
-func sourceOf(r *record.Record) string {
-	if !r.HasVersion() {
-		return extension.NoVersion
-	}
-	source := r.Source()
-	id := record.VersionRef{ID: source.Origin}.String()
-	if source.Tagged == 0 {
-		return id
-	}
-	return fmt.Sprintf("%s.%x", id, source.Tagged)
-}
-
-// isVersion reports whether a key's head is the one that IfVersionHeader names.
-func isVersion(head *record.Record, version string) bool {
-	return version == sourceOf(head) || head.Live && record.WithoutReign(version) == head.CurrentSince().String()
-}
 
 // appendSource lists a version's exact name and date, and when it was last retagged or made current.
 func appendSource(b []byte, r *record.Record) []byte {
 	source := r.Source()
 	changed := max(int64(source.Counter()), r.Head().Restored.Date())
 	return fmt.Appendf(b, "<BatonSource>%s</BatonSource><BatonWritten>%d</BatonWritten><BatonChanged>%d</BatonChanged>",
-		sourceOf(r), source.Origin.Date(), changed)
+		cond.SourceOf(r), source.Origin.Date(), changed)
 }
 
 // appendTenure lists when a version has been current, and when a head's key last lost a version.

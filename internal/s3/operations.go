@@ -8,6 +8,8 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/checksum"
+	"baton.example/baton/internal/s3/cond"
+	"baton.example/baton/internal/s3/metadata"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
@@ -45,14 +47,14 @@ func operations() []operation {
 	reservation := []string{extension.ReservationHeader}
 	writeConditions := slices.Concat(conditions, reservation)
 	putHeaders := slices.Concat(digests, writeConditions)
-	readHeaders := append(ownConditions().all(), "Range", "If-Range", checksum.ModeHeader)
-	sourceHeaders := append(sourceConditions().all(), spec.CopySourceHeader)
+	readHeaders := append(cond.Own().All(), "Range", "If-Range", checksum.ModeHeader)
+	sourceHeaders := append(cond.OnSource().All(), spec.CopySourceHeader)
 	copyHeaders := slices.Concat(sourceHeaders, writeConditions, []string{directiveHeader, checksum.AlgorithmHeader})
 	completeHeaders := slices.Concat(digests, writeConditions, []string{checksum.TypeHeader, objectSizeHeader})
 	partNumber := []string{spec.PartNumberParam}
 	version := []string{spec.VersionParam}
 	readParams := []string{spec.PartNumberParam, spec.VersionParam}
-	for _, name := range contentHeaders() {
+	for _, name := range metadata.ContentHeaders() {
 		readParams = append(readParams, overridePrefix+strings.ToLower(name))
 	}
 	listParams := []string{"prefix", "delimiter", "max-keys", "encoding-type"}
@@ -100,7 +102,7 @@ func operations() []operation {
 		{"ListParts", onKey, http.MethodGet, spec.UploadIDParam, access.Write, (*request).listParts,
 			[]string{"max-parts", "part-number-marker"}, nil},
 		{"GetObjectAttributes", onKey, http.MethodGet, "attributes", access.Read, (*request).getAttributes,
-			version, append(ownConditions().all(), attributesHeader, maxPartsHeader, partMarkerHeader)},
+			version, append(cond.Own().All(), attributesHeader, maxPartsHeader, partMarkerHeader)},
 		{"PutObjectAcl", onKey, http.MethodPut, "acl", access.Write, (*request).putACL, version, digests},
 		{"UploadPart", onKey, http.MethodPut, spec.UploadIDParam, access.Write, (*request).uploadPart,
 			partNumber, slices.Concat(digests, reservation)},

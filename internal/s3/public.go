@@ -84,7 +84,7 @@ type publicBlockDocument struct {
 
 func (q *request) putPublicBlock() error {
 	var document publicBlockDocument
-	if err := q.readDocument(maxCORSBytes, &document); err != nil {
+	if err := q.readDocument(maxSettingBytes, &document); err != nil {
 		return err
 	}
 	if document.XMLName.Local == "" || document.Unknown != nil {

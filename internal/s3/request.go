@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/auth"
+	"baton.example/baton/internal/s3/cors"
 	"baton.example/baton/internal/s3/ext"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
@@ -102,7 +103,7 @@ func (q *request) serve() (err error) {
 	if q.R.Method == http.MethodOptions {
 		return q.preflight()
 	}
-	q.setCORSHeaders()
+	cors.SetHeaders(&q.Exchange, q.found)
 	if q.config.Site.Standby && q.R.Header[extension.WorkerHeader] == nil {
 		return q.refuseAsStandby() // before its key is judged, which may be one that only the primary has yet
 	}

@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/auth"
+	"baton.example/baton/internal/s3/cond"
 	"baton.example/baton/internal/s3/ext"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
@@ -101,7 +102,7 @@ func (q *request) reserveWrite() (none coord.Reservation, _ error) {
 		}
 		return q.Backend.Reserve(q.caller, q.Bucket, q.upload().PartName(record.Part{Number: number}))
 	}
-	switch condition, err := q.writeCondition(); {
+	switch condition, err := cond.OfWrite(&q.Exchange); {
 	case err != nil:
 		return none, err
 	case q.Query.Has(spec.UploadsParam):
@@ -130,7 +131,7 @@ func (q *request) wouldStarve(size int64) bool {
 		return false
 	}
 	present, err := q.Backend.Read(q.caller, object.Read{Bucket: q.Bucket, Key: q.Key})
-	return err == nil && len(present.Lineage) > 0 && !present.Blind && q.Now().Sub(modified(&present.Record)) < autosaveEvery
+	return err == nil && len(present.Lineage) > 0 && !present.Blind && q.Now().Sub(cond.Modified(&present.Record)) < autosaveEvery
 }
 
 var errBusyKey = errors.New("the key's next write would end the reservation")

@@ -10,6 +10,7 @@ import (
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/cond"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
 )
@@ -52,7 +53,7 @@ func TestARemovedVersionIsNotRevalidated(t *testing.T) {
 
 // revalidates returns an error if a head is taken for unchanged by a client that has a removed version's date.
 func revalidates(head record.Record, removed *record.Record) error {
-	if new(readConditions).changedSince(&head, modified(removed)) {
+	if new(cond.Read).ChangedSince(&head, cond.Modified(removed)) {
 		return nil
 	}
 	return errors.New("the heir passes for the removed version")
@@ -110,7 +111,7 @@ func TestAVersionsIDTellsItFromOthersOfItsSecond(t *testing.T) {
 	for query, want := range map[string]int{
 		"": http.StatusOK, "?versionId=null": http.StatusOK, "?versionId=" + shared.Version().String(): http.StatusNotModified,
 	} {
-		got := f.do(http.MethodHead, "/files/k"+query, "", "If-Modified-Since: "+modified(shared).Format(http.TimeFormat))
+		got := f.do(http.MethodHead, "/files/k"+query, "", "If-Modified-Since: "+cond.Modified(shared).Format(http.TimeFormat))
 		if got.status != want {
 			t.Errorf("%q: got %d, want %d", query, got.status, want)
 		}

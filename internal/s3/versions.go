@@ -104,7 +104,7 @@ func (q *request) getBucketVersioning() error {
 
 func (q *request) putBucketVersioning() error {
 	var document versioningDocument
-	if err := q.readDocument(maxCORSBytes, &document); err != nil {
+	if err := q.readDocument(maxSettingBytes, &document); err != nil {
 		return err
 	}
 	if document.MfaDelete != "" && document.MfaDelete != "Disabled" {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"baton.example/baton/internal/s3/expiry"
 	"baton.example/baton/internal/s3/payload"
 	"baton.example/baton/internal/s3/spec"
 )
@@ -10,8 +11,12 @@ type owner struct{ ID, DisplayName string }
 
 func soleOwner() *owner { return &owner{"baton", "baton"} }
 
-// maxXMLTags is enough for every document but a list of parts.
-const maxXMLTags = 32 * maxLifecycleRules
+const (
+	// maxXMLTags is enough for every document but a list of parts.
+	maxXMLTags = 32 * expiry.MaxRules
+	// maxSettingBytes bounds a document that holds one of a bucket's simple settings.
+	maxSettingBytes = 64 << 10
+)
 
 // decodeXML verifies a whole body before it decodes that.
 func decodeXML(b *payload.Body, maxTags int, into any) error {

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"baton.example/baton/internal/s3/expiry"
 )
 
 func TestADocumentIsTakenWholeOrRefused(t *testing.T) {
@@ -38,7 +40,7 @@ func TestADocumentIsTakenWholeOrRefused(t *testing.T) {
 
 func TestTheMostLifecycleRulesAreTaken(t *testing.T) {
 	var rules strings.Builder
-	for i := range maxLifecycleRules {
+	for i := range expiry.MaxRules {
 		fmt.Fprintf(&rules, "<Rule><ID>%d</ID><Filter><Prefix>%[1]d/</Prefix></Filter><Status>Enabled</Status>"+
 			"<Expiration><Days>9</Days></Expiration><NoncurrentVersionExpiration><NoncurrentDays>9</NoncurrentDays>"+
 			"<NewerNoncurrentVersions>9</NewerNoncurrentVersions></NoncurrentVersionExpiration></Rule>", i)

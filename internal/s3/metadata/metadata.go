@@ -1,4 +1,5 @@
-package s3
+// Package metadata picks the headers of a write that are stored with its file, and sends them back with a read.
+package metadata
 
 import (
 	"mime"
@@ -9,41 +10,31 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/auth"
 	"baton.example/baton/internal/s3/checksum"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/transport"
 )
 
 const (
 	metadataPrefix = "X-Amz-Meta-"
-	overridePrefix = "response-"
-	storageClass   = "STANDARD"
-	// defaultContentType is that of a file which was stored with none.
-	defaultContentType = "binary/octet-stream"
+	// DefaultContentType is that of a file which was stored with none.
+	DefaultContentType = "binary/octet-stream"
 )
 
-// contentHeaders returns the standard headers that are stored with a file, and that a read may override.
-func contentHeaders() [6]string {
+// ContentHeaders returns the standard headers that are stored with a file, and that a read may override.
+func ContentHeaders() [6]string {
 	return [...]string{"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires"}
 }
 
-// headersOfNewFile returns the request's metadata and its tags.
-func (q *request) headersOfNewFile() ([]record.Header, error) {
-	headers, err := q.headersToStore()
-	if err != nil {
-		return nil, err
-	}
-	tags, err := q.tagsOfNewFile()
-	return record.WithTags(headers, tags), err
-}
-
-// headersToStore returns the request's metadata, spelled as responses spell it: x-amz-* in lower case.
-func (q *request) headersToStore() ([]record.Header, error) {
+// Parse returns the request's metadata, spelled as responses spell it: x-amz-* in lower case.
+func Parse(x *transport.Exchange, claim *auth.Claim) ([]record.Header, error) {
 	var headers []record.Header
 	user := 0
-	for name := range q.R.Header {
+	for name := range x.R.Header {
 		if strings.HasPrefix(name, metadataPrefix) {
-			value := q.Header(name)
+			value := x.Header(name)
 			headers = append(headers, record.Header{Name: strings.ToLower(name), Value: value})
 			user += len(name) - len(metadataPrefix) + metadataSize(value)
 		}
@@ -52,12 +43,12 @@ func (q *request) headersToStore() ([]record.Header, error) {
 		return nil, s3err.BadRequest("MetadataTooLarge", "User metadata is at most 2,048 bytes.")
 	}
 	slices.SortFunc(headers, func(a, b record.Header) int { return strings.Compare(a.Name, b.Name) })
-	for _, name := range contentHeaders() {
-		value := q.Header(name)
+	for _, name := range ContentHeaders() {
+		value := x.Header(name)
 		if name == "Content-Encoding" {
 			value = withoutAWSChunked(value)
 		}
-		if name == "Cache-Control" && value == "no-cache" && q.Header("Pragma") == value && q.claim.Form == nil && !q.claim.Payload.Signs("cache-control") {
+		if name == "Cache-Control" && value == "no-cache" && x.Header("Pragma") == value && claim.Form == nil && !claim.Payload.Signs("cache-control") {
 			continue // net/http has made it up from the Pragma
 		}
 		if value != "" {
@@ -74,7 +65,7 @@ func (q *request) headersToStore() ([]record.Header, error) {
 	}
 	if storedSize(headers) > spec.MaxStoredBytes { // a read adds this one too
 		headers = slices.DeleteFunc(headers, func(h record.Header) bool {
-			return h == record.Header{Name: "Content-Type", Value: defaultContentType}
+			return h == record.Header{Name: "Content-Type", Value: DefaultContentType}
 		})
 	}
 	if storedSize(headers) > spec.MaxStoredBytes {
@@ -111,36 +102,13 @@ func withoutAWSChunked(encoding string) string {
 	return strings.TrimSpace(strings.Join(kept, ","))
 }
 
-// overrides returns the headers that the response-* parameters ask for.
-func (q *request) overrides() ([]record.Header, error) {
-	var headers []record.Header
-	for _, p := range q.Query {
-		wanted, ok := strings.CutPrefix(p.Name, overridePrefix)
-		if !ok {
-			continue
-		}
-		if q.isPublicsOnly() { // or a link could have any file shown as a page
-			return nil, s3err.BadRequest("InvalidRequest", "The parameter "+p.Name+" needs a key that may read the file.")
-		}
-		if !httpguts.ValidHeaderFieldValue(p.Value) {
-			return nil, s3err.InvalidArgument("The parameter " + p.Name + " is not valid as a header.")
-		}
-		for _, name := range contentHeaders() {
-			if strings.EqualFold(name, wanted) {
-				headers = append(headers, record.Header{Name: name, Value: p.Value})
-			}
-		}
-	}
-	return headers, nil
-}
-
-// setStored sets a file's stored headers on the response, but for its checksum and its tags.
-func (q *request) setStored(headers []record.Header) {
+// Show sets a file's stored headers on the response, but for its checksum and its tags.
+func Show(x *transport.Exchange, headers []record.Header) {
 	for _, h := range headers {
 		if isMetadata(h) {
-			q.Set(h.Name, inASCII(h.Value))
+			x.Set(h.Name, inASCII(h.Value))
 		} else if !checksum.Is(h) && !h.IsOfTags() {
-			q.Set(h.Name, h.Value)
+			x.Set(h.Name, h.Value)
 		}
 	}
 }
@@ -160,12 +128,4 @@ func decoded(value string) string {
 		return text
 	}
 	return value
-}
-
-// setChecksum sets the checksum of a file or of one of its parts, if there is one.
-func (q *request) setChecksum(sum record.Header, of record.Meta) {
-	if sum.Value != "" {
-		q.Set(sum.Name, sum.Value)
-		q.Set(checksum.TypeHeader, checksum.TypeOf(of))
-	}
 }

@@ -1,4 +1,5 @@
-package s3
+// Package cors reads a bucket's CORS rules, and tells a browser by them what a page may do.
+package cors
 
 import (
 	"cmp"
@@ -12,72 +13,74 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 )
 
 // The limits on CORS. The first three are S3's.
 const (
-	maxCORSBytes        = 64 << 10
-	maxCORSRules        = 100
-	maxCORSRuleID       = 255
+	MaxBytes            = 64 << 10
+	MaxRules            = 100
+	maxRuleID           = 255
 	maxPreflightHeaders = 100
 )
 
-type corsDocument struct {
-	XMLName   xml.Name   `xml:"CORSConfiguration"`
-	Namespace string     `xml:"xmlns,attr"`
-	Rules     []corsRule `xml:"CORSRule"`
-	Unknown   *xml.Name  `xml:",any"`
+// Document is a CORSConfiguration.
+type Document struct {
+	XMLName   xml.Name  `xml:"CORSConfiguration"`
+	Namespace string    `xml:"xmlns,attr"`
+	Rules     []rule    `xml:"CORSRule"`
+	Unknown   *xml.Name `xml:",any"`
 }
 
-type corsRule struct {
+type rule struct {
 	ID                                                        string `xml:",omitempty"`
 	AllowedOrigin, AllowedMethod, AllowedHeader, ExposeHeader []string
 	MaxAgeSeconds                                             *int32
 	Unknown                                                   *xml.Name `xml:",any"`
 }
 
-func (q *request) putBucketCORS() error {
-	var document corsDocument
-	if err := q.readDocument(maxCORSBytes, &document); err != nil {
-		return err
+// Parse returns the rules, or says why S3 would refuse them.
+func (d *Document) Parse() ([]config.CORSRule, error) {
+	if d.Unknown != nil || len(d.Rules) == 0 || len(d.Rules) > MaxRules {
+		return nil, s3err.BadRequest("MalformedXML", "CORSConfiguration must hold from 1 to 100 CORSRule elements, and nothing else.")
 	}
-	if document.Unknown != nil || len(document.Rules) == 0 || len(document.Rules) > maxCORSRules {
-		return s3err.BadRequest("MalformedXML", "CORSConfiguration must hold from 1 to 100 CORSRule elements, and nothing else.")
-	}
-	rules := make([]config.CORSRule, len(document.Rules))
-	for i, r := range document.Rules {
+	rules := make([]config.CORSRule, len(d.Rules))
+	for i, r := range d.Rules {
 		problem := r.normalize()
-		// CheckBucket leaves this out, so that the rules which an earlier release took can be restored.
+		// Check leaves this out, so that the rules which an earlier release took can be restored.
 		for _, origin := range r.AllowedOrigin {
 			problem = cmp.Or(problem, originProblem(origin))
 		}
 		if problem != "" {
-			return s3err.BadRequest("InvalidRequest", fmt.Sprintf("CORS rule %d: %s.", i+1, problem))
+			return nil, s3err.BadRequest("InvalidRequest", fmt.Sprintf("CORS rule %d: %s.", i+1, problem))
 		}
 		rules[i] = config.CORSRule{
 			ID: r.ID, Origins: r.AllowedOrigin, Methods: r.AllowedMethod, Headers: r.AllowedHeader, ExposedHeaders: r.ExposeHeader, MaxAge: r.MaxAgeSeconds,
 		}
 	}
-	if err := q.Backend.SetCORS(q.caller, q.Bucket, rules); err != nil {
-		return err
-	}
-	return q.respond(http.StatusOK)
+	return rules, nil
 }
 
-// CheckBucket reports why S3 would refuse to create a bucket with this name and these rules. It trims the rules' values.
-func CheckBucket(name string, rules []config.CORSRule) error {
-	if !validBucketName(name) || len(rules) > maxCORSRules {
-		return fmt.Errorf("bucket %.80q: its name is not valid, or it has more than %d CORS rules", name, maxCORSRules)
+// Show undoes Parse.
+func Show(rules []config.CORSRule) Document {
+	document := Document{Namespace: spec.Namespace}
+	for _, r := range rules {
+		document.Rules = append(document.Rules, rule{r.ID, r.Origins, r.Methods, r.Headers, r.ExposedHeaders, r.MaxAge, nil})
 	}
+	return document
+}
+
+// Check judges stored rules of the bucket of some name, and trims their values.
+func Check(name string, rules []config.CORSRule) error {
 	size := 0
 	for i, r := range rules {
 		for _, value := range slices.Concat([]string{r.ID}, r.Origins, r.Methods, r.Headers, r.ExposedHeaders) {
 			size += len(value) + len("<ID></ID>") // the least that it takes in a document
 		}
-		if size > maxCORSBytes {
+		if size > MaxBytes {
 			return fmt.Errorf("bucket %s: its CORS rules take over 64 KiB", name)
 		}
-		if problem := (&corsRule{r.ID, r.Origins, r.Methods, r.Headers, r.ExposedHeaders, r.MaxAge, nil}).normalize(); problem != "" {
+		if problem := (&rule{r.ID, r.Origins, r.Methods, r.Headers, r.ExposedHeaders, r.MaxAge, nil}).normalize(); problem != "" {
 			return fmt.Errorf("bucket %s: CORS rule %d: %s", name, i+1, problem)
 		}
 	}
@@ -85,13 +88,13 @@ func CheckBucket(name string, rules []config.CORSRule) error {
 }
 
 // normalize trims the rule's values, and returns what is wrong with it.
-func (r *corsRule) normalize() (problem string) {
+func (r *rule) normalize() (problem string) {
 	switch {
 	case r.Unknown != nil:
 		return "the element " + r.Unknown.Local + " is not known"
 	case len(r.AllowedOrigin) == 0 || len(r.AllowedMethod) == 0:
 		return "it needs an AllowedOrigin and an AllowedMethod"
-	case len(r.ID) > maxCORSRuleID || r.MaxAgeSeconds != nil && *r.MaxAgeSeconds < 0:
+	case len(r.ID) > maxRuleID || r.MaxAgeSeconds != nil && *r.MaxAgeSeconds < 0:
 		return "its ID is at most 255 bytes, and MaxAgeSeconds is not negative"
 	}
 	for _, values := range [][]string{r.AllowedOrigin, r.AllowedMethod, r.AllowedHeader, r.ExposeHeader} {
@@ -119,26 +122,4 @@ func (r *corsRule) normalize() (problem string) {
 		}
 	}
 	return ""
-}
-
-func (q *request) getBucketCORS() error {
-	b, err := q.latestBucket()
-	if err != nil {
-		return err
-	}
-	if len(b.CORS) == 0 {
-		return s3err.New(http.StatusNotFound, "NoSuchCORSConfiguration", "The bucket has no CORS rules.")
-	}
-	document := corsDocument{Namespace: "http://s3.amazonaws.com/doc/2006-03-01/"}
-	for _, r := range b.CORS {
-		document.Rules = append(document.Rules, corsRule{r.ID, r.Origins, r.Methods, r.Headers, r.ExposedHeaders, r.MaxAge, nil})
-	}
-	return q.respondXML(http.StatusOK, document)
-}
-
-func (q *request) deleteBucketCORS() error {
-	if err := q.Backend.SetCORS(q.caller, q.Bucket, nil); err != nil {
-		return err
-	}
-	return q.respond(http.StatusNoContent)
 }
