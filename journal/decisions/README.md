@@ -225,3 +225,4 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 
 - [Coding across blobs](coding-across-blobs.md), and [its model](stripes-model/README.md)
 - [Two ways to take bytes past the coordinator that lost](a-diskless-coordinator-and-receipts.md)
+- [A writer keeps a copy itself](a-writer-keeps-a-copy.md)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/store/records"
@@ -25,8 +26,9 @@ func (s *sim) putUntilFull(t *testing.T, prefix string, size, most int) (files i
 	return files
 }
 
-func startWith(t *testing.T, p profile) *sim {
-	w := newWorld(t, 1)
+func startWith(t *testing.T, p profile) *sim { return startIn(t, newWorld(t, 1), p) }
+
+func startIn(t *testing.T, w *world.World, p profile) *sim {
 	p.zones, p.controls, p.syncTime, p.settings = 3, 1, ms, config.DefaultSettings()
 	p.tuning = records.Tuning{SegmentSize: 64 << 10, Reserve: 512 << 10}
 	s := newSim(w, p)
@@ -36,17 +38,26 @@ func startWith(t *testing.T, p profile) *sim {
 	return s
 }
 
-// Shards at 3+3 take two thirds of the room of copies, so half as many files again fit.
+// Shards at 3+3 take two thirds of the room of copies. Early coding stops once no zone is short of room, and how far it
+// has come by then varies with the seed, from 24 to 37% more files. So three seeds count together.
 func TestDisksThatFillBeforeTheirFilesAreDueAreCoded(t *testing.T) {
-	s := startWith(t, profile{servers: 6})
-	for _, n := range s.nodes {
-		s.fill(n, 60*roomFile+2<<20)
+	bursts, laters := 0, 0
+	for seed := range uint64(3) {
+		s := startIn(t, newWorld(t, seed+1), profile{servers: 6})
+		for _, n := range s.nodes {
+			s.fill(n, 60*roomFile+2<<20)
+		}
+		s.Run(3 * time.Second)
+		burst := s.putUntilFull(t, "burst-", roomFile, 1000)
+		s.Run(2 * time.Minute)
+		later := s.putUntilFull(t, "later-", roomFile, 1000)
+		if burst < 100 || later < burst/5 {
+			t.Fatalf("a burst stored %d files, and then there was room for %d more", burst, later)
+		}
+		bursts, laters = bursts+burst, laters+later
 	}
-	s.Run(3 * time.Second)
-	burst := s.putUntilFull(t, "burst-", roomFile, 1000)
-	s.Run(2 * time.Minute)
-	if later := s.putUntilFull(t, "later-", roomFile, 1000); burst < 100 || later < burst/4 {
-		t.Fatalf("a burst stored %d files, and then there was room for %d more", burst, later)
+	if laters < bursts/4 {
+		t.Fatalf("the bursts stored %d files, and then there was room for %d more", bursts, laters)
 	}
 }
 

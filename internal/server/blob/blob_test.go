@@ -28,6 +28,8 @@ type fakeHolder struct {
 	// refusal, unless it is OK, answers every copy. A dead holder answers nothing.
 	refusal wire.Status
 	dead    bool
+	// used counts against its room.
+	capacity, used int64
 }
 
 // rig is a client on server 7, which holds nothing, and servers 1 to 6.
@@ -45,22 +47,29 @@ func newRig(t *testing.T, groups ...[]config.ServerID) *rig {
 	t.Cleanup(r.world.Close)
 	t.Cleanup(r.checkBuffers)
 	r.process = r.world.NewProcess("s7")
-	updates := feed.New(r.process, &config.Config{})
-	r.Client = NewClient(Options{Runtime: r.process, Feed: updates, Peers: peers.New(peers.Options{
-		Runtime: r.process, Network: r, Feed: updates, Newest: updates, Self: 7, Pacer: pace.New(r.process),
-		Clock: peers.NewClusterClock(r.process),
-		Head:  func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
-	})})
+	r.Client = r.clientOn(7, feed.New(r.process, &config.Config{}))
 	var d config.Delta
 	for id := range config.ServerID(7) {
-		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", id+1)})
-		r.servers[id+1] = &fakeHolder{copies: map[record.BlobID]wire.Request{}, delay: time.Millisecond}
+		d.Boots = append(d.Boots, r.addServer(id+1))
 	}
 	for _, holders := range groups {
 		d.CreateGroups = append(d.CreateGroups, config.NewGroup{Holders: holders})
 	}
 	r.change(d)
 	return r
+}
+
+func (r *rig) addServer(id config.ServerID) config.Boot {
+	r.servers[id] = &fakeHolder{copies: map[record.BlobID]wire.Request{}, delay: time.Millisecond, capacity: 1 << 30}
+	return config.Boot{Name: fmt.Sprint("s", id)}
+}
+
+func (r *rig) clientOn(id config.ServerID, updates *feed.Feed) *Client {
+	return NewClient(Options{Runtime: r.process, Feed: updates, Peers: peers.New(peers.Options{
+		Runtime: r.process, Network: r, Feed: updates, Newest: updates, Self: id, Pacer: pace.New(r.process),
+		Clock: peers.NewClusterClock(r.process), Local: func(req *wire.Request) *wire.Reply { return r.answer(r.servers[id], req) },
+		Head: func() record.Position { return record.Position{} }, Behind: func(config.Version, config.ServerID) {},
+	})})
 }
 
 // checkBuffers lets late answers arrive. Only the cache may then hold any memory.
@@ -107,7 +116,7 @@ func (r *rig) Send(_ string, req *wire.Request, timeout time.Duration, done func
 }
 
 func (r *rig) answer(h *fakeHolder, req *wire.Request) *wire.Reply {
-	reply := &wire.Reply{Room: 1 << 30}
+	reply := &wire.Reply{Room: h.capacity - h.used}
 	if h.refusal == wire.Full {
 		reply.Room = 0
 	}
@@ -141,6 +150,7 @@ func (r *rig) answer(h *fakeHolder, req *wire.Request) *wire.Reply {
 		reply.Status = wire.Redirect
 	default:
 		h.copies[req.PutCopy.Blob] = *req
+		h.used += int64(req.Payload.Len())
 	}
 	return reply
 }

@@ -3,7 +3,7 @@
 //
 // # Writing and reading
 //
-// A writer compares two random open groups. For a file of one blob, the first is one that it holds itself, which saves a
+// A writer compares two random open groups. For a file of one blob, the first is one whose copies it holds, which saves a
 // third of the traffic. The other wins if it has fewer unfit holders, is over twice as quick, or has an eighth more room.
 // While the best has an unfit or slow holder, the writer looks at more.
 //
