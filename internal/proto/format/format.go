@@ -6,7 +6,7 @@
 // An older process would drop a field that it skips, or act without it. So a release that adds fields raises Newest,
 // and leaves them zero until the config's Format has reached that level, which it does once every process speaks it:
 //
-//	if cfg.Format >= format.Six {
+//	if cfg.Format >= format.Seven {
 //		rec.NewField = value
 //	}
 //
@@ -32,7 +32,7 @@ const (
 	// except that which replays stored changes of the config.
 	OldestPeer Level = 6
 	// Newest is the highest level that this program understands.
-	Newest Level = 6
+	Newest Level = 7
 )
 
 // Five is the level from which no process runs 0.4.0. Whatever that release would misread or drop waits for it.
@@ -40,6 +40,9 @@ const Five Level = 5
 
 // Six is the level from which no process runs 0.5.0. Whatever that release would misread or drop waits for it.
 const Six Level = 6
+
+// Seven is the level from which no process runs 0.6.0. Whatever that release would misread or drop waits for it.
+const Seven Level = 7
 
 // ErrUnsupported means that data or a cluster is sound, but of a level that this program does not speak.
 var ErrUnsupported = errors.New("unsupported format")

@@ -53,6 +53,7 @@ type Report struct {
 	Time     ClusterTime
 	Usage    Usage
 	Traffic  *Traffic // nil while it serves no requests
+	Timings  *Timings `msg:",omitempty"`
 	// Loads has the routes whose size or traffic has changed noticeably, or in a new Term all of them.
 	Loads []RouteLoad
 	// Groups has those whose progress or size has changed noticeably, or in a new Term all of them.

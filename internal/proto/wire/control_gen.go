@@ -694,52 +694,56 @@ func (z *Register) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
-	if z.Groups == nil {
+	if z.Timings == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x40
 	}
-	if z.Disks == nil {
+	if z.Groups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.HasNotes == false {
+	if z.Disks == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400
+		zb0001Mask |= 0x200
 	}
-	if z.Old == nil {
+	if z.HasNotes == false {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.UnknownHosts == nil {
+	if z.Old == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x1000
 	}
-	if z.RoomWaits == nil {
+	if z.UnknownHosts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Backups == nil {
+	if z.RoomWaits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.HasStrays == false {
+	if z.Backups == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x10000
 	}
-	if z.Heard == nil {
+	if z.HasStrays == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Unreached == nil {
+	if z.Heard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Refuting == nil {
+	if z.Unreached == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Refuting == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -814,6 +818,19 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa6, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
 			o = msgp.AppendFloat32(o, z.Traffic.Failed)
 		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Timings"
+			o = append(o, 0xa7, 0x54, 0x69, 0x6d, 0x69, 0x6e, 0x67, 0x73)
+			if z.Timings == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Timings.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Timings")
+					return
+				}
+			}
+		}
 		// string "Loads"
 		o = append(o, 0xa5, 0x4c, 0x6f, 0x61, 0x64, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
@@ -824,7 +841,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Groups"
 			o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
@@ -836,7 +853,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Disks"
 			o = append(o, 0xa5, 0x44, 0x69, 0x73, 0x6b, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Disks)))
@@ -855,12 +872,12 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OldestEra")
 			return
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "HasNotes"
 			o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.HasNotes)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Old"
 			o = append(o, 0xa3, 0x4f, 0x6c, 0x64)
 			if z.Old == nil {
@@ -906,7 +923,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Files")
 			return
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "UnknownHosts"
 			o = append(o, 0xac, 0x55, 0x6e, 0x6b, 0x6e, 0x6f, 0x77, 0x6e, 0x48, 0x6f, 0x73, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.UnknownHosts)))
@@ -914,7 +931,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.UnknownHosts[za0006])
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "RoomWaits"
 			o = append(o, 0xa9, 0x52, 0x6f, 0x6f, 0x6d, 0x57, 0x61, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RoomWaits)))
@@ -950,7 +967,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Backups"
 			o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Backups)))
@@ -984,12 +1001,12 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Standing")
 			return
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "HasStrays"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendBool(o, z.HasStrays)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Heard"
 			o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
@@ -1001,7 +1018,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Unreached"
 			o = append(o, 0xa9, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unreached)))
@@ -1013,7 +1030,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Refuting"
 			o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x75, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refuting)))
@@ -1225,6 +1242,23 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
+				}
+			}
+		case "Timings":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Timings = nil
+			} else {
+				if z.Timings == nil {
+					z.Timings = new(Timings)
+				}
+				bts, err = z.Timings.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Timings")
+					return
 				}
 			}
 		case "Loads":
@@ -1622,6 +1656,12 @@ func (z *Report) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize + (waitClasses * (msgp.Float32Size)) + 7 + msgp.Float32Size
+	}
+	s += 8
+	if z.Timings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Timings.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
 	for za0003 := range z.Loads {

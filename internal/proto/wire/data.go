@@ -40,6 +40,8 @@ type Query struct {
 	Carry bool
 	// Upload, when set, asks for the key's rows that name it. They follow the key's entry.
 	Upload *record.UploadID
+	// Joins says that the Ballot is a new write's, which has no place in its key's line yet. It may be answered Crowded.
+	Joins bool
 }
 
 // Bid asks an owner to promise a query's ballot as soon as its turn has come, if the round is then likely to commit.

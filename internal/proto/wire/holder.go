@@ -7,6 +7,8 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
+//msgp:vartuple NewPieces
+
 // Compare asks a member for the synced pieces of a group that arrived after a position, and that it still has (rule B6).
 // It answers OK only under the Epoch. If it cannot prove that the position is in its history, it starts from the beginning.
 type Compare struct {
@@ -33,8 +35,21 @@ type FetchPiece struct {
 	Epoch config.Epoch
 }
 
-// Arrived tells a holder that the sender has new pieces of these groups.
-type Arrived struct{ Groups []record.GroupID }
+// Arrived tells a holder that the sender has new pieces. Pages names them, from format 7 on. For the other Groups the
+// holder has to ask, with a Compare.
+type Arrived struct {
+	Groups []record.GroupID
+	Pages  []NewPieces `msg:",omitempty"`
+}
+
+// NewPieces is what a Compare from After would have been answered with, on its last page.
+type NewPieces struct {
+	Group       record.GroupID
+	After, Next record.Position
+	Blobs       []record.BlobID
+	// Ages has, for each of Blobs, a time for which the sender has had it at least.
+	Ages []time.Duration
+}
 
 // HasPieces asks which of these blobs a server has a synced piece of. The answer is in Has, in the same order.
 // A piece on a failed disk does not count.

@@ -6,6 +6,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"github.com/tinylib/msgp/msgp"
+	"time"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -163,15 +164,40 @@ func (z *Arrivals) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrived) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "Groups"
-	o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
-	for za0001 := range z.Groups {
-		o, err = z.Groups[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0001)
-			return
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Pages == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Groups"
+		o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+		for za0001 := range z.Groups {
+			o, err = z.Groups[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Pages"
+			o = append(o, 0xa5, 0x50, 0x61, 0x67, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
+			for za0002 := range z.Pages {
+				o, err = z.Pages[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pages", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -222,6 +248,29 @@ func (z *Arrived) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Pages":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Pages) >= int(zb0003) {
+				z.Pages = (z.Pages)[:zb0003]
+			} else {
+				z.Pages = make([]NewPieces, zb0003)
+			}
+			for za0002 := range z.Pages {
+				bts, err = z.Pages[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pages", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -239,6 +288,10 @@ func (z *Arrived) Msgsize() (s int) {
 	s = 1 + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Pages {
+		s += z.Pages[za0002].Msgsize()
 	}
 	return
 }
@@ -718,5 +771,145 @@ func (z *HasPieces) Msgsize() (s int) {
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *NewPieces) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o, err = z.Next.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
+	for za0001 := range z.Blobs {
+		o, err = z.Blobs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
+	for za0002 := range z.Ages {
+		o = msgp.AppendDuration(o, z.Ages[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NewPieces) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Next.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blobs")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Blobs) >= int(zb0002) {
+			z.Blobs = (z.Blobs)[:zb0002]
+		} else {
+			z.Blobs = make([]record.BlobID, zb0002)
+		}
+		for za0001 := range z.Blobs {
+			bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ages")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ages) >= int(zb0003) {
+			z.Ages = (z.Ages)[:zb0003]
+		} else {
+			z.Ages = make([]time.Duration, zb0003)
+		}
+		for za0002 := range z.Ages {
+			z.Ages[za0002], bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ages", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NewPieces) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + z.After.Msgsize() + z.Next.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Blobs {
+		s += z.Blobs[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Ages) * (msgp.DurationSize))
 	return
 }

@@ -29,6 +29,7 @@ const (
 	KindPingFor
 	KindAudit
 	KindHints
+	KindActivity
 	KindInspect
 	KindDownloads
 	KindNotes
@@ -101,6 +102,7 @@ var kinds = [kindCount]traits{
 	KindPingFor:    {name: "PingFor"},
 	KindAudit:      {name: "Audit", bulk: true},
 	KindHints:      {name: "Hints", bulk: true},
+	KindActivity:   {name: "Activity", bulk: true},
 	KindInspect:    {name: "Inspect", bulk: true, errand: Reclaiming},
 	KindDownloads:  {name: "Downloads"},
 	KindNotes:      {name: "Notes", bulk: true},
@@ -197,6 +199,8 @@ func (r *Request) Kind() Kind {
 		return KindAudit
 	case r.Hints != nil:
 		return KindHints
+	case r.Activity != nil:
+		return KindActivity
 	case r.Inspect != nil:
 		return KindInspect
 	case r.Downloads != nil:

@@ -99,6 +99,7 @@ type Request struct {
 	PingFor  *PingFor  `msg:",omitempty"`
 	Audit    *Audit    `msg:",omitempty"`
 	Hints    *Hints    `msg:",omitempty"`
+	Activity *Activity `msg:",omitempty"`
 
 	// To an owner, about what may be garbage.
 	Inspect   *Inspect   `msg:",omitempty"`
@@ -164,6 +165,7 @@ const (
 	NotLeader           // this control member is not the controller
 	Conflict            // the config has changed in a way that voids the request
 	Failed              // see Problem
+	Crowded             // the key's line takes no more writes for now
 )
 
 // Reply answers a Request. Only the fields that the request names are set.
@@ -198,6 +200,8 @@ type Reply struct {
 	Locate  *LocateReply  `msg:",omitempty"`
 	Usage   []BucketUsage `msg:",omitempty"`
 	Counts  []RouteCount  `msg:",omitempty"`
+
+	Activity *ActivityReply `msg:",omitempty"`
 
 	Inspect *InspectReply    `msg:",omitempty"`
 	Cover   *CoverReply      `msg:",omitempty"`

@@ -47,8 +47,8 @@ func (z Lag) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(44)
-	var zb0001Mask uint64 /* 44 bits */
+	zb0001Len := uint32(45)
+	var zb0001Mask uint64 /* 45 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -134,73 +134,77 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Inspect == nil {
+	if z.Activity == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Cover == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Time == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Cluster.IsZero() {
+	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Arrivals == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Key == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Has == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Codes == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Shown == nil {
+	if z.Codes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Sizes == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.CaughtUp == false {
+	if z.Sizes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Pieces == nil {
+	if z.CaughtUp == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Stored == nil {
+	if z.Pieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Lags == nil {
+	if z.Stored == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Presence == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Audit == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Disk == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -445,6 +449,19 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Activity"
+			o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
+			if z.Activity == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Activity.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Activity")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -457,7 +474,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -472,7 +489,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -491,7 +508,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -500,7 +517,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -513,7 +530,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -526,7 +543,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -534,7 +551,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0006])
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
@@ -556,7 +573,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Shown"
 			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
@@ -568,7 +585,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Sizes"
 			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
@@ -576,12 +593,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Sizes[za0009])
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "CaughtUp"
 			o = append(o, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 			o = msgp.AppendBool(o, z.CaughtUp)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Pieces"
 			o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
@@ -593,7 +610,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Stored"
 			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
@@ -601,7 +618,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Stored[za0011]))
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -613,7 +630,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
@@ -621,7 +638,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Presence[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -634,7 +651,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -1057,6 +1074,23 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Counts[za0004].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Counts", za0004)
+					return
+				}
+			}
+		case "Activity":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Activity = nil
+			} else {
+				if z.Activity == nil {
+					z.Activity = new(ActivityReply)
+				}
+				bts, err = z.Activity.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Activity")
 					return
 				}
 			}
@@ -1575,6 +1609,12 @@ func (z *Reply) Msgsize() (s int) {
 	for za0004 := range z.Counts {
 		s += z.Counts[za0004].Msgsize()
 	}
+	s += 9
+	if z.Activity == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Activity.Msgsize()
+	}
 	s += 8
 	if z.Inspect == nil {
 		s += msgp.NilSize
@@ -1640,8 +1680,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(49)
-	var zb0001Mask uint64 /* 49 bits */
+	zb0001Len := uint32(50)
+	var zb0001Mask uint64 /* 50 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -1719,117 +1759,121 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Inspect == nil {
+	if z.Activity == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Downloads == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Notes == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Compare == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.FetchPiece == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Arrived == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.HasPieces == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.CatchUp == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Census == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Mend == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Retire == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Show == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.PutShard == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Coded == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.ShardRoom == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.PutShards == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.FetchPieces == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.MakeShards == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.FetchOld == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.DropOld == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Watch == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Witness == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Register == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Report == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Bucket == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Latest == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Admin == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.PassOnFor == 0 {
+	if z.Admin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2170,6 +2214,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Activity"
+			o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
+			if z.Activity == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Activity.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Activity")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -2182,7 +2239,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -2195,7 +2252,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -2214,7 +2271,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -2244,7 +2301,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -2267,26 +2324,20 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 1
-				// string "Groups"
-				o = append(o, 0x81, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Arrived.Groups)))
-				for za0006 := range z.Arrived.Groups {
-					o, err = z.Arrived.Groups[za0006].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Arrived", "Groups", za0006)
-						return
-					}
+				o, err = z.Arrived.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Arrived")
+					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -2296,16 +2347,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.HasPieces.Blobs)))
-				for za0007 := range z.HasPieces.Blobs {
-					o, err = z.HasPieces.Blobs[za0007].MarshalMsg(o)
+				for za0006 := range z.HasPieces.Blobs {
+					o, err = z.HasPieces.Blobs[za0006].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "HasPieces", "Blobs", za0007)
+						err = msgp.WrapError(err, "HasPieces", "Blobs", za0006)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2318,7 +2369,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2331,7 +2382,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2341,16 +2392,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Blobs"
 				o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Mend.Blobs)))
-				for za0008 := range z.Mend.Blobs {
-					o, err = z.Mend.Blobs[za0008].MarshalMsg(o)
+				for za0007 := range z.Mend.Blobs {
+					o, err = z.Mend.Blobs[za0007].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "Mend", "Blobs", za0008)
+						err = msgp.WrapError(err, "Mend", "Blobs", za0007)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2368,7 +2419,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2381,7 +2432,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2394,7 +2445,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2407,7 +2458,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2426,7 +2477,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "PutShards"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.PutShards == nil {
@@ -2439,7 +2490,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "FetchPieces"
 			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.FetchPieces == nil {
@@ -2452,7 +2503,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "MakeShards"
 			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.MakeShards == nil {
@@ -2465,7 +2516,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2478,7 +2529,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2494,7 +2545,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2507,25 +2558,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0019Len := uint32(2)
-				var zb0019Mask uint8 /* 2 bits */
-				_ = zb0019Mask
+				zb0018Len := uint32(2)
+				var zb0018Mask uint8 /* 2 bits */
+				_ = zb0018Mask
 				if z.Witness.Keep == false {
-					zb0019Len--
-					zb0019Mask |= 0x2
+					zb0018Len--
+					zb0018Mask |= 0x2
 				}
-				// variable map header, size zb0019Len
-				o = append(o, 0x80|uint8(zb0019Len))
+				// variable map header, size zb0018Len
+				o = append(o, 0x80|uint8(zb0018Len))
 
 				// skip if no fields are to be emitted
-				if zb0019Len != 0 {
+				if zb0018Len != 0 {
 					// string "Server"
 					o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72)
 					o, err = z.Witness.Server.MarshalMsg(o)
@@ -2533,7 +2584,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Witness", "Server")
 						return
 					}
-					if (zb0019Mask & 0x2) == 0 { // if not omitted
+					if (zb0018Mask & 0x2) == 0 { // if not omitted
 						// string "Keep"
 						o = append(o, 0xa4, 0x4b, 0x65, 0x65, 0x70)
 						o = msgp.AppendBool(o, z.Witness.Keep)
@@ -2541,25 +2592,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0020Len := uint32(3)
-				var zb0020Mask uint8 /* 3 bits */
-				_ = zb0020Mask
+				zb0019Len := uint32(3)
+				var zb0019Mask uint8 /* 3 bits */
+				_ = zb0019Mask
 				if z.Register.Restored == false {
-					zb0020Len--
-					zb0020Mask |= 0x4
+					zb0019Len--
+					zb0019Mask |= 0x4
 				}
-				// variable map header, size zb0020Len
-				o = append(o, 0x80|uint8(zb0020Len))
+				// variable map header, size zb0019Len
+				o = append(o, 0x80|uint8(zb0019Len))
 
 				// skip if no fields are to be emitted
-				if zb0020Len != 0 {
+				if zb0019Len != 0 {
 					// string "Boot"
 					o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
 					o, err = z.Register.Boot.MarshalMsg(o)
@@ -2574,7 +2625,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Register", "Previous")
 						return
 					}
-					if (zb0020Mask & 0x4) == 0 { // if not omitted
+					if (zb0019Mask & 0x4) == 0 { // if not omitted
 						// string "Restored"
 						o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
 						o = msgp.AppendBool(o, z.Register.Restored)
@@ -2582,7 +2633,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2595,7 +2646,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2608,7 +2659,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2619,7 +2670,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2634,7 +2685,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -3347,6 +3398,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Activity":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Activity = nil
+			} else {
+				if z.Activity == nil {
+					z.Activity = new(Activity)
+				}
+				bts, err = z.Activity.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Activity")
+					return
+				}
+			}
 		case "Inspect":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3559,54 +3627,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Arrived == nil {
 					z.Arrived = new(Arrived)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Arrived.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Arrived")
 					return
-				}
-				if zb0019 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				for zb0019 > 0 {
-					zb0019--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Arrived")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Groups":
-						var zb0020 uint32
-						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Arrived", "Groups")
-							return
-						}
-						if zb0020 > zf88ce922limitArrays {
-							err = msgp.ErrLimitExceeded
-							return
-						}
-						if cap(z.Arrived.Groups) >= int(zb0020) {
-							z.Arrived.Groups = (z.Arrived.Groups)[:zb0020]
-						} else {
-							z.Arrived.Groups = make([]record.GroupID, zb0020)
-						}
-						for za0006 := range z.Arrived.Groups {
-							bts, err = z.Arrived.Groups[za0006].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Arrived", "Groups", za0006)
-								return
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Arrived")
-							return
-						}
-					}
 				}
 			}
 		case "HasPieces":
@@ -3620,18 +3644,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.HasPieces == nil {
 					z.HasPieces = new(HasPieces)
 				}
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "HasPieces")
 					return
 				}
-				if zb0021 > zf88ce922limitMaps {
+				if zb0019 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "HasPieces")
@@ -3639,25 +3663,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0022 uint32
-						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0020 uint32
+						zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "HasPieces", "Blobs")
 							return
 						}
-						if zb0022 > zf88ce922limitArrays {
+						if zb0020 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.HasPieces.Blobs) >= int(zb0022) {
-							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0022]
+						if cap(z.HasPieces.Blobs) >= int(zb0020) {
+							z.HasPieces.Blobs = (z.HasPieces.Blobs)[:zb0020]
 						} else {
-							z.HasPieces.Blobs = make([]record.BlobID, zb0022)
+							z.HasPieces.Blobs = make([]record.BlobID, zb0020)
 						}
-						for za0007 := range z.HasPieces.Blobs {
-							bts, err = z.HasPieces.Blobs[za0007].UnmarshalMsg(bts)
+						for za0006 := range z.HasPieces.Blobs {
+							bts, err = z.HasPieces.Blobs[za0006].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "HasPieces", "Blobs", za0007)
+								err = msgp.WrapError(err, "HasPieces", "Blobs", za0006)
 								return
 							}
 						}
@@ -3715,18 +3739,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Mend == nil {
 					z.Mend = new(Mend)
 				}
-				var zb0023 uint32
-				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Mend")
 					return
 				}
-				if zb0023 > zf88ce922limitMaps {
+				if zb0021 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0023 > 0 {
-					zb0023--
+				for zb0021 > 0 {
+					zb0021--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Mend")
@@ -3734,25 +3758,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Blobs":
-						var zb0024 uint32
-						zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0022 uint32
+						zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Mend", "Blobs")
 							return
 						}
-						if zb0024 > zf88ce922limitArrays {
+						if zb0022 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Mend.Blobs) >= int(zb0024) {
-							z.Mend.Blobs = (z.Mend.Blobs)[:zb0024]
+						if cap(z.Mend.Blobs) >= int(zb0022) {
+							z.Mend.Blobs = (z.Mend.Blobs)[:zb0022]
 						} else {
-							z.Mend.Blobs = make([]record.BlobID, zb0024)
+							z.Mend.Blobs = make([]record.BlobID, zb0022)
 						}
-						for za0008 := range z.Mend.Blobs {
-							bts, err = z.Mend.Blobs[za0008].UnmarshalMsg(bts)
+						for za0007 := range z.Mend.Blobs {
+							bts, err = z.Mend.Blobs[za0007].UnmarshalMsg(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Mend", "Blobs", za0008)
+								err = msgp.WrapError(err, "Mend", "Blobs", za0007)
 								return
 							}
 						}
@@ -3776,18 +3800,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Retire == nil {
 					z.Retire = new(Retire)
 				}
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Retire")
 					return
 				}
-				if zb0025 > zf88ce922limitMaps {
+				if zb0023 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0025 > 0 {
-					zb0025--
+				for zb0023 > 0 {
+					zb0023--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Retire")
@@ -3883,18 +3907,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.ShardRoom == nil {
 					z.ShardRoom = new(ShardRoom)
 				}
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ShardRoom")
 					return
 				}
-				if zb0026 > zf88ce922limitMaps {
+				if zb0024 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0026 > 0 {
-					zb0026--
+				for zb0024 > 0 {
+					zb0024--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ShardRoom")
@@ -4001,18 +4025,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.DropOld == nil {
 					z.DropOld = new(DropOld)
 				}
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "DropOld")
 					return
 				}
-				if zb0027 > zf88ce922limitMaps {
+				if zb0025 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0027 > 0 {
-					zb0027--
+				for zb0025 > 0 {
+					zb0025--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "DropOld")
@@ -4062,18 +4086,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Witness == nil {
 					z.Witness = new(Witness)
 				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Witness")
 					return
 				}
-				if zb0028 > zf88ce922limitMaps {
+				if zb0026 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0028 > 0 {
-					zb0028--
+				for zb0026 > 0 {
+					zb0026--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Witness")
@@ -4112,18 +4136,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Register == nil {
 					z.Register = new(Register)
 				}
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Register")
 					return
 				}
-				if zb0029 > zf88ce922limitMaps {
+				if zb0027 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0029 > 0 {
-					zb0029--
+				for zb0027 > 0 {
+					zb0027--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Register")
@@ -4202,18 +4226,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Latest == nil {
 					z.Latest = new(Latest)
 				}
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Latest")
 					return
 				}
-				if zb0030 > zf88ce922limitMaps {
+				if zb0028 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0030 > 0 {
-					zb0030--
+				for zb0028 > 0 {
+					zb0028--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Latest")
@@ -4240,18 +4264,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Admin == nil {
 					z.Admin = new(Admin)
 				}
-				var zb0031 uint32
-				zb0031, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Admin")
 					return
 				}
-				if zb0031 > zf88ce922limitMaps {
+				if zb0029 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0031 > 0 {
-					zb0031--
+				for zb0029 > 0 {
+					zb0029--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Admin")
@@ -4430,6 +4454,12 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Hints.Msgsize()
 	}
+	s += 9
+	if z.Activity == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Activity.Msgsize()
+	}
 	s += 8
 	if z.Inspect == nil {
 		s += msgp.NilSize
@@ -4467,18 +4497,15 @@ func (z *Request) Msgsize() (s int) {
 	if z.Arrived == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0006 := range z.Arrived.Groups {
-			s += z.Arrived.Groups[za0006].Msgsize()
-		}
+		s += z.Arrived.Msgsize()
 	}
 	s += 10
 	if z.HasPieces == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0007 := range z.HasPieces.Blobs {
-			s += z.HasPieces.Blobs[za0007].Msgsize()
+		for za0006 := range z.HasPieces.Blobs {
+			s += z.HasPieces.Blobs[za0006].Msgsize()
 		}
 	}
 	s += 8
@@ -4498,8 +4525,8 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 6 + msgp.ArrayHeaderSize
-		for za0008 := range z.Mend.Blobs {
-			s += z.Mend.Blobs[za0008].Msgsize()
+		for za0007 := range z.Mend.Blobs {
+			s += z.Mend.Blobs[za0007].Msgsize()
 		}
 	}
 	s += 7
