@@ -153,6 +153,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."}
 
+      - alert: BatonServerSlow
+        # The average rides out a reading in which a server that stalls on and off was lucky.
+        expr: max by (job, server) (avg_over_time(baton_cluster_server_slow[1m])) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} is far slower than its peers. `baton status` says why."}
+
       - alert: BatonSlowReads
         expr: histogram_quantile(0.99, sum by (job, le) (rate(baton_s3_wait_seconds_bucket{operation="get"}[5m]))) > 0.5
         for: 5m

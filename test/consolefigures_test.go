@@ -41,6 +41,17 @@ func TestTheConsolesFigures(t *testing.T) {
 			},
 			map[string]string{"#figures": "Coded\n3.0 GiB\n5.0 MiB due for 4+2"},
 		},
+		"garbage": {
+			func(o *api.Overview) { o.Storage.FileBytes, o.Storage.StoredBytes, o.Garbage = 5<<30, 15<<30, 9<<30 },
+			map[string]string{"#figures": "Files\n2.0 GiB\n3.00 stored per byte\nGarbage\n9.0 GiB"},
+		},
+		"a slow disk beside another trouble": {
+			func(o *api.Overview) {
+				o.Servers[0].Full = true
+				o.Servers[1].Pace = api.Pace{Slow: true, Cause: api.SlowDisk, Sync: 80 * time.Millisecond}
+			},
+			map[string]string{"#verdict.warn": "1 disk full. s2 is slow: its disk takes 80 ms for a sync", "#servers tbody": "up, slow disk"},
+		},
 		"unreadable files": {
 			func(o *api.Overview) { o.Storage.FailuresTolerated = -1 },
 			map[string]string{"#figures": "Failures to spare\n-1\nsome files cannot be read", "#verdict": "Some files cannot be read"},
@@ -75,6 +86,23 @@ func TestTheConsolesFigures(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheConsoleKeepsAutomaticHandoversAfterAReload(t *testing.T) {
+	share(t)
+	var script scriptedController
+	link := script.console(t)
+	b := openBrowser(t)
+	b.do(chromedp.Navigate(link("ana")))
+	standIns := []api.Boundary{{Cause: api.CauseStandIn, Start: time.Now(), Settling: 7}}
+	script.enter(func(o *api.Overview) { o.Boundaries = standIns })
+	b.see("#boundaries", "Settling, 7 to go")
+	script.enter(func(*api.Overview) {})
+	b.see("#boundaries", "Complete")
+	b.do(chromedp.Navigate("about:blank"))
+	b.do(chromedp.Navigate(link("ben")))
+	b.see("#boundaries", "Stand-in\n7 routes")
+	b.see("#boundaries", "Complete, took")
 }
 
 func TestTheConsoleOfAStoppedCluster(t *testing.T) {

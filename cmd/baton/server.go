@@ -22,6 +22,7 @@ import (
 	"baton.example/baton/internal/s3"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server"
+	"baton.example/baton/internal/server/activity"
 	"baton.example/baton/internal/server/host"
 	"baton.example/baton/internal/server/identity"
 	"baton.example/baton/internal/store/disk"
@@ -195,7 +196,8 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	defer network.Close()
 	self := identity.Self{Name: f.name, Secret: key.Digest()}
 	self.Ask(rt, network, f.controls)
-	f.synced = watch.Syncs(f.dirs)
+	meter := activity.NewMeter(rt, f.dirs)
+	f.synced = timeSyncs(f.dirs, watch, meter)
 	st, err := f.openRecords(rt, self, log)
 	if err != nil {
 		return err
@@ -211,7 +213,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, held.Close()) }()
 	watch.WatchDisk(allDisks{st, held})
 	watch.WatchRecords(st.FileCount)
-	f.watchdog = disk.Watch(f.dirs[0], log)
+	f.watchdog = disk.Watch(f.dirs[0], func(took time.Duration) { meter.Synced(0, took) }, log)
 	defer f.watchdog.Close()
 	requests := watch.Requests()
 
@@ -220,7 +222,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 		Busy: new(monitor.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
-		LogCrowded:  f.logQueue.Crowded,
+		LogCrowded: f.logQueue.Crowded, Timings: meter.Timings,
 		Unsupported: exitWith(log), BesideSecret: f.isBesideSecret(held), KeepsPlainStore: keepsPlainStore(f.dirs[0]),
 	})
 	erasure.Follow(node)
@@ -246,6 +248,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchBackground(node.Objects().Records.Peers.Pacer.Waiting)
 	watch.WatchExpiry((*monitor.Expired)(&node.Expired))
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
+	go meter.Run(network, watchedBy(node.Objects().Records.Peers), func() bool { return ctx.Err() != nil })
 	go keepResizingCache(ctx, f.plan, node.Objects().Blobs)
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)

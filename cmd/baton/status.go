@@ -93,6 +93,11 @@ func showStatus(w io.Writer, s *api.Status) {
 	fmt.Fprintf(w, "Copies:\t%s short of three, %d refusing requests; %s short of copies or shards, %d with too few servers up\n",
 		routeCount(r.Short), r.Refusing, plural(g.Short, "group"), g.Unreadable)
 	showStandIns(w, s)
+	for _, v := range s.Servers {
+		if v.Slow {
+			fmt.Fprintf(w, "Slow:\t%s: %s\n", v.Name, v.Why())
+		}
+	}
 	showStorage(w, s.Storage)
 	showEncryption(w, s.Encryption)
 	if troubles := s.Troubles(); r.Short+s.Awaited.GroupsComplete > 0 && len(troubles) > 0 {

@@ -74,6 +74,9 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		if s.Traffic != nil {
 			report.Traffic = s.Traffic()
 		}
+		if s.Timings != nil {
+			report.Timings = s.Timings()
+		}
 		asked := s.Runtime.Elapsed()
 		report.Clock, report.Time = config.TimeOf(s.Runtime.Now()), s.clock.Read()
 		req := &wire.Request{From: r.peers.Sender(), Report: report}

@@ -65,6 +65,8 @@ type Options struct {
 	Diskless func(error)
 	// Traffic, if set, tells what the front end has lately served, for the controller to show.
 	Traffic func() *wire.Traffic
+	// Timings, if set, tells how quick its peers and disks have lately been, for the same.
+	Timings func() *wire.Timings
 	// Busy, if set, returns the share of its cores that the process has wanted since the last call.
 	Busy func() float64
 	// Spare, if set, lets background work use idle cores. See pace.Pacer.Adapt.

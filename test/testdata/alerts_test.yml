@@ -131,3 +131,13 @@ tests:
       - expr: count(ALERTS{alertname="BatonBackupIsOld", alertstate="firing"})
         eval_time: 51h
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: one server is slow in most readings, and one in a single reading
+    interval: 15s
+    input_series:
+      - {series: 'baton_cluster_server_slow{job="a", server="s1"}', values: 0 1 1 1 0 1 1 1 0 1 1 1 1}
+      - {series: 'baton_cluster_server_slow{job="a", server="s2"}', values: 0 0 0 0 0 0 0 0 1 0 0 0 0}
+    promql_expr_test:
+      - expr: count by (server) (ALERTS{alertname="BatonServerSlow"})
+        eval_time: 2m15s
+        exp_samples: [{labels: '{server="s1"}', value: 1}]

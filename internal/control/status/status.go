@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/control/routes"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // View is what a controller knows. Any task may use it.
@@ -60,8 +61,12 @@ func (v *View) Status(c *config.Config) *api.Status {
 		s.Frozen = *frozen
 	}
 	judged, unreached := *v.Health.Load(), v.Unreached()
+	timings := map[config.ServerID]*wire.Timings{}
 	for server := range c.Servers() {
 		b, _ := v.Heartbeats.Last(server)
+		if core.DescribeHealth(judged, server.ID) == api.Up {
+			timings[server.ID] = b.Timings
+		}
 		s.Servers = append(s.Servers, api.Server{
 			ID: server.ID, Name: server.Name, Zone: server.Zone, Address: server.Address, Endpoint: server.Endpoint, Build: server.Build,
 			Weight: cmp.Or(server.Weight, 1),
@@ -76,6 +81,9 @@ func (v *View) Status(c *config.Config) *api.Status {
 		if b.Old != nil {
 			s.Servers[server.ID-1].Old = &api.OldBytes{Bytes: b.Old.Bytes, Stuck: b.Old.Stuck, Problem: b.Old.Problem}
 		}
+	}
+	for id, pace := range api.JudgePaces(timings) {
+		s.Servers[id-1].Pace = pace
 	}
 	pending, overdue := map[config.PlanID]int{}, map[config.PlanID]int{}
 	underWay := map[config.PlanID]bool{}

@@ -68,6 +68,7 @@ func (c *Console) Server() *http.Server {
 	mux.HandleFunc("POST /api/sign-out", c.signOut)
 	mux.Handle("GET /api/overview", gzhttp.GzipHandler(c.allow(config.Watch, c.getOverview)))
 	mux.Handle("GET /api/samples", gzhttp.GzipHandler(c.allow(config.Watch, c.getSamples)))
+	mux.Handle("GET /api/handovers", gzhttp.GzipHandler(c.allow(config.Watch, c.getHandovers)))
 	mux.Handle("GET /api/usage", c.allow(config.Watch, getUsage))
 	mux.Handle("GET /api/buckets", c.allow(config.Watch, getBuckets))
 	mux.Handle("GET /api/routes", c.allow(config.Watch, getRoutes))

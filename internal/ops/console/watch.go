@@ -28,6 +28,12 @@ type sample struct {
 	Down int `json:"down"`
 }
 
+// moment has the handovers that no plan has ordered, as they were from some time on. The controller forgets them once they are complete.
+type moment struct {
+	At         int64          `json:"at"`
+	Boundaries []api.Boundary `json:"boundaries"`
+}
+
 // watcher lets any number of open pages share one request to the controller, and remembers what a new page has missed.
 type watcher struct {
 	operator *admin.Client
@@ -39,6 +45,7 @@ type watcher struct {
 
 	mu        sync.Mutex
 	samples   []sample
+	handovers []moment
 	servers   []api.Server // of the last overview that came
 	members   []admin.Member
 	answering string // what is known of the servers while there is no controller
@@ -64,6 +71,10 @@ func (w *watcher) remember(o *api.Overview) {
 	defer w.mu.Unlock()
 	w.servers, w.answering = o.Servers, ""
 	s := sample{At: o.Time.UnixMilli(), Traffic: o.Traffic}
+	unplanned := slices.DeleteFunc(append([]api.Boundary{}, o.Boundaries...), func(b api.Boundary) bool { return b.Plan != "" })
+	if n := len(w.handovers); n == 0 || !slices.Equal(w.handovers[n-1].Boundaries, unplanned) {
+		w.handovers = append(w.handovers[max(0, n+1-keptSamples):], moment{s.At, unplanned})
+	}
 	if n := len(w.samples); n > 0 && time.UnixMilli(w.samples[n-1].At).Sub(o.Time).Abs() < sampleEvery {
 		return
 	}
@@ -164,4 +175,11 @@ func (c *Console) getSamples(w http.ResponseWriter, _ *http.Request, _ visitor) 
 	samples := append([]sample{}, c.watcher.samples...)
 	c.watcher.mu.Unlock()
 	answer(w, http.StatusOK, samples)
+}
+
+func (c *Console) getHandovers(w http.ResponseWriter, _ *http.Request, _ visitor) {
+	c.watcher.mu.Lock()
+	handovers := append([]moment{}, c.watcher.handovers...)
+	c.watcher.mu.Unlock()
+	answer(w, http.StatusOK, handovers)
 }

@@ -85,6 +85,8 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_windows_overdue", "Planned windows whose start has passed.")(float64(overdue))
 
 	up := gauge("baton_cluster_server_up", "0 once a server has not been heard from.", "server", "zone")
+	slow := gauge("baton_cluster_server_slow", "1 while a server's process, link or disk is far slower than the others'.", "server", "zone")
+	roundTrip := gauge("baton_cluster_server_round_trip_seconds", "How long its peers wait for an answer that needs no work.", "server", "zone")
 	full := gauge("baton_cluster_server_full", "1 while a server is full, or has yet to fetch what it missed while it was.", "server", "zone")
 	offset := gauge("baton_cluster_server_clock_offset_seconds", "How far a server's clock is ahead of the cluster's time.", "server", "zone")
 	owned := gauge("baton_cluster_server_routes", "The routes whose last fixed window a server owns.", "server", "zone")
@@ -106,6 +108,8 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 		room(leastRoom(v.Disks), v.Name, v.Zone)
 		up(oneIf(v.Health != api.Down), v.Name, v.Zone)
 		full(oneIf(v.MissesFiles() && (v.Full || v.CatchingUp)), v.Name, v.Zone)
+		slow(oneIf(v.Slow), v.Name, v.Zone)
+		roundTrip(v.RoundTrip.Seconds(), v.Name, v.Zone)
 		owned(float64(v.Routes), v.Name, v.Zone)
 		lent(float64(v.Lent), v.Name, v.Zone)
 		borrowed(float64(v.Borrowed), v.Name, v.Zone)

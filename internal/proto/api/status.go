@@ -105,6 +105,7 @@ type Server struct {
 	Drained  bool            `json:"drained"`  // it may be destroyed
 
 	Held
+	Pace
 
 	// From its last report, if there has been one. Used, Free and Room cover its records and pieces, on every disk that works.
 	Used        int64         `json:"used_bytes"`

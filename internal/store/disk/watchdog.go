@@ -23,10 +23,10 @@ type Watchdog struct {
 	done    chan struct{}
 }
 
-// Watch watches the disk of a directory that the caller has locked, until Close.
-func Watch(dir string, log *slog.Logger) *Watchdog {
+// Watch watches the disk of a directory that the caller has locked, until Close. synced is told how long each sync took.
+func Watch(dir string, synced func(took time.Duration), log *slog.Logger) *Watchdog {
 	w := &Watchdog{done: make(chan struct{})}
-	go w.run(&probe{path: filepath.Join(dir, probeName)}, log)
+	go w.run(&probe{path: filepath.Join(dir, probeName), synced: synced}, log)
 	return w
 }
 
@@ -72,8 +72,9 @@ func (w *Watchdog) note(problem error, log *slog.Logger) {
 
 // probe is a file with no name. It is kept open, so that a full disk still has its block.
 type probe struct {
-	path string
-	file *os.File
+	path   string
+	file   *os.File
+	synced func(took time.Duration)
 }
 
 func (p *probe) write() error {
@@ -87,7 +88,7 @@ func (p *probe) write() error {
 			return err
 		}
 	}
-	file := osFile{File: p.file}
+	file := osFile{File: p.file, synced: p.synced}
 	if err := file.WriteAt(0, []byte{1}); err != nil {
 		return err
 	}

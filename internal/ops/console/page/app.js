@@ -81,6 +81,7 @@ async function watch() {
   $('#open-move').onclick = () => askToMove(() => latest);
   setInterval(() => document.hidden || draw(timeline, past), drawEvery);
   call('samples').then(samples => past.recall(samples), () => {}); // the loop below says if calls fail
+  call('handovers').then(moments => past.recallHandovers(moments), () => {});
   for (;; await new Promise(wake => setTimeout(wake, pollEvery))) {
     const overview = await askForOverview();
     if (!overview) continue;

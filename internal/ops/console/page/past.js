@@ -1,4 +1,4 @@
-// The controller says only what is so now. This is what the page has seen since it was opened, and the waits that the console saw before.
+// The controller says only what is so now. This is what the page has seen since it was opened, and what the console saw before.
 
 export const stages = [
   {key: 'scheduled', name: 'Scheduled'},
@@ -52,6 +52,13 @@ export class Past {
 
   recall(samples) { this.samples.unshift(...samples.filter(s => s.at < (this.samples[0]?.at ?? Infinity))); }
 
+  // recallHandovers takes those that had no plan, which the controller no longer lists.
+  recallHandovers(moments) {
+    const before = new Past();
+    for (const {at, boundaries} of moments) before.#follow(boundaries, [], at);
+    for (const [key, track] of before.tracks) this.tracks.set(key, track);
+  }
+
   add(overview) {
     const at = Date.parse(overview.time);
     if (at === this.heard) return;
@@ -62,9 +69,12 @@ export class Past {
     const recalled = at === this.samples.at(-1)?.at;
     if (!recalled) this.samples.push({at, ...overview.traffic, down: overview.servers.filter(s => s.health === 'down').length});
     while (this.samples[0].at < at - keptFor) this.samples.shift();
+    this.#follow(overview.boundaries, overview.plans, at);
+  }
 
-    const plans = new Map(overview.plans.map(p => [p.plan, p]));
-    for (const boundary of overview.boundaries) {
+  #follow(boundaries, allPlans, at) {
+    const plans = new Map(allPlans.map(p => [p.plan, p]));
+    for (const boundary of boundaries) {
       // A boundary counts only routes. Its plan may also have slots to move, and routes that it left out.
       const {skipped, slots, complete, undone, kept_for: waitsFor} = boundary.cause !== 'hand-back' && plans.get(boundary.plan) || {};
       this.#see(`${boundary.plan ?? ''} ${boundary.cause}`, {...boundary, skipped, slots, undone, waitsFor, unfinished: complete === false}, at);

@@ -7,9 +7,11 @@ export const failedDisks = s => (s.disks ?? []).filter(d => d.problem).length;
 export const diskShare = s => s.used_bytes / Math.max(1, s.used_bytes + s.free_bytes);
 
 const space = s => s.health !== 'down' && (s.full ? 'full' : (s.catching_up || s.lagging || s.unpulled_routes > 0) && 'catching up');
-const health = s => [s.health, space(s), failedDisks(s) && 'disk failed', s.draining && 'draining', s.drained && 'drained'].filter(Boolean).join(', ');
+const slowness = s => s.slow && (s.slow_cause === 'unknown' ? 'slow' : `slow ${s.slow_cause.replace('cpu', 'CPU')}`);
+const health = s => [s.health, slowness(s), space(s), failedDisks(s) && 'disk failed', s.draining && 'draining', s.drained && 'drained'].filter(Boolean).join(', ');
 const tone = s => s.health === 'down' ? 'bad' : health(s) !== 'up' || diskShare(s) > fullDisk ? 'warn' : 'good';
 const whileUp = cell => (s, ...rest) => s.health === 'up' ? cell(s, ...rest) : '–';
+const timing = ns => ns ? brief(ns / 1e6) : '–';
 
 function clockCell(s, widest) {
   const ms = Math.round(s.clock_offset_ns / 1e7) * 10, reach = ms / widest / 2;
@@ -31,6 +33,8 @@ const columns = [
   {name: 'Slots', number: true, rank: s => s.slots, cell: s => count(s.slots)},
   {name: 'Requests/s', number: true, rank: s => s.rate, cell: whileUp(s => count(s.rate))},
   {name: 'p99', number: true, rank: s => s.p99_ns, cell: s => s.rate ? brief(s.p99_ns / 1e6) : '–'},
+  {name: 'Round trip', number: true, rank: s => s.round_trip_ns, cell: s => timing(s.round_trip_ns)},
+  {name: 'Sync', number: true, rank: s => s.sync_ns, cell: s => timing(s.sync_ns)},
   {name: 'Disk', rank: diskShare, cell: s => gauge(segment(diskShare(s) > fullDisk ? 'failed' : '', diskShare(s)), bytes(s.used_bytes))},
   {name: 'Clock', rank: s => Math.abs(s.clock_offset_ns), cell: whileUp(clockCell)},
 ];

@@ -51,6 +51,20 @@ function verdict({servers, routes, stopped, groups, storage, members, gateways =
   return ['good', 'Healthy'];
 }
 
+// withSlowServers lets no other trouble hide a slow server.
+function withSlowServers([tone, words], servers) {
+  const slow = servers.filter(s => s.slow);
+  if (!slow.length) return [tone, words];
+  const named = slow.length > 1 ? `${plural(slow.length, 'server')} are slow: ${slow.slice(0, 5).map(s => s.name).join(', ')}` : whySlow(slow[0]);
+  return tone === 'good' ? ['warn', named] : [tone, `${words}. ${named}`];
+}
+
+function whySlow({name, slow_cause: cause, round_trip_ns: roundTrip, sync_ns: sync}) {
+  if (cause === 'disk') return `${name} is slow: its disk takes ${brief(sync / 1e6)} for a sync`;
+  const why = {cpu: ' for its CPU', link: ' for its link'}[cause] ?? '';
+  return `${name} is slow: its peers wait ${brief(roundTrip / 1e6)}${why}`;
+}
+
 // withStandby lets no other trouble hide a standby's lag.
 function withStandby([tone, words], standby) {
   if (!standby) return [tone, words];
@@ -71,6 +85,10 @@ function standbyVerdict({reported, lag_seconds: lag, broken, kept, missing_secre
 }
 
 const fullDisks = s => s.health === 'up' ? Math.max(Number(s.full), (s.disks ?? []).filter(d => d.full).length) : 0;
+
+// The controller counts garbage once among the files' bytes, and with all its copies in garbage_bytes.
+const copies = 3;
+const storedNote = s => s.file_bytes ? `${(s.stored_bytes / s.file_bytes).toFixed(2)} stored per byte` : 'none yet';
 
 const codingNote = s => s.code === 'none' ? 'new files stay in copies' : `${bytes(s.backlog_bytes)} due for ${s.code}`;
 
@@ -116,12 +134,12 @@ export function showVerdict(tone, words) {
 }
 
 export function showSummary(overview, recent) {
-  const {servers, routes, groups, storage} = overview;
+  const {servers, routes, groups, storage, garbage_bytes: garbage} = overview;
   const up = servers.filter(s => s.health === 'up');
   const offsets = up.map(s => s.clock_offset_ns / 1e6), skew = up.length ? Math.max(...offsets) - Math.min(...offsets) : 0;
   const fullest = Math.max(0, ...up.map(diskShare));
   const figure = (name, value, note, tone = '') => el('div', '', el('dt', '', name), el('dd', tone, value, el('small', '', note)));
-  showVerdict(...withStandby(verdict(overview, recent), overview.standby));
+  showVerdict(...withStandby(withSlowServers(verdict(overview, recent), servers), overview.standby));
   showMembers(overview.members ?? []);
   fill($('#version'), `Config version ${count(overview.version)}`);
   fill($('#figures'),
@@ -130,7 +148,8 @@ export function showSummary(overview, recent) {
     figure('Changing hands', count(routes.total - routes.complete), `${count(routes.planned)} with a plan pending`),
     figure('Short of copies', count(routes.short), `${count(routes.refusing)} refusing requests`, routes.refusing ? 'bad' : routes.short ? 'warn' : ''),
     figure('Groups', count(groups.total), `${count(groups.short)} short of a copy`, groups.unreadable ? 'bad' : groups.short ? 'warn' : ''),
-    figure('Stored per byte', storage.file_bytes ? (storage.stored_bytes / storage.file_bytes).toFixed(2) : '–', `of ${bytes(storage.file_bytes)}`),
+    figure('Files', bytes(Math.max(0, storage.file_bytes - garbage / copies)), storedNote(storage)),
+    figure('Garbage', bytes(garbage), 'on all disks'),
     figure('Coded', bytes(storage.coded_bytes), codingNote(storage)),
     figure('Failures to spare', ...failuresToSpare(storage, servers)),
     figure('Clock skew', brief(skew), 'fastest less slowest', skew > toleratedSkew ? 'warn' : ''),
