@@ -17,22 +17,16 @@ const (
 	// Rounds are shortestRest to shortestRest+restSpread apart. A fixed rest could keep in step with a CPU quota.
 	shortestRest, restSpread = 300 * time.Millisecond, 400 * time.Millisecond
 	probeTimeout             = 2 * time.Second
-	// A timing is the worstCounted-th worst of the last samples, so that a stall of a second or so does not show.
-	// Of keptProbes, that is the worst third: a server that runs a fifth of the time answers some probes at once.
-	worstCounted = 4
-	keptProbes   = 12
-	// keptSyncs is lower, since an idle disk is synced only once a second.
-	keptSyncs = 7
-	// idleRounds is how many rounds without a sync outdate a disk's timing.
-	idleRounds = 30
+	// A timing is the worstCounted-th worst of the last keptProbes. So a stall of a second does not show,
+	// and a server that runs a fifth of the time does, though it answers some probes at once.
+	worstCounted, keptProbes = 4, 12
+	// A disk's timing is its quickest sync in the last syncRounds rounds, and at least in the last leastSyncs that had any.
+	// A busy disk has long syncs, but only a slow one has no short ones. After idleRounds without a sync it is unknown.
+	syncRounds, leastSyncs, idleRounds = 10, 3, 30
 )
 
 // samples has the newest last.
 type samples []time.Duration
-
-func (s samples) with(d time.Duration, most int) samples {
-	return append(s[max(len(s)+1-most, 0):], d)
-}
 
 func (s samples) timing() (_ time.Duration, known bool) {
 	if len(s) < worstCounted {
@@ -51,10 +45,22 @@ type probe struct {
 
 type diskTimes struct {
 	dir string
-	// quickest is the shortest sync of this round, or zero. A busy disk has long syncs, but only a slow one has no short ones.
+	// quickest is the shortest sync of this round, or zero. rounds has that of the earlier ones, the newest last.
 	quickest atomic.Int64
-	rounds   samples
-	idle     int
+	rounds   []time.Duration
+}
+
+func (d *diskTimes) timing() (quickest time.Duration, known bool) {
+	found := 0
+	for i, took := range slices.Backward(d.rounds) {
+		if found >= leastSyncs && len(d.rounds)-i > syncRounds {
+			break
+		}
+		if took > 0 {
+			found, quickest = found+1, min(took, cmp.Or(quickest, took))
+		}
+	}
+	return quickest, found >= leastSyncs
 }
 
 // Meter measures one server's wire.Timings.
@@ -95,7 +101,7 @@ func (m *Meter) Run(network wire.Network, watched func() []*config.Server, stopp
 		rest := shortestRest + time.Duration(m.rt.Uint64()%uint64(restSpread))
 		due := m.rt.Elapsed() + rest
 		env.Sleep(m.rt, rest)
-		m.late = m.late.with(m.rt.Elapsed()-due, keptProbes)
+		m.late = append(m.late[max(len(m.late)+1-keptProbes, 0):], m.rt.Elapsed()-due)
 		t := &wire.Timings{RoundTrips: m.roundTrips(), Syncs: m.syncs()}
 		t.Late, _ = m.late.timing()
 		m.timings.Store(t)
@@ -142,13 +148,8 @@ func (m *Meter) roundTrips() (trips []wire.RoundTrip) {
 func (m *Meter) syncs() (syncs []wire.DiskSync) {
 	for i := range m.disks {
 		d := &m.disks[i]
-		d.idle++
-		if quickest := d.quickest.Swap(0); quickest != 0 {
-			d.rounds, d.idle = d.rounds.with(time.Duration(quickest), keptSyncs), 0
-		} else if d.idle >= idleRounds {
-			d.rounds = nil
-		}
-		if took, known := d.rounds.timing(); known {
+		d.rounds = append(d.rounds[max(len(d.rounds)+1-idleRounds, 0):], time.Duration(d.quickest.Swap(0)))
+		if took, known := d.timing(); known {
 			syncs = append(syncs, wire.DiskSync{Dir: d.dir, First: i == 0, Took: took})
 		}
 	}
