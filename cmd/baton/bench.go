@@ -72,7 +72,7 @@ func benchCommand() *cobra.Command {
 	f.DurationVar(&o.Duration, "duration", 10*time.Second, "how long the load runs")
 	f.DurationVar(&o.Boundary, "boundary", 0, "also report the span from 5 s before to 25 s after this time into the load")
 	f.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this `time`, to join that of other machines")
-	f.StringVar(&o.Samples, "samples", "", "save every wait in this `file`, for baton-lab scale merge")
+	f.StringVar(&o.Samples, "samples", "", "save every wait in this `file`, for baton-lab fleet table")
 	f.DurationVar(&o.Split, "split", 0, "also report the waits before and after this time into the load")
 	f.Var((*byteSize)(&o.WriteLimit), "write-limit", "end the load early once the run has sent this much, the preload included")
 	f.BoolVar(&o.Keep, "keep", false, "leave the files in the store")

@@ -6,6 +6,6 @@ import "github.com/spf13/cobra"
 // Command returns `baton-lab fleet`.
 func Command() *cobra.Command {
 	root := &cobra.Command{Use: "fleet", Short: "Run the load of an old fleet through gateways, and show where the time goes"}
-	root.AddCommand(localCommand())
+	root.AddCommand(localCommand(), initCommand(), upCommand(), linksCommand(), loadCommand(), operateCommand(), tableCommand())
 	return root
 }

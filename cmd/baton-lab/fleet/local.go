@@ -25,7 +25,6 @@ import (
 
 const (
 	localCodeAfter = 5 * time.Second
-	evictEvery     = 100 * time.Millisecond
 	// leastColdFiles keeps the cold files several times larger than all the caches together.
 	leastColdFiles = 4000
 	// ratePerCore is about what a core serves flat out. It only sizes the sets of files.
@@ -90,7 +89,7 @@ func (l *localRun) run(ctx context.Context, program string, stdout, stderr io.Wr
 	defer release()
 	cluster, err := local.Start(ctx, local.Options{
 		Binary: program, Dir: dir, Servers: l.servers, Port: port, Skew: storm.Skew, Adjust: l.adjust,
-		Settings: append([]string{"grace=2s", "code-after=" + localCodeAfter.String()}, l.settings...),
+		Settings: settings(localCodeAfter, l.settings),
 	})
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ type callOptions struct {
 // call behaves like an S3 client behind a list of endpoints: it picks one at random, and after a timeout, a broken
 // connection or a 5xx it backs off and tries the next. The routing client makes its own attempts, so it gets another only after SlowDown.
 func (c *caller) call(o callOptions, try func(*attempt) error) error {
-	c.story = story{began: time.Now()}
+	c.story = story{began: time.Now(), timed: c.connection.timeOneIn > 0 && c.rng.IntN(c.connection.timeOneIn) == 0}
 	endpoints := c.connection.endpoints
 	first := c.rng.IntN(len(endpoints))
 	routed := c.connection.client == Routing || c.connection.client == Both && c.rng.IntN(2) == 0
@@ -186,7 +186,8 @@ func (a *attempt) send(r request) (answer, error) {
 	if r.header == nil {
 		r.header = c.header // signing replaces all that it holds
 	}
-	if c.connection.explain {
+	delete(r.header, extension.TimingHeader)
+	if c.connection.explain || c.story.timed {
 		r.header.Set(extension.TimingHeader, "true")
 	}
 	c.request = http.Request{Method: r.method, URL: &c.url, Host: c.url.Host, Header: r.header}

@@ -51,7 +51,7 @@ func New(target Target, w Workload) (*Bench, error) {
 		prefix: fmt.Sprintf("%08x/", rand.Uint32()), epoch: time.Now(), editing: make([]atomic.Uint64, w.Editing),
 	}
 	for i := range w.Buckets {
-		b.bucketNames = append(b.bucketNames, fmt.Sprintf("%s-%05d", w.Name, i))
+		b.bucketNames = append(b.bucketNames, w.BucketName(i))
 	}
 	return b, nil
 }

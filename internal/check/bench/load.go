@@ -75,6 +75,7 @@ type Load struct {
 	mu      sync.Mutex
 	samples []sample
 	slow    []slowCall
+	timed   []TimedCall
 }
 
 // Start begins a load at a valid pace. It runs until Stop; ending ctx cuts its requests short.
@@ -180,7 +181,7 @@ func (l *Load) Stop() *Result {
 	r.ServerMemory = l.servers.peakMemory
 	l.side.Wait()
 	r.Retries, r.Misses, r.samples = l.counters.retries.Load(), l.counters.misses.Load(), l.samples
-	r.Errors, r.Failures, r.slow = l.counters.attempts.all(), l.counters.calls.all(), l.slow
+	r.Errors, r.Failures, r.slow, r.Timed = l.counters.attempts.all(), l.counters.calls.all(), l.slow, l.timed
 	r.HiddenAfterStall, r.HiddenAtOnce = int(l.rivals.hiddenAfterStall.Load()), int(l.rivals.hiddenAtOnce.Load())
 	slices.SortFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.due, b.due) })
 	r.summarize()
@@ -216,6 +217,12 @@ func (w *worker) record(c class, due time.Duration, err error) {
 	if w.connection.explain && wait >= notedFrom && getOrPut(&s) {
 		l.mu.Lock()
 		l.slow = append(l.slow, explain(s, l.began.Add(due), w.story))
+		l.mu.Unlock()
+	}
+	if w.story.timed && err == nil && getOrPut(&s) {
+		at := l.began.Add(due)
+		l.mu.Lock()
+		l.timed = append(l.timed, TimedCall{Due: at, Kind: c.String(), Wait: wait, Parts: explain(s, at, w.story).parts})
 		l.mu.Unlock()
 	}
 	if err != nil {

@@ -7,25 +7,27 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"slices"
 	"time"
 )
 
-const samplesFormat = 2
+const samplesFormat = 3
 
-// savedSamples is every call of one Load, by the second of Unix time in which it was due. Waits are whole
+// Samples is every call of one Load, by the second of Unix time in which it was due. Waits are whole
 // microseconds, as in the figures, so percentiles over several loads are exact.
-type savedSamples struct {
+type Samples struct {
 	Format int
 	// The load ran for all of the seconds in [From, To).
 	From, To int64
 	// Steps holds sorted waits, each as the difference from the one before.
-	Steps map[sampleGroup][]int64
+	Steps map[SampleGroup][]int64
+	Bytes map[int64]int64 // by second
+	Timed []TimedCall
 }
 
-type sampleGroup struct {
+// SampleGroup is the calls of one kind and outcome that were due in one second.
+type SampleGroup struct {
 	Second int64
 	Class  class
 	Failed bool
@@ -33,10 +35,14 @@ type sampleGroup struct {
 
 // SaveSamples writes every call's wait, for Merge.
 func (r *Result) SaveSamples(path string) error {
-	saved := savedSamples{Format: samplesFormat, From: r.Began.Add(time.Second - 1).Unix(), Steps: map[sampleGroup][]int64{}}
+	saved := Samples{Format: samplesFormat, From: r.Began.Add(time.Second - 1).Unix(), Steps: map[SampleGroup][]int64{}}
+	saved.Bytes, saved.Timed = map[int64]int64{}, r.Timed
 	for _, s := range r.samples {
-		group := sampleGroup{r.Began.Add(s.due).Unix(), s.class, s.failed}
+		group := SampleGroup{r.Began.Add(s.due).Unix(), s.class, s.failed}
 		saved.Steps[group] = append(saved.Steps[group], s.wait.Microseconds())
+		if getOrPut(&s) && !s.failed {
+			saved.Bytes[group.Second] += int64(s.size)
+		}
 		if s.class < classTrickled {
 			saved.To = max(saved.To, group.Second)
 		}
@@ -55,40 +61,31 @@ func (r *Result) SaveSamples(path string) error {
 	return errors.Join(gob.NewEncoder(packed).Encode(saved), packed.Close(), file.Close())
 }
 
-func loadSamples(path string) (saved savedSamples, err error) {
+// LoadSamples reads what SaveSamples wrote.
+func LoadSamples(path string) (*Samples, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return saved, err
+		return nil, err
 	}
+	var saved Samples
 	packed, err := gzip.NewReader(bytes.NewReader(content))
 	if err == nil {
 		err = gob.NewDecoder(packed).Decode(&saved)
 	}
 	if err != nil || saved.Format != samplesFormat {
-		return saved, errors.Join(fmt.Errorf("%s is not samples of format %d", path, samplesFormat), err)
+		return nil, errors.Join(fmt.Errorf("%s is not samples of format %d", path, samplesFormat), err)
 	}
-	return saved, nil
+	return &saved, nil
 }
 
-// Merge sums up the calls of several loads, over the whole seconds in which all of them ran. Rate counts the calls that
-// were due then and succeeded, however late. The machines' clocks must agree. Retries and CPU time are not carried over.
-func Merge(paths ...string) (*Result, error) {
-	all := make([]savedSamples, len(paths))
-	from, to := int64(0), int64(math.MaxInt64)
-	for i, path := range paths {
-		var err error
-		if all[i], err = loadSamples(path); err != nil {
-			return nil, err
-		}
-		from, to = max(from, all[i].From), min(to, all[i].To)
-	}
-	if len(paths) == 0 || from >= to {
-		return nil, errors.New("there is no second in which all the loads ran")
-	}
+// Merge sums up the calls that were due in the seconds [from, to) of Unix time, over several loads. Rate counts those that
+// succeeded, however late. The machines' clocks must agree. Retries and CPU time are not carried over.
+func Merge(from, to int64, loads ...*Samples) *Result {
 	r := &Result{Began: time.Unix(from, 0), Seconds: float64(to - from)}
-	for _, saved := range all {
+	within := func(second int64) bool { return second >= from && second < to }
+	for _, saved := range loads {
 		for group, steps := range saved.Steps {
-			if group.Second < from || group.Second >= to {
+			if !within(group.Second) {
 				continue
 			}
 			s := sample{due: time.Duration(group.Second-from) * time.Second, class: group.Class, failed: group.Failed}
@@ -100,8 +97,16 @@ func Merge(paths ...string) (*Result, error) {
 				r.Rate += float64(len(steps)) / r.Seconds
 			}
 		}
+		for second := from; second < to; second++ {
+			r.Bytes += saved.Bytes[second]
+		}
+		for _, call := range saved.Timed {
+			if within(call.Due.Unix()) {
+				r.Timed = append(r.Timed, call)
+			}
+		}
 	}
 	slices.SortFunc(r.samples, func(a, b sample) int { return cmp.Compare(a.due, b.due) })
 	r.summarize()
-	return r, nil
+	return r
 }

@@ -27,26 +27,35 @@ type story struct {
 	began, answered time.Time // answered is when the head of the last answer came
 	size            int64
 	timing          string // the answer's Server-Timing
+	timed           bool   // it is one of the Target's TimeOneIn
 }
 
 // slowCall is a GET or a PUT, with its wait shared out.
 type slowCall struct {
 	sample
-	parts     parts
+	parts     Parts
 	waitedFor string
 }
 
-// parts has the milliseconds of each of partNames.
-type parts [8]float64
+// TimedCall is a GET or a PUT that succeeded, and was picked at random to have its wait shared out.
+type TimedCall struct {
+	Due   time.Time
+	Kind  string
+	Wait  time.Duration
+	Parts Parts
+}
 
-// partNames are in the order in which they pass. "late" is the generator's own delay. "outside" is the time until the
+// Parts has the milliseconds of each of PartNames.
+type Parts [8]float64
+
+// PartNames are in the order in which they pass. "late" is the generator's own delay. "outside" is the time until the
 // answer's head that its server did not see: reservations, other attempts and proxies. "body" follows the head.
-func partNames() []string {
+func PartNames() []string {
 	return []string{"late", "outside", "auth", "queue", "client", "bytes", "record", "body"}
 }
 
 func explain(s sample, due time.Time, told story) slowCall {
-	c, names := slowCall{sample: s}, partNames()
+	c, names := slowCall{sample: s}, PartNames()
 	metrics, waitedFor, _ := strings.Cut(told.timing, "waited-for;desc=")
 	c.waitedFor = strings.Trim(waitedFor, `"`)
 	inside := 0.0
@@ -63,9 +72,9 @@ func explain(s sample, due time.Time, told story) slowCall {
 	return c
 }
 
-func (p parts) String() string {
+func (p Parts) String() string {
 	var words []string
-	for i, name := range partNames() {
+	for i, name := range PartNames() {
 		if p[i] >= 0.5 {
 			words = append(words, fmt.Sprintf("%s %.0f", name, p[i]))
 		}
@@ -118,7 +127,7 @@ func meansByKind(slow []slowCall) (lines []string) {
 		if len(calls) == 0 {
 			continue
 		}
-		var mean parts
+		var mean Parts
 		for _, c := range calls {
 			for i := range mean {
 				mean[i] += c.parts[i] / float64(len(calls))

@@ -47,6 +47,8 @@ type Target struct {
 	Impatient bool
 	// Explain has the servers say where each call's time went, for Result.Explain.
 	Explain bool
+	// TimeOneIn, if above 0, has them do so for a random one in so many calls, which Result.Timed keeps.
+	TimeOneIn int
 	// Killed, which may be nil, reports whether an endpoint's server has been killed on purpose and is not yet back.
 	// A plain call may lose up to four more attempts to such servers: no store can help a client that meets one kill after another.
 	Killed func(endpoint string) bool
@@ -98,6 +100,7 @@ type connection struct {
 	direct    bool
 	impatient bool
 	explain   bool
+	timeOneIn int
 	killed    func(string) bool
 	pids      func() []int
 	proxies   []int
@@ -114,7 +117,7 @@ func connect(t Target) (*connection, error) {
 	}
 	c := &connection{
 		client: t.Client, timeout: t.Timeout, direct: t.Direct, impatient: t.Impatient, explain: t.Explain,
-		killed: t.Killed, pids: t.PIDs,
+		timeOneIn: t.TimeOneIn, killed: t.Killed, pids: t.PIDs,
 	}
 	if c.timeout == 0 {
 		c.timeout = DefaultTimeout

@@ -124,6 +124,10 @@ type Result struct {
 	// ServerMemory is the most that any one of the store's processes held.
 	ServerMemory int `json:"server_peak_rss_bytes"`
 
+	// Bytes counts the bodies of the GETs and PUTs that succeeded. Only Merge sets it.
+	Bytes int64       `json:"-"`
+	Timed []TimedCall `json:"-"`
+
 	samples []sample   // by due time, which counts from Began
 	slow    []slowCall // the GETs and PUTs that took notedFrom, if the Target has Explain
 }

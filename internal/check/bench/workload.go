@@ -2,6 +2,7 @@ package bench
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -101,6 +102,9 @@ func (w Workload) Validate() error {
 	}
 	return nil
 }
+
+// BucketName counts from 0, hottest first.
+func (w Workload) BucketName(i int) string { return fmt.Sprintf("%s-%05d", w.Name, i) }
 
 // zipf holds cumulative weights. Unlike rand.Zipf it allows exponents up to 1, where real traffic lies.
 type zipf []float64

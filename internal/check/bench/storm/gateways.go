@@ -13,7 +13,11 @@ const maxGateways = 64
 
 // StartGateways runs a program as some gateways. They stop with the cluster.
 func StartGateways(ctx context.Context, cluster *local.Running, program string, count int) (urls []string, pids []int, _ error) {
-	file, err := gatewayFile(cluster)
+	key, err := GatewayKey(cluster.Cluster)
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := cluster.WriteGatewayFile(key.AccessKey, key.SecretKey)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -27,20 +31,16 @@ func StartGateways(ctx context.Context, cluster *local.Running, program string, 
 	return urls, pids, nil
 }
 
-// gatewayFile makes a key for gateways, and returns the path of a cluster file that has it.
-func gatewayFile(cluster *local.Running) (string, error) {
-	operator, hangUp, err := Operator(cluster.Cluster)
+// GatewayKey makes a key for gateways.
+func GatewayKey(cluster *local.Cluster) (*admin.NewKey, error) {
+	operator, hangUp, err := Operator(cluster)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer hangUp()
 	s, err := secret.Load(cluster.SecretFile)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	key, err := admin.Teams{Client: operator, Secret: s}.CreateKey(api.CreateKey{Name: "gateway", Gateway: true})
-	if err != nil {
-		return "", err
-	}
-	return cluster.WriteGatewayFile(key.AccessKey, key.SecretKey)
+	return admin.Teams{Client: operator, Secret: s}.CreateKey(api.CreateKey{Name: "gateway", Gateway: true})
 }
