@@ -108,6 +108,10 @@ func (r *results) spans() []span {
 	}
 	for _, c := range r.courses() {
 		switch c.phase {
+		case standInPhase:
+			if len(all) == 2 && c.began.Unix() >= paced.from { // it is the paced load's first event
+				event("A fault: from 5 s before a server counted as down to 25 s after", c.began.Add(-bench.SpanBefore), c.began.Add(bench.SpanAfter))
+			}
 		case settlePhase:
 			event("The main job: from 5 s before the move to 25 s after", c.began.Add(-bench.SpanBefore), c.began.Add(bench.SpanAfter))
 		case drainPhase:
