@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/cmd/baton-lab/slow"
 	"baton.example/baton/cmd/baton-lab/twosites"
 	"baton.example/baton/cmd/baton-lab/uploads"
+	"baton.example/baton/cmd/internal/listflag"
 )
 
 func main() {
@@ -29,6 +30,7 @@ func main() {
 		untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
 		untilSignal(standInsCommand()), untilSignal(recordsCommand()), untilSignal(twosites.Command(program())),
 		untilSignal(codingCommand()), untilSignal(codedReadsCommand()), scale.Command(), slow.Command(), uploads.Command())
+	listflag.Apply(root)
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "baton-lab:", err)
 		os.Exit(1)

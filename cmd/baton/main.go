@@ -10,6 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"baton.example/baton/cmd/internal/listflag"
 )
 
 func main() {
@@ -71,6 +73,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(versionCommand())
 	completeNames(root)
 	takeTypedValues(root)
+	listflag.Apply(root)
 	root.SetGlobalNormalizationFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		return pflag.NormalizedName(strings.ToLower(name))
 	})

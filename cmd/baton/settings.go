@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"baton.example/baton/cmd/internal/listflag"
 )
 
 const maxSettingsBytes = 1 << 20
@@ -77,10 +79,10 @@ func (s *settings) setFromEnvironment() (err error) {
 	return err
 }
 
-// set takes commas to separate the items of a list.
+// set takes commas and line ends to separate the items of a list.
 func (s *settings) set(flag *pflag.Flag, source string, values []string) error {
 	if _, isList := flag.Value.(pflag.SliceValue); isList {
-		values = strings.Split(strings.Join(values, ","), ",")
+		values = listflag.Split(strings.Join(values, ","), listflag.Commas+listflag.LineEnds)
 	} else if len(values) != 1 {
 		return fmt.Errorf("%s takes one value", flag.Name)
 	}

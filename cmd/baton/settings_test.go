@@ -36,6 +36,7 @@ func TestSettingsFiles(t *testing.T) {
 		{"home-zone: 01\nweight: 2.5\ncontrols: [a:1, b:1]\nset:\n  grace: 1s\n  look-back: 2s\n", all},
 		{"\ufeff# typed\r\n\r\nHome_Zone: '01' \r\nWEIGHT: 2.5\r\ncontrols: a:1, b:1\r\n---\r\nset: [grace=1s, look-back=2s]", all},
 		{"\xff\xfeh\x00o\x00m\x00e\x00-\x00z\x00o\x00n\x00e\x00:\x00 \x00n\x00o\x00", "no 1 [] []"},
+		{"home-zone: 01\nweight: 2.5\ncontrols: |\n  a:1\n  b:1\nset: |\n  grace=1s\n  look-back=2s\n", all},
 		{"# nothing\n", `required flag(s) "home-zone" not set`},
 		{"home-zone=a\n", "line 1: write each setting as NAME: VALUE"},
 		{"home-zone: a\nwieght: 2\n", `line 2: there is no setting "wieght"`},
