@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/encoding/charmap"
+
 	"baton.example/baton/internal/s3/s3err"
 )
 
@@ -20,9 +22,9 @@ import (
 // The struct is the schema. Only a slice may repeat. A field of type xml.Name takes an element with any content, which
 // its caller refuses by name, or ignores on purpose.
 func UnmarshalStrictly(text []byte, into any) error {
-	err := xml.Unmarshal(text, into)
+	err := newDecoder(text).Decode(into)
 	if err == nil {
-		err = checkDocument(bytes.TrimPrefix(text, []byte("\uFEFF")), reflect.TypeOf(into))
+		err = checkDocument(text, reflect.TypeOf(into))
 	}
 	if err != nil {
 		return s3err.BadRequest("MalformedXML", "The XML cannot be read: "+err.Error()+".")
@@ -30,8 +32,25 @@ func UnmarshalStrictly(text []byte, into any) error {
 	return nil
 }
 
-func checkDocument(text []byte, root reflect.Type) error {
+// newDecoder also takes US-ASCII, which Python's ElementTree declares, and Latin-1. It is not charset.NewReaderLabel, which reads
+// both as Windows-1252, as browsers do: a DeleteObjects could then delete another key than it names.
+func newDecoder(text []byte) *xml.Decoder {
+	text, markedUTF8 := bytes.CutPrefix(text, []byte("\uFEFF"))
 	d := xml.NewDecoder(bytes.NewReader(text))
+	d.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
+		switch name := strings.ToLower(strings.NewReplacer("-", "", "_", "").Replace(label)); {
+		case markedUTF8, name == "usascii", name == "ascii", name == "utf8":
+			return input, nil
+		case name == "iso88591", name == "latin1":
+			return charmap.ISO8859_1.NewDecoder().Reader(input), nil
+		}
+		return nil, errors.New("it must be UTF-8, US-ASCII or ISO-8859-1")
+	}
+	return d
+}
+
+func checkDocument(text []byte, root reflect.Type) error {
+	d := newDecoder(text)
 	for rooted := false; ; {
 		token, err := d.Token()
 		switch t := token.(type) {
