@@ -55,6 +55,7 @@ func (q *request) listParts() error {
 	if err != nil {
 		return err
 	}
+	q.setAbort(u.ID)
 	for _, p := range parts {
 		page.add(listedPart{
 			p.Number, spec.XMLTime(time.Unix(0, p.Meta.Modified)), spec.Quoted(p.Meta.ETag), p.Blob.Size, checksum.ElementFor(checksum.Stored(p.Meta.Headers)),

@@ -124,6 +124,7 @@ func (q *request) createUpload() error {
 	if err != nil {
 		return err
 	}
+	q.setAbort(id)
 	for _, h := range chosen {
 		q.Set(h.Name, h.Value)
 	}

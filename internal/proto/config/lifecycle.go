@@ -2,12 +2,20 @@ package config
 
 import (
 	"slices"
+	"time"
 )
 
 //msgp:vartuple LifecycleRule
 
 // MaxLifecycleDays keeps every span of a rule within a time.Duration.
 const MaxLifecycleDays = 100 * 365
+
+// NextMidnight returns the time in UTC from which S3 counts a rule's days. Counted from the date itself, a rule of one day
+// would delete yesterday's files before a nightly job has read them.
+func NextMidnight(date Time) Time {
+	const day = Time(24 * time.Hour)
+	return date - date%day + day
+}
 
 // LifecycleRule says what of the keys with a prefix expires. The fields are S3's, and zero turns each off.
 type LifecycleRule struct {

@@ -12,7 +12,8 @@ import (
 
 // A key has been saved once a minute, for about as long as the rule keeps versions.
 func TestARuleReadsLittleMoreThanWhatExpires(t *testing.T) {
-	const now, kept = config.Time(1e18), 30*24*60 + 10 // the calendar allows for one of its steps
+	// The calendar allows for one of its steps, so the days since midnight have just been counted.
+	now, kept := config.NextMidnight(1e18)+config.Time(10*time.Minute), 30*24*60+10+1
 	p := &policy{calendar: &config.Calendar{Stretches: []config.Stretch{{Offset: now}}}}
 	p.rules = []config.LifecycleRule{{NoncurrentDays: 30, KeepNewer: 10}}
 	for _, saves := range []int{kept - 5, kept + 1, kept + 2, kept + 50} {

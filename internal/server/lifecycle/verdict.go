@@ -27,12 +27,20 @@ type policy struct {
 
 func (p *policy) span(days int32) time.Duration { return time.Duration(days) * p.settings.DayLength() }
 
-// untilOld returns how long it will be until a date is some days old. It is not positive if it is already.
+// untilOld returns how long it will be until a date is some days old, as S3 counts those. It is not positive if it is already.
 func (p *policy) untilOld(date int64, days int32) time.Duration {
 	if days == 0 {
 		return 0
 	}
-	return time.Duration(config.Time(date) - p.calendar.Cutoff(p.span(days), p.settings.CalendarTick()))
+	from := config.Time(date)
+	if p.span(1) == 24*time.Hour { // a day that has been shortened for a trial has no midnight
+		from = config.NextMidnight(from)
+	}
+	return p.untilPassed(from, days)
+}
+
+func (p *policy) untilPassed(from config.Time, days int32) time.Duration {
+	return time.Duration(from - p.calendar.Cutoff(p.span(days), p.settings.CalendarTick()))
 }
 
 // rulesOn returns the rules that apply to a file.
@@ -52,7 +60,7 @@ func (p *policy) untilExpiry(r *config.LifecycleRule, date int64) time.Duration 
 		return p.untilOld(date, r.Days)
 	case r.Date != 0:
 		counted := p.calendar.CountedFrom(p.offset, p.settings.CalendarTick())
-		return max(p.untilOld(int64(r.Date), jumpDays)-p.span(jumpDays), time.Duration(r.Date-counted))
+		return max(p.untilPassed(r.Date, jumpDays)-p.span(jumpDays), time.Duration(r.Date-counted))
 	}
 	return env.Forever
 }

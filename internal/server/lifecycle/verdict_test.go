@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -71,5 +72,25 @@ func TestAJumpThatLastsAWeekReachesNoDate(t *testing.T) {
 	}}
 	if left := p.untilExpiry(&config.LifecycleRule{Date: born + config.Time(100*day)}, 0); left/day != 91 {
 		t.Errorf("a date that is 91 days away is reached in %v", left)
+	}
+}
+
+func TestARulesDaysAreCountedFromTheNextMidnight(t *testing.T) {
+	saved, due := time.Date(2030, 1, 15, 10, 30, 0, 0, time.UTC), time.Date(2030, 1, 19, 0, 0, 0, 0, time.UTC)
+	for now, want := range map[time.Time]bool{due.Add(-time.Minute): false, due.Add(10 * time.Minute): true} {
+		p := &policy{
+			rules:    []config.LifecycleRule{{Days: 3, NoncurrentDays: 3, AbortDays: 3}},
+			calendar: &config.Calendar{Stretches: []config.Stretch{{Offset: config.TimeOf(now)}}},
+		}
+		version := &record.Record{Live: true, Meta: record.Meta{Modified: saved.UnixNano()}}
+		v := p.judge("file")
+		v.see(version)
+		v.see(version)
+		v.end()
+		upload := record.Upload{File: "file"}
+		binary.BigEndian.PutUint64(upload.ID[:], uint64(saved.UnixNano()))
+		if v.deleteFile != want || (len(v.remove) == 1) != want || p.aborts(upload) != want {
+			t.Errorf("at %v: deletes %t, removes %d, aborts %t", now, v.deleteFile, len(v.remove), p.aborts(upload))
+		}
 	}
 }
