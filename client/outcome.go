@@ -22,7 +22,7 @@ func awaitsOutcome(r *http.Request, response *http.Response) bool {
 	return r.Header[copySourceHeader] != nil && response.StatusCode == http.StatusOK && response.ContentLength < 0
 }
 
-// readOutcome waits for the document that ends an early 200, and gives the response the status that it would have had.
+// readOutcome waits for the document that ends an early 200, and gives the response the status and headers that it would have had.
 func readOutcome(response *http.Response, progress io.Writer) error {
 	body, err := io.ReadAll(io.TeeReader(io.LimitReader(response.Body, maxOutcome), progress))
 	_ = response.Body.Close()
@@ -35,6 +35,11 @@ func readOutcome(response *http.Response, progress io.Writer) error {
 	}
 	if err != nil {
 		return fmt.Errorf("baton: the answer broke off before its outcome: %w", err)
+	}
+	for name, values := range response.Trailer {
+		if values != nil { // one that was announced may not have come
+			response.Header[name] = values
+		}
 	}
 	if outcome.XMLName.Local == "Error" {
 		response.StatusCode = outcome.Status

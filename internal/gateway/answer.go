@@ -94,7 +94,7 @@ func (x *exchange) copyBody(response *http.Response) error {
 func (x *exchange) KeepWaiting(header http.Header) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.answered {
+	if x.answered || !x.begun && x.holdsStatus(header) {
 		return
 	}
 	beat := " "
@@ -105,6 +105,15 @@ func (x *exchange) KeepWaiting(header http.Header) {
 	}
 	_, _ = io.WriteString(x, beat) // a failure cancels the request
 	_ = http.NewResponseController(x.w).Flush()
+}
+
+// holdsStatus reports whether a copy's client should still wait for the real header, which will have its version ids.
+func (x *exchange) holdsStatus(early http.Header) bool {
+	if x.firstBeat.IsZero() {
+		x.firstBeat = time.Now()
+	}
+	hold, _ := time.ParseDuration(early.Get(extension.HoldHeader)) // zero if there is none
+	return time.Since(x.firstBeat) < hold && !extension.ReadsTrailers(x.r.Header)
 }
 
 func (x *exchange) stopWaiting() {
@@ -121,6 +130,11 @@ func (x *exchange) endEarlyAnswer(response *http.Response) {
 		return
 	}
 	_, _ = x.Write(bytes.TrimPrefix(document, []byte(xml.Header))) // if the client has gone, there is nobody to tell
+	if extension.ReadsTrailers(x.r.Header) {
+		for name, values := range response.Trailer {
+			x.w.Header()[http.TrailerPrefix+name] = values
+		}
+	}
 }
 
 // hangUp breaks the connection, which is the only way left to say that an answer has failed once its status is sent.

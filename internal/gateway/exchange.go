@@ -30,9 +30,10 @@ type exchange struct {
 	// known says that a server has accepted the signature. Until then the client gets no share of the budget.
 	known bool
 
-	mu sync.Mutex // guards these two, and w while an attempt may run
+	mu sync.Mutex // guards these three, and w while an attempt may run
 	// begun says that an early 200 has been sent, and answered that no more of it may be.
 	begun, answered bool
+	firstBeat       time.Time // when a server first showed that a long copy goes on
 }
 
 func (x *exchange) Target() (bucket, key string) { return x.bucket, x.key }

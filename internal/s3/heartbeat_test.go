@@ -14,6 +14,8 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/access"
@@ -195,4 +197,45 @@ func TestACopyStopsWhenItsClientHasGone(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		t.Error("the source is still being read")
 	}
+}
+
+// versionOfLongCopy copies into a bucket with versions for longer than a heartbeat takes. It returns what the answer says of
+// the new version, and whether that has begun early.
+func versionOfLongCopy(t *testing.T, silence time.Duration, headers ...string) (header, trailer string, early bool) {
+	ends := make(chan struct{})
+	time.AfterFunc(2*transport.HeartbeatEvery, func() { close(ends) })
+	f := start(t, func(f *fixture) {
+		f.limits.Silence = silence
+		f.backend.read = func(object.Read) (*object.File, error) {
+			return fileOf(record.Record{Live: true, Size: drippingSize, Meta: record.Meta{ETag: drippingETag}}, dripping{ends}), nil
+		}
+		f.backend.write = func(w object.Write) (object.Staged, error) {
+			w.Made.ID = record.Ballot{Window: 1}
+			return f.backend.Backend.Stage(access.Caller{}, w)
+		}
+	})
+	f.backend.Change(func(c *config.Config) (d config.Delta) {
+		d.ChangeOptions(c.BucketNamed(bucket), config.NotExported, func(o *config.Options) { o.Versioning = record.Enabled })
+		return d
+	})
+	response, err := f.server.Client().Do(f.signed(http.MethodPut, "/files/copy", "", append(headers, "X-Amz-Copy-Source: files/source")...))
+	if got := f.reply(response, err); !strings.Contains(got.body, "<CopyObjectResult") {
+		t.Fatalf("got %d %s", got.status, got.body)
+	}
+	return response.Header.Get(versionHeader), response.Trailer.Get(versionHeader), response.ContentLength < 0
+}
+
+func TestALongCopyNamesItsVersion(t *testing.T) {
+	run, wait := together(t)
+	defer wait()
+	run("in the header for a stock client", func(t *testing.T) {
+		if header, _, _ := versionOfLongCopy(t, time.Minute); header == "" {
+			t.Error("it names none")
+		}
+	})
+	run("in a trailer for the Go client", func(t *testing.T) {
+		if _, trailer, early := versionOfLongCopy(t, time.Minute, extension.ClusterHeader+": 1"); trailer == "" || !early {
+			t.Errorf("it names %q, and has begun early: %t", trailer, early)
+		}
+	})
 }

@@ -27,3 +27,15 @@ func TestAnEndlessHeaderIsRefusedOnceItHasTooManyNames(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+func TestACopyThatOutlastsAStockClientsPatienceNamesItsVersion(t *testing.T) {
+	header, _, early := versionOfLongCopy(t, time.Millisecond)
+	if !early {
+		t.Fatal("the client has heard nothing")
+	}
+	var broken error
+	if header == "" {
+		broken = errors.New("its header names none")
+	}
+	known.Bug(t, broken)
+}

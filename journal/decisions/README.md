@@ -135,6 +135,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [The outcome of a versioned write](a-longer-lineage-for-versions.md)
 - [A review of outcomes by rows, and of turns at a boundary](a-review-of-outcomes-and-turns.md)
 - [The S3 front end](s3-front-end.md)
+- [The front end's packages](the-front-ends-packages.md)
+- [The version of a long copy](the-version-of-a-long-copy.md)
 - [Ignoring what S3 ignores](ignoring-what-s3-ignores.md)
 - [Requests and answers with two meanings](requests-with-two-meanings.md)
 - [Five answers that misled](answers-that-misled.md)

@@ -8,10 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 
 	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/gateway"
 )
 
 // answerLate sends an early 200, as for a long copy, and then ends its body with a text. It copies nothing.
@@ -101,4 +104,36 @@ func (c *cluster) outlastConflicts() {
 		c.Errorf("after conflicts only: %v", err)
 	}
 	c.holds("k", "new")
+}
+
+func TestTheVersionThatEndsALongCopyReachesItsCaller(t *testing.T) {
+	const versionHeader = "X-Amz-Version-Id"
+	c := start(t)
+	c.injectFirst(100, http.MethodPut, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		w.Header().Set("Trailer", versionHeader)
+		w.Header().Set(extension.HoldHeader, "1m")
+		answerLate("<CopyObjectResult><ETag>e</ETag></CopyObjectResult>")(0, w, r, front)
+		w.Header().Set(versionHeader, "made")
+	})
+	stock, url := c.stock(gateway.MaxKept)
+	for name, sdk := range map[string]*s3.Client{"the Go client": c.sdk, "a gateway's client": stock} {
+		out, err := sdk.CopyObject(c.Context(), &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new(bucket + "/k")})
+		c.must(err)
+		if got := aws.ToString(out.VersionId); got != "made" {
+			t.Errorf("%s gets the version %q", name, got)
+		}
+	}
+
+	r := c.signed(http.MethodPost, url+"/"+bucket+"/copy?"+extension.ReserveParam, nil, "X-Amz-Copy-Source: "+bucket+"/k")
+	reserved, err := http.DefaultClient.Do(r)
+	c.must(err)
+	c.must(reserved.Body.Close())
+	response, err := http.DefaultClient.Do(c.signed(http.MethodPut, url+"/"+bucket+"/copy", nil, "X-Amz-Copy-Source: "+bucket+"/k",
+		extension.ReservationHeader+": "+reserved.Header.Get(extension.ReservationHeader)))
+	c.must(err)
+	_, err = io.Copy(io.Discard, response.Body)
+	c.must(errors.Join(err, response.Body.Close()))
+	if got := response.Trailer.Get(versionHeader); got != "made" {
+		t.Errorf("a Go client behind a gateway gets %s and the trailer %q", response.Status, got)
+	}
 }

@@ -119,6 +119,16 @@ func ContentBytes(r *http.Request) (int64, bool) {
 // ConflictCode comes with the 409 of a conditional write that lost to a rival. It had no effect, and may be sent again.
 const ConflictCode = "ConditionalRequestConflict"
 
+// HoldHeader comes with the early 200 of a copy whose result has version ids. A stock client reads those only in the
+// header, so a gateway should send it no early 200 for this long, such as "20s".
+const HoldHeader = "X-Baton-Hold"
+
+// ReadsTrailers reports whether a request is from the Go client or a gateway. After an early 200, they take the headers that
+// depend on the outcome as trailers.
+func ReadsTrailers(request http.Header) bool {
+	return request[ClusterHeader] != nil || request[ReservationHeader] != nil
+}
+
 // LateStatus is part of an error document that follows an early 200, which only a reserved copy gets.
 // It has the status that the error would have had, and says whether it would have had FinalHeader.
 type LateStatus struct {

@@ -8,24 +8,24 @@ import (
 	"time"
 )
 
-// HeartbeatEvery is the longest silence in the answer to a copy that is moving.
+// HeartbeatEvery is the longest silence in the answer to a copy, once that has begun.
 const HeartbeatEvery = 2 * time.Second
 
-// KeepWaiting runs a copy, which may outlast the client's read timeout. If it is still moving after HeartbeatEvery, this
+// KeepWaiting runs a copy, which may outlast the client's read timeout. If it is still moving after a silence, this
 // KeepWaiting as S3 does: it sends status 200 and the XML declaration, followed by spaces until the work is done.
 // A copy that is stuck sends nothing, so that its failure gets a status of its own. The work must not touch the response.
-func (x *Exchange) KeepWaiting(respond func(status int) error, work func() error) error {
+func (x *Exchange) KeepWaiting(silence time.Duration, respond func(status int) error, work func() error) error {
 	var beating sync.WaitGroup
 	defer beating.Wait()
 	done := make(chan struct{})
 	defer close(done)
 	x.moved = make(chan struct{})
 	beating.Go(func() {
-		for {
+		for wait := silence; ; wait = HeartbeatEvery {
 			select {
 			case <-done:
 				return
-			case <-time.After(HeartbeatEvery):
+			case <-time.After(wait):
 			}
 			if !x.answerBegun {
 				select {

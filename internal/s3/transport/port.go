@@ -24,6 +24,7 @@ type Limits struct {
 	BodyBytes int64         // held by uploads, and again by downloads
 	Admission time.Duration // the wait for a share of BodyBytes
 	Prompt    time.Duration // a client that takes longer to send a chunk is slow
+	Silence   time.Duration // the longest wait for a copy's status. Stock clients give up after 30 s or more.
 	Gate      Gate
 }
 
@@ -32,7 +33,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		Header: 20 * time.Second, Idle: time.Minute, KeepAlive: 2 * time.Minute,
 		BodyBytes: 512 << 20, Admission: 20 * time.Second, Prompt: 200 * time.Millisecond,
-		Gate: admission.New(runtime.GOMAXPROCS(0)),
+		Silence: 20 * time.Second, Gate: admission.New(runtime.GOMAXPROCS(0)),
 	}
 }
 
