@@ -44,6 +44,7 @@ type call struct {
 	repeatable bool
 	// retried means that it can safely be rewound and sent again, even if this call cannot do that.
 	retried   bool
+	inLine    bool      // it waits behind other writes of its key, which a second attempt would only hold up
 	downloads bool      // it is the GET of a file
 	copied    int64     // the size of a copy's source
 	tail      *tail     // nil unless one follows the body
@@ -188,7 +189,7 @@ func (k *call) onFailure(a *attempt) bool {
 		return false // the caller or this call ended the attempt, so the server is not at fault
 	case a.err != nil:
 		a.server.penalize()
-	case a.response.StatusCode == http.StatusInsufficientStorage:
+	case a.response.StatusCode == http.StatusInsufficientStorage, a.final():
 		return false // any server would write to the same owners
 	case wasShed(a.response) && !k.client.hedging.afford():
 		return false // if it is more than a few calls, the other servers are probably overloaded too
@@ -236,10 +237,10 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 	return latest.server.nextLook()
 }
 
-// slowUpload reports whether an attempt is slow because of its own size, so that its duration says nothing about its server.
+// slowUpload reports whether an attempt is slow because of its own size or its key, so that its duration says nothing about its server.
 func (k *call) slowUpload(a *attempt, delay time.Duration) bool {
 	deletesMany := k.changes() && k.query.Has(extension.DeleteParam) && k.size() > fewDeletes
-	if k.completes() || deletesMany || !k.dated.IsZero() || k.copied > hugeUpload {
+	if k.inLine || k.completes() || deletesMany || !k.dated.IsZero() || k.copied > hugeUpload {
 		return true
 	}
 	return a.upload != nil && (a.upload.size <= 0 || a.upload.size > hugeUpload || a.upload.trickles(delay))

@@ -29,9 +29,13 @@ func (q *request) reserve() error {
 	size := auth.ClientsBytes(&q.Exchange)
 	var t ext.Token
 	var err error
-	if t.Reservation, err = q.reserveWrite(); errors.Is(err, errBusyKey) {
+	q.caller.InLine = func() { q.Set(extension.InLineHeader, "true") }
+	switch t.Reservation, err = q.reserveWrite(); {
+	case errors.Is(err, errBusyKey):
 		return q.confirmRepeatable()
-	} else if err != nil {
+	case errors.Is(err, coord.ErrKeyBusy):
+		return fmt.Errorf("%w: %w", coord.ErrNoAttempt, err) // another server would only ask the same owners
+	case err != nil:
 		return q.finalIfCondition(err)
 	}
 	if q.source != nil {

@@ -63,6 +63,9 @@ const (
 	TimingHeader = "Baton-Timing"
 	// SourceSizeHeader comes with a copy's reservation, and has the size of the file that it reads.
 	SourceSizeHeader = "X-Baton-Source-Size"
+	// InLineHeader comes with a reservation if the write will wait behind others of its key, so that a late answer
+	// says nothing about its server.
+	InLineHeader = "X-Baton-In-Line"
 	// FinalHeader marks the refusal of an attempt if no other attempt with its reservation has taken effect either, and none can.
 	FinalHeader = "X-Baton-Final"
 	// SalvagedHeader comes with ListBuckets and with every 404, once a salvage has done without some records. Its value changes with each.

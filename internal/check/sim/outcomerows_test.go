@@ -137,3 +137,25 @@ func TestAnotherAttemptAtAVersionedSaveTellsItsOutcome(t *testing.T) {
 		}
 	}
 }
+
+// The save announces its ballot again under the next window, and there learns that it has won.
+func TestASaveThatLearnsItsOutcomeAfterABoundaryHoldsNobodyUp(t *testing.T) {
+	s := newVersionScene(t)
+	s.save("first")
+	end, _ := s.winningSave(nil)
+	s.save("later")
+	s.commandAndRun(t, 2*time.Second, func(c *admin.Client) error {
+		_, err := c.Move(api.Move{Bucket: "b", Replace: 1, In: time.Second})
+		return err
+	})
+	succeeds(t, end())
+	s.do(t, s.other, func(c *session) error {
+		began := s.Elapsed()
+		err := saving("k", "last", 1, nil)(c)
+		if took := s.Elapsed() - began; took > 100*ms {
+			t.Errorf("stuck: a save takes %v", took)
+		}
+		return err
+	})
+	s.expect("last later doubted first")
+}

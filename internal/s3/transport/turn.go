@@ -77,10 +77,13 @@ func (x *Exchange) AwaitShare(b *budget.Budget, group string, amount int64, pati
 	if s.TryGrow(amount) {
 		return s, nil
 	}
-	x.port.limits.Gate.Yield(&x.Seat) // or waiting calls would take every seat
+	x.YieldTurn() // or waiting calls would take every seat
 	ctx, cancel := context.WithTimeout(x.R.Context(), patience)
 	defer cancel()
 	x.Watch.Enter(StepQueue)
 	defer x.Watch.Enter(StepRecord)
 	return b.Await(ctx, group, amount)
 }
+
+// YieldTurn lets another request begin, since this one is only waiting. It is safe for concurrent use.
+func (x *Exchange) YieldTurn() { x.port.limits.Gate.Yield(&x.Seat) }

@@ -54,8 +54,9 @@ type Caller struct {
 	Snapshot string
 	// Tags are those of the bucket that the caller creates.
 	Tags record.Tags
-	// Abandoned is as in a coord.Write.
+	// Abandoned is as in a coord.Write, and InLine as in a coord.Coordinator.
 	Abandoned func() bool
+	InLine    func()
 	// Call, when set, is the same in all requests that reserve one write.
 	Call string
 	// Listing, when set, charges the caller for the pages that it lists.
@@ -95,6 +96,7 @@ func (g *Gate) PassTo(c Caller, action Action, name string) *Pass {
 	p := &Pass{Caller: c, gate: g, name: record.ParseName(name).File}
 	guard := func(cfg *config.Config, b *config.Bucket) error { return p.check(cfg, b, action) }
 	p.Records = g.records.Guarded(guard, !c.Worker).Metered(c.Listing)
+	p.Records.InLine = c.InLine
 	return p
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/assert"
@@ -24,7 +25,7 @@ func (w *writer) passInLine() error {
 	}
 	w.asksAll = true
 	w.attempt |= blindMark
-	ballot, t, err := w.announce(w.id, w.markedAttempt(), question{})
+	ballot, t, err := w.announce(w.id, w.markedAttempt(), question{joins: true})
 	if err != nil {
 		w.withdraw(ballot)
 		return err
@@ -56,12 +57,12 @@ func (w *writer) noteTicket(announced record.Ballot) {
 	}
 }
 
-// bidInLine gives a write's place up once its client has gone. A reservation's place belongs to its other attempts too.
+// bidInLine gives a write's place up once its client has gone. Other attempts under its reservation keep theirs.
 // A place outlasts its window if the call has announced itself there.
 func (w *writer) bidInLine(q question) (t *findings, won bool, err error) {
 	r := cmp.Or(w.Reserved, w.Since)
-	if q.bid.Insists && r == nil {
-		w.leavesLine = w.Abandoned
+	if q.bid.Insists {
+		w.leavesLine = w.hasLeftLine
 		defer func() { w.leavesLine = nil }()
 	}
 	assert.True(q.ballot.Window >= w.floor, "no round begins under a ballot whose promises may be forgotten (rule V17)")
@@ -74,6 +75,22 @@ func (w *writer) bidInLine(q question) (t *findings, won bool, err error) {
 		w.withdraw(q.ballot)
 	}
 	return t, won, err
+}
+
+func (w *writer) hasLeftLine() bool {
+	w.tellOfLine()
+	return w.Abandoned != nil && w.Abandoned()
+}
+
+// showsLine reports whether another write of a versioned key has just been announced, and has yet to be committed.
+func (o *op) showsLine(t *findings) bool {
+	return o.versioned() && t.proposed > t.winner.Ballot.Counter && o.Within(Lenient, config.Time(t.proposed))
+}
+
+func (c *Coordinator) tellOfLine() {
+	if c.InLine != nil {
+		c.InLine()
+	}
 }
 
 // mayBidUnder reports whether a ballot that was announced in some window will do for a round in the present one.

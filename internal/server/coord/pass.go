@@ -63,7 +63,7 @@ func (w *writer) pass() (err error) {
 	case lookBack:
 		return w.lookBack(w.Value.Ballot, errBelowPromise)
 	case searchRows:
-		if asked == promising {
+		if asked.holdsTurn() {
 			w.withdraw(ballot)
 		}
 		return w.searchRows(&s)
@@ -80,6 +80,9 @@ func (w *writer) pass() (err error) {
 	}
 	return errAgain
 }
+
+// holdsTurn reports whether other writes wait for the ballot that a step has named, until it is committed or withdrawn.
+func (s step) holdsTurn() bool { return s == promising || s == keeping }
 
 // nextStep keeps a ballot that may have been sent, or that has been announced and is not below the floor.
 func (w *writer) nextStep() step {
@@ -204,7 +207,7 @@ func (w *writer) end(d decision, asked step, ballot record.Ballot, winner record
 		}
 	} else if asked == promising && d.basis == decidedLineage {
 		_ = w.decideWinner(ballot, winner) // this only spares readers a wait for the round
-	} else if asked == promising {
+	} else if asked.holdsTurn() {
 		w.withdraw(ballot)
 	}
 	if d.basis != nothing {

@@ -182,6 +182,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 			return nil
 		case p.answered(wire.Full) >= config.Quorum:
 			return ErrFull
+		case p.answered(wire.Crowded) >= config.Quorum:
+			return ErrKeyBusy
 		case p.answered(wire.BelowPromise) >= config.Quorum:
 			return errBelowPromise
 		case p.answered(wire.BelowMark) >= config.Quorum:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/assert"
@@ -154,6 +155,8 @@ type question struct {
 	confirm bool
 	// room fails the query with ErrFull unless two owners can take a new file.
 	room bool
+	// joins fails it with ErrKeyBusy if the key's line is closed.
+	joins bool
 }
 
 func (o *op) query(q question) (*findings, error) {
@@ -169,7 +172,7 @@ func (o *op) query(q question) (*findings, error) {
 		return wire.Request{Query: &wire.Query{
 			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
 			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten, Bid: q.bid,
-			Carry: q.inline == fromAll || q.intent == wire.Promise,
+			Carry: q.inline == fromAll || q.intent == wire.Promise, Joins: q.joins && o.config.Format >= format.Seven,
 		}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.unheard--

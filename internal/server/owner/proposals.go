@@ -42,8 +42,8 @@ type proposal struct {
 	keptIn record.WindowNum
 	// over opens once no round needs to wait for the proposal any longer.
 	over *env.Latch
-	// heard is when its coordinator last asked about it, or when it last moved up in the line.
-	heard time.Duration
+	// joined is when it came. heard is when its coordinator last asked about it, or when it last moved up in the line.
+	joined, heard time.Duration
 	// announced is when it was last announced. A long call does that to keep its turn (rule L5).
 	announced time.Duration
 	// inLine says that its key is versioned. held, if it is set, opens once its query has waited for the lower ones.
@@ -76,6 +76,7 @@ type proposals struct {
 	ended recent[ending]
 	// writtenBack has the last records that this owner has accepted from others than their writers.
 	writtenBack recent[acceptance]
+	crowding    crowding
 }
 
 // acceptance is a commit that an owner has synced, with no higher promise.
@@ -140,7 +141,7 @@ func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, keptIn rec
 	if slices.ContainsFunc(p.ended, func(e ending) bool { return e.ballot == endOf(v) && e.window >= keptIn }) {
 		over.Open()
 	}
-	p.open = append(p.open, proposal{subject: subject, ofPart: ofPart, ballot: v, keptIn: keptIn, over: over, heard: now})
+	p.open = append(p.open, proposal{subject: subject, ofPart: ofPart, ballot: v, keptIn: keptIn, over: over, joined: now, heard: now})
 }
 
 // endReservations stops rounds from waiting for a write's reservations. One that was hedged has left two.
@@ -229,7 +230,7 @@ func (p *proposals) dropBefore(floor record.WindowNum) {
 
 func (p *proposals) clone() proposals {
 	files := spilledFiles{p.files.highest, maps.Clone(p.files.lastSecond)}
-	return proposals{slices.Clone(p.open), p.overflow, files, slices.Clone(p.ended), slices.Clone(p.writtenBack)}
+	return proposals{slices.Clone(p.open), p.overflow, files, slices.Clone(p.ended), slices.Clone(p.writtenBack), p.crowding}
 }
 
 // hearProposal notes what an admitted query proposes, and returns the highest counter that others have proposed.
@@ -248,6 +249,10 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 		return 0
 	}
 	subject := subjectOf(q.Key)
+	if q.Joins && a.held.proposals.refuses(subject, q.Ballot.Write, o.Runtime.Elapsed()) {
+		a.Status = wire.Crowded
+		return 0
+	}
 	highest := a.held.proposals.highest(subject, func(v record.Ballot) bool { return v == q.Ballot })
 	if !q.Ballot.IsZero() {
 		o.noteRivals(&a.held.proposals, subject, q.Ballot.Write)
