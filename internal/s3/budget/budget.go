@@ -106,7 +106,7 @@ func (b *Budget) Await(ctx context.Context, bucket string, size int64) (Share, e
 	return s, nil
 }
 
-// Admit is await for a body that can still be refused: it gives up after the budget's wait.
+// Admit is Await for a body that can still be refused: it gives up after the budget's wait.
 func (b *Budget) Admit(ctx context.Context, bucket string, size int64) (Share, error) {
 	if size <= FreeBytes {
 		return Share{}, nil

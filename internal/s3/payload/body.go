@@ -24,7 +24,7 @@ import (
 	"baton.example/baton/internal/s3/transport"
 )
 
-// Body is a request's decoded body. Nothing read from it may be trusted until finish has succeeded.
+// Body is a request's decoded body. Nothing read from it may be trusted until Finish has succeeded.
 type Body struct {
 	transport.Intake
 	source  io.Reader
@@ -177,7 +177,7 @@ func (b *Body) Read(p []byte) (int, error) {
 		b.checksum.Write(p[:n])
 	}
 	if b.left == 0 && b.chunks != nil {
-		_ = b.trailer() // read it now, so that we never wait for the client while holding the last chunk; finish reports the error
+		_ = b.trailer() // read it now, so that we never wait for the client while holding the last chunk; Finish reports the error
 	}
 	if err == nil || errors.Is(err, io.EOF) && b.left == 0 {
 		return n, nil

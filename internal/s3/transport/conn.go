@@ -15,7 +15,7 @@ import (
 // writeStep is how much of a response a client must take within each idle timeout.
 const writeStep = 512 << 10
 
-// Deadlines follow the real clock, whatever Options.Now says. Setting one fails only on a closed connection,
+// Deadlines follow the real clock, whatever s3.Options.Now says. Setting one fails only on a closed connection,
 // which the next read or write reports.
 
 func (x *Exchange) allowWrite() { _ = x.conn.SetWriteDeadline(time.Now().Add(x.port.limits.Idle)) }
