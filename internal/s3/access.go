@@ -199,7 +199,8 @@ func (q *request) redeemTicket(op *operation) error {
 	if op.target != onKey || op.method != http.MethodGet || op.selector != "" {
 		return nil
 	}
-	if q.resumes = q.ext.TicketOf(&q.Exchange, q.downloader(), q.access); q.resumes == nil {
+	q.resumes = q.ext.TicketOf(&q.Exchange, q.downloader(), q.access)
+	if q.resumes == nil {
 		return nil
 	}
 	// A policy lets nobody name a version, but the ticket covers only bytes that its holder was given.

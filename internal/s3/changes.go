@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/s3/budget"
@@ -55,8 +54,6 @@ func (q *request) runPass() error {
 	switch {
 	case errors.Is(err, changes.ErrCheckpoint):
 		return invalidCheckpoint("the cluster's config has gone back since")
-	case errors.Is(err, changes.ErrUpgrading):
-		return s3err.New(http.StatusConflict, "InvalidBucketState", "Try again later: "+err.Error()+".")
 	case err != nil:
 		return err
 	}

@@ -31,7 +31,8 @@ func (v *verifier) authenticate(cfg *config.Config) (_ *config.Key, _ *config.Co
 		return nil, nil, err
 	}
 	v.AccessKey = v.AccessKeyIn(v.Exchange)
-	if v.Stranger = v.asksForPublicFile(cfg); v.Stranger {
+	v.Stranger = v.asksForPublicFile(cfg)
+	if v.Stranger {
 		// As for a key: a server that is cut off must not keep a file public.
 		if cfg, err = v.Configs.Recent(); err != nil {
 			return nil, nil, err

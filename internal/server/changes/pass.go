@@ -19,7 +19,6 @@ const controllerWait = 500 * time.Millisecond
 
 // The errors that a front end tells apart, beside those of coord and access.
 var (
-	ErrUpgrading  = errors.New("the change feed begins once the cluster's upgrade has ended")
 	ErrCheckpoint = errors.New("the checkpoint is not of this cluster's history")
 )
 
