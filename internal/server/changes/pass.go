@@ -17,10 +17,8 @@ import (
 // controllerWait is how long a pass waits for the latest config, before it goes on and resolves nothing.
 const controllerWait = 500 * time.Millisecond
 
-// The errors that a front end tells apart, beside those of coord and access.
-var (
-	ErrCheckpoint = errors.New("the checkpoint is not of this cluster's history")
-)
+// ErrCheckpoint is the one error that a front end tells apart, beside those of coord and access.
+var ErrCheckpoint = errors.New("the checkpoint is not of this cluster's history")
 
 // Service runs passes. Its methods block, and are safe for concurrent use.
 type Service struct {
