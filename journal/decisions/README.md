@@ -225,6 +225,6 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 
 ## Format 7
 
-- [Coding across blobs](coding-across-blobs.md), and [its model](stripes-model/README.md)
+- [Coding across blobs](coding-across-blobs.md)
 - [Two ways to take bytes past the coordinator that lost](a-diskless-coordinator-and-receipts.md)
 - [A writer keeps a copy itself](a-writer-keeps-a-copy.md)

@@ -29,7 +29,7 @@ It would not make coding cheaper, and it would weaken erasing. Its best form is 
 - **Pairs:** stripes of ten blobs, with the XOR of each pair in a third zone, and two parities of all. It needs 17 slots.
 - **Extents:** 5,000 blobs at 5+4, rewritten once a fifth are dead. Erasing needs a key for each blob. Without one, 81% of extents would be rewritten daily, even at 1% a month.
 
-Space and counts are simulated in [`stripes-costs`](stripes-costs/main.go), with log-normal files of 300 KB and sigma 1. It gives 1.88 for today's pages, as measured. Every column leaves out the index and free pages, which make that 1.94 by `du`.
+Space and counts are simulated in `stripes-costs` ([a patch](../patches/stripes-model.patch) adds it to any folder), with log-normal files of 300 KB and sigma 1. It gives 1.88 for today's pages, as measured. Every column leaves out the index and free pages, which make that 1.94 by `du`.
 
 | | Today | Threshold | Copy and shards | Stripes | Pairs | Extents |
 |---|---|---|---|---|---|---|
@@ -133,7 +133,7 @@ Each slot stores a **share** of it. In the first K slots that is a **pin** on a 
 
 ### What the model found
 
-[`stripes-model`](stripes-model/README.md) plays one group, with crashes, lost disks, moved slots, running members that are given up, and lost, late and repeated messages. Every holder codes and restripes while blobs are deleted.
+`stripes-model`, in [the same patch](../patches/stripes-model.patch), plays one group, with crashes, lost disks, moved slots, running members that are given up, and lost, late and repeated messages. Every holder codes and restripes while blobs are deleted.
 After each change of a disk, every live blob must outlive all that B7 allows. At rest no byte or name of a dead blob may be left, and each live one must be in exactly one stripe.
 
 - **The rules passed 170,000 seeds**, at 3+2, 2+2 and 5+4. That is a search, and no proof.
