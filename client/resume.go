@@ -99,9 +99,14 @@ func (k *call) makeResumable(response *http.Response) {
 }
 
 func (d *download) Read(p []byte) (int, error) {
+	return d.advance(func(source *responseBody) (int, error) { return source.Read(p) })
+}
+
+// advance takes the next bytes from the source, or from another if that fails.
+func (d *download) advance(take func(*responseBody) (int, error)) (int, error) {
 	for {
 		d.watch(true)
-		n, err := d.source.Load().Read(p)
+		n, err := take(d.source.Load())
 		d.watch(false)
 		d.next += int64(n)
 		if err == nil || d.etag == "" || d.next == d.end {

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"math/bits"
+	"net"
 	"net/http"
 	"sync"
 
@@ -64,6 +64,9 @@ type bufferPools [smallDownloadBits + 1]sync.Pool
 // hold reads a body into memory, and closes it.
 func (p *bufferPools) hold(body io.ReadCloser, size int) (io.ReadCloser, error) {
 	defer func() { _ = body.Close() }()
+	if lender, ok := body.(Lender); ok {
+		return borrow(lender, size)
+	}
 	held, capacity := new(heldBody), size
 	if power := bits.Len(uint(size - 1)); power < len(p) {
 		held.pool, capacity = &p[power], 1<<power
@@ -76,7 +79,7 @@ func (p *bufferPools) hold(body io.ReadCloser, size int) (io.ReadCloser, error) 
 	if _, err := io.ReadFull(body, content); err != nil {
 		return nil, errors.Join(err, held.Close())
 	}
-	held.rest.Reset(content)
+	held.rest = net.Buffers{content}
 	return held, nil
 }
 
@@ -85,14 +88,16 @@ type heldBody struct {
 	pool *sync.Pool // nil for a large one
 
 	mu     sync.Mutex // a body may be closed while it is read
-	buffer *[]byte    // nil once closed
-	rest   bytes.Reader
+	closed bool
+	buffer *[]byte
+	loans  []func() // in place of a buffer
+	rest   net.Buffers
 }
 
 func (b *heldBody) Read(p []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.buffer == nil {
+	if b.closed {
 		return 0, http.ErrBodyReadAfterClose
 	}
 	return b.rest.Read(p)
@@ -102,7 +107,7 @@ func (b *heldBody) Read(p []byte) (int, error) {
 func (b *heldBody) WriteTo(w io.Writer) (int64, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.buffer == nil {
+	if b.closed {
 		return 0, http.ErrBodyReadAfterClose
 	}
 	return b.rest.WriteTo(w)
@@ -114,6 +119,9 @@ func (b *heldBody) Close() error {
 	if b.buffer != nil && b.pool != nil {
 		b.pool.Put(b.buffer)
 	}
-	b.buffer = nil
+	for _, release := range b.loans {
+		release()
+	}
+	b.closed, b.buffer, b.loans = true, nil, nil
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/certs"
 	"baton.example/baton/internal/sys/connlimit"
+	"baton.example/baton/internal/sys/memory"
 )
 
 const (
@@ -57,27 +58,32 @@ func gatewayCommand() *cobra.Command {
 	return cmd
 }
 
-// routingClient returns a client with the key in a file.
-func routingClient(file string) (*client.Client, error) {
+// routingClient returns a client with the key in a file, and its transport.
+func routingClient(file string) (*client.Client, *gateway.Shared, error) {
 	if file == "" {
-		return nil, errNoCluster
+		return nil, nil, errNoCluster
 	}
 	store, err := local.LoadStore(file)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	trust, err := certs.Trust(store.CAFile)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	limit, err := memory.Limit()
+	if err != nil {
+		return nil, nil, err
+	}
+	shared := gateway.NewShared(gateway.NewTransport(trust), store.AccessKey, store.SecretKey, memory.PlanFor(limit).GatewayBodies/4)
 	routing, err := client.New(client.Options{
 		Endpoints: store.Endpoints(), AccessKey: store.AccessKey, SecretKey: store.SecretKey,
-		Transport: gateway.NewTransport(trust),
+		Transport: shared,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file, err)
+		return nil, nil, fmt.Errorf("%s: %w", file, err)
 	}
-	return routing, nil
+	return routing, shared, nil
 }
 
 // checkKey asks once whether the key from a file is a gateway's.
@@ -97,7 +103,7 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 	if err := errors.Join(f.leave.check(), f.proxies.parse()); err != nil {
 		return err
 	}
-	routing, err := routingClient(file)
+	routing, shared, err := routingClient(file)
 	if err != nil {
 		return err
 	}
@@ -130,6 +136,7 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 		Confirmed: confirmed,
 	})
 	watch.Register(g.Metrics()...)
+	watch.Register(shared.Metric())
 	front, failed := g.Server(), make(chan error, 1)
 	limited := connlimit.Listener(front, listener, int(f.plan.GatewayConnections))
 	go func() { failed <- front.Serve(f.tls.secure(arrival.Listener(limited))) }()

@@ -84,10 +84,32 @@ func (x *exchange) copyBody(response *http.Response) error {
 	if response.ContentLength > extension.LeadBytes && x.r.Method != http.MethodHead && x.share.take(streamBytes) {
 		size = streamBytes
 	}
+	if lender, ok := response.Body.(client.Lender); ok {
+		if err := x.passOn(lender, size); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
 	through := x.buffers.Get(size)
 	defer through.Release()
 	_, err := io.CopyBuffer(x, response.Body, through.Bytes())
 	return err
+}
+
+// passOn is io.Copy with no copy.
+func (x *exchange) passOn(from client.Lender, room int) error {
+	for {
+		bytes, release, err := from.Lend(room)
+		if err == io.EOF { //nolint:errorlint // a reader returns exactly this, and wraps it if it ends early
+			return nil
+		} else if err != nil {
+			return err
+		}
+		_, err = x.Write(bytes)
+		release()
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // KeepWaiting does as a server does for a long copy: it sends status 200 and the XML declaration, and then spaces.

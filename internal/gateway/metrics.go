@@ -36,3 +36,9 @@ func (g *Gateway) Metrics() []prometheus.Collector {
 	count("resumes", "Downloads continued from another server.", func(s client.Stats) uint64 { return s.Resumes })
 	return metrics
 }
+
+// Metric returns the count of shared connections.
+func (s *Shared) Metric() prometheus.Collector {
+	opts := prometheus.GaugeOpts{Name: "baton_gateway_shared_connections", Help: "Connections to servers that carry many calls."}
+	return prometheus.NewGaugeFunc(opts, func() float64 { return float64(s.Connections()) })
+}

@@ -60,6 +60,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		q.RefuseHeaders()
 		return
 	}
+	if asksToShare(r) {
+		q.share()
+		return
+	}
 	if q.probe() {
 		return
 	}
@@ -86,7 +90,7 @@ func (q *request) serve() (err error) {
 	if err := q.ext.RefuseMisdirected(&q.Exchange); err != nil {
 		return err
 	}
-	if q.Refusal != nil && q.Refusal() != nil {
+	if q.replaced() {
 		q.Set("Connection", "close") // so that a balancer takes the next attempt elsewhere
 		return s3err.New(http.StatusServiceUnavailable, "ServiceUnavailable", "This process has been replaced. Nothing has changed; try another server.")
 	}

@@ -228,3 +228,4 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [Coding across blobs](coding-across-blobs.md)
 - [Two ways to take bytes past the coordinator that lost](a-diskless-coordinator-and-receipts.md)
 - [A writer keeps a copy itself](a-writer-keeps-a-copy.md)
+- [A gateway's reads share connections](shared-connections.md)

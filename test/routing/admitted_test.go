@@ -10,17 +10,13 @@ import (
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/gateway"
-	"baton.example/baton/internal/proto/config"
 )
 
 // startKeyedGateway starts a gateway that has a gateway's key, and returns its URL.
 func (c *cluster) startKeyedGateway() string {
-	id := config.KeyID{Token: 1, Born: c.backend.Config().Version + 1}
-	c.backend.Change(func(*config.Config) config.Delta {
-		return config.Delta{CreateKeys: []config.Key{{ID: id, ReadsRoutes: true}}}
-	})
+	id := c.newKey(true)
 	options := c.options
-	options.AccessKey, options.SecretKey, options.Transport = id.String(), secretOf(id.String()), gateway.NewTransport(nil)
+	options.AccessKey, options.SecretKey, options.Transport = id.String(), secretOf(id.String()), sharedBy(id)
 	routing, err := client.New(options)
 	c.must(err)
 	c.Cleanup(routing.Close)

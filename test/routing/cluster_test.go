@@ -54,12 +54,16 @@ type cluster struct {
 	options client.Options
 	client  *client.Client
 	sdk     *s3.Client
+	// refusesToShare has the servers answer a gateway's handshake as those of 0.6.0 do. No fault meets a handshake.
+	refusesToShare atomic.Bool
+	sharedCalls    atomic.Int64
 
 	mu       sync.Mutex
 	fault    fault
 	arrivals []arrival
-	skew     time.Duration // of the client's clock
-	skipped  time.Duration // by all clocks but the SDK's
+	shared   map[int][]net.Conn // by server
+	skew     time.Duration      // of the client's clock
+	skipped  time.Duration      // by all clocks but the SDK's
 }
 
 func start(t *testing.T) *cluster { return startWith(t, client.Options{}) }
@@ -98,7 +102,7 @@ func reservesMoreThanAPlainWrite(r *http.Request) bool {
 }
 
 func startOn(t *testing.T, options client.Options, listen func() net.Listener) *cluster {
-	c := &cluster{T: t}
+	c := &cluster{T: t, shared: map[int][]net.Conn{}}
 	var endpoints []string
 	for range 6 {
 		s := &httptest.Server{Listener: listen()}
@@ -116,8 +120,15 @@ func startOn(t *testing.T, options client.Options, listen func() net.Listener) *
 			SecretOf: map[uint64]func(string) string{0: secretOf},
 		})
 		s.Config.Handler = c.intercept(i+1, s.Config.Handler)
+		s.Config.ConnState = func(conn net.Conn, state http.ConnState) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if state == http.StateHijacked {
+				c.shared[i+1] = append(c.shared[i+1], conn)
+			}
+		}
 		s.Start()
-		t.Cleanup(s.Close)
+		t.Cleanup(func() { c.kill(i + 1) })
 	}
 	options.Endpoints, options.AccessKey, options.SecretKey = endpoints[5:], "access", "secret"
 	options.Now = func() time.Time {
@@ -134,6 +145,20 @@ func startOn(t *testing.T, options client.Options, listen func() net.Listener) *
 	c.must(c.put("k", strings.NewReader("old")))
 	c.eventually("routes are fetched", func() bool { return c.client.Stats().Fetches > 0 })
 	return c
+}
+
+func (c *cluster) kill(id int) {
+	c.servers[id-1].Close()
+	c.breakSharedConnections(id)
+}
+
+// breakSharedConnections is needed since net/http forgets a connection that has been upgraded.
+func (c *cluster) breakSharedConnections(id int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.shared[id] {
+		_ = conn.Close()
+	}
 }
 
 func secretOf(accessKey string) string { return "the secret of " + accessKey }
@@ -159,7 +184,13 @@ func (c *cluster) intercept(id int, front http.Handler) http.Handler {
 		}
 		fault := c.fault
 		c.mu.Unlock()
-		switch {
+		if cameShared(w) {
+			c.sharedCalls.Add(1)
+		}
+		switch handshake := r.Header["Upgrade"] != nil; {
+		case handshake && c.refusesToShare.Load():
+		case handshake:
+			front.ServeHTTP(w, r)
 		case c.old.Load() && reservesMoreThanAPlainWrite(r):
 			w.WriteHeader(http.StatusNotImplemented)
 		case fault == nil:

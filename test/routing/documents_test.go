@@ -53,8 +53,7 @@ func TestAListingOutlastsAServerThatStopsInItsMiddle(t *testing.T) {
 				c.must(err)
 			})
 		})
-		t.Run(fmt.Sprint(size, " dies behind a gateway"), func(t *testing.T) {
-			c := startWithoutHedges(t)
+		onBothPaths(t, fmt.Sprint(size, " dies behind a gateway"), func(_ *testing.T, c *cluster) {
 			sdk, _ := c.stock(gateway.MaxKept)
 			c.breakFirstAnswer("/"+bucket, size, func() {})
 			_, err := sdk.ListObjectsV2(c.Context(), &s3.ListObjectsV2Input{Bucket: new(bucket)})
@@ -64,7 +63,10 @@ func TestAListingOutlastsAServerThatStopsInItsMiddle(t *testing.T) {
 }
 
 func TestAListingThatFindsNoMemoryEndsWithItsServer(t *testing.T) {
-	c := startWithoutHedges(t)
+	onBothPaths(t, "it freezes", aListingThatFindsNoMemoryEndsWithItsServer)
+}
+
+func aListingThatFindsNoMemoryEndsWithItsServer(t *testing.T, c *cluster) {
 	_, url := c.stock(0)
 	c.breakFirstAnswer("/"+bucket, 100<<10, func() {
 		for c.Context().Err() == nil {

@@ -155,9 +155,9 @@ func TestADeadServerHidesNoOtherServersRefusal(t *testing.T) {
 		if !first.CompareAndSwap(false, true) {
 			panic(http.ErrAbortHandler) // two handlers would each wait for the other's server to close
 		}
-		for i, s := range c.servers {
+		for i := range c.servers {
 			if i != id-1 {
-				s.Close()
+				c.kill(i + 1)
 			}
 		}
 		http.Error(w, "the reason", http.StatusServiceUnavailable)

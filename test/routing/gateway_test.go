@@ -27,8 +27,12 @@ import (
 
 // newGateway returns a gateway whose own key may do anything. Its client has the options of the cluster's.
 func (c *cluster) newGateway(memory int64) *gateway.Gateway {
+	return c.newGatewayOn(sharedBy(c.newKey(true)), memory)
+}
+
+func (c *cluster) newGatewayOn(transport http.RoundTripper, memory int64) *gateway.Gateway {
 	options := c.options
-	options.Transport = gateway.NewTransport(nil)
+	options.Transport = transport
 	routing, err := client.New(options)
 	c.must(err)
 	c.Cleanup(routing.Close)
@@ -136,8 +140,7 @@ func TestAGatewayResumesADownloadOfTheSameContentOnly(t *testing.T) {
 		signedRange *string
 		want        string // empty if the file is replaced meanwhile
 	}{"whole": {nil, content}, "a signed range": {new("bytes=7-"), content[7:]}, "replaced": {}} {
-		t.Run(name, func(t *testing.T) {
-			c := startWithoutHedges(t)
+		onBothPaths(t, name, func(t *testing.T, c *cluster) {
 			c.must(c.put("k", strings.NewReader(content)))
 			c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 				if r.Method != http.MethodGet || r.URL.Path != "/"+bucket+"/k" || len(c.arrived(r.Method)) > 1 {

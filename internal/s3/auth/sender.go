@@ -1,11 +1,14 @@
 package auth
 
 import (
+	"crypto/hmac"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/mux"
 	"baton.example/baton/internal/s3/transport"
 )
 
@@ -31,8 +34,8 @@ func (a *Authenticator) SenderOf(r *http.Request) Sender {
 // voucherOf returns nil unless an access key is a gateway's.
 func (a *Authenticator) voucherOf(accessKey string) *extension.Voucher {
 	id, _ := config.ParseKeyID(accessKey) // other text gives an id that no key has
-	key := a.Configs.Config().Key(id)
-	if key == nil || !key.ReadsRoutes || key.HasExpired(config.TimeOf(a.Now())) || a.SecretOf[key.Secret] == nil {
+	key := a.gatewayKey(id)
+	if key == nil {
 		return nil
 	}
 	voucher, cached := a.vouchers.Load(key)
@@ -41,6 +44,34 @@ func (a *Authenticator) voucherOf(accessKey string) *extension.Voucher {
 		a.vouchers.Store(key, voucher)
 	}
 	return voucher.(*extension.Voucher)
+}
+
+// gatewayKey returns nil unless an id is that of a gateway's key, which is still valid.
+func (a *Authenticator) gatewayKey(id config.KeyID) *config.Key {
+	key := a.Configs.Config().Key(id)
+	if key == nil || !key.ReadsRoutes || key.HasExpired(config.TimeOf(a.Now())) || a.SecretOf[key.Secret] == nil {
+		return nil
+	}
+	return key
+}
+
+// CheckProof judges a gateway's answer to its connection's challenge. If that is right, it returns the gateway's
+// access key, and a function that reports whether the key is still valid. Otherwise the function is nil.
+func (a *Authenticator) CheckProof(x *transport.Exchange, cluster string) (accessKey string, trusted func() bool) {
+	accessKey, proof, _ := strings.Cut(x.Header(mux.ProofHeader), " ")
+	id, _ := config.ParseKeyID(accessKey) // other text gives an id that no key has
+	key := a.gatewayKey(id)
+	if key == nil {
+		return "", nil
+	}
+	due := x.TakeChallenge(a.SecretOf[key.Secret](id.String()), cluster)
+	if due == "" || !hmac.Equal([]byte(proof), []byte(due)) {
+		return "", nil
+	}
+	return id.String(), func() bool {
+		now := a.gatewayKey(id)
+		return now != nil && now.Secret == key.Secret
+	}
 }
 
 // AddsReservation reports whether the request is a reservation that a gateway has added to its client's write.

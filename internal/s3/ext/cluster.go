@@ -9,8 +9,8 @@ import (
 	"baton.example/baton/internal/s3/transport"
 )
 
-// clusterName is empty until the cluster has an id.
-func clusterName(cfg *config.Config) string {
+// ClusterName is empty until the cluster has an id.
+func ClusterName(cfg *config.Config) string {
 	if cfg.Cluster.IsZero() {
 		return ""
 	}
@@ -26,7 +26,7 @@ func (s *Service) RefuseMisdirected(x *transport.Exchange) error {
 	if meant == "" {
 		return nil
 	}
-	own := clusterName(s.Backend.Config())
+	own := ClusterName(s.Backend.Config())
 	if own == "" {
 		return nil
 	}
@@ -42,7 +42,7 @@ func TellCluster(x *transport.Exchange, cfg *config.Config) {
 	if x.R.Header[extension.ClusterHeader] == nil || cfg.Cluster.IsZero() {
 		return
 	}
-	x.Set(extension.ClusterHeader, clusterName(cfg))
+	x.Set(extension.ClusterHeader, ClusterName(cfg))
 	if cfg.Site.Standby {
 		x.Set(extension.StandbyHeader, "true")
 	} else if source := promotedFrom(cfg); source != "" {

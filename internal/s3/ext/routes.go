@@ -19,7 +19,7 @@ func ChangesHands(r *config.Route, now time.Time) bool {
 // RoutesOf tells a routing client who owns each of a bucket's routes, and from when.
 func RoutesOf(cfg *config.Config, b *config.Bucket) extension.Routes {
 	routes := extension.Routes{Format: extension.RoutesFormat, Version: uint64(cfg.Version)}
-	routes.Cluster, routes.AlwaysSaid = clusterName(cfg), true
+	routes.Cluster, routes.AlwaysSaid = ClusterName(cfg), true
 	routes.PromotedFrom, routes.Reign = promotedFrom(cfg), cfg.Site.Reign
 	for _, ref := range b.Routes {
 		r, route := cfg.Route(ref.ID), extension.Route{From: ref.From}

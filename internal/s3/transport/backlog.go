@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/cork"
 )
 
@@ -124,6 +125,12 @@ func (b *backlog) sendPatiently(p []byte) (sent int, _ error) {
 
 // unacknowledged returns how many of the bytes that were written to a socket its peer has yet to take.
 func unacknowledged(socket net.Conn) (n int, err error) {
+	if stream, ok := socket.(arrival.Stream); ok {
+		if stream.Polls(unix.POLLOUT) {
+			return 0, nil
+		}
+		return 1, nil // it takes only what its reader has room for, so all that matters is that it is full
+	}
 	raw, err := socket.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return 0, err

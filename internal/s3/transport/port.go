@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/internal/proto/mux"
 	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/s3/spec"
@@ -56,6 +57,7 @@ func newBudgets(l Limits) budgets {
 type Port struct {
 	limits             Limits
 	spool              *spool.Spool
+	shared             *mux.Server
 	uploads, downloads budgets
 	bodyReaders        sync.Pool // of *bufio.Reader
 	drainBuffers       sync.Pool // of *drainBuffer
@@ -64,7 +66,7 @@ type Port struct {
 // NewPort takes a spool for the bytes of slow clients. If that is nil, they wait in memory.
 func NewPort(l Limits, s *spool.Spool) *Port {
 	return &Port{
-		limits: l, spool: s, uploads: newBudgets(l), downloads: newBudgets(l),
+		limits: l, spool: s, shared: mux.NewServer(), uploads: newBudgets(l), downloads: newBudgets(l),
 		bodyReaders:  sync.Pool{New: func() any { return bufio.NewReaderSize(nil, budget.FreeBytes) }},
 		drainBuffers: sync.Pool{New: func() any { return new(drainBuffer) }},
 	}
@@ -74,14 +76,17 @@ func NewPort(l Limits, s *spool.Spool) *Port {
 type connKey struct{}
 
 // Server returns a server for a TCP or TLS listener. It speaks HTTP/1 only, where a client that gives up
-// Server a request closes a socket, which is how abandoned writes are recognized.
-func (p *Port) Server(h http.Handler, log *slog.Logger) *http.Server {
+// on a request closes a socket, which is how abandoned writes are recognized. stop is to end its shared connections too.
+func (p *Port) Server(h http.Handler, stop *Stop, log *slog.Logger) *http.Server {
+	stop.shared = p.shared
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
 		Handler: h, Protocols: &protocols, DisableGeneralOptionsHandler: true,
 		MaxHeaderBytes: spec.MaxHeaderBytes, ReadHeaderTimeout: p.limits.Header, IdleTimeout: p.limits.KeepAlive,
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
-		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(context.WithValue(ctx, connKey{}, c), challengeKey{}, new(string))
+		},
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 }

@@ -2,10 +2,13 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"baton.example/baton/internal/proto/mux"
 )
 
 const stopPoll = 50 * time.Millisecond
@@ -19,10 +22,12 @@ type Stop struct {
 	// earlier counts the requests under way that began before the notice was over.
 	earlier atomic.Int64
 	noticed atomic.Bool
+	// shared has the connections that gateways have taken over, of which net/http knows no more. It is nil in a gateway.
+	shared *mux.Server
 }
 
 // Drain goes on serving for notice, so that balancers see that the server is not ready. It then gives the requests under way
-// Drain timeout. The port closes before that wait, unless a balancer is watching it.
+// until timeout. The port closes before that wait, unless a balancer is watching it.
 func (s *Stop) Drain(front *http.Server, notice, timeout time.Duration, log *slog.Logger) error {
 	s.begun.Store(true)
 	time.Sleep(notice)
@@ -32,7 +37,9 @@ func (s *Stop) Drain(front *http.Server, notice, timeout time.Duration, log *slo
 	for s.watched.Load() && s.earlier.Load() > 0 && ctx.Err() == nil {
 		time.Sleep(stopPoll)
 	}
-	if front.Shutdown(ctx) != nil {
+	shared := make(chan error, 1)
+	go func() { shared <- s.shared.Shutdown(ctx) }()
+	if errors.Join(front.Shutdown(ctx), <-shared) != nil {
 		log.Warn("cutting off the requests that are still in flight", "after", timeout)
 		return front.Close()
 	}

@@ -97,8 +97,16 @@ func SaidGoodbye(ctx context.Context, conn net.Conn) bool {
 	return ctx.Err() != nil && c != nil && !c.timedOut.Load()
 }
 
+// Stream is one call's part of a connection that many share. It lies under a *cork.Conn, and dates nothing.
+type Stream interface{ Polls(event int16) bool }
+
 // Polls reports whether a connection has an event, or is broken.
 func Polls(conn net.Conn, event int16) bool {
+	if corked, ok := conn.(*cork.Conn); ok {
+		if stream, ok := corked.Conn.(Stream); ok {
+			return stream.Polls(event)
+		}
+	}
 	ready := false
 	err := control(conn, func(fd uintptr) { ready = isReady(fd, event) })
 	return err != nil || ready
@@ -127,7 +135,15 @@ func layUnread(conn net.Conn) time.Duration {
 // dated returns nil unless the connection is from a Listener.
 func dated(conn net.Conn) *datedConn {
 	if corked, ok := Socket(conn).(*cork.Conn); ok {
-		return corked.Conn.(*datedConn)
+		c, _ := corked.Conn.(*datedConn)
+		return c
 	}
 	return nil
+}
+
+// StopDating spares a connection that will carry no more writes two system calls for each read. None may be in progress.
+func StopDating(conn net.Conn) {
+	if c := dated(conn); c != nil {
+		c.undated = true
+	}
 }

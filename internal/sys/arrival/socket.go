@@ -68,6 +68,7 @@ type datedConn struct {
 	segments uint32
 	// backlog is set while the bytes that are read may be part of what had to wait.
 	backlog bool
+	undated bool
 
 	answered, timedOut atomic.Bool
 	mu                 sync.Mutex
@@ -75,6 +76,9 @@ type datedConn struct {
 }
 
 func (c *datedConn) Read(p []byte) (int, error) {
+	if c.undated {
+		return c.tcpConn.Read(p)
+	}
 	var empty time.Time
 	// If the wait fails, so does the read.
 	_ = c.raw.Read(func(fd uintptr) bool {

@@ -112,13 +112,14 @@ func KeepStranger(r *http.Request) (done func()) {
 type connections struct {
 	limit     int64
 	open      atomic.Int64
-	idleSince sync.Map // net.Conn to time.Time, for those that have no request which is kept
+	calls     atomic.Int64 // see Call
+	idleSince sync.Map     // net.Conn to time.Time, for those that have no request which is kept
 	evicting  atomic.Bool
 	seats     *seats
 	strangers chan struct{} // has an element for each connection that KeepStranger protects
 }
 
-func (c *connections) full() bool { return c.open.Load() >= c.limit }
+func (c *connections) full() bool { return c.open.Load()+c.calls.Load() >= c.limit }
 
 // meterOf takes a connection of a limitedListener, under any layers.
 func meterOf(conn net.Conn) *meter {

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/mux"
+	"baton.example/baton/internal/sys/buffer"
+)
+
+const (
+	// askAgainAfter is how long a server that has refused to share a connection is left alone. It may be upgraded meanwhile.
+	askAgainAfter = 5 * time.Second
+	// A server gets a second connection once crowdBytes are on their way on its first, since no answer can pass those.
+	sharedPerServer = 2
+	crowdBytes      = 512 << 10
+)
+
+// Shared carries reads and reservations over one or two connections to each server (rule G1). It leaves all else to a
+// Transport, and so too every call to a server that refuses.
+//
+// A call whose shared connection ends before its answer begins is sent again on one of its own, which harms no read or
+// reservation. Otherwise a revocation, which ends the connections to all servers at once, would fail it at each in turn.
+type Shared struct {
+	own                  *Transport
+	accessKey, secretKey string
+	memory               *mux.Memory
+
+	mu      sync.Mutex
+	servers map[string]*sharedServer // by host
+	// open has every connection until it closes, also the retired ones. checker is pending while there are servers or those.
+	open    []*mux.Client
+	checker *time.Timer
+}
+
+// sharedServer is guarded by its Shared.
+type sharedServer struct {
+	cluster     string // that its connections have been made for, or "" if the client knew none yet
+	connections []*mux.Client
+	dial        *sharedDial // nil unless one is under way
+	refused     time.Time
+}
+
+type sharedDial struct {
+	done chan struct{}
+	err  error // set before that is closed, if the server could not be reached
+}
+
+// NewShared takes a gateway's key, and how many bytes may come ahead of their readers.
+func NewShared(own *Transport, accessKey, secretKey string, memory int64) *Shared {
+	return &Shared{
+		own: own, accessKey: accessKey, secretKey: secretKey,
+		memory: mux.NewMemory(memory, buffer.NewPool(memory/4)), servers: map[string]*sharedServer{},
+	}
+}
+
+// RoundTrip implements http.RoundTripper.
+func (s *Shared) RoundTrip(r *http.Request) (*http.Response, error) {
+	// The client asks for a close to learn where a name leads now.
+	if r.Header.Get("Connection") == "close" || !mux.Carries(r) {
+		return s.own.RoundTrip(r)
+	}
+	connection, err := s.connect(r.Context(), r.URL, r.Header.Get(extension.ClusterHeader))
+	if err != nil {
+		return nil, err
+	}
+	if connection != nil {
+		response, err := connection.RoundTrip(r)
+		if !errors.Is(err, mux.ErrNotCarried) {
+			return response, err
+		}
+	}
+	return s.own.RoundTrip(r)
+}
+
+// connect returns nil if the server has refused. All the calls that find no connection wait for one dial.
+func (s *Shared) connect(ctx context.Context, to *url.URL, cluster string) (*mux.Client, error) {
+	connection, dial := s.pick(to, cluster)
+	if connection != nil || dial == nil {
+		return connection, nil
+	}
+	select {
+	case <-dial.done:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if dial.err != nil {
+		return nil, dial.err
+	}
+	connection, _ = s.pick(to, cluster)
+	return connection, nil
+}
+
+// pick returns the first connection that is not crowded, or else the least crowded. It starts a dial if one is called for.
+func (s *Shared) pick(to *url.URL, cluster string) (best *mux.Client, _ *sharedDial) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	server := s.servers[to.Host]
+	if server == nil || server.cluster != cluster {
+		server = s.startOver(to.Host, cluster)
+	}
+	server.connections = slices.DeleteFunc(server.connections, (*mux.Client).Retired)
+	for _, c := range server.connections {
+		if c.Owed() < crowdBytes {
+			return c, nil
+		} else if best == nil || c.Owed() < best.Owed() {
+			best = c
+		}
+	}
+	if server.dial == nil && len(server.connections) < sharedPerServer && time.Since(server.refused) > askAgainAfter {
+		server.dial = &sharedDial{done: make(chan struct{})}
+		go s.add(server, &url.URL{Scheme: to.Scheme, Host: to.Host})
+	}
+	return best, server.dial
+}
+
+// startOver is for a new host, or one whose name may lead to another machine now that the client has changed clusters.
+func (s *Shared) startOver(host, cluster string) *sharedServer {
+	if old := s.servers[host]; old != nil {
+		for _, c := range old.connections {
+			c.Retire()
+		}
+	}
+	s.servers[host] = &sharedServer{cluster: cluster}
+	s.checkSoon()
+	return s.servers[host]
+}
+
+func (s *Shared) add(server *sharedServer, to *url.URL) {
+	var connection *mux.Client
+	l, err := s.own.dial(context.Background(), to)
+	if err == nil && l.upgrade(to, s.accessKey, s.secretKey, server.cluster) {
+		connection = mux.NewClient(l.conn, s.memory)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if connection != nil {
+		server.connections, s.open = append(server.connections, connection), append(s.open, connection)
+		s.checkSoon()
+	} else if err == nil || len(server.connections) > 0 { // with no connection, each call should learn that the server is down
+		server.refused = time.Now()
+	}
+	server.dial.err = err
+	close(server.dial.done)
+	server.dial = nil
+}
+
+func (s *Shared) checkSoon() {
+	if s.checker == nil {
+		s.checker = time.AfterFunc(mux.CheckEvery, s.check)
+	}
+}
+
+// check serves all connections by one timer, since a gateway may have thousands.
+func (s *Shared) check() {
+	s.mu.Lock()
+	s.open = slices.DeleteFunc(s.open, (*mux.Client).Closed)
+	open := slices.Clone(s.open)
+	s.mu.Unlock()
+	for _, c := range open {
+		c.Check()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for host, server := range s.servers {
+		server.connections = slices.DeleteFunc(server.connections, (*mux.Client).Retired)
+		if len(server.connections) == 0 && server.dial == nil && time.Since(server.refused) > askAgainAfter {
+			delete(s.servers, host)
+		}
+	}
+	if len(s.servers) == 0 && len(s.open) == 0 {
+		s.checker = nil
+	} else {
+		s.checker.Reset(mux.CheckEvery)
+	}
+}
+
+// Connections returns how many shared connections are open.
+func (s *Shared) Connections() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(slices.DeleteFunc(slices.Clone(s.open), (*mux.Client).Closed))
+}
+
+// Lent returns how many bytes have come ahead of their readers, or may.
+func (s *Shared) Lent() int64 { return s.memory.Lent() }

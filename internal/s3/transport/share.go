@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"net/http"
+	"time"
+
+	"baton.example/baton/internal/proto/mux"
+	"baton.example/baton/internal/sys/arrival"
+	"baton.example/baton/internal/sys/connlimit"
+)
+
+// challengeKey finds, in a request's context, a *string with the challenge that its connection has yet to answer.
+// A call on a shared connection has none.
+type challengeKey struct{}
+
+// NewChallenge returns a challenge that is good once, and only on this connection, so that no handshake can be replayed.
+// It is empty if the connection is shared already.
+func (x *Exchange) NewChallenge() string {
+	challenge := rand.Text()
+	if pending, ok := x.R.Context().Value(challengeKey{}).(*string); ok {
+		*pending = challenge
+		return challenge
+	}
+	return ""
+}
+
+// TakeChallenge uses up the connection's challenge, and returns the proof that is due for it. That is empty if there is none.
+func (x *Exchange) TakeChallenge(secretKey, cluster string) (proof string) {
+	if pending, ok := x.R.Context().Value(challengeKey{}).(*string); ok && *pending != "" {
+		proof, *pending = mux.Proof(secretKey, cluster, *pending, x.conn), ""
+	}
+	return proof
+}
+
+// Sharer is a gateway that has proved its key.
+type Sharer struct {
+	AccessKey string
+	// Trusted is asked for each message.
+	Trusted func() bool
+	// Replaced is asked for each call. Once it reports true, gateways are sent away, so that a balancer takes them elsewhere.
+	Replaced func() bool
+}
+
+// Share switches the request's connection to package mux, and serves its calls until it ends.
+// Each counts among the server's connections, and has the deadlines and the spool of a request with one of its own.
+func (x *Exchange) Share(gateway Sharer) error {
+	conn, done, ok := connlimit.TakeOver(x.w, x.R, gateway.AccessKey)
+	if !ok {
+		x.WriteHeader(http.StatusServiceUnavailable)
+		return nil
+	}
+	defer done()
+	const switching = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + mux.Protocol + "\r\n\r\n"
+	_ = conn.SetWriteDeadline(time.Now().Add(strangersBodyWait))
+	if _, err := conn.Write([]byte(switching)); err != nil {
+		return err
+	}
+	arrival.StopDating(conn)
+	ctx := x.R.Context()
+	return x.port.shared.Serve(context.WithValue(ctx, challengeKey{}, nil), conn, mux.Host{
+		Server: ctx.Value(http.ServerContextKey).(*http.Server), Trusted: gateway.Trusted,
+		Admit: func(ctx context.Context, answer net.Conn) (context.Context, func(), bool) {
+			if gateway.Replaced() {
+				x.port.shared.GoAway()
+			}
+			return connlimit.Call(context.WithValue(ctx, connKey{}, answer), answer)
+		},
+	})
+}

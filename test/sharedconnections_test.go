@@ -1,0 +1,100 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/format"
+)
+
+// gatewayMetric returns the value of baton_gateway_NAME.
+func (c *cluster) gatewayMetric(gateway, name string) int {
+	_, page := fetch(c.Process(gateway).Monitor + "/metrics")
+	found := regexp.MustCompile(`(?m)^baton_gateway_` + name + ` (\d+)$`).FindStringSubmatch(page)
+	if found == nil {
+		c.t.Fatalf("%s has no metric %s", gateway, name)
+	}
+	value, _ := strconv.Atoi(found[1])
+	return value
+}
+
+// awaitSharing saves and opens files of the bucket ink through a gateway until it has at least so many shared connections, or none if that is 0.
+func (c *cluster) awaitSharing(gateway string, least int) {
+	c.t.Helper()
+	u, round := c.user(gateway), 0
+	c.eventually(func() error {
+		round++
+		key, body := fmt.Sprint("file-", round), content(round, 100_000)
+		must(c.t, u.put("ink", key, body))
+		must(c.t, u.expect("ink", key, body))
+		if n := c.gatewayMetric(gateway, "shared_connections"); n < least || least == 0 && n > 0 {
+			return fmt.Errorf("%s has %d shared connections", gateway, n)
+		}
+		return nil
+	})
+}
+
+// Each server stops in turn while a download's client stalls. Its file has been replaced, so no other could send the rest.
+func TestAServerThatStopsFinishesADownloadOnASharedConnection(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3, TLS: true})
+	gateway, large := c.addGateway(), content(1, 24<<20)
+	must(t, c.user(gateway).createBucket("ink"))
+	for _, server := range c.serversBut() {
+		c.awaitSharing(gateway, 3)
+		must(t, c.user(gateway).put("ink", "large", large))
+		r := c.signed(gateway, http.MethodGet, "ink/large", nil)
+		conn := c.dialTLS(r.Host)
+		must(t, r.Write(conn))
+		response, err := http.ReadResponse(bufio.NewReader(conn), r)
+		must(t, err)
+		must(t, c.user(gateway).put("ink", "large", nil))
+		stopped := make(chan error, 1)
+		go func() { stopped <- c.Terminate(server) }()
+		c.eventually(func() error {
+			if conn, err := net.Dial("tcp", strings.TrimPrefix(c.Process(server).Endpoint, "https://")); err == nil {
+				return errors.Join(errors.New("the port is still open"), conn.Close())
+			}
+			return nil
+		})
+		got, err := io.ReadAll(response.Body)
+		must(t, errors.Join(err, response.Body.Close(), <-stopped))
+		if !bytes.Equal(got, large) {
+			t.Errorf("the download beside the stop of %s has other bytes", server)
+		}
+		c.restart(server)
+	}
+}
+
+func TestAGatewaySharesConnectionsFromFormat7UntilItsKeyIsRevoked(t *testing.T) {
+	share(t)
+	old := buildRelease(t, release6)
+	c := startCluster(t, local.Options{Servers: 3, Adjust: func(p *local.Process) { p.Command[0] = old }})
+	key := askWith[keyPair](c, old, "key", "create", "gw", "--gateway")
+	gateway, err := c.AddGateway(t.Context(), binary, c.gatewayFile(key))
+	must(t, err)
+	must(t, c.user(gateway).createBucket("ink"))
+	c.awaitSharing(gateway, 0)
+
+	c.switchTo(binary, c.controls()...)
+	c.switchTo(binary, "s1", "s2")
+	for range 10 {
+		c.awaitSharing(gateway, 0)
+	}
+	c.switchTo(binary, "s3")
+	c.awaitFormat(format.Seven)
+	c.awaitSharing(gateway, 3)
+
+	ask[any](c, "key", "revoke", key.AccessKey)
+	c.awaitSharing(gateway, 0)
+}
