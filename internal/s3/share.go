@@ -22,7 +22,8 @@ func asksToShare(r *http.Request) bool {
 // has proved its key.
 func (q *request) share() {
 	cfg := q.Backend.Config()
-	switch cluster := ext.ClusterName(cfg); {
+	cluster := ext.ClusterName(cfg)
+	switch {
 	case cfg.Format < format.Seven || q.stopping() || q.replaced():
 		q.WriteHeader(http.StatusOK) // as an older server does
 	case q.R.Header[mux.ProofHeader] == nil:
