@@ -59,7 +59,7 @@ type call struct {
 // run returns the first conclusive response, or else the last failure. It closes the request's body,
 // at the latest when the response's is closed.
 func (k *call) run() (*http.Response, error) {
-	k.client.hedging.earn()
+	k.client.budget.earn(max(k.size(), k.copied))
 	k.results = make(chan *attempt, maxAttempts)
 	k.cluster = k.client.servers.cluster.Load()
 	k.cluster.address(k.request.Header)
@@ -114,27 +114,51 @@ func (k *call) afresh() *call {
 func (k *call) race() *attempt {
 	latency := k.latency()
 	delay := latency.hedgeDelay()
-	timer := time.NewTimer(delay)
+	servers := k.client.servers
+	timer, due := time.NewTimer(delay), servers.instant()+int64(delay)
 	defer timer.Stop()
+	var alarm <-chan struct{} // nil until the latest attempt is late
+	look := func() {
+		latest := k.latest()
+		alarm = latest.server.alarm()
+		wait := k.onNoAnswer(latest, delay)
+		timer.Reset(wait)
+		due = servers.instant() + int64(wait)
+		if k.latest() != latest {
+			alarm = nil
+		}
+	}
 	for {
 		select {
 		case <-timer.C:
-			timer.Reset(k.onNoAnswer(delay))
+			k.client.budget.woke(due, servers.instant())
+			look()
+		case <-alarm:
+			look()
 		case a := <-k.results:
 			k.collect(a)
 			if a.err == nil && (a.response.StatusCode < 500 || a.response.StatusCode == http.StatusNotImplemented) {
-				if !k.slowUpload(a, delay) {
-					latency.observe(a.age())
-				}
+				k.measure(latency, a, delay)
 				k.updateHealth(a)
 				return a
 			}
 			if k.onFailure(a) {
 				timer.Reset(delay)
+				due, alarm = servers.instant()+int64(delay), nil
 			} else if k.pending == 0 {
 				return k.mostTelling()
 			}
 		}
+	}
+}
+
+// measure adds a call to its kind's latency. A hedge that wins is young, so its own age would count a late call as a quick one.
+// But the calls that a paused server holds must count only once between them, or they would delay the next hedges.
+func (k *call) measure(l *latency, winner *attempt, delay time.Duration) {
+	first := k.attempts[0]
+	overtaken := !first.collected && first.server.avoidUntil.Load() == 0 && !first.server.suspect.Load()
+	if (first == winner || overtaken) && !k.slowUpload(first, delay) {
+		l.observe(first.age())
 	}
 }
 
@@ -191,24 +215,36 @@ func (k *call) onFailure(a *attempt) bool {
 		a.server.penalize()
 	case a.response.StatusCode == http.StatusInsufficientStorage, a.final():
 		return false // any server would write to the same owners
-	case wasShed(a.response) && !k.client.hedging.afford():
-		return false // if it is more than a few calls, the other servers are probably overloaded too
 	}
-	if !k.repeatable && !a.unsent() || !k.launch() {
+	if !k.repeatable && !a.unsent() || !k.mayLaunch() || !k.affordAfter(a) || !k.launch() {
 		return false
 	}
 	k.client.failovers.Add(1)
 	return true
 }
 
-// onNoAnswer may start another attempt. It returns how long to wait before it is called again.
-func (k *call) onNoAnswer(delay time.Duration) time.Duration {
-	var latest *attempt
+// affordAfter is afford for the attempt that follows a failure. One is free, since a server that dies fails all its calls at once.
+func (k *call) affordAfter(failed *attempt) bool {
+	if failed.err == nil && wasShed(failed.response) {
+		return k.afford(answerLate) // if it is more than a few calls, the other servers are probably overloaded too
+	}
+	costly := func(a *attempt) bool { return a.collected && !a.unsent() && !a.server.silent.Load() }
+	another := slices.ContainsFunc(k.attempts, func(a *attempt) bool { return a != failed && costly(a) })
+	return !costly(failed) || !another || k.afford(attemptsFailed)
+}
+
+// latest returns the last attempt that has not come back.
+func (k *call) latest() (latest *attempt) {
 	for _, a := range k.attempts {
 		if !a.collected {
 			latest = a
 		}
 	}
+	return latest
+}
+
+// onNoAnswer may start another attempt. It returns how long to wait before it is called again.
+func (k *call) onNoAnswer(latest *attempt, delay time.Duration) time.Duration {
 	switch gone := latest.server.gone(latest.idle()); {
 	case gone && !k.repeatable && k.retried && k.hasLiveServerLeft():
 		latest.leave()
@@ -223,18 +259,16 @@ func (k *call) onNoAnswer(delay time.Duration) time.Duration {
 			latest.dropIfIncomplete()
 		}
 	case k.slowUpload(latest, delay):
-		if !latest.streaming() && latest.server.doubted(latest.idle()) && k.client.hedging.afford() && k.launch() {
+		if !latest.streaming() && latest.server.doubted(latest.idle()) && k.afford(serverDoubted) && k.launch() {
 			k.client.hedges.Add(1)
 			latest.dropIfIncomplete()
 		}
 	// Overload makes servers look unhealthy too, so every hedge is charged. Without one, a call leaves its server once that is gone.
-	case !k.mayLaunch() || !k.client.hedging.afford():
-		return min(delay, quietSpan)
-	case k.launch():
+	case k.mayLaunch() && k.afford(latest.server.hedgeReason()) && k.launch():
 		k.client.hedges.Add(1)
 		return delay << (len(k.attempts) - 1)
 	}
-	return latest.server.nextLook()
+	return nextLook(latest.idle())
 }
 
 // slowUpload reports whether an attempt is slow because of its own size or its key, so that its duration says nothing about its server.

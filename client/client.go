@@ -51,6 +51,7 @@ type Client struct {
 	servers *pool
 	routes  routeCache
 	hedging hedging
+	budget  budget
 	review  review
 
 	throttles [256]throttle
@@ -90,7 +91,7 @@ func New(o Options) (*Client, error) {
 	return &Client{
 		options: o, keyring: sigv4.NewKeyring(sigv4.Credentials{AccessKey: o.AccessKey, SecretKey: o.SecretKey}),
 		servers: servers, background: background, stop: stop,
-		routes: routeCache{tables: map[string]*table{}, fetching: map[string]bool{}}, hedging: hedging{off: o.NoHedges},
+		routes: routeCache{tables: map[string]*table{}, fetching: map[string]bool{}}, budget: budget{noHedges: o.NoHedges},
 	}, nil
 }
 

@@ -15,13 +15,13 @@
 // The client fetches each bucket's routes in the background, and sends a key's calls to one of its owners, unless
 // another is clearly less busy. A wrong choice costs one more hop, and never a wrong answer.
 //
-//   - A connection error, a 500, or a 503 other than SlowDown: It tries another server at once, up to five in all. It
-//     avoids the first for 0.1 to 3.2 s, and then until a probe succeeds.
+//   - A connection error, a 500, or a 503 other than SlowDown: It tries another server at once, up to five in all.
+//     From the third on, the budget of hedges pays. It avoids the first for 0.1 to 3.2 s, and then until a probe succeeds.
 //   - 503 SlowDown: It sends the bucket 1.15 times what has lately been accepted, and answers other calls with SlowDown
 //     itself, until a second passes without one.
-//   - An answer is among the slowest 2%, and has taken 10 ms to 1 s: It hedges: it sends the request to a second server too. It does so
-//     for at most one request in ten, and never with NoHedges. A slow upload, a Complete, and an upload or copy of over 1
-//     MiB are not late by themselves.
+//   - An answer is among the slowest 2%, and has taken 10 ms to 1 s: It hedges: it sends the request to a second server too. That may
+//     cost a tenth of what first attempts do. It never happens with NoHedges, or while the process is short of CPU.
+//     A slow upload, a Complete, and an upload or copy of over 1 MiB are not late by themselves.
 //   - A call makes no progress for 50 ms: It probes /-/ready. If the probe takes 50 ms and then four times as long as another
 //     server's, it hedges that server's uploads and downloads, whatever their size. If it fails or takes 1 s, they all
 //     move.

@@ -24,6 +24,10 @@ type Sender interface {
 	Waited() time.Duration
 	// HungUp reports whether the sender has closed its connection.
 	HungUp() bool
+	// Behind reports whether the proxy has more work than CPU, so that a late answer says nothing of its server.
+	Behind() bool
+	// AwaitTurn is called once a write has its reservation, and so can no longer turn late. It may hold the write back.
+	AwaitTurn() error
 	// Lead returns up to extension.LeadBytes from the start of the body, which still yields them afterwards.
 	Lead() ([]byte, error)
 	// KeepBody is called once a server has accepted the signature. It returns a GetBody, or nil if there is no room.
@@ -96,6 +100,11 @@ func (k *call) placeForwarded(state *writeState) (*http.Response, error) {
 	}
 	if state.token == "" && k.dated.IsZero() {
 		if err := k.date(); err != nil {
+			return nil, err
+		}
+	}
+	if state.token != "" {
+		if err := k.sender.AwaitTurn(); err != nil {
 			return nil, err
 		}
 	}

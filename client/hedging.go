@@ -11,10 +11,6 @@ const (
 	minHedgeDelay   = 10 * time.Millisecond
 	maxHedgeDelay   = time.Second
 
-	// One request in hedgeCost may be hedged, and hedgeBurst more at once.
-	hedgeCost  = 10
-	hedgeBurst = 100
-
 	smallUpload = 64 << 10
 	// hugeUpload is the size above which a late answer is no reason to send the body again.
 	hugeUpload = 1 << 20
@@ -22,31 +18,8 @@ const (
 	fewDeletes = 2 << 10
 )
 
-// hedging decides when an answer is late, and whether another attempt can be afforded.
-// The bound keeps hedges from feeding the overload that causes them.
-type hedging struct {
-	reads, listings, smallWrites, largeWrites latency
-	// debt rises by hedgeCost with each hedge, and falls by one with each request.
-	debt atomic.Int64
-	off  bool
-}
-
-func (h *hedging) earn() {
-	if h.debt.Load() > 0 {
-		h.debt.Add(-1)
-	}
-}
-
-func (h *hedging) afford() bool {
-	if h.off {
-		return false
-	}
-	if h.debt.Add(hedgeCost) > hedgeCost*hedgeBurst {
-		h.debt.Add(-hedgeCost)
-		return false
-	}
-	return true
-}
+// hedging decides when an answer is late, by the kind of its request.
+type hedging struct{ reads, listings, smallWrites, largeWrites latency }
 
 // latency follows the time that one request in lateOneIn of some kind exceeds. A longer request raises that estimate by a
 // step, and a shorter one lowers it by a part of a step. So a stall moves it no more than a request that is barely late.

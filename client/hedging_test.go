@@ -5,20 +5,6 @@ import (
 	"time"
 )
 
-func TestHedgesAreABoundedShare(t *testing.T) {
-	var h hedging
-	hedges := 0
-	for range 10000 {
-		h.earn()
-		if h.afford() {
-			hedges++
-		}
-	}
-	if most := 10000/hedgeCost + hedgeBurst; hedges > most || hedges < most-1 {
-		t.Errorf("%d hedges, want %d", hedges, most)
-	}
-}
-
 func TestOneStallHardlyDelaysTheNextHedges(t *testing.T) {
 	var l latency
 	for range 2000 {

@@ -159,12 +159,16 @@ func (d *download) onNoAnswer() {
 	case gone:
 		d.asking = true
 		go d.hedge(from, d.next)
-	case (from.server.doubted(idle) || idle > quietSpan+c.hedging.reads.hedgeDelay()) && d.spares == 0 && c.hedging.afford():
+	case (from.server.doubted(idle) || idle > quietSpan+c.hedging.reads.hedgeDelay()) && d.spares == 0 && d.origin.afford(from.server.hedgeReason()):
 		d.asking = true
 		c.hedges.Add(1)
 		go d.hedge(from, d.next)
 	}
-	d.watchdog.Reset(from.server.nextLook())
+	if from.server.probing.Load() { // a watchdog hears no alarm
+		d.watchdog.Reset(minHedgeDelay)
+	} else {
+		d.watchdog.Reset(quietSpan)
+	}
 }
 
 // hedge leaves a server only once another has begun to send the rest. If the file has been replaced, none can,

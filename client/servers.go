@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -168,6 +169,27 @@ type server struct {
 	suspect    atomic.Bool // its probe is late, and it has answered nothing since that was sent
 	probing    atomic.Bool
 	unanswered atomic.Bool // its last probe timed out
+	alarmed    atomic.Pointer[chan struct{}]
+}
+
+// alarm returns a channel that is closed when the server next turns suspect or silent.
+func (s *server) alarm() <-chan struct{} {
+	for {
+		if c := s.alarmed.Load(); c != nil {
+			return *c
+		}
+		s.alarmed.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+// mark sets suspect or silent.
+func (s *server) mark(flag *atomic.Bool, to bool) {
+	if was := flag.Swap(to); was || !to {
+		return
+	}
+	if c := s.alarmed.Swap(nil); c != nil {
+		close(*c)
+	}
 }
 
 func (s *server) healthy() bool {
@@ -195,7 +217,7 @@ func (s *server) penalize() {
 
 // shun is for a server whose answer is as good as a probe that has failed.
 func (s *server) shun() {
-	s.silent.Store(true)
+	s.mark(&s.silent, true)
 	s.penalize()
 }
 
@@ -214,13 +236,16 @@ func (s *server) doubted(idle time.Duration) bool {
 	return s.suspect.Load() || idle >= quietSpan && s.avoidUntil.Load() != 0
 }
 
-// nextLook returns when one who waits on the server should ask again.
-func (s *server) nextLook() time.Duration {
-	if s.probing.Load() {
-		return minHedgeDelay
+func (s *server) hedgeReason() reason {
+	if s.suspect.Load() {
+		return serverDoubted
 	}
-	return quietSpan
+	return answerLate
 }
+
+// nextLook returns when a call that has been idle for some time should look at its server again. Frequent looks by thousands
+// of calls would take the core that has to read their answers. The alarm tells them all what one has found.
+func nextLook(idle time.Duration) time.Duration { return min(max(idle/4, quietSpan), probeTimeout) }
 
 func (s *server) since(instant *atomic.Int64) time.Duration {
 	return time.Duration(s.pool.instant() - instant.Load())
@@ -237,7 +262,7 @@ func (s *server) probe() {
 			return // closing the client says nothing about the server
 		}
 		// A server that is stopping closes its port and its idle connections, and still finishes its requests.
-		s.silent.Store(!ready && (!s.stopping.Load() || s.unanswered.Load()))
+		s.mark(&s.silent, !ready && (!s.stopping.Load() || s.unanswered.Load()))
 		if !ready {
 			s.penalize()
 			return
@@ -265,7 +290,7 @@ func (s *server) watchedProbe() bool {
 			patience = time.After((slowerThanWitness - 1) * took)
 		case <-patience:
 			if asked {
-				s.suspect.Store(s.heard.Load() < began)
+				s.mark(&s.suspect, s.heard.Load() < began)
 			} else if witness := s.pool.choose(nil, func(other *server) bool { return other == s }); witness != nil {
 				asked = true
 				go func() {
@@ -292,8 +317,9 @@ func (s *server) ready() bool {
 
 // askReady returns the answer to a probe, with its body closed.
 func (s *server) askReady(own *cluster, header http.Header) (*http.Response, error) {
-	ctx, cancel := context.WithTimeout(s.pool.background, probeTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(s.pool.background)
+	defer cancel(nil)
+	go expireProbe(ctx, cancel)
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url.String()+extension.ReadyPath, nil)
 	if err != nil {
 		return nil, err
@@ -302,8 +328,21 @@ func (s *server) askReady(own *cluster, header http.Header) (*http.Response, err
 	own.address(r.Header)
 	response, err := s.pool.transport.RoundTrip(r)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	_ = response.Body.Close()
 	return response, nil
+}
+
+// expireProbe ends a probe after probeTimeout. It counts that in short steps, so the time in which this process
+// was paused or behind, and could not have read the answer, is not held against the server.
+func expireProbe(ctx context.Context, cancel context.CancelCauseFunc) {
+	for range probeTimeout / quietSpan {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(quietSpan):
+		}
+	}
+	cancel(context.DeadlineExceeded)
 }

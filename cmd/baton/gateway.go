@@ -131,10 +131,13 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 		defer runtime.KeepAlive(make([]byte, f.plan.GatewayBodies/32)) // a small heap would be collected very often
 	}
 	confirmed := make(chan struct{})
-	g := gateway.New(gateway.Options{
+	g, err := gateway.New(gateway.Options{
 		Client: routing, Domains: f.domains, Proxies: f.proxies.trusted, Memory: f.plan.GatewayBodies, Log: log,
 		Confirmed: confirmed,
 	})
+	if err != nil {
+		return err
+	}
 	watch.Register(g.Metrics()...)
 	watch.Register(shared.Metric())
 	front, failed := g.Server(), make(chan error, 1)

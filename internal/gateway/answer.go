@@ -167,7 +167,7 @@ func (x *exchange) hangUp() {
 
 // fail answers as a server would: 500 says that something may have changed, and any other status that nothing has.
 func (x *exchange) fail(err error) {
-	if x.r.Context().Err() == nil && !x.bodyBroke() {
+	if x.r.Context().Err() == nil && !x.bodyBroke() && !errors.Is(err, errLeft) {
 		x.options.Log.Warn("no server answered", "method", x.r.Method, "error", err)
 	}
 	switch {

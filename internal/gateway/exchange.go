@@ -23,6 +23,7 @@ type exchange struct {
 	conn net.Conn
 
 	bucket, key     string
+	lane            lane
 	expectsContinue bool
 	share           share
 	arrival         *arrival.Request // nil unless the request is a write
@@ -40,6 +41,7 @@ func (x *exchange) Target() (bucket, key string) { return x.bucket, x.key }
 func (x *exchange) Waited() time.Duration        { return x.arrival.Waited() }
 func (x *exchange) HungUp() bool                 { return arrival.HungUp(x.conn) }
 func (x *exchange) Hold(bytes int64) bool        { return x.share.take(bytes) }
+func (x *exchange) AwaitTurn() error             { return x.queue.await(sendLane, 0, x.HungUp) }
 
 func (x *exchange) Lead() ([]byte, error) {
 	defer x.closeAfter(idleWait).Stop()
@@ -72,9 +74,11 @@ func (x *exchange) Read(p []byte) (int, error) {
 func (x *exchange) forward() {
 	x.share = share{budget: x.memory, bucket: x.bucket}
 	defer x.share.release()
+	var waited time.Duration
 	if x.r.Method != http.MethodGet && x.r.Method != http.MethodHead {
 		x.arrival = arrival.Watch(x.conn, time.Now(), x.r.ContentLength)
 		defer x.arrival.Stop()
+		x.lane, waited = reserveLane, x.Waited()
 	}
 	out := outgoing(x.r)
 	x.vouch(out)
@@ -90,6 +94,10 @@ func (x *exchange) forward() {
 	}
 	if !x.awaitConfirmation() {
 		x.refuse(http.StatusServiceUnavailable, "ServiceUnavailable", "No server has confirmed the gateway's key yet. Nothing has changed.")
+		return
+	}
+	if err := x.queue.await(x.lane, waited, x.HungUp); err != nil {
+		x.fail(err)
 		return
 	}
 	response, err := x.options.Client.Forward(out, x)

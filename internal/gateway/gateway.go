@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,7 @@ type Options struct {
 type Gateway struct {
 	options  Options
 	voucher  *extension.Voucher
+	queue    *queue
 	memory   *budget
 	buffers  *buffer.Pool
 	stopping atomic.Bool
@@ -59,11 +61,16 @@ type Gateway struct {
 }
 
 // New returns a gateway. It contacts no server.
-func New(o Options) *Gateway {
+func New(o Options) (*Gateway, error) {
+	pass, err := newPass()
+	if err != nil {
+		return nil, err
+	}
 	return &Gateway{
+		queue:   newQueue(callsPerPass*runtime.GOMAXPROCS(0), pass),
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
 		answers: newAnswers(), streamed: newStreamed(), voucher: o.Client.Voucher(),
-	}
+	}, nil
 }
 
 // connKey finds a request's net.Conn in its context.
@@ -83,6 +90,9 @@ func (g *Gateway) Server() *http.Server {
 	}
 }
 
+// Behind reports whether calls wait for want of CPU. It implements connlimit.Backlogged.
+func (g *Gateway) Behind() bool { return g.queue.behind.Load() }
+
 // BeginStop fails the readiness check, and has each connection closed after its next answer.
 func (g *Gateway) BeginStop() { g.stopping.Store(true) }
 
@@ -101,6 +111,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		x.bucket, x.key = "", "" // the gateway is ready if some server tells it so
+		x.lane = reserveLane     // or a balancer would take a backlog for a failure
 	case r.ContentLength == 0 && x.expectsContinue:
 		x.allowWrite()
 		w.WriteHeader(http.StatusContinue) // net/http skips this, and botocore then misreads the next response

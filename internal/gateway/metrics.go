@@ -22,8 +22,10 @@ func (g *Gateway) Held() int64 { return g.memory.inUse() }
 // Metrics returns the gateway's metrics.
 func (g *Gateway) Metrics() []prometheus.Collector {
 	held := prometheus.GaugeOpts{Name: "baton_gateway_held_bytes", Help: "Bytes of bodies in memory."}
+	queued := prometheus.GaugeOpts{Name: "baton_gateway_queued_calls", Help: "Calls that wait because the gateway is short of CPU."}
 	metrics := []prometheus.Collector{
 		g.answers, g.streamed, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.Held()) }),
+		prometheus.NewGaugeFunc(queued, func() float64 { return float64(g.queue.length()) }),
 	}
 	count := func(name, help string, of func(client.Stats) uint64) {
 		opts := prometheus.CounterOpts{Name: "baton_gateway_" + name + "_total", Help: help}

@@ -20,7 +20,9 @@ func (c *cluster) startKeyedGateway() string {
 	routing, err := client.New(options)
 	c.must(err)
 	c.Cleanup(routing.Close)
-	return c.serve(gateway.New(gateway.Options{Client: routing, Memory: gateway.MaxKept, Log: slog.New(slog.DiscardHandler)}))
+	g, err := gateway.New(gateway.Options{Client: routing, Memory: gateway.MaxKept, Log: slog.New(slog.DiscardHandler)})
+	c.must(err)
+	return c.serve(g)
 }
 
 func TestAGatewaySendsAnUploadAgainAfterItsSignatureHasExpired(t *testing.T) {

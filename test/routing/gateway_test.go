@@ -39,7 +39,9 @@ func (c *cluster) newGatewayOn(transport http.RoundTripper, memory int64) *gatew
 	_, err = s3.New(s3.Options{}, routing.Configure).HeadBucket(c.Context(), &s3.HeadBucketInput{Bucket: new(bucket)})
 	c.must(err)
 	c.eventually("routes are fetched", func() bool { return routing.Stats().Fetches > 0 })
-	return gateway.New(gateway.Options{Client: routing, Memory: memory, Log: slog.New(slog.DiscardHandler)})
+	g, err := gateway.New(gateway.Options{Client: routing, Memory: memory, Log: slog.New(slog.DiscardHandler)})
+	c.must(err)
+	return g
 }
 
 func (c *cluster) startGateway(memory int64) (_ *gateway.Gateway, url string) {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	// At the limit, a connection is closed once it has been idle for idleWhenFull. evictEvery is how often that is checked.
 	idleWhenFull = 500 * time.Millisecond
 	evictEvery   = 100 * time.Millisecond
+	// A full server that is behind makes room after one response in closeOneIn. A new connection costs half a small call.
+	closeOneIn = 4
 )
 
 // Listener returns a listener for server that keeps at most limit connections open, and never over 16,384.
@@ -30,6 +33,7 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	limit = min(limit, maxConnections)
 	c := &connections{limit: int64(limit), strangers: make(chan struct{}, limit/2), seats: newSeats(limit)}
 	handler := server.Handler
+	c.backlog, _ = handler.(Backlogged)
 	server.ConnState, server.ErrorLog = c.track, spare(server.ErrorLog)
 	inner := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -49,7 +53,7 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now())
 			return
 		}
-		if c.full() {
+		if c.full() && (!c.behind() || rand.N(closeOneIn) == 0) {
 			w.Header().Set("Connection", "close")
 		}
 		handler.ServeHTTP(w, r)
@@ -57,6 +61,10 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 	sockets := &socketKeeper{Listener: l}
 	return &limitedListener{Listener: netutil.LimitListener(sockets, limit), sockets: sockets, headers: make(chan struct{}, headerSteps)}
 }
+
+// Backlogged is a handler that knows when it is short of CPU. Connections then look idle because the server has yet to
+// get to them. Closing them would bring their clients back at a higher cost, so none is closed before its response.
+type Backlogged interface{ Behind() bool }
 
 type keeperKey struct{}
 
@@ -115,11 +123,14 @@ type connections struct {
 	calls     atomic.Int64 // see Call
 	idleSince sync.Map     // net.Conn to time.Time, for those that have no request which is kept
 	evicting  atomic.Bool
+	backlog   Backlogged // or nil
 	seats     *seats
 	strangers chan struct{} // has an element for each connection that KeepStranger protects
 }
 
 func (c *connections) full() bool { return c.open.Load()+c.calls.Load() >= c.limit }
+
+func (c *connections) behind() bool { return c.backlog != nil && c.backlog.Behind() }
 
 // meterOf takes a connection of a limitedListener, under any layers.
 func meterOf(conn net.Conn) *meter {
@@ -155,6 +166,9 @@ func (c *connections) evictSoonIfFull() {
 
 func (c *connections) evict() {
 	for key, since := range c.idleSince.Range {
+		if c.behind() {
+			break
+		}
 		if time.Since(since.(time.Time)) < idleWhenFull || !c.idleSince.CompareAndDelete(key, since) {
 			continue
 		}

@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -112,5 +113,33 @@ func TestStrangersWhoSendNoBodyLockNobodyOut(t *testing.T) {
 	}
 	if err := getAndDiscard(server); err != nil {
 		t.Error(err)
+	}
+}
+
+type alwaysBehind struct{ http.HandlerFunc }
+
+func (alwaysBehind) Behind() bool { return true }
+
+func TestAFullServerThatIsBehindCutsNoRequestAndStillMakesRoom(t *testing.T) {
+	t.Parallel()
+	var requests atomic.Int32
+	server := httptest.NewUnstartedServer(alwaysBehind{func(http.ResponseWriter, *http.Request) {
+		if requests.Add(1) == 1 {
+			time.Sleep(idleWhenFull + 3*evictEvery) // and nobody has vouched for it
+		}
+	}})
+	var connections atomic.Int32
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { connections.Add(1); return ctx }
+	server.Listener = Listener(server.Config, server.Listener, 1)
+	server.Start()
+	defer server.Close()
+	const calls = 400
+	for range calls {
+		if err := getAndDiscard(server); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if n := connections.Load(); n < calls/closeOneIn/3 || n > 2*calls/closeOneIn {
+		t.Errorf("%d calls took %d connections", calls, n)
 	}
 }
