@@ -32,9 +32,13 @@ type link struct {
 	reader    *bufio.Reader
 	head      bytes.Buffer
 	idleSince time.Time
+	release   func() // gives up its place among the transport's links, once
 }
 
-func (l *link) close() { _ = l.socket.Close() } // closing TLS writes, and so may wait for the server
+func (l *link) close() {
+	_ = l.socket.Close() // closing TLS writes, and so may wait for the server
+	l.release()
+}
 
 // usable is for an idle link. If that has anything to read, its server has closed it.
 func (l *link) usable() bool {

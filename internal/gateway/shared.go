@@ -134,7 +134,7 @@ func (s *Shared) startOver(host, cluster string) *sharedServer {
 
 func (s *Shared) add(server *sharedServer, to *url.URL) {
 	var connection *mux.Client
-	l, err := s.own.dial(context.Background(), to)
+	l, err := s.own.dial(context.Background(), to, func() {}) // sharedPerServer bounds these, and not maxLinks
 	if err == nil && l.upgrade(to, s.accessKey, s.secretKey, server.cluster) {
 		connection = mux.NewClient(l.conn, s.memory)
 	}

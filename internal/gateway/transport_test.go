@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 )
 
 // through returns a function that sends requests to a handler over TLS, all with one Transport.
@@ -97,5 +99,81 @@ func TestACancelledRequestLeavesASilentServerWithItsCause(t *testing.T) {
 	})
 	if _, err := send(put(ctx, 0, nil)); !errors.Is(err, errNotKept) {
 		t.Errorf("it ends with %v", err)
+	}
+}
+
+func get(ctx context.Context, transport *Transport, url string) error {
+	response, err := transport.RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodGet, url, nil))
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// neverSent gives a request a moment, and reports whether it has failed as a dial does.
+func neverSent(t *testing.T, transport *Transport, url string) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	failed, ok := errors.AsType[*net.OpError](get(ctx, transport, url))
+	return ok && failed.Op == "dial"
+}
+
+func TestOnlySoManyLinksToOneServerAreDialledAtOnce(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0") // no handshake with it ends
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = silent.Close() }()
+	transport, url := NewTransport(nil), "https://"+silent.Addr().String()
+	for range maxDials {
+		go func() { _ = get(t.Context(), transport, url) }()
+		conn, err := silent.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = conn.Close() }()
+	}
+	if !neverSent(t, transport, url) {
+		t.Error("a further request does not fail as unsent")
+	}
+	_ = silent.(*net.TCPListener).SetDeadline(time.Now().Add(10 * time.Millisecond))
+	if _, err := silent.Accept(); err == nil {
+		t.Error("it was dialled")
+	}
+}
+
+func TestLinksAreBoundedAndAnIdleOneMakesRoom(t *testing.T) {
+	transport, arrived := NewTransport(nil), make(chan struct{})
+	transport.open = make(chan struct{}, 2)
+	serve := func(h http.HandlerFunc) string {
+		server := httptest.NewServer(h)
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	quick := serve(func(http.ResponseWriter, *http.Request) {})
+	slow := serve(func(_ http.ResponseWriter, r *http.Request) {
+		arrived <- struct{}{}
+		<-r.Context().Done()
+	})
+	if err := get(t.Context(), transport, quick); err != nil {
+		t.Fatal(err)
+	}
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	ended := make(chan error, 2)
+	for range 2 {
+		go func() { ended <- get(ctx, transport, slow) }()
+		select {
+		case <-arrived:
+		case err := <-ended:
+			t.Fatal(err)
+		}
+	}
+	if !neverSent(t, transport, quick) {
+		t.Error("a third link was opened")
+	}
+	giveUp()
+	if err := get(t.Context(), transport, quick); err != nil {
+		t.Error(err)
 	}
 }
