@@ -28,6 +28,7 @@
 // baton-lab storms runs baton demo several times, and baton-lab refill times a repair. With the demo's --lived-in, each server has
 // disks of 256, 384 and 640 MiB in memory, which needs user namespaces.
 //
+// baton-lab starve times the recovery of a gateway that has been short of CPU, or overloaded.
 // baton-lab stand-ins times how soon the routes of a dead server or zone can bear another fault.
 // baton-lab records times the copying of a large route, splits, and repair among many quiet routes.
 //

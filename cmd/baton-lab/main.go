@@ -28,7 +28,7 @@ func main() {
 	root.AddCommand(
 		untilSignal(fleet.Command()), untilSignal(compare.Command()),
 		untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
-		untilSignal(standInsCommand()), untilSignal(recordsCommand()), untilSignal(twosites.Command(program())),
+		untilSignal(standInsCommand()), untilSignal(starveCommand()), untilSignal(recordsCommand()), untilSignal(twosites.Command(program())),
 		untilSignal(codingCommand()), untilSignal(codedReadsCommand()), scale.Command(), slow.Command(), uploads.Command())
 	listflag.Apply(root)
 	if err := root.Execute(); err != nil {
