@@ -156,7 +156,8 @@ func (s *starve) withholdCore(ctx context.Context) (err error) {
 func normalAfter(result, calm *bench.Result) string {
 	good, first := 0, int(starveFor/time.Second)
 	for second, w := range result.BySecond {
-		if good++; second < first || w.Count == 0 || w.Failed > 0 || w.P99 > max(3*calm.Waits.P99, 150) {
+		good++
+		if second < first || w.Count == 0 || w.Failed > 0 || w.P99 > max(3*calm.Waits.P99, 150) {
 			good = 0
 		}
 		if good == 3 {

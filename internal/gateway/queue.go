@@ -84,7 +84,8 @@ func (q *queue) await(l lane, waited time.Duration, hasLeft func() bool) error {
 
 // drain runs until a pass has turns to spare.
 func (q *queue) drain() {
-	for q.pass(); !q.startSome(); {
+	q.pass()
+	for !q.startSome() {
 		q.pass()
 	}
 }
