@@ -66,7 +66,13 @@ func (p process) address(offset int) string {
 	return net.JoinHostPort(p.host, strconv.Itoa(p.port+offset))
 }
 
-func (p process) monitor() string { return p.address(2) }
+// monitor is on loopback, since profiles are served only there. Hosts such as 127.0.0.2 stand for machines in a trial on one.
+func (p process) monitor() string {
+	if !net.ParseIP(p.host).IsLoopback() {
+		p.host = "127.0.0.1"
+	}
+	return p.address(2)
+}
 
 func initCommand() *cobra.Command {
 	var p plan
