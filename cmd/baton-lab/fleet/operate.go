@@ -30,7 +30,7 @@ type phase string
 const (
 	codingPhase   phase = "MB overdue for coding"
 	settlePhase   phase = "The move's routes settle"
-	completePhase phase = "The move's routes are complete"
+	completePhase phase = "The move's routes are complete, or have a stand-in"
 	standInPhase  phase = "Routes of servers that are down can bear another fault"
 	catchUpPhase  phase = "Servers catch up"
 	drainPhase    phase = "The drain's MB are rebuilt"
@@ -145,7 +145,8 @@ func (o *operation) noteStatus(status *api.Status) {
 	// The counts do not tell the move's windows from those of stand-ins, so the move's phases only ever count down.
 	routes := status.Routes
 	o.lower(countdown{now, settlePhase, int64(routes.Planned + routes.Fixed + routes.Open), why})
-	o.lower(countdown{now, completePhase, int64(routes.Planned + routes.Total - routes.Complete), why})
+	// A route with a stand-in is not complete until its owner is back or replaced, which is no part of the move.
+	o.lower(countdown{now, completePhase, int64(max(0, routes.Planned+routes.Total-routes.Complete-routes.Lent)), why})
 }
 
 // lower notes a count only if it is below the last one.
