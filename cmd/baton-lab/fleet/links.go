@@ -55,7 +55,8 @@ func (m *machine) measureLinks(ctx context.Context, at time.Time, duration time.
 			err = conn.SetDeadline(until)
 			for block := make([]byte, 256<<10); err == nil && ctx.Err() == nil; {
 				var n int
-				if n, err = conn.Write(block); time.Now().After(from) {
+				n, err = conn.Write(block)
+				if time.Now().After(from) {
 					sent.Add(int64(n))
 				}
 			}

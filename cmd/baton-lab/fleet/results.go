@@ -207,7 +207,8 @@ func (r *results) courses() (all []course) {
 			open[line.Phase] = i
 		}
 		c := &all[i]
-		if c.left = line.Left; c.left > c.most {
+		c.left = line.Left
+		if c.left > c.most {
 			c.most, c.half, c.ninety = c.left, time.Time{}, time.Time{}
 		}
 		if c.left*2 <= c.most {

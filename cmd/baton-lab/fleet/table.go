@@ -73,7 +73,8 @@ func (d *document) addMachines(r *results) {
 	hosts := slices.Concat(r.hosts(gatewayRole), slices.Collect(maps.Keys(r.flatOut)), slices.Collect(maps.Keys(r.paced)))
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
 		found := append(r.verdicts[host], verdict{Problem: "no verdict"})[0]
-		if checked += found.Operations; found.Problem != "" {
+		checked += found.Operations
+		if found.Problem != "" {
 			problems = append(problems, fmt.Sprintf("**%s: %.200s**", host, found.Problem))
 		}
 	}
@@ -216,7 +217,8 @@ func (d *document) addPhases(r *results) {
 			continue
 		}
 		label := fmt.Sprintf("%s, %s", c.phase, r.name)
-		if seen[c.phase]++; seen[c.phase] > 1 {
+		seen[c.phase]++
+		if seen[c.phase] > 1 {
 			label += fmt.Sprintf(" (%d)", seen[c.phase])
 		}
 		took := func(at time.Time) string {

@@ -62,7 +62,8 @@ func (m *machine) up(signalled context.Context, program, data string) error {
 		}
 		return m.record(ctx, running)
 	})
-	if err := group.Wait(); signalled.Err() == nil {
+	err := group.Wait()
+	if signalled.Err() == nil {
 		return err
 	}
 	return nil
