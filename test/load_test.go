@@ -85,7 +85,11 @@ func (c *cluster) startWorkloadUnder(grace time.Duration, w bench.Workload) *loa
 
 func (c *cluster) startAtRate(rate float64, grace time.Duration, w bench.Workload) *load {
 	c.t.Helper()
-	target := storm.Target(c.Running, bench.Both)
+	return c.startAgainst(storm.Target(c.Running, bench.Both), rate, grace, w)
+}
+
+func (c *cluster) startAgainst(target bench.Target, rate float64, grace time.Duration, w bench.Workload) *load {
+	c.t.Helper()
 	target.Timeout = 2 * time.Second // a plain client leaves a silent server well within singleFaultLimit
 	target.Killed = func(endpoint string) bool {
 		_, killed := c.redeploying.Load(endpoint)

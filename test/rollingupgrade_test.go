@@ -6,7 +6,10 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"baton.example/baton/internal/check/bench"
+	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/format"
@@ -31,6 +34,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 			c.addStage(old, "before")
 			c.awaitShards()
 			l := c.startLoad()
+			behind := c.startLoadBehindAGatewayOf(old, l.grace)
 			must(t, c.user("s1").createBucket("films"))
 			verifyUploads := c.keepUploading("films", c.serversBut())
 
@@ -51,10 +55,22 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 			verifyUploads()
 			c.prints("drain s1 --in 0s", "may be destroyed")
 			l.verify(singleFaultLimit)
+			behind.verify(singleFaultLimit)
 			c.expectFiles()
 			c.expectCleanAudit()
 		})
 	}
+}
+
+// startLoadBehindAGatewayOf has plain clients use buckets with versions. The gateway, and so its Go client, is never upgraded.
+func (c *upgrading) startLoadBehindAGatewayOf(program string, grace time.Duration) *load {
+	key := askWith[keyPair](c.cluster, program, "key", "create", "gw", "--gateway")
+	name, err := c.AddGateway(c.t.Context(), program, c.gatewayFile(key))
+	must(c.t, err)
+	target, w := storm.Target(c.Running, bench.Plain), collidingWorkload()
+	target.Endpoints, target.Direct = []string{c.Process(name).Endpoint}, false
+	w.Name, w.Buckets, w.Versioning, w.Swappers = "behind", versionedBuckets, true, 2
+	return c.startAgainst(target, loadRate*versionedBuckets/loadBuckets, grace, w)
 }
 
 // switchInOrder stops to call mixed when half of the servers are new, and again when only one process is old.
