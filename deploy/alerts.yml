@@ -73,6 +73,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} routes have fewer than three copies: a server is down, full or still copying. baton status says which."}
 
+      - alert: BatonCopiesShareAZone
+        expr: max by (job) (baton_cluster_routes_crowded + baton_cluster_groups_crowded) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} routes and groups have two copies in one zone, whose loss would stop them. The zone that they lack needs a server that is up and has room."}
+
       - alert: BatonGroupsUnreadable
         expr: max by (job) (baton_cluster_groups_unreadable) > 0
         for: 30s

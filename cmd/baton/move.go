@@ -118,5 +118,6 @@ func waitCommand() *cobra.Command {
 			return
 		}
 		fmt.Fprintf(w, "Every route is %s (%s).\n", *until, routeCount(s.Routes.Total))
+		showCrowding(w, s)
 	})
 }

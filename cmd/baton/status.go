@@ -113,9 +113,7 @@ func showStatus(w io.Writer, s *api.Status) {
 	if s.Garbage > 0 {
 		fmt.Fprintf(w, "Garbage:\tabout %s on all disks, of deleted and replaced files that are waiting out grace\n", byteCount(s.Garbage))
 	}
-	if r.Crowded > 0 {
-		fmt.Fprintf(w, "Zones:\t%s with two owners in one zone; `baton rebalance` separates them\n", routeCount(r.Crowded))
-	}
+	showCrowding(w, s)
 	if r.Full > 0 {
 		fmt.Fprintf(w, "Out of space:\t%s refusing new files; delete files or add servers\n", routeCount(r.Full))
 	}
@@ -300,5 +298,11 @@ func showRoutes(w io.Writer, routes []api.Route) {
 				head, v.Number, v.State, timeText(v.Start), timeText(v.End), strings.Join(v.Owners, " "), strings.TrimSpace(note))
 			head = "\t"
 		}
+	}
+}
+
+func showCrowding(w io.Writer, s *api.Status) {
+	if crowding := s.Crowding(); crowding != "" {
+		fmt.Fprintf(w, "Zones:\t%s\n", crowding)
 	}
 }

@@ -78,6 +78,8 @@ tests:
       - {series: 'baton_cluster_files_lost{job="a"}', values: 1x60}
       - {series: 'baton_cluster_routes_short{job="a"}', values: 3x60}
       - {series: 'baton_cluster_routes_full{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_routes_crowded{job="a"}', values: 3x60}
+      - {series: 'baton_cluster_groups_crowded{job="a"}', values: 0x60}
       - {series: 'baton_cluster_groups{job="a"}', values: 30x60}
       - {series: 'baton_cluster_groups_writable{job="a"}', values: 0x60}
       - {series: 'baton_cluster_groups_unreadable{job="a"}', values: 3x60}
@@ -101,7 +103,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{labels: '{}', value: 19}]
+        exp_samples: [{labels: '{}', value: 20}]
 
   - name: one standby is current, one has lost its workers, and one has never had any
     interval: 1m

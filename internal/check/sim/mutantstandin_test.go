@@ -13,7 +13,18 @@ func standInSeedMutants() []mutant {
 
 func standInMutants() []scriptedMutant {
 	const staffing, presence, choice = "control/routes/standin.go", "control/core/presence.go", "control/place/standin.go"
+	const waits, apart = "TestAnOrderWaitsForTheServerThatARedeployRestarts", "TestWhatADrainCrowdedMovesApartOnceTheZoneIsBack"
 	return []scriptedMutant{
+		{"move-passes-over-a-resting-server", "check/sim", waits, "crowded: route",
+			one("control/place/placer.go", "tolerance{resting: true}", "tolerance{}")},
+		{"drain-passes-over-a-resting-owner", "check/sim", waits, "crowded: route", one("control/routes/reshape.go", "p.CanWait = true", "")},
+		{"drain-passes-over-a-resting-holder", "check/sim", waits, "crowded: group", one("control/groups/plans.go", "item.CanWait = true", "")},
+		{"route-stays-crowded", "check/sim", apart, "crowded: ", one("control/routes/routes.go", ", d.separate}", "}")},
+		{"wait-hides-a-crowded-route", "control", "TestCrowdedRoutesAreShownAndAwaitedUntilTheyMoveApart", "a wait is for",
+			one("control/routes/status.go", " || unmended", "")},
+		{"separating-undoes-an-order", "control", "TestSeparatingLeavesStandingWhatAnOrderDid", "the route is on",
+			one("control/routes/separate.go", "return plan.Handovers[i]", "")},
+
 		{"stand-in-counts-as-pulled", "check/sim", "TestAStandInPullsIfAnOwnerCannot", "value: ",
 			one("control/routes/progress.go", "if count(t.pulled) >=", "if count(t.pulled)+len(r.StandIns()) >=")},
 		{"stand-in-waits-for-its-pull", "check/sim", "TestAStandInThatHasNotPulledServesOldKeysWithOneOwner", "a get took",

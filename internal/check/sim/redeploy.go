@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,6 +31,8 @@ type redeployer struct {
 	stops, running int
 	// From stop number holdFrom on, unless that is 0, servers stay down.
 	holdFrom int
+	// batch is how many servers may stop at once. If it is 0, each driver draws that.
+	batch int
 }
 
 // RunRedeploy is Run with a redeploy in the storm or the drill.
@@ -127,7 +130,7 @@ func (r *redeployer) start() {
 					r.Logf("operator: the redeploy waits for %s", waiting)
 				}
 			},
-			Batch: 1 + r.IntN(3), Timeout: redeployLimit,
+			Batch: cmp.Or(r.batch, 1+r.IntN(3)), Timeout: redeployLimit,
 		})
 		r.Logf("operator: redeploy: %+v, error %v", result, err)
 		if err != nil {

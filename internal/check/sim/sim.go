@@ -167,6 +167,7 @@ const (
 	Quota     Check = "quota"     // a calm bucket takes what fits, and passes its quota by no more than the margin
 	Stuck     Check = "stuck"     // the cluster makes progress
 	Untidy    Check = "untidy"    // in the end there are three copies of each file, and nothing else
+	Crowded   Check = "crowded"   // in the end the copies of each route and group span as many zones as they can
 	Leaked    Check = "leaked"    // in the end every buffer has been released
 )
 

@@ -32,12 +32,15 @@ func (s *sim) recover() {
 		p.sweepUploads()
 	}
 	for deadline := s.Elapsed() + tidyLimit; s.Err() == nil; s.Run(tidyEvery) {
-		err := s.tidy()
+		check, err := Crowded, s.spansZones()
+		if err == nil {
+			check, err = Untidy, s.tidy()
+		}
 		if err == nil {
 			break
 		}
 		if s.Elapsed() > deadline {
-			s.failf(Untidy, "%v\n%s", err, s.describeRoutes())
+			s.failf(check, "%v\n%s", err, s.describeRoutes())
 		}
 	}
 	p.everyKey(p.read)
@@ -47,6 +50,34 @@ func (s *sim) recover() {
 		s.reachIf(forgotTombstone, forgot)
 		s.reachIf(forgotInGrace, forgot && s.settings.Grace > 0)
 	}
+}
+
+// spansZones returns nil unless the home of a route, or the copies of a group, leave out a zone that they could have.
+func (s *sim) spansZones() error {
+	var staying []config.ServerID
+	for server := range s.config.Servers() {
+		if server.Leaves == 0 {
+			staying = append(staying, server.ID)
+		}
+	}
+	span := func(servers []config.ServerID) int {
+		zones := map[string]bool{}
+		for _, id := range servers {
+			zones[s.config.Server(id).Zone] = true
+		}
+		return min(len(zones), config.Copies)
+	}
+	for r := range s.config.Routes() {
+		if home := r.Home(); span(home[:]) < span(staying) {
+			return fmt.Errorf("route %d is on %v", r.ID, home)
+		}
+	}
+	for g := range s.config.Groups() {
+		if span(g.Holders[:config.Copies]) < span(staying) {
+			return fmt.Errorf("group %d is on %v", g.ID, g.Holders)
+		}
+	}
+	return nil
 }
 
 // tidy returns nil if the three owners of each file have its record, the three holders of each blob have that, and no server has anything else.

@@ -40,11 +40,11 @@ func (d *Draft) AllResting() (servers []config.ServerID) {
 	return servers
 }
 
-// Placeable is the servers' health as placement should see it: one that is resting is as good as down.
+// Placeable is the servers' health as placement should see it. What can wait may choose a resting server, rather than lose a zone.
 func (d *Draft) Placeable() place.Healths {
 	h := slices.Clone(d.Health)
 	for _, id := range d.AllResting() {
-		h[id] = place.Down
+		h[id] = place.Resting
 	}
 	return h
 }

@@ -15,7 +15,7 @@
 //   - A closed group has been empty for grace: Deletes it, by rule D5.
 //   - A server is draining, full for 4 s, or down for replace-after: Opens groups without it.
 //   - A server that is in every open group is down for 2 s, or would stop all of them in an outage: Opens groups in fewer
-//     zones. Those of up to 1 GiB get their zone back by themselves, and larger ones at the next rebalance.
+//     zones. They get their zone back once it has a server with room.
 //   - A holder is down, or is full and lacks pieces, for replace-after: Gives those slots to other servers, the most
 //     endangered groups first.
 //   - A group has held blobs for half of code-after: Widens it. Each row of three slots spans the zones, and is one of the

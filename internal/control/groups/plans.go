@@ -136,6 +136,7 @@ func (d *Draft) PlanDrain(plan *config.Plan) error {
 			if slot < 0 {
 				continue
 			}
+			item.CanWait = true
 			to := layout.Emptiest(item, slot)
 			if to == 0 {
 				return m.noHolder(g, item)

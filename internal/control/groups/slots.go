@@ -19,8 +19,6 @@ const (
 	MaxRepairMoves = 8
 	// A group of up to smallGroup bytes moves at once, and does not count toward those limits.
 	smallGroup = 16 << 20
-	// separateUpTo is the largest group that is spread over the zones without a rebalance.
-	separateUpTo = 1 << 30
 	// To keep to a triple that is in use, a slot goes to a server that has this much more to fetch.
 	busierForTriple = 1
 	// drainedGoneAfter is how long a server that is being drained may be down before it is taken to be gone.
@@ -100,9 +98,9 @@ func (m *slotMover) moveSlots() {
 	m.tracker.noSuccessor.Store(int64(len(m.noSuccessor)))
 }
 
-// isCrowded reports whether a group should be spread without a rebalance. A wide one always is, since it codes nothing until then.
+// isCrowded reports whether a group has too much in one place. A wide one codes nothing until that is mended.
 func (m *slotMover) isCrowded(g Group) bool {
-	return g.IsWide() && !m.sets.IsSpread(g.Holders, g.Code.Rows()) || g.Bytes <= separateUpTo && !m.sets.SpansZones(g.CopyHolders())
+	return g.IsWide() && !m.sets.IsSpread(g.Holders, g.Code.Rows()) || !m.sets.SpansZones(g.CopyHolders())
 }
 
 func (m *slotMover) isDrained(id config.ServerID) bool { return m.drained[id] }
@@ -168,7 +166,7 @@ func (m *slotMover) evict(g Group, mustGo func(config.ServerID) bool, limit int)
 			continue
 		}
 		item, slot := stripe[i/config.Copies], i%config.Copies
-		item.Need.Leave = nil
+		item.Need.Leave, item.CanWait = nil, limit == MaxPlannedMoves
 		if !m.drained[id] {
 			item.Need.Leave = m.keptForWrites(g)
 		}
@@ -183,7 +181,7 @@ func (m *slotMover) evict(g Group, mustGo func(config.ServerID) bool, limit int)
 		})
 		if to == 0 {
 			m.noSuccessor[g.ID] = struct{}{}
-		} else if m.mayMove(g, []config.ServerID{to}, limit) {
+		} else if !slices.Contains(m.resting, to) && m.mayMove(g, []config.ServerID{to}, limit) {
 			layout.Assign(item, slot, to)
 		}
 	}
@@ -265,7 +263,9 @@ func (m *slotMover) groupLayout() *place.Layout {
 	}
 	health := m.Placeable()
 	for _, id := range m.Term.Unreached() {
-		health[id] = place.Down // it could fetch nothing, and groups are opened to do without it
+		if health[id] != place.Resting {
+			health[id] = place.Down // it could fetch nothing, and groups are opened to do without it
+		}
 	}
 	placer := place.NewPlacer(m.sets, health, m.Config.Version)
 	for s := range m.Config.Servers() {

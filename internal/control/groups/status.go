@@ -12,7 +12,7 @@ import (
 )
 
 // CountGroups adds the groups to a status whose servers are in order of id, and marks their members as needed.
-func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
+func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool, crowding core.Crowding) {
 	spaces := t.term.Heartbeats.Spaces(c.ServerCount())
 	for i := range s.Servers {
 		addDisks(&s.Servers[i])
@@ -50,8 +50,10 @@ func (t *Tracker) CountGroups(s *api.Status, c *config.Config, needed []bool) {
 		counts.Short += core.OneIf(lostDisk || g.isShort(level, t.term.Rt.Elapsed()))
 		counts.Unreadable += core.OneIf(g.isUnreadable(alive))
 		counts.TwoFaults += core.OneIf(g.hasTooManyFaults(alive))
+		counts.Crowded += core.OneIf(crowding.All.Crowd(g.CopyHolders()))
+		unmended := crowding.Alive.Crowd(g.CopyHolders())
 		s.Awaited.GroupsSettled += core.OneIf(hasPlan && !isDue)
-		s.Awaited.GroupsComplete += core.OneIf(hasPlan || !g.IsComplete() || slices.ContainsFunc(g.Holders, lacking))
+		s.Awaited.GroupsComplete += core.OneIf(hasPlan || unmended || !g.IsComplete() || slices.ContainsFunc(g.Holders, lacking))
 	}
 	s.Awaited.GroupsComplete = max(s.Awaited.GroupsComplete, core.OneIf(t.unsettled.Load()))
 	s.Groups.NoSuccessor = int(t.noSuccessor.Load())

@@ -12,6 +12,8 @@ const (
 	Unknown Health = iota // the term is too young to tell
 	Up
 	Down // dead, paused or cut off
+	// Resting is only in placement's view. A redeploy has the server, which can take nothing now and will soon be back.
+	Resting
 )
 
 // Healths is indexed by server id.

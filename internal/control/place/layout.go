@@ -18,8 +18,10 @@ type Item struct {
 	Route  *config.Route
 	Owners config.Owners
 	Load
-	Need   Need
-	stripe Stripe // nil unless it is a row of a wide group
+	Need Need
+	// CanWait lets a resting server succeed an owner that is not down. A repair cannot: three copies in two zones beat two copies.
+	CanWait bool
+	stripe  Stripe // nil unless it is a row of a wide group
 }
 
 // Layout adds up what every server will hold, and follows the changes that are tried on it.
@@ -107,12 +109,13 @@ func (s *Layout) change(p *Item, slot int, to config.ServerID) (clashes, peers i
 }
 
 // Successor returns the server that is best for one of an item's slots, or 0 if no other server is up and has room.
-// Zones, hosts and a wide group's other slots come first, and then the lowest of the burdens, which are positive.
+// Zones, hosts and a wide group's other slots come first, then not having to wait, and then the lowest of the burdens, which are positive.
 func (s *Layout) Successor(p *Item, slot int, burden func(config.ServerID) float64) (best config.ServerID) {
 	var least risk
 	var lowest float64
+	waits := p.CanWait && s.Health[p.Owners[slot]] != Down
 	for _, id := range s.Servers {
-		if s.Health[id] != Up || p.Owners.Has(id) || !s.Room.Fits(id, p.Need) {
+		if able := s.Health[id] == Up || waits && s.Health[id] == Resting; !able || p.Owners.Has(id) || !s.Room.Fits(id, p.Need) {
 			continue
 		}
 		_, peers := s.change(p, slot, id)
@@ -120,7 +123,8 @@ func (s *Layout) Successor(p *Item, slot int, burden func(config.ServerID) float
 		if s.TriplePenalty > 0 && s.addsTriple(p, slot, id) {
 			cost *= 1 + s.TriplePenalty
 		}
-		if r := s.riskOf(p, slot, id); best == 0 || cmp.Or(r.compare(least), cmp.Compare(cost, lowest)) < 0 {
+		sooner := falseFirst(s.Health[id] == Resting, s.Health[best] == Resting)
+		if r := s.riskOf(p, slot, id); best == 0 || cmp.Or(r.compare(least), sooner, cmp.Compare(cost, lowest)) < 0 {
 			best, least, lowest = id, r, cost
 		}
 	}

@@ -71,22 +71,30 @@ func (c cost) below(o cost) bool {
 	return c.load < o.load
 }
 
+// tolerance says which owners that are not up are taken for the sake of distinct zones.
+type tolerance struct {
+	down    int  // so many
+	resting bool // and any that is resting, since the owners will be waited for
+}
+
 // search finds the cheapest owners among those offered to it.
 type search struct {
 	*Placer
-	Need      Need
-	tolerated int // how many owners may be down for the sake of distinct zones
-	best      config.Owners
-	cost      cost
-	found     bool
+	Need Need
+	tolerance
+	best  config.Owners
+	cost  cost
+	found bool
 }
 
 func (s *search) costOf(owners config.Owners) cost {
-	c := cost{clashes: s.Clashes(owners)}
+	c, awaited := cost{clashes: s.Clashes(owners)}, 0
 	for _, id := range owners {
 		c.load += float64(s.Count[id]+1) / s.weight[id]
 		switch {
 		case id == 0:
+		case s.resting && s.Health[id] == Resting && s.Room.Fits(id, s.Need):
+			c.down, awaited = c.down+1, awaited+1
 		case s.Health[id] != Up:
 			c.down++
 		case !s.Room.Fits(id, s.Need):
@@ -94,7 +102,7 @@ func (s *search) costOf(owners config.Owners) cost {
 		}
 	}
 	c.load *= 1 + strangerPenalty*float64(s.strangers(owners))
-	c.tooManyDown = max(0, c.down-s.tolerated)
+	c.tooManyDown = max(0, c.down-awaited-s.down)
 	return c
 }
 
@@ -127,13 +135,13 @@ func (s *search) offerCopysets(id config.ServerID, avoid config.Owners) {
 
 // fill chooses servers that are not in avoid for the slots that are 0. There must be enough of them.
 // It keeps to a copyset, or to the peers of the other owners, unless that costs a zone, a host, or an owner that is up and has room.
-func (p *Placer) fill(owners, avoid config.Owners, tolerated int, c Need) config.Owners {
+func (p *Placer) fill(owners, avoid config.Owners, t tolerance, c Need) config.Owners {
 	fresh := owners == config.Owners{}
 	for slot := range owners {
 		if owners[slot] != 0 {
 			continue
 		}
-		s := search{Placer: p, Need: c, tolerated: tolerated}
+		s := search{Placer: p, Need: c, tolerance: t}
 		try := func(candidates []config.ServerID) {
 			for _, id := range candidates {
 				with := owners
@@ -167,7 +175,7 @@ func (p *Placer) ForNew() (config.Owners, bool) {
 	if len(p.Servers) < len(none) {
 		return none, false
 	}
-	owners := p.fill(none, none, len(none)-config.Quorum, Need{})
+	owners := p.fill(none, none, tolerance{down: len(none) - config.Quorum}, Need{})
 	if p.Health.CountUp(owners) < config.Quorum {
 		return none, false
 	}
@@ -177,9 +185,10 @@ func (p *Placer) ForNew() (config.Owners, bool) {
 
 // ForMove replaces n of the owners, from among them and to among the new ones, unless they are 0. There must be n
 // other servers. Health comes before zones here, since a window with an owner down cannot complete.
+// But a move waits for a resting server.
 // A new owner lacks room for the bytes only if there was no better choice, so the caller must check.
 func (p *Placer) ForMove(old config.Owners, n int, from, to config.ServerID, c Need) config.Owners {
-	s := search{Placer: p, Need: c}
+	s := search{Placer: p, Need: c, tolerance: tolerance{resting: true}}
 	for replaced := range uint(1 << len(old)) {
 		kept := old
 		for slot := range kept {
@@ -191,7 +200,7 @@ func (p *Placer) ForMove(old config.Owners, n int, from, to config.ServerID, c N
 			continue
 		}
 		kept[slices.Index(kept[:], 0)] = to
-		s.offer(p.fill(kept, old, 0, c))
+		s.offer(p.fill(kept, old, s.tolerance, c))
 	}
 	p.shift(old, -1)
 	p.shift(s.best, +1)

@@ -18,7 +18,7 @@
 // replaced after core.RedeployPatience.
 //
 // While a zone's only server restarts, new files get their three copies in the other two zones. One copy moves back
-// afterwards; beyond 1 GiB, that takes a rebalance.
+// afterwards. A move or a drain that needs a resting server to keep a zone waits for it.
 //
 // # Interruptions
 //

@@ -87,6 +87,7 @@ func (d *Draft) replace() {
 		if capped {
 			p.Need.Leave = kept
 		}
+		p.CanWait = !capped
 		if e.evict(p) && capped {
 			room--
 		}

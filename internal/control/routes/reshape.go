@@ -69,6 +69,7 @@ func (d *Draft) PlanDrain(plan *config.Plan, s *config.Server) error {
 	layout := d.routeLayout()
 	for _, p := range items {
 		slot := slices.Index(p.Owners[:], s.ID)
+		p.CanWait = true
 		to := layout.Emptiest(p, slot)
 		if to == 0 {
 			return d.noSuccessor(p)

@@ -122,7 +122,7 @@ func (d *Draft) Maintain() {
 	}
 	d.tracker.maintained = d.Elapsed
 	d.releaseOldHolders()
-	for _, task := range []func(){d.replace, d.relieveFull, d.splitOutgrown} {
+	for _, task := range []func(){d.replace, d.relieveFull, d.splitOutgrown, d.separate} {
 		if d.IsFree() {
 			task()
 		}

@@ -59,8 +59,8 @@ func CountRoute(s *api.Status, c *config.Config, r *config.Route, now config.Tim
 	}
 }
 
-// CountAwaited needs s.Servers in order of id, and the route's owners that are Unpulled.
-func CountAwaited(s *api.Status, c *config.Config, r *config.Route, unpulled []config.ServerID) {
+// CountAwaited needs s.Servers in order of id, and the route's owners that are Unpulled. unmended says that it is crowded, and need not be.
+func CountAwaited(s *api.Status, c *config.Config, r *config.Route, unpulled []config.ServerID, unmended bool) {
 	last, home := r.Last(), r.Home()
 	alive := func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }
 	// The renewal that a restarted owner is about to get is awaited as a plan is, and so are its pull and a hand-back to it.
@@ -69,7 +69,7 @@ func CountAwaited(s *api.Status, c *config.Config, r *config.Route, unpulled []c
 		s.Awaited.Settled++
 	}
 	missed := slices.ContainsFunc(home[:], func(id config.ServerID) bool { return !alive(id) || s.Servers[id-1].MissesFiles() })
-	if more || missed || len(c.OldHolders(r)) > 0 || !last.Periodic && r.Floor() < last.Num {
+	if more || missed || unmended || len(c.OldHolders(r)) > 0 || !last.Periodic && r.Floor() < last.Num {
 		s.Awaited.Complete++
 	}
 }

@@ -102,11 +102,12 @@ func (v *View) Status(c *config.Config) *api.Status {
 		_, found := slices.BinarySearch(allMissed, id)
 		return found
 	}
-	zones := zonesOf(c)
+	crowding := core.CrowdingOf(c, func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down })
 	recordBytes, recordMargin := int64(0), len(config.Owners{})-1
 	for r := range c.Routes() {
 		routes.CountRoute(s, c, r, now)
-		s.Routes.Crowded += core.OneIf(zones.crowded(r))
+		s.Routes.Crowded += core.OneIf(routes.IsCrowded(r, crowding.All))
+		unmended := routes.IsCrowded(r, crowding.Alive)
 		oldHolders := c.OldHolders(r)
 		for _, id := range oldHolders {
 			needed[id] = true
@@ -114,7 +115,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 		if len(oldHolders) > 0 {
 			s.Routes.Migrating++
 		}
-		if len(oldHolders) > 0 || !routes.AtRest(r, sound) {
+		if len(oldHolders) > 0 || unmended || !routes.AtRest(r, sound) {
 			unpulled := v.Routes.Unpulled(c, r)
 			// The owners of a stopped route are not catching up. They wait for an operator.
 			if !routes.CountStopped(&s.Stopped, c, r, func(id config.ServerID) bool { return s.Servers[id-1].Health != api.Down }) {
@@ -122,7 +123,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 					s.Servers[id-1].Unpulled++
 				}
 			}
-			routes.CountAwaited(s, c, r, unpulled)
+			routes.CountAwaited(s, c, r, unpulled, unmended)
 			routes.CountRisks(s, c, r, slices.Concat(unpulled, unreached), missed)
 			recordMargin = min(recordMargin, routes.Margin(s, c, r, unpulled))
 		} else if slices.ContainsFunc(r.Last().Owners[:], missed) {
@@ -173,7 +174,7 @@ func (v *View) Status(c *config.Config) *api.Status {
 	if slices.ContainsFunc(c.Voters(), func(holder *config.Server) bool { return !answers(holder.ID) }) && !groups.OutlastAFault(c, answers) {
 		s.Routes.Exposed = s.Routes.Total - s.Routes.Refusing
 	}
-	v.Groups.CountGroups(s, c, needed)
+	v.Groups.CountGroups(s, c, needed, crowding)
 	s.Storage.AddRecords(recordBytes, recordMargin)
 	v.countFiles(s, c)
 	s.Standby, s.Term = v.describeStandby(c, s.Time, s.Lost), c.Term()

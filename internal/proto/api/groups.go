@@ -13,6 +13,7 @@ type GroupCounts struct {
 	Planned    int   `json:"planned"`    // a plan has yet to move a slot of theirs
 	Short      int   `json:"short"`      // not empty, and not known to have three whole copies and every shard on servers that are up
 	Unreadable int   `json:"unreadable"` // too few members are up
+	Crowded    int   `json:"crowded"`    // with two copies in one zone, though another zone has none
 	Bytes      int64 `json:"bytes"`      // of their blobs
 	StuckGroups
 }

@@ -246,10 +246,22 @@ func (s *Status) Causes() (phrases []string) {
 		phrases = append(phrases, fmt.Sprint("migrating from format 1: ", s.Routes.Migrating))
 		phrases = append(phrases, s.MigrationTroubles()...)
 	}
+	if crowding := s.Crowding(); crowding != "" {
+		phrases = append(phrases, crowding)
+	}
 	if len(phrases) == 0 {
 		return []string{"handovers and repair are under way"}
 	}
 	return phrases
+}
+
+// Crowding says what the loss of one zone would needlessly stop, if anything.
+func (s *Status) Crowding() string {
+	if s.Routes.Crowded+s.Groups.Crowded == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d routes and %d groups have two copies in one zone, and move apart once another zone has a server that is up and has room",
+		s.Routes.Crowded, s.Groups.Crowded)
 }
 
 // Troubles names the servers that keep routes and groups short of copies, with a phrase for each cause.
