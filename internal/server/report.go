@@ -68,7 +68,6 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		report.Usage.Used, report.Usage.Free = s.Store.Usage()
 		report.Usage.Reserved, report.Usage.Behind = report.Usage.Free-s.Store.Room(), r.handover.Behind()
 		report.Old = r.old.Status()
-		report.UnknownHosts = s.unknownHosts.recent(s.follower.newest.Current(), s.Runtime.Elapsed())
 		report.Files = r.audit.Report(r.holder.TakeUnmended())
 		report.Usage.EraseLate = s.eraseIsLate(r)
 		if s.Traffic != nil {

@@ -101,8 +101,6 @@ type Server struct {
 		withdrawn  bool
 	}
 
-	unknownHosts unknownHosts
-
 	// KeepsExpiredStore says that a damaged store lies beside this one for longer than erase-within allows.
 	KeepsExpiredStore atomic.Bool
 }

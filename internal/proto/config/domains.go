@@ -44,12 +44,6 @@ func (c *Config) HasDomain(name string) bool { return name == "localhost" || c.d
 // FoundedFormat is the format from which a config says in which format its cluster began.
 const FoundedFormat format.Level = 4
 
-// KnowsEveryDomain reports whether a name that is under none of the domains is refused. A cluster that began before
-// FoundedFormat may have clients that use such names, so it takes format 5 only once it is sent none.
-func (c *Config) KnowsEveryDomain() bool {
-	return c.Founded >= FoundedFormat || c.Format >= format.Five
-}
-
 // BucketInHost splits a HostName at the longest domain that fits. The bucket is empty for a domain itself.
 func (c *Config) BucketInHost(name string) (bucket string, underDomain bool) {
 	if c.HasDomain(name) {

@@ -35,11 +35,11 @@ const (
 	Newest Level = 7
 )
 
-// Five is the level from which no process runs 0.4.0. Whatever that release would misread or drop waits for it.
-const Five Level = 5
-
-// Six is the level from which no process runs 0.5.0. Whatever that release would misread or drop waits for it.
-const Six Level = 6
+// The levels of 0.5.0 and 0.6.0, for the code that reads what they stored.
+const (
+	Five Level = 5
+	Six  Level = 6
+)
 
 // Seven is the level from which no process runs 0.6.0. Whatever that release would misread or drop waits for it.
 const Seven Level = 7

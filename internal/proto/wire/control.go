@@ -66,8 +66,6 @@ type Report struct {
 	// Old is nil if the server holds no bytes in format 1.
 	Old   *OldBytes `msg:",omitempty"`
 	Files FileReport
-	// UnknownHosts are those that it has lately served, and would refuse in format 5.
-	UnknownHosts []string `msg:",omitempty"`
 	// RoomWaits are the blobs that it is waiting to find room for.
 	RoomWaits []RoomWait `msg:",omitempty"`
 	// Backups are the routes of which it has records from before it failed the disk check.

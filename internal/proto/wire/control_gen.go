@@ -694,8 +694,8 @@ func (z *Register) Msgsize() (s int) {
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Timings == nil {
 		zb0001Len--
@@ -717,33 +717,29 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.UnknownHosts == nil {
+	if z.RoomWaits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.RoomWaits == nil {
+	if z.Backups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Backups == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10000
-	}
 	if z.HasStrays == false {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x40000
 	}
 	if z.Heard == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x80000
 	}
 	if z.Unreached == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x100000
 	}
 	if z.Refuting == nil {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -924,23 +920,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "UnknownHosts"
-			o = append(o, 0xac, 0x55, 0x6e, 0x6b, 0x6e, 0x6f, 0x77, 0x6e, 0x48, 0x6f, 0x73, 0x74, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.UnknownHosts)))
-			for za0006 := range z.UnknownHosts {
-				o = msgp.AppendString(o, z.UnknownHosts[za0006])
-			}
-		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "RoomWaits"
 			o = append(o, 0xa9, 0x52, 0x6f, 0x6f, 0x6d, 0x57, 0x61, 0x69, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RoomWaits)))
-			for za0007 := range z.RoomWaits {
+			for za0006 := range z.RoomWaits {
 				// check for omitted fields
 				zb0005Len := uint32(3)
 				var zb0005Mask uint8 /* 3 bits */
 				_ = zb0005Mask
-				if z.RoomWaits[za0007].Room == 0 {
+				if z.RoomWaits[za0006].Room == 0 {
 					zb0005Len--
 					zb0005Mask |= 0x4
 				}
@@ -951,40 +939,40 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 				if zb0005Len != 0 {
 					// string "Since"
 					o = append(o, 0xa5, 0x53, 0x69, 0x6e, 0x63, 0x65)
-					o, err = z.RoomWaits[za0007].Since.MarshalMsg(o)
+					o, err = z.RoomWaits[za0006].Since.MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "RoomWaits", za0007, "Since")
+						err = msgp.WrapError(err, "RoomWaits", za0006, "Since")
 						return
 					}
 					// string "Bytes"
 					o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
-					o = msgp.AppendInt64(o, z.RoomWaits[za0007].Bytes)
+					o = msgp.AppendInt64(o, z.RoomWaits[za0006].Bytes)
 					if (zb0005Mask & 0x4) == 0 { // if not omitted
 						// string "Room"
 						o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x6d)
-						o = msgp.AppendInt64(o, z.RoomWaits[za0007].Room)
+						o = msgp.AppendInt64(o, z.RoomWaits[za0006].Room)
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Backups"
 			o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Backups)))
-			for za0008 := range z.Backups {
+			for za0007 := range z.Backups {
 				// array header, size 3
 				o = append(o, 0x93)
-				o, err = z.Backups[za0008].Route.MarshalMsg(o)
+				o, err = z.Backups[za0007].Route.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0008, "Route")
+					err = msgp.WrapError(err, "Backups", za0007, "Route")
 					return
 				}
-				o, err = z.Backups[za0008].Finished.MarshalMsg(o)
+				o, err = z.Backups[za0007].Finished.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0008, "Finished")
+					err = msgp.WrapError(err, "Backups", za0007, "Finished")
 					return
 				}
-				o = msgp.AppendInt64(o, z.Backups[za0008].Files)
+				o = msgp.AppendInt64(o, z.Backups[za0007].Files)
 			}
 		}
 		// string "Changed"
@@ -1001,43 +989,43 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Standing")
 			return
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "HasStrays"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x53, 0x74, 0x72, 0x61, 0x79, 0x73)
 			o = msgp.AppendBool(o, z.HasStrays)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Heard"
 			o = append(o, 0xa5, 0x48, 0x65, 0x61, 0x72, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
-			for za0009 := range z.Heard {
-				o, err = z.Heard[za0009].MarshalMsg(o)
+			for za0008 := range z.Heard {
+				o, err = z.Heard[za0008].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Heard", za0009)
+					err = msgp.WrapError(err, "Heard", za0008)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Unreached"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unreached)))
+			for za0009 := range z.Unreached {
+				o, err = z.Unreached[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreached", za0009)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "Unreached"
-			o = append(o, 0xa9, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Unreached)))
-			for za0010 := range z.Unreached {
-				o, err = z.Unreached[za0010].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Unreached", za0010)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Refuting"
 			o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x75, 0x74, 0x69, 0x6e, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refuting)))
-			for za0011 := range z.Refuting {
-				o, err = z.Refuting[za0011].MarshalMsg(o)
+			for za0010 := range z.Refuting {
+				o, err = z.Refuting[za0010].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Refuting", za0011)
+					err = msgp.WrapError(err, "Refuting", za0010)
 					return
 				}
 			}
@@ -1404,140 +1392,117 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Files")
 				return
 			}
-		case "UnknownHosts":
+		case "RoomWaits":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "UnknownHosts")
+				err = msgp.WrapError(err, "RoomWaits")
 				return
 			}
 			if zb0011 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.UnknownHosts) >= int(zb0011) {
-				z.UnknownHosts = (z.UnknownHosts)[:zb0011]
+			if cap(z.RoomWaits) >= int(zb0011) {
+				z.RoomWaits = (z.RoomWaits)[:zb0011]
 			} else {
-				z.UnknownHosts = make([]string, zb0011)
+				z.RoomWaits = make([]RoomWait, zb0011)
 			}
-			for za0006 := range z.UnknownHosts {
-				z.UnknownHosts[za0006], bts, err = msgp.ReadStringBytes(bts)
+			for za0006 := range z.RoomWaits {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "UnknownHosts", za0006)
+					err = msgp.WrapError(err, "RoomWaits", za0006)
 					return
 				}
-			}
-		case "RoomWaits":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RoomWaits")
-				return
-			}
-			if zb0012 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.RoomWaits) >= int(zb0012) {
-				z.RoomWaits = (z.RoomWaits)[:zb0012]
-			} else {
-				z.RoomWaits = make([]RoomWait, zb0012)
-			}
-			for za0007 := range z.RoomWaits {
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "RoomWaits", za0007)
-					return
-				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0012 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "RoomWaits", za0007)
+						err = msgp.WrapError(err, "RoomWaits", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Since":
-						bts, err = z.RoomWaits[za0007].Since.UnmarshalMsg(bts)
+						bts, err = z.RoomWaits[za0006].Since.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RoomWaits", za0007, "Since")
+							err = msgp.WrapError(err, "RoomWaits", za0006, "Since")
 							return
 						}
 					case "Bytes":
-						z.RoomWaits[za0007].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+						z.RoomWaits[za0006].Bytes, bts, err = msgp.ReadInt64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RoomWaits", za0007, "Bytes")
+							err = msgp.WrapError(err, "RoomWaits", za0006, "Bytes")
 							return
 						}
 					case "Room":
-						z.RoomWaits[za0007].Room, bts, err = msgp.ReadInt64Bytes(bts)
+						z.RoomWaits[za0006].Room, bts, err = msgp.ReadInt64Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RoomWaits", za0007, "Room")
+							err = msgp.WrapError(err, "RoomWaits", za0006, "Room")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "RoomWaits", za0007)
+							err = msgp.WrapError(err, "RoomWaits", za0006)
 							return
 						}
 					}
 				}
 			}
 		case "Backups":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Backups")
 				return
 			}
-			if zb0014 > zf88ce922limitArrays {
+			if zb0013 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Backups) >= int(zb0014) {
-				z.Backups = (z.Backups)[:zb0014]
+			if cap(z.Backups) >= int(zb0013) {
+				z.Backups = (z.Backups)[:zb0013]
 			} else {
-				z.Backups = make([]Backup, zb0014)
+				z.Backups = make([]Backup, zb0013)
 			}
-			for za0008 := range z.Backups {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0007 := range z.Backups {
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Backups", za0008)
+					err = msgp.WrapError(err, "Backups", za0007)
 					return
 				}
-				for zb0015 > 0 {
-					bts, err = z.Backups[za0008].Route.UnmarshalMsg(bts)
+				for zb0014 > 0 {
+					bts, err = z.Backups[za0007].Route.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0008, "Route")
+						err = msgp.WrapError(err, "Backups", za0007, "Route")
 						return
 					}
-					if zb0015--; zb0015 == 0 {
+					if zb0014--; zb0014 == 0 {
 						break
 					}
-					bts, err = z.Backups[za0008].Finished.UnmarshalMsg(bts)
+					bts, err = z.Backups[za0007].Finished.UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0008, "Finished")
+						err = msgp.WrapError(err, "Backups", za0007, "Finished")
 						return
 					}
-					if zb0015--; zb0015 == 0 {
+					if zb0014--; zb0014 == 0 {
 						break
 					}
-					z.Backups[za0008].Files, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Backups[za0007].Files, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Backups", za0008, "Files")
+						err = msgp.WrapError(err, "Backups", za0007, "Files")
 						return
 					}
-					if zb0015--; zb0015 == 0 {
+					if zb0014--; zb0014 == 0 {
 						break
 					}
-					for ; zb0015 > 0; zb0015-- {
+					for ; zb0014 > 0; zb0014-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1565,71 +1530,71 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Heard":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard")
+				return
+			}
+			if zb0015 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Heard) >= int(zb0015) {
+				z.Heard = (z.Heard)[:zb0015]
+			} else {
+				z.Heard = make([]config.ServerID, zb0015)
+			}
+			for za0008 := range z.Heard {
+				bts, err = z.Heard[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heard", za0008)
+					return
+				}
+			}
+		case "Unreached":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Heard")
+				err = msgp.WrapError(err, "Unreached")
 				return
 			}
 			if zb0016 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Heard) >= int(zb0016) {
-				z.Heard = (z.Heard)[:zb0016]
+			if cap(z.Unreached) >= int(zb0016) {
+				z.Unreached = (z.Unreached)[:zb0016]
 			} else {
-				z.Heard = make([]config.ServerID, zb0016)
+				z.Unreached = make([]config.ServerID, zb0016)
 			}
-			for za0009 := range z.Heard {
-				bts, err = z.Heard[za0009].UnmarshalMsg(bts)
+			for za0009 := range z.Unreached {
+				bts, err = z.Unreached[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Heard", za0009)
+					err = msgp.WrapError(err, "Unreached", za0009)
 					return
 				}
 			}
-		case "Unreached":
+		case "Refuting":
 			var zb0017 uint32
 			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unreached")
+				err = msgp.WrapError(err, "Refuting")
 				return
 			}
 			if zb0017 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Unreached) >= int(zb0017) {
-				z.Unreached = (z.Unreached)[:zb0017]
+			if cap(z.Refuting) >= int(zb0017) {
+				z.Refuting = (z.Refuting)[:zb0017]
 			} else {
-				z.Unreached = make([]config.ServerID, zb0017)
+				z.Refuting = make([]Sender, zb0017)
 			}
-			for za0010 := range z.Unreached {
-				bts, err = z.Unreached[za0010].UnmarshalMsg(bts)
+			for za0010 := range z.Refuting {
+				bts, err = z.Refuting[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Unreached", za0010)
-					return
-				}
-			}
-		case "Refuting":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Refuting")
-				return
-			}
-			if zb0018 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Refuting) >= int(zb0018) {
-				z.Refuting = (z.Refuting)[:zb0018]
-			} else {
-				z.Refuting = make([]Sender, zb0018)
-			}
-			for za0011 := range z.Refuting {
-				bts, err = z.Refuting[za0011].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Refuting", za0011)
+					err = msgp.WrapError(err, "Refuting", za0010)
 					return
 				}
 			}
@@ -1681,29 +1646,25 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += 1 + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Old.Problem) + 6 + msgp.IntSize
 	}
-	s += 6 + z.Files.Msgsize() + 13 + msgp.ArrayHeaderSize
-	for za0006 := range z.UnknownHosts {
-		s += msgp.StringPrefixSize + len(z.UnknownHosts[za0006])
-	}
-	s += 10 + msgp.ArrayHeaderSize
-	for za0007 := range z.RoomWaits {
-		s += 1 + 6 + z.RoomWaits[za0007].Since.Msgsize() + 6 + msgp.Int64Size + 5 + msgp.Int64Size
+	s += 6 + z.Files.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0006 := range z.RoomWaits {
+		s += 1 + 6 + z.RoomWaits[za0006].Since.Msgsize() + 6 + msgp.Int64Size + 5 + msgp.Int64Size
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0008 := range z.Backups {
-		s += 1 + z.Backups[za0008].Route.Msgsize() + z.Backups[za0008].Finished.Msgsize() + msgp.Int64Size
+	for za0007 := range z.Backups {
+		s += 1 + z.Backups[za0007].Route.Msgsize() + z.Backups[za0007].Finished.Msgsize() + msgp.Int64Size
 	}
 	s += 8 + z.Changed.Msgsize() + 9 + z.Standing.Msgsize() + 10 + msgp.BoolSize + 6 + msgp.ArrayHeaderSize
-	for za0009 := range z.Heard {
-		s += z.Heard[za0009].Msgsize()
+	for za0008 := range z.Heard {
+		s += z.Heard[za0008].Msgsize()
 	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0010 := range z.Unreached {
-		s += z.Unreached[za0010].Msgsize()
+	for za0009 := range z.Unreached {
+		s += z.Unreached[za0009].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0011 := range z.Refuting {
-		s += z.Refuting[za0011].Msgsize()
+	for za0010 := range z.Refuting {
+		s += z.Refuting[za0010].Msgsize()
 	}
 	return
 }
