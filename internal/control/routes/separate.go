@@ -33,7 +33,7 @@ func (d *Draft) separate() {
 	var crowded []*config.Route
 	for r := range d.Config.Routes() {
 		last := r.Last()
-		moving := len(r.Windows) > 1 && !(len(r.Windows) == 2 && last.Periodic)
+		moving := len(r.Windows) > 1+core.OneIf(last.Periodic)
 		switch {
 		case last.Loan || last.Closed:
 		case moving:
