@@ -26,3 +26,14 @@ func timeSyncs(dirs []string, watch *monitor.Monitor, meter *activity.Meter) map
 func watchedBy(p *peers.Peers) func() []*config.Server {
 	return func() []*config.Server { return activity.Watched(p.Newest.Current(), p.Self, p.Fleet().Down) }
 }
+
+// blame names the servers that a call has waited for. To a process that stalls, all its peers seem slow, so it names itself.
+func blame(p *peers.Peers, meter *activity.Meter) func(age, wait time.Duration) []string {
+	return func(age, wait time.Duration) []string {
+		names := p.WaitedFor(age, wait)
+		if t := meter.Timings(); names != nil && t != nil && 4*t.Late >= wait {
+			return []string{p.Newest.Current().Server(p.Self).Name}
+		}
+		return names
+	}
+}

@@ -64,7 +64,7 @@ func rootCommand() *cobra.Command {
 	group("Try it:", demoCommand(), upCommand(), benchCommand())
 	group("Run a cluster:", initCommand(), controlCommand(), serverCommand(), gatewayCommand(),
 		credentialCommand(), secretCommand())
-	group("Watch it:", statusCommand(), consoleCommand(), routesCommand(), locateCommand(), auditCommand(), changesCommand())
+	group("Watch it:", statusCommand(), topCommand(), traceCommand(), consoleCommand(), routesCommand(), locateCommand(), auditCommand(), changesCommand())
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
 		drainCommand(), rebalanceCommand(), splitCommand(), resumeCommand(), salvageCommand())
 	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand(), exportCommand(), importCommand())

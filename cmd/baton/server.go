@@ -196,8 +196,8 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	defer network.Close()
 	self := identity.Self{Name: f.name, Secret: key.Digest()}
 	self.Ask(rt, network, f.controls)
-	meter := activity.NewMeter(rt, f.dirs)
-	f.synced = timeSyncs(f.dirs, watch, meter)
+	recorder := activity.NewRecorder(rt, f.dirs)
+	f.synced = timeSyncs(f.dirs, watch, recorder.Meter)
 	st, err := f.openRecords(rt, self, log)
 	if err != nil {
 		return err
@@ -213,7 +213,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, held.Close()) }()
 	watch.WatchDisk(allDisks{st, held})
 	watch.WatchRecords(st.FileCount)
-	f.watchdog = disk.Watch(f.dirs[0], func(took time.Duration) { meter.Synced(0, took) }, log)
+	f.watchdog = disk.Watch(f.dirs[0], func(took time.Duration) { recorder.Synced(0, took) }, log)
 	defer f.watchdog.Close()
 	requests := watch.Requests()
 
@@ -222,7 +222,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 		Busy: new(monitor.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
-		LogCrowded: f.logQueue.Crowded, Timings: meter.Timings,
+		LogCrowded: f.logQueue.Crowded, Activity: recorder,
 		Unsupported: exitWith(log), BesideSecret: f.isBesideSecret(held), KeepsPlainStore: keepsPlainStore(f.dirs[0]),
 	})
 	erasure.Follow(node)
@@ -248,7 +248,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchBackground(node.Objects().Records.Peers.Pacer.Waiting)
 	watch.WatchExpiry((*monitor.Expired)(&node.Expired))
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
-	go meter.Run(network, watchedBy(node.Objects().Records.Peers), func() bool { return ctx.Err() != nil })
+	go recorder.Run(network, watchedBy(node.Objects().Records.Peers), func() bool { return ctx.Err() != nil })
 	go keepResizingCache(ctx, f.plan, node.Objects().Blobs)
 	go deleteDamagedWhenDue(ctx, f.dirs[0], node, log)
 	return f.serveS3(ctx, node, key, log, watch, requests)
@@ -282,6 +282,7 @@ func (f *serverFlags) serveS3(
 		Multipart: node.Uploads(), Changes: node.Changes(), Copies: node.Objects(), LogCrowded: f.logQueue.Crowded,
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
+		Activity: node.Activity, WaitedFor: blame(node.Objects().Records.Peers, node.Activity.Meter),
 		AccessLog: f.accessLog.add, Proxies: f.proxies.trusted,
 		Unfit: func() bool { return starting.Load() || f.watchdog.Stalled() || node.Deposed() != nil },
 		Aside: node.Objects().Records.Peers.Aside,

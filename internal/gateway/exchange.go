@@ -81,7 +81,7 @@ func (x *exchange) forward() {
 		x.lane, waited = reserveLane, x.Waited()
 	}
 	out := outgoing(x.r)
-	x.vouch(out)
+	x.vouch(out, arrival.LayUnread(x.conn))
 	switch {
 	case x.r.ContentLength == 0 && !claimsKey(x.r):
 		defer connlimit.KeepStranger(x.r)() // it may download a public file, as slowly as it likes

@@ -8,6 +8,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"runtime"
@@ -56,6 +57,8 @@ type Gateway struct {
 	memory   *budget
 	buffers  *buffer.Pool
 	stopping atomic.Bool
+	clock    uint32 // with started, for extension.BeganHeader
+	started  time.Time
 	answers  *prometheus.CounterVec
 	streamed prometheus.Counter
 }
@@ -69,7 +72,7 @@ func New(o Options) (*Gateway, error) {
 	return &Gateway{
 		queue:   newQueue(callsPerPass*runtime.GOMAXPROCS(0), pass),
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
-		answers: newAnswers(), streamed: newStreamed(), voucher: o.Client.Voucher(),
+		answers: newAnswers(), streamed: newStreamed(), voucher: o.Client.Voucher(), clock: rand.Uint32(), started: time.Now(),
 	}, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
@@ -51,14 +52,15 @@ func outgoing(r *http.Request) *http.Request {
 	return out
 }
 
-// vouch tells the servers' logs who has called, and which of their requests are one call.
-func (g *Gateway) vouch(r *http.Request) {
+// vouch tells the servers' logs who has called and when, and which of their requests are one call.
+func (g *Gateway) vouch(r *http.Request, unread time.Duration) {
 	via := extension.Via{Call: rand.Uint64(), Client: g.options.Proxies.Client(r)}
 	if r.Method == http.MethodPost {
 		query, _ := sigv4.ParseQuery(r.URL.RawQuery) // a server refuses a bad query
 		via.Reserves = query.Has(extension.ReserveParam)
 	}
-	r.Header[extension.ViaHeader] = []string{g.voucher.Vouch(via)}
+	values := []string{g.voucher.Vouch(via), extension.FormatBegan(g.clock, time.Since(g.started)-unread)}
+	r.Header[extension.ViaHeader], r.Header[extension.BeganHeader] = values[:1:1], values[1:]
 }
 
 // forwardedProtoHeader gives a server the scheme for the URLs in its answers.

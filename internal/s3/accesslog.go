@@ -6,33 +6,37 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/s3/auth"
 	"baton.example/baton/internal/s3/spec"
 )
 
 // Access is a line of the access log. docs/operate/access-log.md describes its fields.
-// None of them holds the query or a header, where a signature may be.
+// None of them holds the query or a header but traceparent, where a signature may be.
 type Access struct {
-	Time       string   `json:"time"`
-	AccessKey  string   `json:"access_key"`
-	Unverified bool     `json:"unverified,omitempty"`
-	Client     string   `json:"client"`
-	Operation  string   `json:"operation"`
-	Bucket     string   `json:"bucket"`
-	Key        string   `json:"key"`
-	Status     int      `json:"status"`
-	Bytes      int64    `json:"bytes"`
-	RequestID  string   `json:"request_id"`
-	Error      string   `json:"error,omitempty"`
-	Version    string   `json:"version_id,omitempty"`
-	Source     string   `json:"source,omitempty"`
-	Prefix     string   `json:"prefix,omitempty"`
-	Deleted    []string `json:"deleted,omitempty"`
-	Versions   []string `json:"deleted_versions,omitempty"`
-	Failed     []string `json:"failed,omitempty"`
-	Omitted    int      `json:"omitted_keys,omitempty"`
-	Gateway    string   `json:"gateway,omitempty"`
-	Resumed    bool     `json:"resumed,omitempty"`
+	Time        string   `json:"time"`
+	AccessKey   string   `json:"access_key"`
+	Unverified  bool     `json:"unverified,omitempty"`
+	Client      string   `json:"client"`
+	Operation   string   `json:"operation"`
+	Bucket      string   `json:"bucket"`
+	Key         string   `json:"key"`
+	Status      int      `json:"status"`
+	Bytes       int64    `json:"bytes"`
+	RequestID   string   `json:"request_id"`
+	Wait        float64  `json:"wait_ms"`
+	Duration    float64  `json:"duration_ms"`
+	TraceParent string   `json:"traceparent,omitempty"`
+	Error       string   `json:"error,omitempty"`
+	Version     string   `json:"version_id,omitempty"`
+	Source      string   `json:"source,omitempty"`
+	Prefix      string   `json:"prefix,omitempty"`
+	Deleted     []string `json:"deleted,omitempty"`
+	Versions    []string `json:"deleted_versions,omitempty"`
+	Failed      []string `json:"failed,omitempty"`
+	Omitted     int      `json:"omitted_keys,omitempty"`
+	Gateway     string   `json:"gateway,omitempty"`
+	Resumed     bool     `json:"resumed,omitempty"`
 }
 
 // Abridged implements linelog.Abridger. The keys of a DeleteObjects can take megabytes.
@@ -65,8 +69,9 @@ func (q *request) logAccess() {
 	line := &Access{
 		Time:      q.answerDate().Truncate(time.Millisecond).Format(time.RFC3339Nano),
 		AccessKey: q.loggedKey(), Client: q.claim.Sender.Client.String(), Gateway: q.claim.Sender.Gateway,
-		Operation: q.loggedOperation(), Bucket: cut(q.Bucket, maxBucketName), Key: cut(q.Key, spec.MaxKeyBytes),
+		Operation: q.loggedOperation(), Bucket: cut(q.Bucket, maxBucketName), Key: q.loggedFile(),
 		Status: t.Status, Bytes: q.Sent, RequestID: t.id(), Error: t.code,
+		Wait: api.Milliseconds(t.Wait), Duration: api.Milliseconds(q.Watch.Elapsed()), TraceParent: q.traceParent(),
 		Prefix: cut(q.Query.Get("prefix"), spec.MaxKeyBytes), Deleted: t.deleted, Versions: t.versions, Failed: t.undeleted,
 	}
 	line.Unverified = q.access == nil && line.AccessKey != ""
@@ -75,9 +80,6 @@ func (q *request) logAccess() {
 	}
 	if q.R.Method == http.MethodPut || q.R.Method == http.MethodPost {
 		line.Bytes = q.Received
-	}
-	if q.claim.Form != nil {
-		line.Key = cut(q.claim.Form.Fields.Get("Key"), spec.MaxKeyBytes)
 	}
 	if !q.made.IsZero() || q.Query.Has(spec.VersionParam) {
 		asked, _ := q.versionAsked() // what is no version's id is left out

@@ -25,6 +25,11 @@ func startLogged(t *testing.T) (*fixture, func(reply, Access)) {
 		_, err := time.Parse(time.RFC3339, got.Time)
 		f.must(err)
 		want.Time, want.Status, want.RequestID = got.Time, r.status, r.header.Get("X-Amz-Request-Id")
+		if 0 < got.Wait && got.Wait <= got.Duration {
+			want.Wait, want.Duration = got.Wait, got.Duration
+		} else {
+			t.Errorf("the answer began after %v ms, and ended after %v", got.Wait, got.Duration)
+		}
 		if want.Client == "" {
 			want.Client = "127.0.0.1"
 		}

@@ -45,7 +45,7 @@ func (k Kind) String() string {
 type Answer struct {
 	Kind           Kind
 	Status         int
-	Wait           time.Duration // from the request's header to the response's
+	Wait           time.Duration // from the call's arrival, at a gateway if it came through one, to the response's header
 	Queued         time.Duration // the part of that spent waiting for a turn
 	Received, Sent int64         // bytes of the bodies
 }
@@ -53,9 +53,11 @@ type Answer struct {
 // trace is what is noted of a request on its way.
 type trace struct {
 	Answer
-	code  string   // S3's, if the answer is an error
-	cause error    // of that error
-	idHex [16]byte // never changes once begin has returned
+	code  string // S3's, if the answer is an error
+	cause error  // of that error
+	// abandoned says that the client had hung up when the answer began.
+	abandoned bool
+	idHex     [16]byte // never changes once begin has returned
 	// deleted and undeleted are the keys of a DeleteObjects, by their outcome.
 	deleted, undeleted []string
 	versions           []string // that each of deleted has named or made, if any has
@@ -105,13 +107,14 @@ func (q *request) begin() {
 	var id [8]byte
 	binary.BigEndian.PutUint64(id[:], q.claim.Sender.Call)
 	hex.Encode(q.trace.idHex[:], id[:])
-	q.Watch.Began = time.Now()
+	q.startWatch()
 	q.Set("X-Amz-Request-Id", q.trace.id())
 }
 
 // responding is called just before the response's header is sent.
 func (q *request) responding(status int) {
-	q.trace.Status, q.trace.Wait = status, time.Since(q.Watch.Began)
+	q.trace.Status, q.trace.Wait = status, q.Watch.Elapsed()
+	q.trace.abandoned = q.R.Context().Err() != nil
 	// Caches compare this with Last-Modified, and SDKs correct their signatures by it.
 	q.Set("Date", q.answerDate().Format(http.TimeFormat))
 	q.tellTiming()
@@ -129,13 +132,14 @@ func (q *request) end() {
 	t := &q.trace
 	t.Kind, t.Received, t.Sent = q.kind(), q.Received, q.Sent
 	if t.Status == 0 {
-		t.Status, t.Wait = http.StatusInternalServerError, time.Since(q.Watch.Began) // it has panicked
+		t.Status, t.Wait = http.StatusInternalServerError, q.Watch.Elapsed() // it has panicked
 	}
+	q.Watch.Settle(t.Wait)
 	if q.Observe != nil {
-		q.Watch.Settle(t.Wait)
 		t.Queued = q.Watch.Spent(transport.StepQueue)
 		q.Observe(t.Answer)
 	}
+	q.record()
 	q.logAccess()
 	q.logTrouble()
 	if q.Log.Enabled(context.Background(), slog.LevelDebug) {

@@ -99,7 +99,7 @@ func (q *request) logTrouble() {
 	}
 	note("steps", q.Watch.Describe(t.Wait))
 	if q.Delays != nil && line != q.lines.refused {
-		note("waited_for", q.Delays(time.Since(q.Watch.Began)))
+		note("waited_for", q.Delays(q.Watch.Elapsed()))
 	}
 	note("code", t.code)
 	if t.cause != nil && line == q.lines.failed {

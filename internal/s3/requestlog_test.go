@@ -46,7 +46,7 @@ func TestAFloodOfFailuresIsCountedAndHidesNoOtherLine(t *testing.T) {
 func TestOnlyAClientThatAsksIsToldWhereTheTimeWent(t *testing.T) {
 	f := start(t)
 	f.put("k", "x")
-	want := regexp.MustCompile(`^auth;dur=[\d.]+, queue;dur=.*, record;dur=[\d.]+, waited-for;desc="s2 [^"]*"$`)
+	want := regexp.MustCompile(`^gateway;dur=0.00, unread;dur=[\d.]+, auth;dur=[\d.]+, queue;dur=.*, record;dur=[\d.]+, waited-for;desc="s2 [^"]*"$`)
 	if got := f.do(http.MethodGet, "/files/k", "", "Baton-Timing", "true").header.Get("Server-Timing"); !want.MatchString(got) {
 		t.Errorf("the timing is %q", got)
 	}

@@ -40,6 +40,9 @@ func (s *Server) dispatch(req *wire.Request) *wire.Reply {
 	if req.To != 0 && req.To != r.peers.Self {
 		return wire.Fail(errors.New("another server now has this address"))
 	}
+	if req.Activity != nil && s.Activity != nil {
+		return s.Activity.Answer(*req.Activity, r.peers.Totals)
+	}
 	r.peers.Observe(req.From)
 	reply := s.unlessDeposed(func() *wire.Reply {
 		return unlessOlder(r.peers, req.From, func() *wire.Reply { return r.mux.Handle(req) })

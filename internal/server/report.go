@@ -73,8 +73,8 @@ func (s *Server) report(r *running, progressed env.Signal) {
 		if s.Traffic != nil {
 			report.Traffic = s.Traffic()
 		}
-		if s.Timings != nil {
-			report.Timings = s.Timings()
+		if s.Activity != nil {
+			report.Timings = s.Activity.Timings()
 		}
 		asked := s.Runtime.Elapsed()
 		report.Clock, report.Time = config.TimeOf(s.Runtime.Now()), s.clock.Read()

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/activity"
 	"baton.example/baton/internal/server/audit"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/blob/holder"
@@ -65,8 +66,8 @@ type Options struct {
 	Diskless func(error)
 	// Traffic, if set, tells what the front end has lately served, for the controller to show.
 	Traffic func() *wire.Traffic
-	// Timings, if set, tells how quick its peers and disks have lately been, for the same.
-	Timings func() *wire.Timings
+	// Activity, if set, tells how quick its peers and disks have lately been, and answers `baton top` and `baton trace`.
+	Activity *activity.Recorder
 	// Busy, if set, returns the share of its cores that the process has wanted since the last call.
 	Busy func() float64
 	// Spare, if set, lets background work use idle cores. See pace.Pacer.Adapt.

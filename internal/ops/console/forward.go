@@ -56,6 +56,8 @@ func screen(r *wire.Request) (*wire.Request, config.Role, error) {
 		return &wire.Request{Admin: r.Admin, Attachment: r.Attachment}, role, err
 	case r.Ping != nil:
 		return &wire.Request{To: r.To, Ping: &wire.Ping{}}, config.Watch, nil
+	case r.Activity != nil:
+		return &wire.Request{To: r.To, Activity: r.Activity}, config.Watch, nil
 	case r.Tally != nil:
 		return &wire.Request{To: r.To, Tally: r.Tally}, config.Watch, nil
 	case r.Locate != nil, r.HasPieces != nil, r.Audit != nil, r.Cover != nil, r.Retire != nil:
@@ -126,6 +128,9 @@ func (c *Console) forward(w http.ResponseWriter, r *http.Request, v visitor) {
 	if err != nil {
 		fail(w, http.StatusForbidden, err)
 		return
+	}
+	if req.Activity != nil && !v.seesKeys() {
+		req.Activity.Keys = false
 	}
 	var back parcel
 	reply, err := c.deliver(v, req, min(sent.Timeout, maxForwardTimeout))

@@ -14,6 +14,8 @@ func (c *Console) serveTeams(mux *http.ServeMux) {
 		usage, err := v.Usage(r.URL.Query().Get("bucket"))
 		relay(w, usage, err)
 	}))
+	mux.Handle("GET /api/v1/top", c.allow(config.Watch, getTop))
+	mux.Handle("GET /api/v1/trace", c.allow(config.Watch, getTrace))
 	mux.Handle("PUT /api/v1/quotas/{bucket}", c.allow(config.ManageTeams, taking(func(r *http.Request, v visitor, limits quotaForm) (*api.Quota, error) {
 		return v.SetQuota(api.SetQuota{Bucket: r.PathValue("bucket"), Bytes: limits.MaxBytes, Files: limits.MaxFiles})
 	})))

@@ -60,7 +60,7 @@ func (m *Monitor) Requests() *Requests {
 	}
 	for kind := range s3.Kinds {
 		r.waits[kind] = prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "baton_s3_wait_seconds", Help: "From the header of an S3 request to the header of its response.",
+			Name: "baton_s3_wait_seconds", Help: "From the arrival of an S3 call, at its gateway or in the socket, to the header of its response.",
 			ConstLabels: prometheus.Labels{"operation": kind.String()}, Buckets: bounds,
 		})
 		m.registry.MustRegister(r.waits[kind])

@@ -63,7 +63,12 @@ func slowFrom(timings []time.Duration, slack time.Duration) time.Duration {
 	if len(timings) == 0 {
 		return 0
 	}
-	return slack + slowerBy*slices.Sorted(slices.Values(timings))[(len(timings)-1)/2]
+	return slack + slowerBy*median(timings)
+}
+
+// median takes the lower of two, so that half of the servers can be slow.
+func median(timings []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(timings))[(len(timings)-1)/2]
 }
 
 // JudgePaces takes the timings of the servers that are up, which are nil for a server that has told none.

@@ -6,6 +6,8 @@ import (
 	"baton.example/baton/internal/proto/config"
 )
 
+//msgp:vartuple Load PeerCalls Step
+
 // Timings are what a server has measured in the last few seconds. They are only shown to operators, and decide nothing.
 type Timings struct {
 	// Late is how long its timers were overdue, which is time in which the process did not run.
@@ -65,7 +67,7 @@ type ActivityReply struct {
 type Load struct {
 	Bucket, Key           string
 	Calls, Bytes, Refused int64
-	// Waits counts the calls by their WaitClass.
+	// Waits counts the calls by WaitBound.
 	Waits [waitClasses]uint32
 }
 
@@ -80,6 +82,7 @@ type PeerCalls struct {
 // TracedCall is the account of one S3 call.
 type TracedCall struct {
 	Began                  config.Time
+	Server                 string `msg:"-"` // set by whoever has asked
 	RequestID, TraceParent string
 	Operation, Bucket, Key string
 	Status                 int

@@ -452,24 +452,13 @@ func (z DiskSync) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Bucket"
-	o = append(o, 0x86, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Bucket)
-	// string "Key"
-	o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 	o = msgp.AppendString(o, z.Key)
-	// string "Calls"
-	o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
 	o = msgp.AppendInt64(o, z.Calls)
-	// string "Bytes"
-	o = append(o, 0xa5, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.Bytes)
-	// string "Refused"
-	o = append(o, 0xa7, 0x52, 0x65, 0x66, 0x75, 0x73, 0x65, 0x64)
 	o = msgp.AppendInt64(o, z.Refused)
-	// string "Waits"
-	o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(waitClasses))
 	for za0001 := range z.Waits {
 		o = msgp.AppendUint32(o, z.Waits[za0001])
@@ -479,75 +468,74 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > zf88ce922limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+		z.Bucket, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Bucket")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "Bucket":
-			z.Bucket, bts, err = msgp.ReadStringBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Calls, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Calls")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Refused, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waits")
+			return
+		}
+		if zb0002 != uint32(waitClasses) {
+			err = msgp.ArrayError{Wanted: uint32(waitClasses), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Waits {
+			z.Waits[za0001], bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Bucket")
+				err = msgp.WrapError(err, "Waits", za0001)
 				return
 			}
-		case "Key":
-			z.Key, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Key")
-				return
-			}
-		case "Calls":
-			z.Calls, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Calls")
-				return
-			}
-		case "Bytes":
-			z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Bytes")
-				return
-			}
-		case "Refused":
-			z.Refused, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Refused")
-				return
-			}
-		case "Waits":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Waits")
-				return
-			}
-			if zb0002 != uint32(waitClasses) {
-				err = msgp.ArrayError{Wanted: uint32(waitClasses), Got: zb0002}
-				return
-			}
-			for za0001 := range z.Waits {
-				z.Waits[za0001], bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Waits", za0001)
-					return
-				}
-			}
-		default:
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -561,80 +549,68 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 1 + 7 + msgp.StringPrefixSize + len(z.Bucket) + 4 + msgp.StringPrefixSize + len(z.Key) + 6 + msgp.Int64Size + 6 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize + (waitClasses * (msgp.Uint32Size))
+	s = 1 + msgp.StringPrefixSize + len(z.Bucket) + msgp.StringPrefixSize + len(z.Key) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (waitClasses * (msgp.Uint32Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PeerCalls) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "To"
-	o = append(o, 0x84, 0xa2, 0x54, 0x6f)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.To.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
 		return
 	}
-	// string "Errand"
-	o = append(o, 0xa6, 0x45, 0x72, 0x72, 0x61, 0x6e, 0x64)
 	o = msgp.AppendUint8(o, z.Errand)
-	// string "Calls"
-	o = append(o, 0xa5, 0x43, 0x61, 0x6c, 0x6c, 0x73)
 	o = msgp.AppendInt64(o, z.Calls)
-	// string "Took"
-	o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
 	o = msgp.AppendDuration(o, z.Took)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *PeerCalls) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > zf88ce922limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+		bts, err = z.To.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "To")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "To":
-			bts, err = z.To.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "To")
-				return
-			}
-		case "Errand":
-			z.Errand, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Errand")
-				return
-			}
-		case "Calls":
-			z.Calls, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Calls")
-				return
-			}
-		case "Took":
-			z.Took, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Took")
-				return
-			}
-		default:
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Errand, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Errand")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Calls, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Calls")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Took, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -648,7 +624,7 @@ func (z *PeerCalls) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PeerCalls) Msgsize() (s int) {
-	s = 1 + 3 + z.To.Msgsize() + 7 + msgp.Uint8Size + 6 + msgp.Int64Size + 5 + msgp.DurationSize
+	s = 1 + z.To.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.DurationSize
 	return
 }
 
@@ -724,51 +700,39 @@ func (z *RoundTrip) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Name"
-	o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Name)
-	// string "Took"
-	o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
 	o = msgp.AppendDuration(o, z.Took)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 > zf88ce922limitMaps {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Name")
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "Name":
-			z.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name")
-				return
-			}
-		case "Took":
-			z.Took, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Took")
-				return
-			}
-		default:
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Took, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Took")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -782,7 +746,7 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Step) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.DurationSize
 	return
 }
 
@@ -1040,12 +1004,9 @@ func (z *TracedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa5, 0x53, 0x74, 0x65, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Steps)))
 	for za0001 := range z.Steps {
-		// map header, size 2
-		// string "Name"
-		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		// array header, size 2
+		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.Steps[za0001].Name)
-		// string "Took"
-		o = append(o, 0xa4, 0x54, 0x6f, 0x6f, 0x6b)
 		o = msgp.AppendDuration(o, z.Steps[za0001].Took)
 	}
 	// string "WaitedFor"
@@ -1157,39 +1118,32 @@ func (z *TracedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			for za0001 := range z.Steps {
 				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Steps", za0001)
 					return
 				}
-				if zb0003 > zf88ce922limitMaps {
-					err = msgp.ErrLimitExceeded
-					return
-				}
 				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
+					z.Steps[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Steps", za0001)
+						err = msgp.WrapError(err, "Steps", za0001, "Name")
 						return
 					}
-					switch msgp.UnsafeString(field) {
-					case "Name":
-						z.Steps[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Steps", za0001, "Name")
-							return
-						}
-					case "Took":
-						z.Steps[za0001].Took, bts, err = msgp.ReadDurationBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Steps", za0001, "Took")
-							return
-						}
-					default:
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					z.Steps[za0001].Took, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Steps", za0001, "Took")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Steps", za0001)
+							err = msgp.WrapError(err)
 							return
 						}
 					}
@@ -1234,7 +1188,7 @@ func (z *TracedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *TracedCall) Msgsize() (s int) {
 	s = 1 + 6 + z.Began.Msgsize() + 10 + msgp.StringPrefixSize + len(z.RequestID) + 12 + msgp.StringPrefixSize + len(z.TraceParent) + 10 + msgp.StringPrefixSize + len(z.Operation) + 7 + msgp.StringPrefixSize + len(z.Bucket) + 4 + msgp.StringPrefixSize + len(z.Key) + 7 + msgp.IntSize + 5 + msgp.StringPrefixSize + len(z.Code) + 10 + msgp.BoolSize + 5 + msgp.DurationSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Steps {
-		s += 1 + 5 + msgp.StringPrefixSize + len(z.Steps[za0001].Name) + 5 + msgp.DurationSize
+		s += 1 + msgp.StringPrefixSize + len(z.Steps[za0001].Name) + msgp.DurationSize
 	}
 	s += 10 + msgp.ArrayHeaderSize
 	for za0002 := range z.WaitedFor {

@@ -88,6 +88,9 @@ func (x *Exchange) Arrival() *arrival.Request {
 	return x.arrival
 }
 
+// Unread returns how long the bytes that were last read had lain in the socket.
+func (x *Exchange) Unread() time.Duration { return arrival.LayUnread(x.conn) }
+
 // Header returns a request header by its canonical name. Repeats are joined, so that none is overlooked.
 func (x *Exchange) Header(name string) string { return strings.Join(x.R.Header[name], ",") }
 

@@ -11,23 +11,39 @@ type Step int
 
 // The steps, and their number.
 const (
-	StepAuth   Step = iota // the signature, and the config by which the key is judged
-	StepQueue              // the wait for a turn
-	StepClient             // the wait for the body
-	StepBytes              // storing a file's bytes, or fetching the first of them
-	StepRecord             // queries and commits, and whatever else the operation does
+	StepGateway Step = iota // from the call's arrival at a gateway: its reservation, earlier attempts, and the way here
+	StepUnread              // in this server's socket
+	StepAuth                // the signature, and the config by which the key is judged
+	StepQueue               // the wait for a turn
+	StepClient              // the wait for the body
+	StepBytes               // storing a file's bytes, or fetching the first of them
+	StepRecord              // queries and commits, and whatever else the operation does
 	Steps
 )
 
-func (s Step) String() string { return [Steps]string{"auth", "queue", "client", "bytes", "record"}[s] }
+func (s Step) String() string {
+	return [Steps]string{"gateway", "unread", "auth", "queue", "client", "bytes", "record"}[s]
+}
 
 // Stopwatch shares out a request's time among its steps. A copy runs on several tasks, hence the atomics.
 type Stopwatch struct {
-	Began   time.Time
+	Began   time.Time     // when this process saw the request
+	before  time.Duration // what the client had waited by then
 	spent   [Steps]atomic.Int64
 	counted atomic.Int64 // the sum of those
 	current atomic.Int32 // the step under way
 }
+
+// Start takes the first two steps, which have passed.
+func (s *Stopwatch) Start(now time.Time, atGateway, unread time.Duration) {
+	s.Began, s.before = now, atGateway+unread
+	s.add(StepGateway, atGateway)
+	s.add(StepUnread, unread)
+	s.current.Store(int32(StepAuth))
+}
+
+// Elapsed returns the client's whole wait so far.
+func (s *Stopwatch) Elapsed() time.Duration { return s.before + time.Since(s.Began) }
 
 func (s *Stopwatch) add(to Step, d time.Duration) {
 	s.spent[to].Add(int64(d))
@@ -41,7 +57,7 @@ func (s *Stopwatch) Settle(total time.Duration) {
 
 // Enter ends the current step.
 func (s *Stopwatch) Enter(next Step) {
-	s.Settle(time.Since(s.Began))
+	s.Settle(s.Elapsed())
 	s.current.Store(int32(next))
 }
 

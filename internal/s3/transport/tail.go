@@ -24,6 +24,7 @@ func (x *Exchange) CutTail(hidden int64) {
 		r.Body = io.NopCloser(io.LimitReader(whole, r.ContentLength))
 		x.tail = func() ([]byte, error) {
 			x.R.Body = whole
+			defer func(received int64) { x.Received = received }(x.Received) // the tail is the gateway's, and not the client's
 			return io.ReadAll(x)
 		}
 	}

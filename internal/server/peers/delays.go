@@ -16,15 +16,19 @@ const (
 	namedDelays = 4
 )
 
-// Delays names the servers that this one has waited for within the last span, the slowest first. It is for the log of a slow
-// request. Calls are not traced to requests, so it may also name a server that held up only others.
-func (p *Peers) Delays(span time.Duration) string {
-	type found struct {
-		took  time.Duration
-		words string
+type delay struct {
+	server string
+	errand wire.Errand
+	took   time.Duration
+}
+
+// delays returns the longest calls of the last span that can explain a wait, the slowest first. Calls are not traced
+// to requests, so it may also name a server that held up only others.
+func (p *Peers) delays(span, wait time.Duration) (all []delay) {
+	if wait < longCall {
+		return nil
 	}
-	var all []found
-	now, cfg := p.Runtime.Elapsed(), p.Newest.Current()
+	now, cfg, least := p.Runtime.Elapsed(), p.Newest.Current(), max(longCall, min(wait/4, 10*longCall))
 	p.mu.Lock()
 	for id, k := range p.known {
 		for e := wire.ReadingRecords; e <= wire.WritingBytes; e++ {
@@ -32,16 +36,33 @@ func (p *Peers) Delays(span time.Duration) string {
 			if d.ended >= now-span {
 				took = max(took, d.took)
 			}
-			if server := cfg.Server(id); server != nil && took >= max(longCall, min(span/4, 10*longCall)) {
-				all = append(all, found{took, fmt.Sprintf("%s %v %v", server.Name, took.Round(time.Millisecond), e)})
+			if took >= least && cfg.Server(id) != nil {
+				all = append(all, delay{cfg.Server(id).Name, e, took})
 			}
 		}
 	}
 	p.mu.Unlock()
-	slices.SortFunc(all, func(a, b found) int { return cmp.Or(cmp.Compare(b.took, a.took), cmp.Compare(a.words, b.words)) })
+	slices.SortFunc(all, func(a, b delay) int {
+		return cmp.Or(cmp.Compare(b.took, a.took), cmp.Compare(a.server, b.server), cmp.Compare(a.errand, b.errand))
+	})
+	return all[:min(len(all), namedDelays)]
+}
+
+// Delays describes the servers that this one has waited for within the last span. It is for the log of a slow request.
+func (p *Peers) Delays(span time.Duration) string {
 	var words []string
-	for _, f := range all[:min(len(all), namedDelays)] {
-		words = append(words, f.words)
+	for _, d := range p.delays(span, span) {
+		words = append(words, fmt.Sprintf("%s %v %v", d.server, d.took.Round(time.Millisecond), d.errand))
 	}
 	return strings.Join(words, ", ")
+}
+
+// WaitedFor names the servers that may have caused a wait within the last span.
+func (p *Peers) WaitedFor(span, wait time.Duration) (names []string) {
+	for _, d := range p.delays(span, wait) {
+		if !slices.Contains(names, d.server) {
+			names = append(names, d.server)
+		}
+	}
+	return names
 }

@@ -34,6 +34,9 @@ type calls struct {
 	probed  time.Duration // when the last one failed, or a probe was sent
 	// took and ended describe the last long call.
 	took, ended time.Duration
+	// count and total cover all that were useful or have failed.
+	count int64
+	total time.Duration
 }
 
 // silentFor is how long the calls that are under way have gone without any answer.
@@ -96,6 +99,9 @@ func (c *calls) end(began, now time.Duration, result outcome) {
 	case failed:
 		c.probed = now
 	case alive:
+	}
+	if result == useful || result == failed {
+		c.count, c.total = c.count+1, c.total+now-began
 	}
 	if now-began >= longCall {
 		c.took, c.ended = now-began, now

@@ -42,3 +42,17 @@ func (p *Peers) Summaries() (all []Summary) {
 }
 
 func (c *calls) failing(now time.Duration) bool { return c.failed || c.silentFor(now) > hungAfter }
+
+// Totals returns all the calls that this server has made to others, of the errands that clients wait for.
+func (p *Peers) Totals() (all []wire.PeerCalls) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, k := range p.known {
+		for e := wire.ReadingRecords; e <= wire.WritingBytes; e++ {
+			if c := &k.calls[e]; c.count > 0 && id != p.Self {
+				all = append(all, wire.PeerCalls{To: id, Errand: uint8(e), Calls: c.count, Took: c.total})
+			}
+		}
+	}
+	return all
+}

@@ -40,7 +40,7 @@ type Request struct {
 // Watch follows a request that this process first saw at some time. length is that of its body, or -1.
 // The caller must call Stop.
 func Watch(conn net.Conn, seen time.Time, length int64) *Request {
-	r := &Request{conn: conn, Began: time.Now().Add(-max(layUnread(conn), time.Since(seen)))}
+	r := &Request{conn: conn, Began: time.Now().Add(-max(LayUnread(conn), time.Since(seen)))}
 	if length < 0 || length > smallBody {
 		r.holdup = newHoldup(r.Began)
 	}
@@ -56,7 +56,7 @@ func (r *Request) ReadBody(body io.Reader, p []byte) (int, error) {
 	switch {
 	case n == 0:
 	case r.holdup == nil:
-		r.lasted.Store(int64(max(time.Since(r.Began)-layUnread(r.conn), 0)))
+		r.lasted.Store(int64(max(time.Since(r.Began)-LayUnread(r.conn), 0)))
 	default:
 		r.lasted.Store(int64(r.holdup.lastRead().Sub(r.Began)))
 	}
@@ -121,8 +121,8 @@ func control(conn net.Conn, f func(fd uintptr)) error {
 	return raw.Control(f)
 }
 
-// layUnread returns how long ago the bytes that were last read may have come.
-func layUnread(conn net.Conn) time.Duration {
+// LayUnread returns how long ago the bytes that were last read may have come.
+func LayUnread(conn net.Conn) time.Duration {
 	c := dated(conn)
 	if c == nil {
 		return 0

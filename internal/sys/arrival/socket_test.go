@@ -39,14 +39,14 @@ func TestARequestThatLayInItsSocketDatesFromThenThoughMoreHasCome(t *testing.T) 
 	pass(client, conn, pause)
 	conn.(*cork.Conn).Conn.(*datedConn).read = time.Now().Add(time.Hour) // however slow this test is, no lull comes between
 	pass(client, conn, 0)
-	if got := layUnread(conn); got < pause-3*kernelTick {
+	if got := LayUnread(conn); got < pause-3*kernelTick {
 		t.Errorf("it counts as %v old, and so replaces what was saved in the pause", got)
 	}
 	pass(conn, client, 0)
 	answered := time.Now()
 	conn.(*cork.Conn).Conn.(*datedConn).read = answered
 	pass(client, conn, 2*lull)
-	if got := layUnread(conn); got > time.Since(answered)+kernelTick {
+	if got := LayUnread(conn); got > time.Since(answered)+kernelTick {
 		t.Errorf("the connection's next request counts as %v old", got)
 	}
 }
@@ -87,7 +87,7 @@ func TestAPauseJustAfterAHeaderIsReadMakesNoBodyYoung(t *testing.T) {
 	must(client.Write([]byte("h")))
 	must(conn.Read(make([]byte, 1)))
 	must(conn.Read(make([]byte, 1)))
-	if got := layUnread(conn); got < pause-3*kernelTick {
+	if got := LayUnread(conn); got < pause-3*kernelTick {
 		t.Errorf("the body counts as %v old, and so replaces what was saved in the pause", got)
 	}
 }

@@ -34,7 +34,6 @@ const columns = [
   {name: 'Requests/s', number: true, rank: s => s.rate, cell: whileUp(s => count(s.rate))},
   {name: 'p99', number: true, rank: s => s.p99_ns, cell: s => s.rate ? brief(s.p99_ns / 1e6) : '–'},
   {name: 'Round trip', number: true, rank: s => s.round_trip_ns, cell: s => timing(s.round_trip_ns)},
-  {name: 'Sync', number: true, rank: s => s.sync_ns, cell: s => timing(s.sync_ns)},
   {name: 'Disk', rank: diskShare, cell: s => gauge(segment(diskShare(s) > fullDisk ? 'failed' : '', diskShare(s)), bytes(s.used_bytes))},
   {name: 'Clock', rank: s => Math.abs(s.clock_offset_ns), cell: whileUp(clockCell)},
 ];
@@ -77,7 +76,7 @@ export class Servers {
     const rows = found.sort((a, b) => rank(b) - rank(a)).slice(0, mostRows).map(s => {
       const row = el('tr', '', ...columns.map(c => el('td', c.number && 'number', c.cell(s, widest))));
       const disks = (s.disks ?? []).map(d => `${d.dir}: ${d.problem ?? `${bytes(d.room_bytes)} of room`}`);
-      row.title = [s.endpoint, `Build ${s.build}`, `${bytes(s.free_bytes)} free`, ...disks].join('\n');
+      row.title = [s.endpoint, `Build ${s.build}`, `${bytes(s.free_bytes)} free`, `Sync: ${timing(s.sync_ns)}`, ...disks].join('\n');
       return row;
     });
     for (const column of columns) column.header.ariaSort = column === this.#sortedBy ? 'descending' : null;
