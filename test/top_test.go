@@ -110,17 +110,25 @@ func TestACallsAccountCoversItsWholeWait(t *testing.T) {
 	c := startCluster(t, local.Options{Servers: 3, Skew: 2 * time.Second, AccessLog: true})
 	gateway := c.addGateway()
 	for i, want := range []struct {
-		door, step string
-		paused     []string
-	}{{"s1", "unread", []string{"s1"}}, {"s1", "", []string{"s2", "s3"}}, {gateway, "gateway", []string{"s2", "s3"}}} {
+		operation, door, step string
+		paused                []string
+	}{
+		{"PutObject", "s1", "unread", []string{"s1"}},
+		{"PutObject", "s1", "", []string{"s2", "s3"}},
+		{"PutObject", gateway, "gateway", []string{"s2", "s3"}},
+		{"GetObject", gateway, "gateway", []string{"s1", "s2", "s3"}},
+	} {
 		var found api.TracedCall
 		// On a crowded machine a call can miss the pause, or lose time in the client.
 		c.eventually(func() error {
 			bucket := fmt.Sprint("ink-", i, "-", time.Now().UnixMilli()) // so that no earlier call is in its trace
-			if err := errors.Join(c.user("s1").createBucket(bucket), c.user(want.door).put(bucket, "warm", content(1, 100_000))); err != nil {
+			if err := errors.Join(c.user("s1").createBucket(bucket), c.user(want.door).put(bucket, "slow", content(1, 100_000))); err != nil {
 				return err
 			}
 			request := c.signed(want.door, http.MethodPut, bucket+"/slow", strings.NewReader(strings.Repeat("x", 100_000)))
+			if want.operation == "GetObject" {
+				request = c.signed(want.door, http.MethodGet, bucket+"/slow", nil)
+			}
 			request.Header.Set("Traceparent", parent)
 			must(t, c.Pause(want.paused...))
 			var resuming sync.WaitGroup
@@ -135,7 +143,9 @@ func TestACallsAccountCoversItsWholeWait(t *testing.T) {
 			took := api.Milliseconds(time.Since(began))
 			resuming.Wait()
 			calls := ask[[]api.TracedCall](c, "trace", "--bucket", bucket, "--over", "300ms")
-			i := slices.IndexFunc(calls, func(call api.TracedCall) bool { return call.Status == http.StatusOK && call.Key == "slow" })
+			i := slices.IndexFunc(calls, func(call api.TracedCall) bool {
+				return call.Status == http.StatusOK && call.Key == "slow" && !call.Abandoned
+			})
 			if i < 0 {
 				return fmt.Errorf("a call got %d after %.0f ms, and the trace is %+v", status, took, calls)
 			}
@@ -144,7 +154,7 @@ func TestACallsAccountCoversItsWholeWait(t *testing.T) {
 			if want.step == "" {
 				explained = slices.Contains(found.WaitedFor, "s2") || slices.Contains(found.WaitedFor, "s3")
 			}
-			if !explained || found.Wait < 0.8*took || found.Wait > 1.1*took || found.TraceParent != parent || found.Operation != "PutObject" {
+			if !explained || found.Wait < 0.8*took || found.Wait > 1.1*took || found.TraceParent != parent || found.Operation != want.operation {
 				return fmt.Errorf("a call through %s took %.0f ms, and its account is %+v", want.door, took, found)
 			}
 			return nil

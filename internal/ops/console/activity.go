@@ -53,7 +53,8 @@ func getTrace(w http.ResponseWriter, r *http.Request, v visitor) {
 	if !ok {
 		return
 	}
-	calls, gaps, err := []api.TracedCall{}, "", error(nil)
+	calls, gaps := []api.TracedCall{}, ""
+	var err error
 	if span == 0 {
 		calls, gaps, err = v.Trace(q)
 	} else {

@@ -9,7 +9,10 @@ import (
 )
 
 // DefaultRows and MaxRows are for the lists of `baton top` and `baton trace`.
-const DefaultRows, MaxRows = 20, 1000
+const (
+	DefaultRows = 20
+	MaxRows     = 1000
+)
 
 // LongestReading bounds the span of a reading of `baton top`.
 const LongestReading = 30 * time.Minute

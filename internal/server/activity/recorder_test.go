@@ -111,8 +111,8 @@ func TestATapListsEachCallOnceUntilItsLeaseEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, asked := NewRecorder(env.Real(0), nil), wire.Activity{Tap: 100, Lease: time.Minute, Bucket: "ink", Over: 2 * ms, Most: 3}
 		ask(r, asked)
-		for wait := range 7 * ms / ms {
-			note(r, Call{Bucket: "ink", Wait: wait * ms})
+		for wait := time.Duration(0); wait < 7*ms; wait += ms {
+			note(r, Call{Bucket: "ink", Wait: wait})
 			note(r, Call{Bucket: "oil", Wait: time.Second})
 		}
 		time.Sleep(time.Second)
