@@ -263,13 +263,14 @@ func (u unreadable) Original(v record.VersionRef, unless record.Source) (*remote
 	return original, err
 }
 
+// Tags never go back, so a version whose tags the new source lacks is cleared and copied again.
 func TestNoVersionIsClearedThatCannotBeCopiedAgain(t *testing.T) {
 	scriptTwoSites(t, true, func(s twoSites) {
-		s.put()
-		s.put()
-		s.must(errors.Join(s.copyNow(), s.loseARow()))
-		before := s.view(s.to)
-		err := standby.Attempt{Sites: unreadable{s.steadyWorker()}, Runtime: s.outside, HasLost: true}.Copy()
+		first, _ := s.put(), s.put()
+		s.must(errors.Join(s.copyNow(), s.retag(s.from, first)))
+		s.turnRound()
+		before, released := s.view(s.to), func(*record.Record) bool { return true }
+		err := standby.Attempt{Sites: unreadable{s.steadyWorker()}, Runtime: s.outside, HasLost: true, Release: released}.Copy()
 		if after := s.view(s.to); !errors.Is(err, object.ErrLost) || !slices.Equal(before, after) {
 			s.to.failf(Standby, "the only copy is gone: the standby has %q (error %v)", after, err)
 		}
