@@ -230,3 +230,5 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [A writer keeps a copy itself](a-writer-keeps-a-copy.md)
 - [A gateway's reads share connections](shared-connections.md)
 - [A bound on a versioned key's line](a-bound-on-a-keys-line.md)
+- [Talking only to the last release](talking-only-to-the-last-release.md)
+- [Keeping zones apart](keeping-zones-apart.md)

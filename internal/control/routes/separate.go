@@ -55,7 +55,8 @@ func (d *Draft) separate() {
 		}
 		p := d.routeItem(r, start)
 		p.Need.Leave = kept
-		if before := p.Owners; d.moveApart(layout, zones, p) {
+		before := p.Owners
+		if d.moveApart(layout, zones, p) {
 			d.reschedule(r, append(stepsOf(r), step{config.Planned{Start: start, Owners: p.Owners}, before}))
 		}
 	}
