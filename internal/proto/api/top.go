@@ -187,7 +187,8 @@ func judgeLinks(servers []Server, answers []*wire.ActivityReply, paces map[confi
 	means, usual := map[target][]time.Duration{}, map[target]time.Duration{}
 	eachMean(func(_ string, t target, _ int64, mean time.Duration) { means[t] = append(means[t], mean) })
 	for t, all := range means {
-		if usual[t] = median(all); waits[t.to] != nil {
+		usual[t] = median(all)
+		if waits[t.to] != nil {
 			waits[t.to][t.errand.String()] = Milliseconds(usual[t])
 		}
 	}

@@ -131,7 +131,8 @@ func TestASlowServerAloneIsNamedWithinTenSecondsAndThenCleared(t *testing.T) {
 					if second >= 10 && got[2] == cause {
 						named++
 					}
-					if delete(got, 2); len(got) > 0 || second == 10 && named == 0 {
+					delete(got, 2)
+					if len(got) > 0 || second == 10 && named == 0 {
 						t.Fatalf("%d servers, %d s after s2's %s has slowed: %v", servers, second, cause, slow())
 					}
 				}

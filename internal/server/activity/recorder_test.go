@@ -128,7 +128,8 @@ func TestATapListsEachCallOnceUntilItsLeaseEnds(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
-		if note(r, Call{}); len(r.taps) > 0 {
+		note(r, Call{})
+		if len(r.taps) > 0 {
 			t.Errorf("%d taps have outlived their leases", len(r.taps))
 		}
 	})
