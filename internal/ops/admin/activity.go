@@ -144,7 +144,8 @@ func (c *Client) FollowCalls(ctx context.Context, q api.ActivityQuery, show func
 		return err
 	}
 	for listed := c.rt.Elapsed(); asked.Lease > 0; {
-		if c.rest(ctx, tracePoll); ctx.Err() != nil {
+		c.rest(ctx, tracePoll)
+		if ctx.Err() != nil {
 			asked.Lease = 0
 		} else if c.rt.Elapsed()-listed >= rosterEvery {
 			newer, _ := c.pollStatus() // without a controller, the old list will do

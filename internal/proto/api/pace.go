@@ -46,7 +46,8 @@ type Pace struct {
 
 // Why is for a Pace that is Slow.
 func (p Pace) Why() string {
-	switch wait := p.RoundTrip.Round(time.Millisecond); p.Cause {
+	wait := p.RoundTrip.Round(time.Millisecond)
+	switch p.Cause {
 	case SlowCPU:
 		return fmt.Sprintf("its process is not running all the time, and its peers wait %v for any answer", wait)
 	case SlowLink:
