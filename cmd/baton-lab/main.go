@@ -11,6 +11,7 @@ import (
 
 	"baton.example/baton/cmd/baton-lab/compare"
 	"baton.example/baton/cmd/baton-lab/fleet"
+	"baton.example/baton/cmd/baton-lab/large"
 	"baton.example/baton/cmd/baton-lab/scale"
 	"baton.example/baton/cmd/baton-lab/slow"
 	"baton.example/baton/cmd/baton-lab/twosites"
@@ -26,7 +27,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		untilSignal(fleet.Command()), untilSignal(compare.Command()),
+		untilSignal(fleet.Command()), untilSignal(large.Command()), untilSignal(compare.Command()),
 		untilSignal(startCommand()), untilSignal(stormsCommand()), untilSignal(refillCommand()),
 		untilSignal(standInsCommand()), untilSignal(starveCommand()), untilSignal(recordsCommand()), untilSignal(twosites.Command(program())),
 		untilSignal(codingCommand()), untilSignal(codedReadsCommand()), scale.Command(), slow.Command(), uploads.Command())

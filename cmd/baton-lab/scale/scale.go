@@ -11,6 +11,6 @@ import (
 func Command() *cobra.Command {
 	root := &cobra.Command{Use: "scale", Short: "Measure a large Baton cluster"}
 	root.PersistentFlags().String("cluster", os.Getenv("BATON_CLUSTER"), "the cluster.json `file` (default $BATON_CLUSTER)")
-	root.AddCommand(fillCommand(), readCommand(), spreadCommand())
+	root.AddCommand(spreadCommand())
 	return root
 }

@@ -71,7 +71,7 @@ func (b *Bench) Written() int64 { return b.written.Load() }
 func (b *Bench) now() time.Duration { return time.Since(b.epoch) }
 
 func (b *Bench) key(id keyID) history.Key {
-	return history.Key{Bucket: b.bucketNames[id.bucket], Name: id.name(b.prefix)}
+	return history.Key{Bucket: b.bucketNames[id.bucket], Name: id.name(b.prefixOf(id))}
 }
 
 // Progress is told that done of total steps are done. Several goroutines may call it at once. It may be nil.

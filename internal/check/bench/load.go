@@ -276,15 +276,13 @@ func (w *worker) mixed(due time.Duration) {
 	case x < mix.Puts+mix.Deletes:
 		c, err = classDelete, w.delete(w.pickKey())
 	case x < mix.Puts+mix.Deletes+mix.Heads:
-		c = classHead
-		_, err = w.read(history.Head, w.pickKey())
+		c, err = classHead, w.head()
 	case x < mix.Puts+mix.Deletes+mix.Heads+mix.Lists:
 		c = classList
 		from := w.key(w.pickKey())
 		_, err = w.list(from.Bucket, w.prefix+string(sharedKeys), from.Name, listLimit)
 	case mix.ColdGets > 0 && w.rng.Float64() < mix.ColdGets:
-		c = classColdGet
-		_, err = w.read(history.Get, w.pickColdKey())
+		c, err = classColdGet, w.coldGet()
 	case mix.HotGets > 0 && w.rng.Float64() < mix.HotGets:
 		c = classHotGet
 		_, err = w.read(history.Get, hotKey)

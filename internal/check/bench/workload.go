@@ -40,6 +40,9 @@ type Workload struct {
 	// RecentFiles, if not zero, take the place of each bucket's Keys: PUTs replace them in turn, and other calls pick evenly.
 	// They and the cold files then lie in the buckets by Zipf, and buckets that get none are left alone.
 	RecentFiles int
+	// Filled, if set, are files that the buckets have already. Cold GETs then go to those, and so does that share of the HEADs.
+	// Cold files and new keys get names that lie at random among them.
+	Filled *Filled
 
 	// Versioning enables that in the buckets. With KeepVersions, a lifecycle rule keeps so many noncurrent ones.
 	// Without, clients remove a few, and all the rest must be there in the end.
@@ -97,6 +100,8 @@ func (w Workload) Validate() error {
 		return errors.New("cold GETs and PUTs need some cold files")
 	case w.RecentFiles > 0 && w.NewKeys+w.HotGets+w.HotPuts+float64(w.Swappers+w.Editing) > 0:
 		return errors.New("recent files cannot be combined with new keys, a hot key or swappers")
+	case w.Filled != nil && w.ColdGets > 0 && (w.Size != w.Filled.Size || w.Tail != w.Filled.Tail):
+		return fmt.Errorf("the filled files were made with a size of %d and a tail of %v", w.Filled.Size, w.Filled.Tail)
 	case min(w.Tricklers, w.Swappers) < 0 || max(w.Tricklers, w.Swappers) > maxInFlight || w.TrickleFor <= 0:
 		return errors.New("tricklers and swappers must each be from 0 to 4096, and a trickle must take some time")
 	}

@@ -18,10 +18,11 @@ import (
 const leastMemTableBytes = 2 << 20
 
 type pebbleIndex struct {
-	db    *pebble.DB
-	files *indexFiles
-	dir   string
-	log   *slog.Logger
+	db      *pebble.DB
+	options *pebble.Options
+	files   *indexFiles
+	dir     string
+	log     *slog.Logger
 	// manifest is the number of the manifest that a restart would read.
 	manifest *atomic.Uint64
 	// open is read-locked by every call in progress, and locked for good by Close: Pebble panics on use after that.
@@ -42,7 +43,7 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 	}
 	manifest := new(atomic.Uint64)
 	o := &pebble.Options{
-		FS:                  reportingFS{guarded, fatal},
+		FS:                  &reportingFS{guarded, fatal}, // Ingest compares it
 		MaxOpenFiles:        CachedFiles(),
 		DisableWAL:          true,
 		FormatMajorVersion:  pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
@@ -77,7 +78,7 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 	if err := writeStamp(guarded, dir); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &pebbleIndex{db: db, files: guarded, dir: dir, log: log, manifest: manifest}, nil
+	return &pebbleIndex{db: db, options: o, files: guarded, dir: dir, log: log, manifest: manifest}, nil
 }
 
 func (p *pebbleIndex) whileOpen(f func() error) error {

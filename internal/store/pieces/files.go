@@ -113,10 +113,7 @@ func (d *dataFiles) open(dir disk.FS, capacity int64) error {
 
 func (d *dataFiles) close() (err error) {
 	for _, f := range d.files {
-		err = errors.Join(err, f.Close())
-		if f.direct != nil { // Preload reads nothing
-			err = errors.Join(err, f.direct.Close())
-		}
+		err = errors.Join(err, f.Close(), f.direct.Close())
 	}
 	return err
 }
