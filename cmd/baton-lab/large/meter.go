@@ -58,7 +58,8 @@ func (r *run) startMeter(ctx context.Context, step string) (stop func() string) 
 				if files[i].read(metrics, "baton_records_files") >= leastCopied {
 					copying[i] += time.Since(last)
 				}
-				if last = time.Now(); !more {
+				last = time.Now()
+				if !more {
 					return
 				}
 			}

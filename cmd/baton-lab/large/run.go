@@ -203,7 +203,8 @@ func (r *run) measure(ctx context.Context, program string) (err error) {
 		}
 	}
 	for _, name := range r.names {
-		if err = errors.Join(err, r.take(ctx, name)); ctx.Err() != nil {
+		err = errors.Join(err, r.take(ctx, name))
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
