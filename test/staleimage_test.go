@@ -3,10 +3,12 @@
 package test
 
 import (
-	"bytes"
+	"bufio"
 	"context"
+	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"baton.example/baton/internal/ops/local"
@@ -20,9 +22,18 @@ func TestAServerIsEncryptedThoughAStaleImageRanOnItsEmptyDirectory(t *testing.T)
 	p.wipe("s1")
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	said, err := exec.CommandContext(ctx, old, p.Process("s1").Command[1:]...).CombinedOutput()
-	if !bytes.Contains(said, []byte("run a newer Baton")) {
-		t.Fatalf("0.4.0 ends with %v, and says:\n%s", err, said)
+	stale := exec.CommandContext(ctx, old, p.Process("s1").Command[1:]...)
+	said, err := stale.StderrPipe()
+	must(t, err)
+	must(t, stale.Start())
+	refused := false
+	for lines := bufio.NewScanner(said); !refused && lines.Scan(); {
+		refused = strings.Contains(lines.Text(), "upgrade the older one")
+	}
+	cancel()
+	err = stale.Wait()
+	if stores, _ := os.ReadDir(p.Process("s1").Dir); !refused || len(stores) == 0 {
+		t.Fatalf("0.4.0 was to make its stores and be refused, and has ended with %v", err)
 	}
 	p.restart("s1")
 	p.awaitComplete()
