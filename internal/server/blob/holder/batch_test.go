@@ -176,3 +176,21 @@ func TestBadBatchesAreRefusedAndStoreNothing(t *testing.T) {
 		t.Errorf("%d pieces were stored", n)
 	}
 }
+
+func TestCopiesThatComeSlowlyAreCodedInBatches(t *testing.T) {
+	const count, codeAfter = 60, 10 * time.Minute
+	r := newWideRig(t, 3, 3, fullSize)
+	r.codeAfter(codeAfter)
+	for range count {
+		r.save(1)
+		r.wait(2 * time.Second)
+	}
+	r.forgetSent()
+	r.wait(codeAfter + longestGather)
+	r.checkTidy(true)
+	batches := r.messages(to(r.holder(5), putShards))
+	t.Logf("%d blobs have taken %d batches", count, batches)
+	if batches > count/6 || r.count(shows) > 0 {
+		t.Errorf("that is too many, or the coder was asked %d times", r.count(shows))
+	}
+}

@@ -27,7 +27,7 @@ import (
 // that. Each stands back as soon as it hears of one.
 
 const (
-	// codersLead is how long after a copy is due its other holders ask the coder about it.
+	// codersLead is how long after the coder should have come to a copy its other holders ask the coder about it.
 	codersLead = 10 * time.Second
 	// codersPatience is several times what a batch takes on the slowest disks that work.
 	codersPatience = time.Minute
@@ -37,8 +37,10 @@ const (
 	firstCodingPage = 16
 	// codedAtOnce is how many batches of one group wait for a turn at a time.
 	codedAtOnce = 4
-	// gatherShare is the part of code-after for which copies gather between two passes, up to codersPause.
-	gatherShare = 8
+	// gatherShare is the part of code-after for which copies gather between two passes, up to longestGather.
+	// A batch costs every holder a message and a sync, however few shards it has.
+	gatherShare   = 8
+	longestGather = codersPatience / 2
 )
 
 var errCodersTurn = errors.New("the group's coder has yet to come to the copy")
@@ -102,6 +104,9 @@ func (k *coder) goBack(unreadable int64) {
 func (h *Holder) startCoding(g *group, info *pieces.GroupInfo) {
 	k := &g.coder
 	rests := h.Runtime.Elapsed() < k.restUntil && k.restedFor == h.Peers.Feed.Current().Settings.CodingAge()
+	if k.restUntil-h.Runtime.Elapsed() > codersPause && h.isShort(g.config) {
+		rests = false
+	}
 	if !g.config.IsWide() || !g.needs.Has(record.Copy) || g.silent || k.running || rests {
 		return
 	}
@@ -132,7 +137,7 @@ func (h *Holder) codeGroup(g *group) {
 		limit, err = h.codePage(g, limit)
 	}
 	codeAfter := h.Peers.Feed.Current().Settings.CodingAge()
-	rest := min(codeAfter/gatherShare, codersPause)
+	rest := gatherFor(codeAfter)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err != nil {
@@ -142,6 +147,10 @@ func (h *Holder) codeGroup(g *group) {
 		return
 	}
 	g.coder.restUntil, g.coder.restedFor = h.Runtime.Elapsed()+env.Jitter(h.Runtime, rest), codeAfter
+}
+
+func gatherFor(codeAfter time.Duration) time.Duration {
+	return min(codeAfter/gatherShare, longestGather)
 }
 
 // codePage codes the copies among the next arrivals, up to the first that has to wait. It returns how many arrivals
@@ -208,7 +217,7 @@ func (h *Holder) readyJobs(g *group, c *config.Group, ids []record.BlobID) (jobs
 
 // countMine returns how many of the first of some copies this server should code now.
 func (h *Holder) countMine(g *group, c *config.Group, jobs []job) (mine int, _ error) {
-	coder, lead := c.Holders[coderSlot(c)], codersLead
+	coder, lead := c.Holders[coderSlot(c)], codersLead+gatherFor(h.Peers.Feed.Current().Settings.CodingAge())
 	if coder == h.Peers.Self {
 		lead = 0
 	}
