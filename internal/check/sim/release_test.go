@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/upload"
@@ -86,6 +87,30 @@ func TestAFullDiskDoesNotWaitOutGrace(t *testing.T) {
 	s.fill(s.holdersOf(old)[0], 0)
 	s.wait(releaseTime)
 	s.mustBeGone(old)
+}
+
+func TestNotesGatherOnlyWhileThereIsRoom(t *testing.T) {
+	const grace, pass, gather = wire.HoldHeard, time.Second, 4 * time.Second
+	s, _ := newReleaseScript(t, grace)
+	writer := s.outsider()
+	a, _, _ := s.owners()
+	keptAtMost := func(limit time.Duration) {
+		replacedAt := map[record.BlobID]time.Duration{}
+		for range 60 {
+			replacedAt[s.shows(a).Blobs[0].ID] = s.Elapsed()
+			s.awaitOK("a put", s.beginPut(writer, false))
+			s.wait(200 * ms)
+			for id, at := range replacedAt {
+				if kept := s.Elapsed() - at; kept > limit && len(s.stockOf(id).whole) > 0 {
+					t.Fatalf("a replaced blob is kept for %v", kept)
+				}
+			}
+		}
+	}
+	keptAtMost(grace + gather + pass)
+	s.fill(s.holdersOf(s.shows(a))[0], 0)
+	s.wait(releaseTime)
+	keptAtMost(grace + pass)
 }
 
 func TestNotesOutliveAPowerLossOfEveryServer(t *testing.T) {

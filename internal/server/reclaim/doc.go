@@ -11,8 +11,8 @@
 //   - Notes: When an owner replaces a record, it notes the old blobs in the same step. Notes outlive handovers, and a
 //     server that is drained passes them on.
 //   - Releases: After grace, each owner tells the holders to drop the noted blobs. A note stays until every member has
-//     answered.
-//   - Room: The wait is 2 s unless the controller says that every server has a fifth of its room to spare. A blob that no
+//     answered. While notes keep coming they gather for up to 4 s more, and each server gets one message for all of them.
+//   - Room: The wait is 2 s, and nothing gathers, unless the controller says that every server has a fifth of its room to spare. A blob that no
 //     group has room for waits while any server has notes to act on.
 //   - The first sweep: Each holder tests each piece once, when its era has closed, at up to 5,000 a second. An ordinary
 //     query finds most of them live, and only the rest take B5's test. This frees what failed writes left. It starts again

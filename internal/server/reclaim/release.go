@@ -15,6 +15,10 @@ import (
 const (
 	// pageBlobs bounds a page of notes, and so each message. One large file's note may go past it.
 	pageBlobs = 2048
+	// longestGather is the most that notes wait beyond grace, so that a message to a server is about many of them.
+	longestGather = 4 * time.Second
+	// gatherShare shortens it to a pass under a short erase-within.
+	gatherShare = 8
 	// longestRetry is the usual wait before notes that are left over are tried again.
 	longestRetry = 5 * time.Second
 	// triesPerFloor shortens it under a short erase-within. The sweep's test can be had for only a part of each floor's life.
@@ -25,10 +29,12 @@ const (
 
 // releaser acts on each note once it has waited out grace, and tries again those that it could not finish.
 //
+// A pass costs a message or two to nearly every server. So after one that had work, notes gather for a while, unless room is short.
+//
 // All three owners of a key note the same blobs, and each releases them. The repeats are cheap, and no owner relies on another.
 type releaser struct {
 	*Reclaimer
-	nextRetry time.Duration
+	nextRetry, gatherUntil time.Duration
 }
 
 func (r *releaser) pass() error {
@@ -44,17 +50,25 @@ func (r *releaser) pass() error {
 		usual := min(longestRetry, cfg.Settings.RenewalPeriod(), cfg.Settings.FloorLifetime()/triesPerFloor)
 		r.nextRetry = now + env.Jitter(r.Runtime, max(usual, retryShare*(now-began)))
 	}
-	grace := r.garbageWait(cfg)
-	waited, err := r.walk(waited, r.Owner.NoteClock()-grace, r.settle)
-	r.waited.Store(&waited)
+	if r.isRoomy() && r.Runtime.Elapsed() < r.gatherUntil {
+		return nil
+	}
+	began := r.Runtime.Elapsed()
+	last, err := r.walk(waited, r.Owner.NoteClock()-r.garbageWait(cfg), r.settle)
+	r.waited.Store(&last)
+	if last != waited {
+		r.gatherUntil = began + env.Jitter(r.Runtime, min(longestGather, cfg.Settings.LongestGrace()/gatherShare))
+	}
 	return err
 }
+
+func (r *Reclaimer) isRoomy() bool { return r.Runtime.Elapsed() < time.Duration(r.roomyUntil.Load()) }
 
 // garbageWait returns how long replaced bytes stay.
 // Holds protect a download once its owners have heard of it. The rest of grace is a margin, for which there must be room.
 func (r *Reclaimer) garbageWait(cfg *config.Config) time.Duration {
 	grace := wire.HoldHeard
-	if r.Runtime.Elapsed() < time.Duration(r.roomyUntil.Load()) {
+	if r.isRoomy() {
 		grace = max(grace, cfg.Settings.GracePeriod())
 	}
 	return grace
