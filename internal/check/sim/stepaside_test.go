@@ -166,6 +166,43 @@ func TestOnlyAServerThatIsWorseOffThanItsPeersStepsAside(t *testing.T) {
 	}
 }
 
+func TestABusyServerPingsOnlyOnceItsQueriesAreSlowOrUnanswered(t *testing.T) {
+	for name, fault := range map[string]func(*world.Packet){
+		"slow":       func(p *world.Packet) { p.Delay += 25 * ms },
+		"unanswered": func(p *world.Packet) { p.Lost = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, pings := scripted(t, 6, time.Hour, "b"), 0
+			n := s.nonOwners()[0]
+			peers := n.coord.Records.Peers
+			n.process.Go(func() { peers.CheckUp(slog.New(slog.DiscardHandler), n.process.Dead) })
+			pingsIn := func(span time.Duration, meddle func(*world.Packet)) int {
+				pings, s.net.Meddle = 0, func(p *world.Packet) {
+					if p.From == n.name && p.Request.Ping != nil && slices.Contains(s.nonOwners(), s.nodeNamed(p.To)) {
+						pings++ // a checkup's: the owners are also pinged once they owe an answer
+					}
+					if p.From == n.name || p.To == n.name {
+						meddle(p)
+					}
+				}
+				for range span / (5 * ms) {
+					peers.Aside()
+					s.on(n, func(c *session) { _ = getOf("b", "absent")(c) })
+					s.Run(5 * ms)
+				}
+				return pings
+			}
+			pingsIn(time.Second, func(*world.Packet) {})
+			if calm := pingsIn(5*time.Second, func(*world.Packet) {}); calm > 0 {
+				t.Errorf("pings: %d have told what the queries did", calm)
+			}
+			if pingsIn(200*ms, fault) == 0 {
+				t.Error("pings: there was none in the fault")
+			}
+		})
+	}
+}
+
 func TestAServerThatHearsOnlyTheControllerRefusesAfterThreeSeconds(t *testing.T) {
 	s := scripted(t, 3, time.Hour, "b")
 	s.Run(aWhile)

@@ -78,6 +78,7 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 }
 
 // try pings the neighbours, and waits a little for the first answer. A later one still counts.
+// It needs no ping if a query has just been answered quickly.
 func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerID, allSlow bool) *trial {
 	others := p.sightings(cfg, down)
 	t := &trial{due: due, least: routeLag(cfg, slices.Concat(down, mayBeDead(others, p.HearsController())), others)}
@@ -86,6 +87,10 @@ func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerI
 	}
 	if len(others) == 0 {
 		t.answered.Store(int64(due)) // there is nobody to make way for
+	}
+	if took, recent := p.lastQuery(); recent && took < secondOpinionAfter && t.least == 0 {
+		t.answered.CompareAndSwap(0, int64(p.Runtime.Elapsed()+took))
+		return t
 	}
 	var answered env.Latch
 	for i, s := range nearest(cfg.Server(p.Self), others) {
@@ -100,6 +105,14 @@ func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerI
 	}
 	answered.Wait(p.Runtime, lagSlack)
 	return t
+}
+
+// lastQuery returns how long another server took over the last query that was answered, and whether that has only just ended.
+func (p *Peers) lastQuery() (took time.Duration, recent bool) {
+	now := p.Runtime.Elapsed()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queryTook, p.queryEnded != 0 && now-p.queryEnded <= lagSlack
 }
 
 // rest sleeps until the next checkup, and returns when that was due. A server idles only once all its lags are

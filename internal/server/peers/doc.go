@@ -16,7 +16,7 @@
 // # A server that is the sick one
 //
 // CheckUp measures this server's lag: how late it wakes, how long its nearest neighbours take to answer, and what
-// share of the routes has no quorum that answers. Every message tells it. A server whose lag is far above the median
+// share of the routes has no quorum that answers. A query that has just been answered quickly saves the ping. Every message tells the lag. A server whose lag is far above the median
 // of its peers' steps aside (aside.go). That only steers clients. Requests are refused by OutOfReach alone, which goes
 // by how long this server has been running without an answer from the owners.
 package peers

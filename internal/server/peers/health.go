@@ -143,6 +143,7 @@ func (p *Peers) answered(id config.ServerID, kind wire.Kind, e wire.Errand, bega
 		k.answersOthers, k.queried = false, 0
 		if e == wire.ReadingRecords && result == useful {
 			p.queries.observe(now - began)
+			p.queryTook, p.queryEnded = now-began, now
 		}
 	}
 }

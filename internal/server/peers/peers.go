@@ -61,6 +61,8 @@ type Peers struct {
 	// watched is when silences were last counted, and lastAnswer when any other server last answered.
 	watched, lastAnswer time.Duration
 	hearsay             hearsay
+	// These describe the last query that another server answered.
+	queryTook, queryEnded time.Duration
 }
 
 type peer struct {
