@@ -187,6 +187,8 @@ func (s *sim) steerRequest(p *world.Packet) {
 		if !s.finishing(req.Scan) && (s.nodeNamed(p.From) == s.idler || s.Chance(s.pNoRepair)) {
 			p.Reset = true
 		}
+	case req.Arrived != nil && s.Chance(s.pSlowScan):
+		s.delay(p) // its repeat, or a comparison, may pass it
 	case req.GetCopy != nil, fetchesPieces(req):
 		p.Reset = p.Reset || s.Chance(s.pNoFetch)
 	}
@@ -194,7 +196,7 @@ func (s *sim) steerRequest(p *world.Packet) {
 
 func (s *sim) steerReply(p *world.Packet) {
 	switch req := p.Request; {
-	case req.Scan != nil, req.Collect != nil, req.Compare != nil, req.GetCopy != nil:
+	case req.Scan != nil, req.Collect != nil, req.Compare != nil, req.Arrived != nil, req.GetCopy != nil:
 		if s.Chance(s.pSlowScan) {
 			s.delay(p)
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"baton.example/baton/internal/check/s3test"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/coord"
@@ -38,6 +40,51 @@ func TestTheMessagesOfEachCall(t *testing.T) {
 	})
 	if got != usualMessages {
 		t.Errorf("the messages are now:%s\nThey were:%s", got, usualMessages)
+	}
+}
+
+// backgroundMessages has the most requests that a server sends each second, beside those of its calls, while twelve
+// servers replace 50 files a second between them, and read as many. Other kinds must be rarer than one in 2 s.
+var backgroundMessages = map[wire.Kind]float64{
+	wire.KindArrived: 16, wire.KindDrop: 4.5, wire.KindInspect: 3.2, wire.KindScan: 11, wire.KindPing: 24,
+}
+
+func TestTheMessagesOfEachCallInTheBackground(t *testing.T) {
+	const servers, buckets, every, span = 12, 24, 20 * ms, 20 * time.Second
+	settings := config.DefaultSettings()
+	settings.Grace = 2 * time.Second
+	s := scriptedWith(t, servers, settings)
+	for i := range buckets {
+		s.do(t, s.nodes[0], func(c *session) error { return c.CreateBucket(fmt.Sprint("b", i)) })
+	}
+	for _, n := range s.nodes {
+		n.process.Go(func() { n.coord.Records.Peers.CheckUp(slog.New(slog.DiscardHandler), n.process.Dead) })
+	}
+	load := func(span time.Duration) {
+		for range span / every {
+			bucket := fmt.Sprint("b", s.IntN(buckets))
+			for _, call := range []func(*session) error{putOf(bucket, "k", smallestBlob), getOf(bucket, "k")} {
+				n := world.Pick(s.World, s.nodes...)
+				n.coord.Records.Peers.Aside() // as the front end does
+				s.on(n, func(c *session) { _ = call(c) })
+			}
+			s.Run(every)
+		}
+	}
+	load(span / 4)
+	rates := map[wire.Kind]float64{}
+	ofCalls := []wire.Kind{wire.KindQuery, wire.KindCommit, wire.KindPutCopy, wire.KindGetCopy}
+	s.net.Meddle = func(p *world.Packet) {
+		if kind := p.Request.Kind(); p.Reply == nil && s.nodeNamed(p.From) != nil && s.nodeNamed(p.To) != nil && !slices.Contains(ofCalls, kind) {
+			rates[kind] += 1 / span.Seconds() / servers
+		}
+	}
+	load(span)
+	for _, kind := range slices.Sorted(maps.Keys(rates)) {
+		t.Logf("%-8v %.2f", kind, rates[kind])
+		if most := max(backgroundMessages[kind], 0.5); rates[kind] > most {
+			t.Errorf("a server sends %.2f of %v a second, which is over %v", rates[kind], kind, most)
+		}
 	}
 }
 

@@ -58,6 +58,8 @@ func reclaimMutants() []scriptedMutant {
 		script("deleted-bucket-leaves-no-notes", "TestTheUnfinishedUploadsOfADeletedBucketGo", left,
 			one("server/owner/floor.go", "BucketDeleted: r == nil", "BucketDeleted: false")),
 		script("grace-on-a-crowded-disk", "TestAFullDiskDoesNotWaitOutGrace", left, one(release, "if roomy {", "if true {")),
+		script("notes-gather-on-a-crowded-disk", "TestNotesGatherOnlyWhileThereIsRoom", "is kept for", one(release, "r.isRoomy() && ", "")),
+		script("notes-never-gather", "TestTheMessagesOfEachCallInTheBackground", "of Drop a second", one(release, "if last != waited {", "if false {")),
 		script("no-wait-for-room", "TestOverwritesNeverFailForRoom", "out of disk space", one("server/blob/room.go", "case s.lastTry:", "case true:")),
 		script("holds-ignored", "TestAMovingDownloadOutlastsItsFile", cut, one(verdict, "return a.Held", "return false")),
 	}

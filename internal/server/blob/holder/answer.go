@@ -127,6 +127,8 @@ func (h *Holder) store(batch []pieces.Piece) []error {
 		kinds |= p.ID.Kind().Set()
 		if p.ID.IsShard() {
 			h.newShards.add(storedShard{g, p.ID})
+		} else {
+			h.newCopies[p.ID] = h.Runtime.Elapsed()
 		}
 	}
 	for kind := range kinds.All() {
@@ -170,7 +172,7 @@ func (h *Holder) getCopy(get *wire.GetCopy) *wire.Reply {
 	return &wire.Reply{Sums: blocks.Sums, Payload: blocks.Buffer}
 }
 
-func (h *Holder) compare(c *wire.Compare) *wire.Reply {
+func (h *Holder) compare(from config.ServerID, c *wire.Compare) *wire.Reply {
 	var page pieces.Arrivals
 	err := h.within(c.Group, c.Epoch, func(*config.Group) (err error) {
 		page, err = h.arrivalsSince(c.Group, c.After, h.Page)
@@ -179,6 +181,7 @@ func (h *Holder) compare(c *wire.Compare) *wire.Reply {
 	if err != nil {
 		return replyTo(err)
 	}
+	h.locked(func() { h.noteSent(from, c.Group, &page.Next) })
 	info, _ := h.Pieces.Group(c.Group) // these only decide when a piece is fetched
 	return &wire.Reply{Arrivals: &wire.Arrivals{
 		Blobs: page.IDs, Next: page.Next, More: page.More,

@@ -28,10 +28,10 @@
 //     synced those very bytes. It replaces any others.
 //  3. It tells the three to drop the copies of those blobs for which all have.
 //
-// A coder that has caught up lets copies gather for up to 4 s. It waits for a holder that is slow, and rests only after
+// A coder that has caught up lets copies gather for an eighth of code-after, up to 30 s. It waits for a holder that is slow, and rests only after
 // a call has failed. It passes over a copy that it cannot read, and goes back once that may have changed.
 //
-// Another of the three does the job if a copy is still there 10 s after it was due, and the coder says that it will
+// Another of the three does the job if a copy is still there 10 s later than that, and the coder says that it will
 // not, or has coded nothing for a minute. A server checks the library against known answers at every start.
 //
 // # Repair
@@ -40,9 +40,10 @@
 // moves it past a piece only once it has what that calls for. Cursors are stored with the pieces, so they are lost or
 // rolled back with them. They start again when the holder's slots change.
 //
-//   - Twice a second, a server tells the other holders which groups have new copies, and about every 10 s which have new
-//     shards. An idle group costs no message.
-//   - A holder waits 0.5 s before it fetches a new piece, since the writer's third copy is usually on its way.
+//   - Twice a second, a server sends the other holders the ids of its new copies, and about every 10 s those of its new
+//     shards, in one message for all groups. A holder that has them moves its cursor, and asks nothing. After a gap in the
+//     news, or more than a page of it, it compares. An idle group costs no message.
+//   - A holder fetches no piece that is under 0.5 s old, since the writer's third copy is usually on its way.
 //   - Whatever the reason why it lacks a piece, it asks all members what they have of the blob (a survey). It then
 //     fetches the piece, or has it rebuilt from a copy or k shards. If the answers are too few while a member is away,
 //     it lists the piece as lost and goes on.

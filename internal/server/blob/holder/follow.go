@@ -39,6 +39,10 @@ type source struct {
 	// ripe is a position whose pieces arrived more than writerLead ago. Only the task that follows the member uses it.
 	ripe record.Position
 
+	// news are the pages that the member has sent unasked, and that have yet to be taken up. They only move the cursor.
+	// They may be older than a reason to read the member to its end, so they never count as such a read.
+	news []*heardPage
+
 	// These count reasons to read the member to its end. read is the last that came before such a read began.
 	// needed is the last that the epoch cannot finish without.
 	//
@@ -57,6 +61,10 @@ type source struct {
 // ask has the member read to its end once more. The caller holds mu.
 func (h *Holder) ask(s *source) {
 	s.asked++
+	h.startFollowing(s)
+}
+
+func (h *Holder) startFollowing(s *source) {
 	if !s.running {
 		s.running = true
 		h.Tasks.Go(func() { h.follow(s) })
@@ -76,6 +84,8 @@ type comparison struct {
 	config *config.Group // the answers count under its epoch
 	after  record.Position
 	asked  uint64
+	// heard, if set, is the page, and the member need not be asked.
+	heard *heardPage
 	// finished says that the holder had finished the epoch, so what it lacks is probably still on its way from a writer.
 	finished bool
 	// more says that another page follows.
@@ -86,7 +96,8 @@ type comparison struct {
 	overflowed bool
 }
 
-// follow runs while the member has not been read as far as was asked. After any failure it compares again from the cursor.
+// follow runs while there is news, or the member has not been read as far as was asked.
+// After any failure it compares again from the cursor.
 func (h *Holder) follow(s *source) {
 	retry := firstRetry
 	for c, ok := h.nextComparison(s); ok; c, ok = h.nextComparison(s) {
@@ -111,18 +122,39 @@ func (h *Holder) follow(s *source) {
 func (h *Holder) nextComparison(s *source) (_ comparison, ok bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	s.running = !s.ended && s.read < s.asked && !h.Tasks.Stopped()
+	heard := s.takeNews()
+	s.running = !s.ended && (heard != nil || s.read < s.asked) && !h.Tasks.Stopped()
 	assert.That(s.needed <= s.asked && s.read <= s.asked, "%d reads were asked for, %d are needed and %d done", s.asked, s.needed, s.read)
 	g := s.group
-	c := comparison{source: s, config: g.config, after: s.cursor, asked: s.asked, finished: g.finished == g.config.Epoch}
+	c := comparison{source: s, config: g.config, after: s.cursor, asked: s.asked, heard: heard, finished: g.finished == g.config.Epoch}
 	if len(s.unsupplied) > 0 {
+		assert.True(heard == nil, "news moves no cursor past pieces that are unsupplied")
 		c.after, c.retried = s.ahead, s.unsupplied
 	}
 	return c, s.running
 }
 
-// askArrivals returns nil unless the member has answered under the comparison's epoch.
+// takeNews returns the next page that moves the cursor on, unless the member has to be asked.
+func (s *source) takeNews() *heardPage {
+	for s.read == s.asked && len(s.news) > 0 {
+		page := s.news[0]
+		s.news = slices.Delete(s.news, 0, 1)
+		switch {
+		case !page.continues(s.cursor):
+			s.asked++
+		case page.After == s.cursor || page.Next.Seq > s.cursor.Seq:
+			return page
+		}
+	}
+	s.news = nil // the answer will have all that they have
+	return nil
+}
+
+// askArrivals returns nil unless the member has sent the page, or has answered under the comparison's epoch.
 func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
+	if c.heard != nil {
+		return &wire.Arrivals{Blobs: c.heard.Blobs, Next: c.heard.Next}, nil
+	}
 	question := &wire.Compare{Group: c.source.group.id, Epoch: c.config.Epoch, After: c.after}
 	reply, err := h.Peers.Call(c.source.member, wire.Request{Compare: question}, compareTimeout)
 	if err != nil {
@@ -139,10 +171,7 @@ func (h *Holder) makePieces(c *comparison, page *wire.Arrivals) error {
 	g := c.source.group
 	c.more = page.More
 	lacking, err := h.depot.lacking(g.id, append(h.mayNeed(g, page.Blobs), c.retried...))
-	ripe := page.Next.Run == c.source.ripe.Run && page.Next.Seq <= c.source.ripe.Seq
-	if err == nil && len(lacking) > 0 && c.finished && !ripe {
-		h.Tasks.Sleep(writerLead)
-		c.source.ripe = page.Head
+	if err == nil && len(lacking) > 0 && c.finished && h.awaitWriters(c, page, lacking) {
 		lacking, err = h.depot.lacking(g.id, lacking)
 	}
 	if err != nil {
@@ -155,6 +184,20 @@ func (h *Holder) makePieces(c *comparison, page *wire.Arrivals) error {
 		return nil
 	}
 	return h.restoreListed(c, lacking)
+}
+
+// awaitWriters gives the writers of some pieces of a page their lead, and reports whether that took any time.
+func (h *Holder) awaitWriters(c *comparison, page *wire.Arrivals, ids []record.BlobID) (waited bool) {
+	s, wait := c.source, writerLead
+	switch {
+	case c.heard != nil:
+		wait = c.heard.ripeAt(ids) - h.Runtime.Elapsed()
+	case page.Next.Run == s.ripe.Run && page.Next.Seq <= s.ripe.Seq:
+		wait = 0
+	default:
+		s.ripe = page.Head
+	}
+	return wait > 0 && h.Tasks.Sleep(wait)
 }
 
 // restoreListed repairs pieces that a member's arrivals may call for. It returns nil once the cursor may pass them,
@@ -205,6 +248,9 @@ func (h *Holder) endComparison(c comparison, page *wire.Arrivals, err error) {
 		s.held, s.shards = 0, 0
 	}
 	if err != nil {
+		if c.heard != nil {
+			s.asked++
+		}
 		return
 	}
 	s.unsupplied, s.ahead, s.missing = c.unsupplied, page.Next, int64(len(c.unsupplied))

@@ -20,6 +20,8 @@ type group struct {
 	needs record.PieceKinds
 	// sources are the other members that are not given up. It has none unless this server is a holder, and is not silent.
 	sources []*source
+	// sent has where each holder's cursor into this server's arrivals probably is: at the end of the last page that it was sent.
+	sent map[config.ServerID]record.Position
 	// finished is the last epoch that it has finished.
 	finished config.Epoch
 	// silent says that the config has yet to show a loss. The value is replaced once it does.
@@ -97,7 +99,7 @@ func (h *Holder) reconcile() {
 			g.end()
 		}
 		if g == nil || g.ended {
-			g = &group{id: c.ID, needs: needs, silent: silent, savedAt: h.Runtime.Elapsed()}
+			g = &group{id: c.ID, needs: needs, silent: silent, savedAt: h.Runtime.Elapsed(), sent: map[config.ServerID]record.Position{}}
 		}
 		h.configure(g, c)
 		groups = append(groups, g)

@@ -7,7 +7,7 @@ func (h *Holder) Register(m *wire.Mux) {
 	m.On(wire.KindPutCopy, func(req *wire.Request) *wire.Reply { return h.putCopy(req.PutCopy, req.Payload) })
 	m.On(wire.KindGetCopy, func(req *wire.Request) *wire.Reply { return h.getCopy(req.GetCopy) })
 	m.On(wire.KindDrop, func(req *wire.Request) *wire.Reply { return h.drop(req.Drop) })
-	m.On(wire.KindCompare, func(req *wire.Request) *wire.Reply { return h.compare(req.Compare) })
+	m.On(wire.KindCompare, func(req *wire.Request) *wire.Reply { return h.compare(req.From.Server, req.Compare) })
 	m.On(wire.KindFetchPiece, func(req *wire.Request) *wire.Reply { return h.fetchPiece(req.FetchPiece) })
 	m.On(wire.KindShow, func(req *wire.Request) *wire.Reply { return h.show(req.Show) })
 	m.On(wire.KindPutShard, func(req *wire.Request) *wire.Reply { return h.putShard(req.PutShard, req.Payload) })

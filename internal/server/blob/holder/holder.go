@@ -77,8 +77,10 @@ type Holder struct {
 	// unreadable counts, as of the last tick, each group's pieces that a disk has failed to read. mendUnreadable has a task if rereading.
 	unreadable map[record.GroupID]int64
 	rereading  bool
-	audiences  []*audience
-	reports    uint64
+	audiences  map[config.ServerID]*audience
+	// newCopies has when each copy was stored, since the last tick.
+	newCopies map[record.BlobID]time.Duration
+	reports   uint64
 }
 
 // Open returns a holder that answers requests, and does no work of its own until Start.
@@ -87,6 +89,7 @@ func Open(o Options) (*Holder, error) {
 	o.Page = min(cmp.Or(o.Page, maxPage), maxPage)
 	o.Batch = min(cmp.Or(o.Batch, wire.BatchPieces), wire.BatchPieces)
 	h := &Holder{Options: o, wake: o.Tasks.NewSignal()}
+	h.audiences, h.newCopies = map[config.ServerID]*audience{}, map[record.BlobID]time.Duration{}
 	h.newShards.limit = int(o.Memory / memoryPerDrop / 4)
 	h.depot, h.courier = newDepot(&h.Options), courier{&h.Options, h.Handle}
 	h.repair = &repairer{courier: h.courier, depot: h.depot, codecs: &h.codecs, store: h.store}
