@@ -232,3 +232,4 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [A bound on a versioned key's line](a-bound-on-a-keys-line.md)
 - [Talking only to the last release](talking-only-to-the-last-release.md)
 - [Keeping zones apart](keeping-zones-apart.md)
+- [How long a blob has two copies](how-long-a-blob-has-two-copies.md)

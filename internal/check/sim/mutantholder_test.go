@@ -42,6 +42,15 @@ func holderMutants() []scriptedMutant {
 			in("answer.go", "page, err = h.Pieces.Since(id, record.Position{}, limit)",
 				"head, _ := h.Pieces.Head(id)\npage, err = h.Pieces.Since(id, record.Position{Run: head.Run, Seq: min(after.Seq, head.Seq)}, limit)")},
 
+		{"news-passes-a-gap", dir, "TestNewsAfterAGapMovesNoCursor", "copies: ", in("announce.go", " && p.After.Seq <= cursor.Seq", "")},
+		{"news-counts-as-a-read", dir, "TestOldNewsIsNoReadToTheEnd", "copies: ", in("follow.go", "for s.read == s.asked && ", "for ")},
+		{"failed-news-is-forgotten", dir, "TestAFetchThatNewsCalledForIsTriedAgain", "copies: ",
+			in("follow.go", "\t\tif c.heard != nil {\n\t\t\ts.asked++", "if false {\ns.asked++")},
+		{"lead-runs-from-the-news", dir, "TestAMissedCopyIsFetchedOnceItsWritersLeadIsOver", "stuck: ", in("announce.go", "page.Ages[i] = now - at", "_, _, _ = i, now, at")},
+		{"refused-third-copy-stays", "server/blob", "TestABlobWhoseThirdCopyIsRefusedMovesToAFitGroup", "copies: ",
+			one("server/blob/stage.go", "\t\t\ts.moveForThirdCopy()\n", "")},
+		{"named-blob-moves", "server/blob", "TestABlobThatARecordMayNameStaysWhereItIs", "bytes: ", one("server/blob/stage.go", "s.named || ", "")},
+
 		{"drain-early", dir, "TestAFormerHolderKeepsItsPiecesUntilTheEpochIsComplete", "copies: ", slices.Concat(
 			in("group.go", "c != nil && c.HasMember(", "c != nil && c.HasHolder("), in("group.go", "info.Pieces > 0", "info.Pieces < 0"))},
 		{"drain-late", dir, "TestASlotThatComesBackStartsAfterTheDrop", "copies: ",

@@ -15,6 +15,27 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
+func TestAThirdCopyFollowsThoughItsWriterDiesAfterItsAnswer(t *testing.T) {
+	s := scripted(t, 9, time.Hour, "b")
+	s.Run(aWhile)
+	writer := s.nonOwners()[0]
+	var last record.BlobID
+	var missed *node
+	s.net.Meddle = func(p *world.Packet) {
+		if put := p.Request.PutCopy; put != nil && p.Reply == nil && put.Blob != last {
+			last, missed, p.Lost = put.Blob, s.nodeNamed(p.To), true
+		}
+	}
+	s.do(t, writer, putOf("b", "f", 300_000))
+	s.kill(writer)
+	if s.hasPiece(missed, last) {
+		t.Fatal("the script needs a copy that is missed")
+	}
+	if !s.RunUntil(600*ms, func() bool { return s.hasPiece(missed, last) }) {
+		t.Fatalf("stuck: %s has no copy", missed.name)
+	}
+}
+
 // A blob is acknowledged at two copies, on servers that need not own the file's route.
 func TestAFileOutlastsTwoFaultsOutsideItsRoute(t *testing.T) {
 	s := scripted(t, 9, time.Hour, "b")

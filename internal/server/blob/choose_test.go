@@ -1,12 +1,17 @@
 package blob
 
 import (
+	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 )
 
 const (
@@ -90,5 +95,44 @@ func TestAWriterKeepsACopyAndBytesSpreadEvenly(t *testing.T) {
 				t.Errorf("that is over %.2f, or %.2f", c.mostSent, c.fullest)
 			}
 		})
+	}
+}
+
+func TestABlobWhoseThirdCopyIsRefusedMovesToAFitGroup(t *testing.T) {
+	for name, refusal := range map[string]wire.Status{"busy": wire.NotReady, "failed": wire.Failed, "full": wire.Full} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, []config.ServerID{1, 2, 3}, []config.ServerID{4, 5, 6})
+			bad := r.servers[1]
+			bad.refusal, bad.delay = refusal, bad.delay/2
+			saves := 0
+			for ; bad.puts < 10; saves++ {
+				if blobs := r.mustStore(content(100)); r.copiesOf(blobs[0].ID) != config.Copies {
+					t.Fatalf("copies: a blob has %d", r.copiesOf(blobs[0].ID))
+				}
+				r.Client = r.clientOn(7, r.Feed) // which has yet to meet the fault
+			}
+			if r.allCopies() != saves*config.Copies {
+				t.Errorf("%d blobs have left %d copies", saves, r.allCopies())
+			}
+		})
+	}
+}
+
+// A write that is tried again awaits its blobs again, after a record that names them may have been sent.
+func TestABlobThatARecordMayNameStaysWhereItIs(t *testing.T) {
+	r := newRig(t, []config.ServerID{1, 2, 3})
+	r.servers[1].refusal, r.servers[1].delay = wire.NotReady, time.Second
+	var u *Upload
+	var first, second []record.Blob
+	var errs [3]error
+	r.do(func() { u, errs[0] = r.Upload(fileKey(), From(bytes.NewReader(content(100))), 100, nil) })
+	r.do(func() { first, errs[1] = u.Await(fileKey(), 0) })
+	r.change(config.Delta{CreateGroups: []config.NewGroup{{Holders: []config.ServerID{4, 5, 6}}}})
+	r.world.Run(2 * time.Second)
+	r.do(func() { second, errs[2] = u.Await(fileKey(), 0) })
+	u.End(true)
+	r.world.Run(time.Second)
+	if err := errors.Join(errs[:]...); err != nil || !slices.Equal(first, second) || r.copiesOf(first[0].ID) != config.Quorum {
+		t.Fatalf("bytes: the blobs were %v and then %v, with error %v", first, second, err)
 	}
 }

@@ -7,8 +7,9 @@
 // third of the traffic. The other wins if it has fewer unfit holders, is over twice as quick, or has an eighth more room.
 // While the best has an unfit or slow holder, the writer looks at more.
 //
-// A holder is unfit if it is down or full, failed its last call, has been silent for 1 s, or is about to be redeployed. So
-// only the first few blobs that meet a fault start with two copies.
+// A holder is unfit if it is down or full, failed its last call, has been silent for 1 s, or is about to be redeployed. A blob
+// whose third copy fails before a record names it starts again in a fit group. So only the first few that meet a silent
+// holder start with two copies.
 //
 // The server that takes an upload makes a CRC-32C for each 32 KiB, bound to the blob's id and size and the block's number.
 // The sums travel and are stored with the bytes, and every server that handles them checks them. An upload holds four

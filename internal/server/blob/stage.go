@@ -47,6 +47,9 @@ type staging struct {
 	answers *env.Mailbox[peers.Answer]
 	copies  [config.Copies]copyState
 
+	// named says that await has returned the blob, so a record may name it, and it must stay where it is.
+	named bool
+
 	rounds    int
 	restUntil time.Duration
 	problem   error
@@ -163,6 +166,7 @@ func (s *staging) await() error {
 			return err
 		}
 	}
+	s.named = true
 	return nil
 }
 
@@ -177,17 +181,35 @@ func (c *Client) cutOff(held time.Duration) bool {
 // collect takes answers until the blob is durable, and then reports true, or until it is time to reconsider.
 func (s *staging) collect() bool {
 	look := s.Runtime.Elapsed() + lookEvery
-	for !s.durable() {
-		a, ok := s.answers.Take(look - s.Runtime.Elapsed())
+	for {
+		wait := look - s.Runtime.Elapsed()
+		if s.durable() {
+			wait = 0 // only for the third holder's answer, if it has come
+		}
+		a, ok := s.answers.Take(wait)
 		if !ok {
-			return false
+			return s.durable()
 		}
 		s.take(a)
-		if s.count(acknowledged)+s.count(underWay) < config.Quorum {
+		switch alive := s.count(acknowledged) + s.count(underWay); {
+		case alive < config.Quorum:
 			return false
+		case alive < config.Copies:
+			s.moveForThirdCopy()
 		}
 	}
-	return true
+}
+
+// moveForThirdCopy follows the failure of one copy. Its holder may be down or full for minutes, and the blob would have
+// two copies for that long. So it starts again in a group whose holders are all fit, if there is one, and only once.
+func (s *staging) moveForThirdCopy() {
+	if s.named || s.rounds > 1 || s.judge(s.group, s.data.Len()).unfit == 0 {
+		return
+	}
+	cfg := s.Feed.Current()
+	if best, fit := s.choose(cfg, s.preferOwn, s.data.Len()); best != nil && fit.unfit == 0 {
+		s.restart(cfg, best)
+	}
 }
 
 func (s *staging) take(a peers.Answer) {
@@ -203,7 +225,7 @@ func (s *staging) take(a peers.Answer) {
 	case a.Err != nil:
 	case a.Reply.Status == wire.Full:
 		s.copies[slot] = refusedAsFull
-	case a.Reply.Status == wire.Redirect:
+	case a.Reply.Status == wire.Redirect && !s.durable():
 		s.Feed.Await(a.Reply.From.Config, configWait)
 	}
 }
