@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -161,6 +162,17 @@ func TestShortStallsRaiseNoAlarmInTenMinutes(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestADiskThatStallsForThreeSecondsIsNotSlow(t *testing.T) {
+	m := NewMeter(env.Real(0), []string{"/data"})
+	for round, took := range slices.Concat(slices.Repeat([]time.Duration{ms}, 10), slices.Repeat([]time.Duration{50 * ms}, 6)) {
+		m.Synced(0, took)
+		m.Synced(0, 200*ms) // a large write
+		if syncs := m.syncs(); round >= leastSyncs && syncs[0].Took != ms {
+			t.Fatalf("in round %d the timings are %v", round, syncs)
+		}
+	}
 }
 
 func TestEachServerThatIsUpHasThreeWatchersAndOneInItsZone(t *testing.T) {

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -110,7 +111,10 @@ func (r *Recorder) renewTap(now time.Duration, asked wire.Activity, peers []wire
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.closeOldTaps(now)
-	fresh := tap{asked: asked, since: now, until: now + min(asked.Lease, maxLease), buckets: loads{}, keys: loads{}, peersBefore: peers}
+	fresh := tap{
+		asked: asked, since: now, until: now + min(asked.Lease, maxLease),
+		buckets: loads{}, keys: loads{}, seed: maphash.MakeSeed(), peersBefore: peers,
+	}
 	switch i := slices.IndexFunc(r.taps, func(t *tap) bool { return t.asked.Tap == asked.Tap }); {
 	case i >= 0:
 		old = new(*r.taps[i])

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"cmp"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
@@ -20,30 +21,31 @@ const (
 	maxPeerCalls = 256
 )
 
-type name struct{ bucket, key string }
-
 // loads counts the busiest of any number of names. When it is full it forgets the lighter half. So a name that has
 // well over a thousandth of the load stays in, and a count is never too high.
-type loads map[name]*wire.Load
+// It goes by the names' hashes, since comparing the names would miss the cache for each call.
+type loads map[uint64]*wire.Load
 
-func (t loads) count(n name, c *Call) {
-	l := t[n]
+func (t loads) count(hash uint64, key string, c *Call) {
+	l := t[hash]
 	if l == nil {
 		if len(t) == maxCounted {
 			t.forgetHalf()
 		}
-		l = &wire.Load{Bucket: strings.Clone(n.bucket), Key: strings.Clone(n.key)} // or they would keep the whole request in memory
-		t[name{l.Bucket, l.Key}] = l
+		l = &wire.Load{Bucket: strings.Clone(c.Bucket), Key: strings.Clone(key)} // or they would keep the whole request in memory
+		t[hash] = l
 	}
 	l.Count(c.Wait, c.Bytes, c.Refused)
 }
 
 func (t loads) forgetHalf() {
-	all := slices.SortedFunc(maps.Values(t), func(a, b *wire.Load) int {
-		return cmp.Compare(a.Calls*callBytes+a.Bytes, b.Calls*callBytes+b.Bytes)
-	})
-	for _, l := range all[:len(all)/2] {
-		delete(t, name{l.Bucket, l.Key})
+	all := make([][2]uint64, 0, len(t)) // a weight and a hash
+	for hash, l := range t {
+		all = append(all, [2]uint64{uint64(l.Calls*callBytes + l.Bytes), hash})
+	}
+	slices.SortFunc(all, func(a, b [2]uint64) int { return cmp.Compare(a[0], b[0]) })
+	for _, light := range all[:len(all)/2] {
+		delete(t, light[1])
 	}
 }
 
@@ -57,6 +59,7 @@ type tap struct {
 
 	all           wire.Load
 	buckets, keys loads
+	seed          maphash.Seed
 	peersBefore   []wire.PeerCalls
 }
 
@@ -66,10 +69,10 @@ func (t *tap) note(c *Call) bool {
 	case t.asked.Counts && !c.Repeat:
 		t.all.Count(c.Wait, c.Bytes, c.Refused)
 		if c.Bucket != "" {
-			t.buckets.count(name{bucket: c.Bucket}, c)
+			t.buckets.count(maphash.String(t.seed, c.Bucket), "", c)
 		}
 		if c.Key != "" && t.asked.Keys {
-			t.keys.count(name{c.Bucket, c.Key}, c)
+			t.keys.count(maphash.Comparable(t.seed, [2]string{c.Bucket, c.Key}), c.Key, c)
 		}
 	case t.asked.Counts || !t.asked.Picks(c.Bucket, c.Wait):
 	case len(t.calls) < t.asked.Most:
