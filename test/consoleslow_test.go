@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -38,16 +39,19 @@ func TestTheConsoleNamesASlowServerAndShowsWhatItsClientsWait(t *testing.T) {
 	c.throttle("s2", 400*time.Millisecond)
 	b.see("#verdict.warn", "s2 is slow: its peers wait")
 	b.see("#servers tbody", "up, slow CPU")
+	// Now and then a stall begins inside a call, which the server would time anyway. So several seconds in a row must agree.
 	c.eventually(func() error {
-		cell := evaluate[string](b, `[...document.querySelectorAll('#servers tbody tr')].find(row => row.cells[0].innerText === 's2').cells[6].innerText`)
-		var ms float64
-		_, _ = fmt.Sscanf(cell, "%f ms", &ms) // anything else is wrong too
-		mu.Lock()
-		defer mu.Unlock()
-		if shown, measured := time.Duration(ms)*time.Millisecond, slices.Max(waits); shown < measured/2 || shown > 2*measured || measured < 200*time.Millisecond {
-			return fmt.Errorf("s2's client waits up to %v, and the console's p99 is %s", measured, cell)
+		for range 4 {
+			time.Sleep(1200 * time.Millisecond)
+			cell := evaluate[string](b, `[...document.querySelectorAll('#servers tbody tr')].find(row => row.cells[0].innerText === 's2').cells[6].innerText`)
+			shown, _ := time.ParseDuration(strings.ReplaceAll(cell, " ", "")) // anything else is wrong too
+			mu.Lock()
+			measured := slices.Max(waits)
+			mu.Unlock()
+			if shown < measured/2 || shown > 2*measured || measured < 200*time.Millisecond {
+				return fmt.Errorf("s2's client waits up to %v, and the console's p99 is %s", measured, cell)
+			}
 		}
-		c.logf("s2's client waits up to %v, and the console's p99 is %s", slices.Max(waits), cell)
 		return nil
 	})
 }
