@@ -10,6 +10,7 @@ CELLS = {  # the loads that run together, each with its rate. The waits are thos
     "300k": [(1500, "--size 300KB --tail 1 --puts 0.22 --keys 5")],
     "300k-get": [(1500, "--size 300KB --tail 1 --puts 0 --keys 5")],
     "32m-get": [(24, "--size 32MiB --puts 0 --buckets 2 --keys 3")],
+    "4k-get-paused": [(4000, "--size 4KiB --puts 0 --keys 10")],  # the gateway is stopped for the first second
     "4k-beside-32m": [(2000, "--size 4KiB --puts 0 --keys 10"), (24, "--size 32MiB --puts 0 --buckets 2 --keys 3")],
 }
 p = argparse.ArgumentParser()
@@ -27,11 +28,6 @@ def cpu(pids):
     return sum(int(x) for pid in pids for x in open(f"/proc/{pid}/stat").read().split()[13:15]) * 1e4
 
 
-def dials():
-    names, values = (l.split() for l in open("/proc/net/snmp") if l.startswith("Tcp:"))
-    return int(values[names.index("ActiveOpens")])
-
-
 def sockets(pid, ports):
     own = set()
     for fd in os.listdir(f"/proc/{pid}/fd"):
@@ -40,7 +36,8 @@ def sockets(pid, ports):
         except OSError:
             pass
     rows = [l.split() for l in open("/proc/net/tcp").readlines()[1:]]
-    return sum(r[9] in own and int(r[2][-4:], 16) in ports for r in rows)
+    to_servers = [r for r in rows if int(r[2][-4:], 16) in ports]  # with those that were closed in the last minute
+    return sum(r[9] in own for r in to_servers), {(r[1], r[2]) for r in to_servers}
 
 
 with tempfile.TemporaryDirectory() as d:
@@ -66,14 +63,18 @@ with tempfile.TemporaryDirectory() as d:
                                                "--deletes", "0", "--heads", "0", "--lists", "0", "--rate", str(rate * a.scale), "--duration", f"{a.seconds}s",
                                                "--start-at", at, *flags.split()], env=env, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) for rate, flags in CELLS[cell]]
                     time.sleep(start - time.time())
-                    before = cpu([gateway.pid]), cpu(servers), dials()
-                    time.sleep(a.seconds)
-                    after = cpu([gateway.pid]), cpu(servers), dials()
-                    held = sockets(gateway.pid, ports)
+                    before, (_, earlier) = (cpu([gateway.pid]), cpu(servers)), sockets(gateway.pid, ports)
+                    if cell.endswith("paused"):
+                        gateway.send_signal(signal.SIGSTOP)
+                        time.sleep(1)
+                        gateway.send_signal(signal.SIGCONT)
+                    time.sleep(start + a.seconds - time.time())
+                    after = cpu([gateway.pid]), cpu(servers)
+                    held, later = sockets(gateway.pid, ports)
                     waits = [json.loads(l.communicate()[0])["waits"] for l in loads][0]
                     assert not any(l.returncode for l in loads), "a call has failed"
                     spent = [(y - x) / waits["count"] for x, y in zip(before, after)]
-                    results[g].append((spent[0], spent[1], waits["p50_ms"], waits["p99_ms"], waits["p999_ms"], held, after[2] - before[2]))
+                    results[g].append((spent[0], spent[1], waits["p50_ms"], waits["p99_ms"], waits["p999_ms"], held, len(later - earlier)))
                 finally:
                     gateway.kill()
                     gateway.wait()
