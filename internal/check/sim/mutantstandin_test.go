@@ -19,6 +19,8 @@ func standInMutants() []scriptedMutant {
 			one("control/place/placer.go", "tolerance{resting: true}", "tolerance{}")},
 		{"drain-passes-over-a-resting-owner", "check/sim", waits, "crowded: route", one("control/routes/reshape.go", "p.CanWait = true", "")},
 		{"drain-passes-over-a-resting-holder", "check/sim", waits, "crowded: group", one("control/groups/plans.go", "item.CanWait = true", "")},
+		{"batch-stays-too-large", "check/sim", "TestABatchShrinksIfADrainLeavesTooFewBesideIt", "the redeploy took",
+			one("control/redeploy/excuse.go", "r.set(batch[1:], config.Waiting)", "")},
 		{"route-stays-crowded", "check/sim", apart, "crowded: ", one("control/routes/routes.go", ", d.separate}", "}")},
 		{"wait-hides-a-crowded-route", "control", "TestCrowdedRoutesAreShownAndAwaitedUntilTheyMoveApart", "a wait is for",
 			one("control/routes/status.go", " || unmended", "")},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,4 +80,20 @@ func TestWhatADrainCrowdedMovesApartOnceTheZoneIsBack(t *testing.T) {
 	if err := s.spansZones(); err != nil || waited != nil {
 		t.Fatalf("%v: the wait ends with %v, and %v", Crowded, waited, err)
 	}
+}
+
+// Without the batch and the drained server, only two are left for new files.
+func TestABatchShrinksIfADrainLeavesTooFewBesideIt(t *testing.T) {
+	s := inZones(t, 5)
+	s.Run(10 * time.Second)
+	r := &redeployer{sim: s, began: s.config.Version, batch: 2}
+	r.start()
+	s.awaitOrFail(t, "the first batch", func() bool { return len(s.config.Excused()) == 2 })
+	other := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return !slices.Contains(s.config.Excused(), n.id) })]
+	s.commandAndRun(t, 0, func(c *admin.Client) error {
+		_, err := c.Drain(api.Drain{Server: other.name})
+		return err
+	})
+	r.finish()
+	succeeds(t, s.Err())
 }

@@ -75,6 +75,7 @@ func (r *rollout) hasStandInGroup(all []groups.Group, batch []config.ServerID) b
 		r.groups.CreateGroup(holders)
 		r.StandIn = r.Config.LastGroup + record.GroupID(len(r.Delta.CreateGroups))
 	} else {
+		r.set(batch[1:], config.Waiting) // servers may have left or filled up since it was chosen, and one alone may still do
 		return false
 	}
 	r.waitFor("a group without %s to open", r.names(batch))

@@ -108,7 +108,7 @@ func (r *rollout) prepare(batch []config.ServerID, proofs []config.Progress) {
 		proven[p.Route] = p.Window
 	}
 	groupsCanSpare := r.groupsCanSpare(batch)
-	if len(r.at(config.Lent)) == 0 {
+	if len(r.at(config.Lent)) < len(batch) {
 		return
 	}
 	var owned []*config.Route
