@@ -17,6 +17,7 @@ import (
 	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/certs"
 	"baton.example/baton/internal/sys/connlimit"
+	"baton.example/baton/internal/sys/cores"
 	"baton.example/baton/internal/sys/memory"
 )
 
@@ -141,6 +142,8 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 	watch.Register(g.Metrics()...)
 	watch.Register(shared.Metric())
 	front, failed := g.Server(), make(chan error, 1)
+	threads := cores.NewThreads(cores.Relaying)
+	front.Handler = threads.Handler(front.Handler)
 	limited := connlimit.Listener(front, listener, int(f.plan.GatewayConnections))
 	go func() { failed <- front.Serve(f.tls.secure(arrival.Listener(limited))) }()
 	log.Info("serving", "endpoint", scheme+"://"+listener.Addr().String())
@@ -158,6 +161,7 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 		return errors.Join(verdict, front.Close())
 	}
 	close(confirmed)
+	go threads.Follow(ctx)
 	watch.Ready.Store(true)
 	select {
 	case err := <-failed:

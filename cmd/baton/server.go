@@ -19,6 +19,7 @@ import (
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/rpc"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/s3"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/server"
@@ -28,6 +29,7 @@ import (
 	"baton.example/baton/internal/store/disk"
 	"baton.example/baton/internal/store/keyfile"
 	"baton.example/baton/internal/sys/connlimit"
+	"baton.example/baton/internal/sys/cores"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 	"baton.example/baton/internal/sys/panicwatch"
@@ -50,6 +52,7 @@ type serverFlags struct {
 	proxies                       proxyFlags
 	connections                   host.ConnectionLimits
 	ring                          keyfile.Ring
+	threads                       *cores.Threads
 	watchdog                      *disk.Watchdog
 	synced                        map[string]func(took time.Duration) // by directory
 	cacheGiven                    bool
@@ -220,15 +223,19 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
-		Busy: new(monitor.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
+		Busy: new(cores.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		LogCrowded: f.logQueue.Crowded, Activity: recorder,
 		Unsupported: exitWith(log), BesideSecret: f.isBesideSecret(held), KeepsPlainStore: keepsPlainStore(f.dirs[0]),
 	})
 	erasure.Follow(node)
 	watch.RefusesWhile(node.Deposed)
+	f.threads = cores.NewThreads(cores.Storing)
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
-	defer peerLimits.Serve(peerListener, key.TLS(), node.Handle).Close()
+	defer peerLimits.Serve(peerListener, key.TLS(), func(request *wire.Request) *wire.Reply {
+		f.threads.Notice()
+		return node.Handle(request)
+	}).Close()
 	defer node.Stop()
 
 	booting := context.AfterFunc(ctx, node.Stop)
@@ -287,10 +294,11 @@ func (f *serverFlags) serveS3(
 		Unfit: func() bool { return starting.Load() || f.watchdog.Stalled() || node.Deposed() != nil },
 		Aside: node.Objects().Records.Peers.Aside,
 	})
-	front.Handler = f.panics.Handler(front.Handler)
+	front.Handler = f.threads.Handler(f.panics.Handler(front.Handler))
 	listener = connlimit.Listener(front, listener, min(f.connections.Clients, int(f.plan.Connections)))
 	failed := make(chan error, 1)
 	go func() { failed <- front.Serve(f.tls.secure(s3.Corkable(listener))) }()
+	go f.threads.Follow(ctx)
 	watch.Ready.Store(true)
 	select {
 	case err := <-failed:

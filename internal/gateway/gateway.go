@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/cores"
 	"baton.example/baton/internal/sys/proxies"
 )
 
@@ -70,7 +70,7 @@ func New(o Options) (*Gateway, error) {
 		return nil, err
 	}
 	return &Gateway{
-		queue:   newQueue(callsPerPass*runtime.GOMAXPROCS(0), pass),
+		queue:   newQueue(callsPerPass*cores.Count(), pass),
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
 		answers: newAnswers(), streamed: newStreamed(), voucher: o.Client.Voucher(), clock: rand.Uint32(), started: time.Now(),
 	}, nil

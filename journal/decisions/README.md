@@ -165,6 +165,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
 - [An overload must not feed itself](an-overload-must-not-feed-itself.md)
 - [Sealing a frame once, and why it was removed](sealed-frames.md)
+- [Threads that follow the load](threads-that-follow-the-load.md)
 - [A slow monitor thread](a-slow-monitor-thread.md)
 - [Memory and CPU against 0.4.0, and what is left](what-is-left-of-the-hot-path.md)
 - [What a call between servers costs, and what did not lower it](what-a-call-costs.md)

@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"time"
 
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/sys/cores"
 )
 
 const magic = "baton"
@@ -97,7 +97,7 @@ func (l *link) keepAlive(every time.Duration) {
 // turnstile bounds how many handshakes compute at once, so that a wave of them leaves most cores to the calls.
 type turnstile chan struct{}
 
-func newTurnstile() turnstile { return make(turnstile, max(1, runtime.GOMAXPROCS(0)/4)) }
+func newTurnstile() turnstile { return make(turnstile, max(1, cores.Count()/4)) }
 
 // pacedConn takes a turn when a handshake has read something to work on, and gives it back when the work is done.
 // A handshake that waits for the network has no turn, so dead peers and strangers hold up nobody.

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/s3/spool"
+	"baton.example/baton/internal/sys/cores"
 )
 
 // Limits are the bounds on what all clients together may hold, and for how long.
@@ -34,7 +34,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		Header: 20 * time.Second, Idle: time.Minute, KeepAlive: 2 * time.Minute,
 		BodyBytes: 512 << 20, Admission: 20 * time.Second, Prompt: 200 * time.Millisecond,
-		Silence: 20 * time.Second, Gate: admission.New(runtime.GOMAXPROCS(0)),
+		Silence: 20 * time.Second, Gate: admission.New(cores.Count()),
 	}
 }
 

@@ -2,12 +2,12 @@ package pace
 
 import (
 	"math"
-	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"baton.example/baton/internal/sys/cores"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -93,20 +93,20 @@ func TestAServerWithNothingToSpareSeldomMeasuresIt(t *testing.T) {
 
 func TestWhatIsSpare(t *testing.T) {
 	for name, c := range map[string]struct {
-		to      coreTimes
-		threads int
-		want    float64
+		cores                  int
+		idle, own, limit, want float64
 	}{
-		"idle":                    {coreTimes{4, 4, 4, 0}, 4, 1 - headroom/2},
-		"neighbours take it all":  {coreTimes{4, 4, 0, 0}, 4, -headroom / 2},
-		"its own quota is used":   {coreTimes{64, 64, 60, 4}, 4, -headroom / 2},
-		"the kernel says nothing": {coreTimes{}, 4, -1},
+		"idle":                    {4, 4, 0, 4, 1 - headroom/2},
+		"neighbours take it all":  {4, 0, 0, 4, -headroom / 2},
+		"its own quota is used":   {64, 60, 4, 4, -headroom / 2},
+		"half a core is used":     {64, 63.5, 0.5, 0.5, -headroom},
+		"half a core is idle":     {64, 64, 0, 0.5, 1 - headroom},
+		"the kernel says nothing": {0, 0, 0, 4, -1},
 	} {
-		if got := spareBetween(coreTimes{cores: c.to.cores}, c.to, c.threads); math.Abs(got-c.want) > 1e-9 {
+		from := coreTimes{Times: cores.Times{Cores: c.cores}}
+		to := coreTimes{cores.Times{Cores: c.cores, All: float64(c.cores), Idle: c.idle}, c.own}
+		if got := spareBetween(from, to, c.limit); math.Abs(got-c.want) > 1e-9 {
 			t.Errorf("%s: %v, and not %v", name, got, c.want)
 		}
-	}
-	if times := readCoreTimes(); runtime.GOOS == "linux" && times.cores != runtime.NumCPU() {
-		t.Errorf("this machine has %d cores, and shows %+v", runtime.NumCPU(), times)
 	}
 }

@@ -2,9 +2,8 @@ package pace
 
 import (
 	"math"
-	"runtime"
 
-	"github.com/prometheus/procfs"
+	"baton.example/baton/internal/sys/cores"
 )
 
 // headroom, times the square root of the number of cores, is how many must stay idle for requests to find one at once.
@@ -15,53 +14,25 @@ const headroom = 0.7
 // The zero value is ready, for one task.
 type Cores struct{ last coreTimes }
 
-// coreTimes are seconds of CPU since some moment.
 type coreTimes struct {
-	cores     int
-	all, idle float64 // of those cores
-	own       float64 // of this process
+	cores.Times
+	own float64 // this process's seconds of CPU
 }
 
 // Spare is for Adapt. It is negative where the kernel keeps no such counts, so the allowances stay at their floors.
 func (c *Cores) Spare() float64 {
 	last := c.last
-	c.last = readCoreTimes()
-	return spareBetween(last, c.last, runtime.GOMAXPROCS(0))
+	c.last = coreTimes{cores.ReadTimes(), cores.Used().Seconds()}
+	return spareBetween(last, c.last, cores.Limit())
 }
 
-// spareBetween goes by the cores or by the process's threads, whichever have less to spare.
-// The threads stand for a container's quota, which the cores do not show.
-func spareBetween(from, to coreTimes, threads int) float64 {
-	all := to.all - from.all
-	if from.cores != to.cores || all <= 0 {
+// spareBetween goes by the machine's cores or by the process's limit, whichever has less to spare.
+func spareBetween(from, to coreTimes, limit float64) float64 {
+	all, machine := to.All-from.All, float64(to.Cores)
+	if from.Cores != to.Cores || all <= 0 {
 		return -1
 	}
-	ownShare := (to.own - from.own) / all * float64(to.cores) / float64(threads)
-	needed := func(cores int) float64 { return headroom / math.Sqrt(float64(cores)) }
-	return min((to.idle-from.idle)/all-needed(to.cores), 1-ownShare-needed(threads))
-}
-
-// readCoreTimes returns zero if it cannot.
-func readCoreTimes() (t coreTimes) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return t
-	}
-	self, err := proc.Self()
-	if err != nil {
-		return t
-	}
-	machine, machineErr := proc.Stat()
-	status, statusErr := self.NewStatus()
-	own, ownErr := self.Stat()
-	if machineErr != nil || statusErr != nil || ownErr != nil {
-		return t
-	}
-	t.cores, t.own = len(status.CpusAllowedList), own.CPUTime()
-	for _, n := range status.CpusAllowedList {
-		c := machine.CPU[int64(n)]
-		t.idle += c.Idle + c.Iowait
-		t.all += c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
-	}
-	return t
+	ownShare := (to.own - from.own) / all * machine / limit
+	needed := func(n float64) float64 { return headroom / math.Sqrt(max(n, 1)) }
+	return min((to.Idle-from.Idle)/all-needed(machine), 1-ownShare-needed(limit))
 }

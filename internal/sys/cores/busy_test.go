@@ -1,4 +1,4 @@
-package monitor
+package cores
 
 import (
 	"runtime"
@@ -7,7 +7,8 @@ import (
 )
 
 func TestAProcessThatWantsItsOnlyCoreIsBusy(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer func(count int) { atStart = count }(atStart)
+	atStart = 1
 	var b Busy
 	if first := b.Share(); first != 0 {
 		t.Fatalf("the first share is %v", first)
