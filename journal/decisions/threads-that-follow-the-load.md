@@ -66,4 +66,4 @@ Rows with a star had an earlier form of the rule, which looked every 5 ms and on
 With one thread each, twelve servers on three cores made about 150 system calls for each call of the old fleet's mix: 48 reads of sockets, of which 20 found nothing, 24 writes, 15 sleeps of the monitor, 13 polls and 11 `futex` calls.
 The scheduler took 9% of that profile and the monitor 5%. The wake-ups that remain come from messages and syncs, so only fewer of those will remove them.
 
-An idle server takes 1.2% of a core, and wakes for the heartbeat of `sys/arrival` 20 times a second, for `rpc` 5 times, and for reports 4 times. An idle control member takes 2.8%, in etcd's heartbeats and the ledger's polls, and keeps all its threads.
+An idle server takes 1.2% of a core, and wakes for the heartbeat of `sys/arrival` 20 times a second, for `rpc` 5 times, and for reports 4 times. An idle control member takes 2.8% even on one thread, in the heartbeats of etcd and the polls of the ledger, so its threads were left alone.

@@ -42,7 +42,9 @@ func (t *Threads) Follow(ctx context.Context) {
 	time.Sleep(time.Until(time.Now().Truncate(quietLook).Add(quietLook))) // other regular tasks wake then too
 	ticker := time.NewTicker(quietLook)
 	defer ticker.Stop()
-	for t.resume(); ctx.Err() == nil; <-ticker.C {
+	t.resume()
+	for ctx.Err() == nil {
+		<-ticker.C
 		t.Notice()
 	}
 }
