@@ -31,7 +31,7 @@ Busy servers had four bad samples by then, and idle ones had not. The rule is no
 | A link with 25 ms and 100 Mbit/s | 2.5 s | 2.5 s |
 | Syncs that take 100 times as long | 5.5 s | 5.9 s |
 
-Ten calm minutes under that load then had no alarm in 1,194 readings. Among 60 idle servers, the stopped one alone was named. 1,020 servers were tried only in the tests of the ring and of the merge.
+A second run took 5.1, 2.8 and 5.7 s idle, and 3.4, 2.8 and 5.9 s under load. Each then had ten calm minutes under that load, with no alarm in 1,194 and 1,192 readings. Among 60 idle servers, the stopped one alone was named. 1,020 servers were tried only in the tests of the ring and of the merge.
 
 ## A call's whole wait
 
