@@ -6,6 +6,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -99,7 +100,7 @@ func (f *file) borrow(unwritten int64) (int, error) {
 // reserve. The bytes that are lent and still unwritten count against the free space.
 func (f *file) checkRoom(unwritten int64) error {
 	var disk unix.Statfs_t
-	if err := unix.Fstatfs(int(f.Fd()), &disk); err != nil {
+	if err := f.control(func(fd int) error { return unix.Fstatfs(fd, &disk) }); err != nil {
 		return err
 	}
 	free, capacity := int64(disk.Bavail)*disk.Frsize, int64(disk.Blocks)*disk.Frsize
@@ -126,9 +127,18 @@ func (f *file) giveBack(slots []int) {
 	for _, slot := range slots {
 		if slot < end {
 			// After a failure the bytes stay until the slot is lent again or the file shrinks.
-			_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(slot)*slotBytes, slotBytes)
+			_ = f.control(func(fd int) error {
+				return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(slot)*slotBytes, slotBytes)
+			})
 		}
 	}
+}
+
+// control keeps the descriptor open during a call. A request may outlast Close, and would then use another file's.
+func (f *file) control(call func(fd int) error) (err error) {
+	raw, _ := f.SyscallConn() // it fails only for a nil file
+	closed := raw.Control(func(fd uintptr) { err = call(int(fd)) })
+	return cmp.Or(closed, err)
 }
 
 // Queue holds bytes from when they are written until they are read. It is for one goroutine at a time.
