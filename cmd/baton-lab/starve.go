@@ -26,7 +26,7 @@ const (
 	// A starved gateway runs for one starveSlice in three.
 	starveSlice = 100 * time.Millisecond
 	// starveSettle is how long the load goes on after its backlog could have been worked off.
-	starveSettle = 14 * time.Second
+	starveSettle = 20 * time.Second
 )
 
 // starve measures how soon a gateway with one core is back to normal after it has fallen behind.

@@ -96,11 +96,7 @@ func (x *exchange) forward() {
 		x.refuse(http.StatusServiceUnavailable, "ServiceUnavailable", "No server has confirmed the gateway's key yet. Nothing has changed.")
 		return
 	}
-	if err := x.queue.await(x.lane, waited, x.HungUp); err != nil {
-		x.fail(err)
-		return
-	}
-	response, err := x.options.Client.Forward(out, x)
+	response, err := x.forwardInTurn(out, waited)
 	x.stopWaiting()
 	if err != nil {
 		x.fail(err)
@@ -108,6 +104,16 @@ func (x *exchange) forward() {
 	}
 	defer func() { _ = response.Body.Close() }()
 	x.relay(response)
+}
+
+func (x *exchange) forwardInTurn(out *http.Request, waited time.Duration) (*http.Response, error) {
+	if err := x.queue.await(x.lane, waited, x.HungUp); err != nil {
+		return nil, err
+	}
+	if x.lane == readLane {
+		defer x.queue.lease()()
+	}
+	return x.options.Client.Forward(out, x)
 }
 
 func (g *Gateway) awaitConfirmation() bool {

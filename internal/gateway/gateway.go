@@ -93,7 +93,7 @@ func (g *Gateway) Server() *http.Server {
 	}
 }
 
-// Behind reports whether calls wait for want of CPU. It implements connlimit.Backlogged.
+// Behind reports whether calls wait in the queue. It implements connlimit.Backlogged.
 func (g *Gateway) Behind() bool { return g.queue.behind.Load() }
 
 // BeginStop fails the readiness check, and has each connection closed after its next answer.

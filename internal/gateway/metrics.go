@@ -22,7 +22,7 @@ func (g *Gateway) Held() int64 { return g.memory.inUse() }
 // Metrics returns the gateway's metrics.
 func (g *Gateway) Metrics() []prometheus.Collector {
 	held := prometheus.GaugeOpts{Name: "baton_gateway_held_bytes", Help: "Bytes of bodies in memory."}
-	queued := prometheus.GaugeOpts{Name: "baton_gateway_queued_calls", Help: "Calls that wait because the gateway is short of CPU."}
+	queued := prometheus.GaugeOpts{Name: "baton_gateway_queued_calls", Help: "Calls that wait for the gateway or the servers to catch up."}
 	metrics := []prometheus.Collector{
 		g.answers, g.streamed, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.Held()) }),
 		prometheus.NewGaugeFunc(queued, func() float64 { return float64(g.queue.length()) }),
