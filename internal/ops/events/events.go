@@ -1,6 +1,7 @@
 // Package events follows a cluster's change feed, and posts the changes to a webhook in S3's form.
 //
-// It saves a checkpoint only once the webhook has taken that pass's events, so each is posted at least once.
+// It saves a checkpoint only once the webhook has taken that pass's events, or they have been set aside
+// to be posted again (refused.go). So each is posted at least once.
 package events
 
 import (
@@ -52,8 +53,9 @@ type Options struct {
 type follower struct {
 	Options
 	*state
-	posted        postedEvents
-	saved, warned time.Time
+	posted                         postedEvents
+	refused                        *refusedEvents
+	saved, warned, warnedOfRefused time.Time
 }
 
 // Run posts events until the context ends, or the cluster refuses the key or the checkpoint.
@@ -65,6 +67,9 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer st.close()
 	f := &follower{Options: o, state: st, posted: postedEvents{db: st.known.db}, warned: time.Now()}
+	if f.refused, err = openRefused(st.known.db); err != nil {
+		return err
+	}
 	for first := true; ; first = false {
 		more, err := f.round(ctx)
 		switch {
@@ -140,7 +145,8 @@ func (f *follower) round(ctx context.Context) (more bool, _ error) {
 		return false, fmt.Errorf("the bucket %s has been deleted. Remove %s to follow a new one of that name",
 			f.Follow.Bucket, f.StateDir)
 	}
-	return passed.More || len(f.Owed) > 0, nil
+	more, err = f.retryRefused(ctx)
+	return more || passed.More || len(f.Owed) > 0, err
 }
 
 // resync posts the next page of the first listing that is owed.
@@ -200,11 +206,14 @@ func (f *follower) endBucket(ctx context.Context, id record.BucketID, changes []
 	if err := f.postMissedDeletes(ctx, api.KeyRange{Bucket: id, To: math.MaxUint64}, math.MaxUint64); err != nil {
 		return err
 	}
+	if err := f.dropRefused(id); err != nil {
+		return err
+	}
 	return f.postResync(ctx, id)
 }
 
 func (f *follower) postResync(ctx context.Context, id record.BucketID) error {
-	return f.post(ctx, []Record{resyncRecord(f.Region, f.buckets[id].Name)})
+	return f.post(ctx, []event{eventOf(id, "", resyncRecord(f.Region, f.buckets[id].Name))})
 }
 
 func (f *follower) postMissedDeletes(ctx context.Context, r api.KeyRange, since uint64) error {
@@ -228,19 +237,15 @@ func (f *follower) postAll(ctx context.Context, seen, due []api.FileChange) erro
 		return err
 	}
 	for batch := range slices.Chunk(due, maxBatch) {
-		records := make([]Record, len(batch))
+		events := make([]event, len(batch))
 		for i, c := range batch {
-			records[i] = recordOf(f.Region, f.buckets[c.Bucket].Name, c)
+			events[i] = eventOf(c.Bucket, c.Key, recordOf(f.Region, f.buckets[c.Bucket].Name, c))
 		}
-		if err := f.post(ctx, records); err != nil {
+		if err := f.post(ctx, events); err != nil {
 			return err
 		}
 	}
 	return errors.Join(f.known.remove(seen), f.posted.add(due))
-}
-
-func (f *follower) post(ctx context.Context, records []Record) error {
-	return f.persist(ctx, "post to the webhook", func() error { return f.Webhook.post(ctx, records) })
 }
 
 // persist repeats an attempt until it succeeds, the context ends, or the cluster refuses it for good.

@@ -1,10 +1,12 @@
 package events
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net/http"
@@ -22,6 +24,9 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
+// hangUp is the status of a webhook that crashes.
+const hangUp = 999
+
 // fixture is a feed whose checkpoint counts its passes, and a webhook.
 type fixture struct {
 	t      *testing.T
@@ -35,8 +40,9 @@ type fixture struct {
 	// unlisted, if set, is returned by every listing.
 	unlisted error
 
-	// status, if set, answers each post by its last record.
+	// status, if set, judges each record. A post is answered as its worst is.
 	status func(Record) int
+	log    bytes.Buffer
 	taken  []string
 }
 
@@ -70,8 +76,11 @@ func (f *fixture) Resync(_ context.Context, r api.Resync) (*api.Resynced, error)
 func (f *fixture) RoundTrip(r *http.Request) (*http.Response, error) {
 	var m Message
 	err, status := json.NewDecoder(r.Body).Decode(&m), http.StatusNoContent
-	if f.status != nil && err == nil {
-		status = f.status(m.Records[len(m.Records)-1])
+	for i := 0; f.status != nil && err == nil && i < len(m.Records); i++ {
+		status = max(status, f.status(m.Records[i]))
+	}
+	if status == hangUp {
+		return nil, io.EOF
 	}
 	for _, e := range m.Records {
 		if status == http.StatusNoContent {
@@ -102,7 +111,7 @@ func (f *fixture) run() (err error) {
 		var hook *Webhook
 		if hook, err = NewWebhook("http://127.0.0.1", ""); err == nil {
 			hook.Client.Transport = f
-			log := slog.New(slog.DiscardHandler)
+			log := slog.New(slog.NewTextHandler(&f.log, nil))
 			err = Run(ctx, Options{Feed: f, Follow: f.follow, Webhook: hook, StateDir: f.dir, Log: log})
 		}
 	})
@@ -125,7 +134,7 @@ func stored(keys ...string) (changes []api.FileChange) {
 }
 
 func TestOnlyWhatTheWebhookHasTakenIsPassedOver(t *testing.T) {
-	for _, status := range []int{http.StatusFound, http.StatusForbidden, http.StatusInternalServerError} {
+	for _, status := range []int{http.StatusFound, http.StatusUnauthorized, http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 		f := newFixture(t, api.Passed{Changes: stored("a")}, api.Passed{Changes: stored("b")},
 			api.Passed{Changes: stored("b", "c")})
 		f.refuse("b", status)

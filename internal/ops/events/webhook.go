@@ -3,10 +3,12 @@ package events
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -64,7 +66,28 @@ func (w *Webhook) post(ctx context.Context, records []Record) error {
 	defer answer.Body.Close()
 	_, _ = io.CopyN(io.Discard, answer.Body, maxAnswer) // the status is enough
 	if answer.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered %d %s", answer.StatusCode, http.StatusText(answer.StatusCode))
+		return statusError(answer.StatusCode)
 	}
 	return nil
+}
+
+type statusError int
+
+func (e statusError) Error() string {
+	return fmt.Sprintf("it answered %d %s", int(e), http.StatusText(int(e)))
+}
+
+// isOutage reports whether a post has failed for a reason that cannot be its events. An app that crashes on one
+// may well close the connection, or hang.
+func isOutage(err error) bool {
+	switch status, _ := errors.AsType[statusError](err); status {
+	case http.StatusUnauthorized, http.StatusProxyAuthRequired, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return true
+	case 0:
+		failed, ok := errors.AsType[*net.OpError](err)
+		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		return untrusted || ok && (failed.Op == "dial" || failed.Op == "proxyconnect")
+	default:
+		return status < http.StatusBadRequest
+	}
 }
