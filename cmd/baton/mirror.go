@@ -26,7 +26,8 @@ func mirrorCommand() *cobra.Command {
 		Short: "Move buckets in from another S3 store",
 		Long: `Each FILE is like cluster.json: it has access_key, secret_key and the endpoint of some servers, and may have region and ca_file.
 It copies what has changed since its last run, checks every file's bytes, and fails if any file could not be copied.
-It replaces and deletes only files that it has written itself, and out of Baton none. To back up, use baton backup.`,
+It replaces and deletes only files that it has written itself, and out of Baton none.
+Once the apps write to the destination, it deletes nothing. To back up, use baton backup.`,
 		Example: "  baton mirror --from old.json --to baton.json --state move-in",
 		Args:    cobra.NoArgs,
 	}
@@ -41,7 +42,7 @@ It replaces and deletes only files that it has written itself, and out of Baton 
 		"the source's ETags only look like MD5s: check a file that does not match its ETag by reading it twice")
 	flags.StringVar(&m.State, "state", "", "the `DIR` that remembers what has been copied (default: one for this destination, in the user's cache directory)")
 	flags.BoolVar(&m.Restore, "restore", false, "restore a vault that baton mirror has written, and replace no file")
-	flags.BoolVar(&m.AcceptRevival, "accept-revival", false, "with --restore, fill buckets that exist already, although that brings back files which were deleted from them")
+	flags.BoolVar(&m.AcceptRevival, "accept-revival", false, "fill buckets that are older than the --state or the restore, although that brings back files which were deleted from them")
 	lost := flags.String("lost", "", "restore only the lost files that this `FILE` names, as baton audit --json prints it")
 	asJSON := flags.Bool("json", false, "print one JSON value")
 	_ = cmd.MarkFlagRequired("from") // the flags exist
@@ -49,9 +50,6 @@ It replaces and deletes only files that it has written itself, and out of Baton 
 	cmd.MarkFlagsMutuallyExclusive("delete", "restore")
 	cmd.MarkFlagsMutuallyExclusive("delete", "lost")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if m.AcceptRevival && !m.Restore {
-			return errors.New("--accept-revival needs --restore")
-		}
 		if err := connectMirror(m, *from, *to); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@
 //
 // The mirror changes only what it has written itself. Its state has the version of each copy, and the destination
 // checks that version as it commits. Out of Baton the mirror only adds (rights.go).
+// Once others write to Baton it deletes nothing, and a state that is newer than the buckets adds nothing (cutover.go).
 //
 // A restore replaces nothing, and fills only buckets that have refused every delete (restore.go).
 package mirror

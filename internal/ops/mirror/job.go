@@ -32,6 +32,8 @@ type job struct {
 	born    int64
 	// idle is set if there is nothing to do.
 	idle bool
+	// mayRevive is set if a file that the destination lacks may have been deleted before this state began.
+	mayRevive bool
 
 	tags    tagRight
 	place   feedPlace
@@ -41,9 +43,17 @@ type job struct {
 	failed, anyVanished atomic.Bool
 }
 
+// survey comes before any job's run.
+func (j *job) survey(ctx context.Context) error {
+	if err := j.settleDoubts(ctx); err != nil {
+		return err
+	}
+	return j.unlessDeleted(ctx, j.listDestination(ctx))
+}
+
 func (j *job) run(ctx context.Context) error {
 	steps := []func(context.Context) error{
-		j.carryVersioning, j.settleDoubts, j.listDestination, j.copyListed, j.recheck, j.copyUnlisted, j.sweep, j.checkLocks,
+		j.carryVersioning, j.copyListed, j.recheck, j.copyUnlisted, j.sweep, j.checkLocks,
 	}
 	for _, step := range steps {
 		err := step(ctx)

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,6 +39,7 @@ type Mirror struct {
 	AcceptLoss bool
 	// Restore replaces nothing at the destination, and writes each file once. Unless AcceptRevival is set,
 	// it writes only into buckets that it has created, which refuse deletes until it has ended.
+	// Without Restore, AcceptRevival copies what the destination lacks, though the state is newer than its buckets.
 	Restore, AcceptRevival bool
 	// OpaqueETags is set if the source's ETags look like MD5s, and may be none.
 	OpaqueETags bool
@@ -47,9 +50,12 @@ type Mirror struct {
 	listings *listings
 	// salvaged is the destination's extension.SalvagedHeader, as the run began.
 	salvaged string
-	probes   probes
-	files    errgroup.Group
-	stop     context.CancelCauseFunc
+	// adopted and inUse are as in a bucketEntry, for the whole run. bucketDeleted is set if the destination has deleted one.
+	adopted, inUse bool
+	bucketDeleted  atomic.Bool
+	probes         probes
+	files          errgroup.Group
+	stop           context.CancelCauseFunc
 
 	mu     sync.Mutex
 	result Result
@@ -80,16 +86,32 @@ func (m *Mirror) Run(ctx context.Context) (*Result, error) {
 			return err
 		}
 		jobs, err := m.plan(ctx)
-		var buckets errgroup.Group
-		buckets.SetLimit(bucketsAtOnce)
-		for _, j := range jobs {
-			buckets.Go(func() error {
-				j.count(ctx, "", uncounted, j.run(ctx))
-				return nil
-			})
+		if err == nil {
+			jobs = runEach(ctx, jobs, (*job).survey)
+			err = m.noteCutover(ctx, jobs)
 		}
-		return errors.Join(err, buckets.Wait(), m.listings.close())
+		if err == nil {
+			runEach(ctx, jobs, (*job).run)
+		}
+		return errors.Join(err, m.listings.close())
 	})
+}
+
+// runEach returns the jobs whose step has succeeded, and names the others.
+func runEach(ctx context.Context, jobs []*job, step func(*job, context.Context) error) []*job {
+	var buckets errgroup.Group
+	buckets.SetLimit(bucketsAtOnce)
+	for i, j := range jobs {
+		buckets.Go(func() error {
+			if err := step(j, ctx); err != nil {
+				j.count(ctx, "", uncounted, err)
+				jobs[i] = nil
+			}
+			return nil
+		})
+	}
+	_ = buckets.Wait() // each has its own outcome
+	return slices.DeleteFunc(jobs, func(j *job) bool { return j == nil })
 }
 
 func (m *Mirror) run(ctx context.Context, work func(context.Context) error) (_ *Result, err error) {

@@ -87,6 +87,9 @@ func (j *job) write(
 	} else if err != nil { // so that its owner's delete is known later
 		return uncounted, cmp.Or(entries.set(path, before), err)
 	}
+	if j.mayRevive && !present.Exists() {
+		return uncounted, errMayRevive
+	}
 	t := transfer{
 		Mirror: j.Mirror, expected: expected, replaces: before.Copy, write: j.rights().confine(writeOf(file), present),
 		beforeCommit: func(sending content, by commit) error {
@@ -149,6 +152,9 @@ func (j *job) remove(ctx context.Context, file api.File) (outcome, error) {
 	before := fileEntry{Copy: stampOf(present), Own: known.owns(present)}
 	if err := j.rights().toDestroy(before.Own); err != nil {
 		return uncounted, err
+	}
+	if j.inUse {
+		return uncounted, errInUse
 	}
 	if err := j.checkHeeded(ctx, condition{byDelete, true}); err != nil {
 		return uncounted, err

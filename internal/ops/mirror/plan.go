@@ -64,6 +64,11 @@ func (m *Mirror) plan(ctx context.Context) ([]*job, error) {
 	if err != nil {
 		return nil, err
 	}
+	if m.watchesForCutover() && !m.AcceptLoss && !m.AcceptRevival {
+		if m.adopted, err = anyJob(ctx, jobs, (*job).predatesState); err != nil {
+			return nil, err
+		}
+	}
 	var preparing errgroup.Group
 	preparing.SetLimit(transfers)
 	for _, j := range jobs {
@@ -85,7 +90,7 @@ func (m *Mirror) plan(ctx context.Context) ([]*job, error) {
 }
 
 var errOtherCluster = errors.New("this --state was used with another cluster, such as this one's other site, so a " +
-	"run could bring back what has been deleted since: to copy all that this cluster lacks, give a new --state")
+	"run could bring back what has been deleted since: to copy all that this cluster lacks, give a new --state and --accept-revival")
 
 // checkSameCluster lets a state go on to another cluster only if that is new: empty, and not the other site.
 func (m *Mirror) checkSameCluster(to catalog) error {
@@ -133,6 +138,7 @@ func (j *job) prepare(ctx context.Context) error {
 	state, err := j.To.RestoreState(ctx, j.bucket)
 	j.guarded = state.Restoring
 	absent := remote.StatusOf(err) == http.StatusNotFound
+	j.mayRevive = j.adopted && (!known.Met || known.Adopted)
 	switch {
 	case err != nil && !absent:
 		return fmt.Errorf("reading the destination's bucket: %w", err)
@@ -155,6 +161,7 @@ func (j *job) prepare(ctx context.Context) error {
 		entry = bucketEntry{Source: j.Source}
 	}
 	entry.Met, entry.Created, entry.Restored = true, known.Created || absent, j.Restore
+	entry.Adopted, entry.InUse = j.mayRevive, known.InUse
 	if entry == known {
 		return nil
 	}
@@ -188,7 +195,10 @@ func (j *job) createBucket(ctx context.Context, known bucketEntry) (err error) {
 	case known.Met && j.Restore && !j.AcceptRevival:
 		return errors.New(deleted + "--accept-revival")
 	case known.Met && !j.Restore && !j.AcceptLoss:
+		j.bucketDeleted.Store(true)
 		return errors.New(deleted + "--accept-loss")
+	case j.mayRevive:
+		return errMayRevive
 	case j.Restore:
 		err = j.To.BeginRestore(ctx, j.bucket, remote.MirrorMark, j.AcceptRevival)
 		j.guarded = true // if another has created it first, the destination refuses the writes that rely on this
@@ -206,6 +216,9 @@ func (j *job) removeBucket(ctx context.Context) error {
 	known, err := j.state.buckets().get(j.bucket)
 	if err != nil || j.rights().toDestroy(known.Created) != nil {
 		return err
+	}
+	if j.inUse {
+		return errInUse
 	}
 	_, err = j.To.Ask(ctx, remote.Call{Method: http.MethodDelete, Bucket: j.bucket})
 	switch status := remote.StatusOf(err); {

@@ -48,6 +48,8 @@ type bucketEntry struct {
 	Source string
 	// Created is set if a run has created the bucket, and Restored if a restore has begun on it.
 	Met, Created, Restored bool
+	// Adopted is set if the buckets of its move had files before this state, and InUse once others have written to them.
+	Adopted, InUse bool `json:",omitempty"`
 	// Locked is set once a run has read a file with an object lock. The other two are losses that a run has accepted.
 	Locked, WithoutLocks, WithoutVersions bool `json:",omitempty"`
 }
@@ -62,7 +64,7 @@ func openState(dir string) (*state, error) {
 	options.ErrorIfNotExists = len(tables) > 0
 	db, err := pebble.Open(path, options)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return nil, fmt.Errorf("the state in %s is damaged: a new --state copies deleted files again", dir)
+		return nil, fmt.Errorf("the state in %s is damaged: a new --state cannot tell which files have been deleted", dir)
 	} else if err != nil {
 		return nil, fmt.Errorf("opening %s, which only one mirror can use at a time: %w", dir, err)
 	}
