@@ -12,7 +12,9 @@ func TestARestoreGoesOnAtTheOtherSite(t *testing.T) {
 	restoring := func(m *Mirror) { m.Restore, m.Delete = true, false }
 	var mark string
 	v.to.meddle = func(r *http.Request, serve func() *http.Response) *http.Response {
+		v.to.mu.Lock()
 		mark += r.URL.Query().Get(extension.SnapshotParam)
+		v.to.mu.Unlock()
 		return serve()
 	}
 	v.run("2 copied, 0 unchanged, 0 deleted", restoring)
