@@ -26,3 +26,4 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
 - [The main job at full size: where the time goes](where-the-time-goes-in-format-6.md)
 - [Twelve servers in turns: where the time goes](twelve-servers-in-turns.md)
+- [The main job among millions of records](a-fleet-of-real-size.md)
