@@ -17,8 +17,9 @@ const (
 	pageBlobs = 2048
 	// longestGather is the most that notes wait beyond grace, so that a message to a server is about many of them.
 	longestGather = 4 * time.Second
-	// gatherShare shortens it to a pass under a short erase-within.
-	gatherShare = 8
+	// gatherShare shortens it under a short erase-within, and codingShare under a short code-after: a dead copy that stays
+	// until it is due gets coded.
+	gatherShare, codingShare = 8, 4
 	// longestRetry is the usual wait before notes that are left over are tried again.
 	longestRetry = 5 * time.Second
 	// triesPerFloor shortens it under a short erase-within. The sweep's test can be had for only a part of each floor's life.
@@ -57,7 +58,8 @@ func (r *releaser) pass() error {
 	last, err := r.walk(waited, r.Owner.NoteClock()-r.garbageWait(cfg), r.settle)
 	r.waited.Store(&last)
 	if last != waited {
-		r.gatherUntil = began + env.Jitter(r.Runtime, min(longestGather, cfg.Settings.LongestGrace()/gatherShare))
+		gather := min(longestGather, cfg.Settings.LongestGrace()/gatherShare, cfg.Settings.CodingAge()/codingShare)
+		r.gatherUntil = began + env.Jitter(r.Runtime, gather)
 	}
 	return err
 }
