@@ -4,7 +4,7 @@
 A gateway had a connection for each call in flight. [At full size](../runs/where-the-time-goes-in-format-6.md), one that fell behind dialled until it had no descriptors left.
 And reading straight from holders would multiply its calls. [Rule G1](../../docs/internals/gateway.md) gives its reads and reservations one or two connections to each server.
 
-The aim was that no call should get dearer. That was met for small files and with TLS, and **missed for large downloads without TLS.**
+The aim was that no call should get dearer. Counting both ends, 4 KiB got 9% cheaper, and 300 KB stayed about level, as did large downloads with TLS. **It was missed for large downloads without TLS,** which got 11% dearer.
 
 ## Which carrier
 Four cores of an Intel Xeon VM, whose other cores were busy. Both ends ran in one process, with four GETs in flight, and the reader copied each body. These are µs of CPU a call, as the median of three.
@@ -23,21 +23,24 @@ Apply [carriers-benchmark.patch](../patches/carriers-benchmark.patch) at 509c8ae
 This bare transport is dearer than a connection for each call at most sizes. In the product it spares the copy, and the server spares net/http's parsing, its background read and the dating of each read.
 
 ## What a call costs
-The same four cores ran six servers of 6300ccc8, the load, and the gateways of a6fdd5b9 and 6300ccc8 in turns. So the servers differ only in the path. The machine was overloaded by other work, so trust the CPU more than the waits.
-Each cell is the median and range of three runs of 3 s, old and then new.
+A quiet AMD EPYC VM of 32 vCPUs ran six servers of 8f649d57, the load, and the gateways of a6fdd5b9 and 8f649d57 in turns. So the servers differ only in the path.
+Each cell is the median and range of three runs of 3 s, old and then new. The old gateway always went first. A run of large downloads has only 73 calls.
 
-    journal/runs/gateway-cells.py [--tls] --scale 0.4 --seconds 3 NEW OLD NEW
+    journal/runs/gateway-cells.py [--tls] --rounds 1 --seconds 3 NEW OLD NEW
 
 | | The gateway, µs | The servers, µs | p99.9, ms |
 |---|---|---|---|
-| 4 KiB, 22% PUTs | 315 (292 to 326); 309 (307 to 311) | 1,035 (989 to 1,047); 962 (962 to 995) | 18 (16 to 27); 16 (14 to 42) |
-| 300 KB, 22% PUTs | 524 (519 to 545); 541 (519 to 541) | 2,323 (2,158 to 2,402); 2,184 (2,158 to 2,279) | 39 (25 to 49); 24 (24 to 42) |
-| GETs of 32 MiB | 11,800 (11,200 to 11,800); **15,500** (15,200 to 16,100) | 63,300 (60,000 to 66,400); 61,200 (60,900 to 63,600) | 53 (48 to 56); 53 (51 to 57) |
-| GETs of 4 KiB beside those | 485 (424 to 522); 502 (465 to 535) | 1,427 (1,263 to 1,645); 1,353 (1,275 to 1,469) | 13 (13 to 19); **17** (14 to 24) |
-| 4 KiB, TLS to the servers | 353 (350 to 392); 353 (352 to 375) | 1,099 (1,070 to 1,230); 1,045 (1,015 to 1,128) | 17 (15 to 34); 18 (12 to 77) |
-| 300 KB, TLS | 778 (723 to 789); 706 (684 to 795) | 2,831 (2,627 to 2,930); 2,544 (2,395 to 2,765) | 55 (52 to 228); 39 (38 to 307) |
-| 32 MiB, TLS | 32,400 (27,600 to 33,300); 29,700 (27,600 to 29,700) | 72,400 (67,300 to 75,800); 69,100 (68,500 to 73,900) | 92 (80 to 102); 86 (84 to 102) |
-| 4 KiB beside those, TLS | 687 (679 to 724); 712 (708 to 716) | 1,563 (1,477 to 1,608); 1,604 (1,600 to 1,666) | 27 (25 to 29); 29 (23 to 29) |
+| 4 KiB, 22% PUTs | 434 (420 to 442); 416 (414 to 445) | 1,306 (1,296 to 1,401); 1,175 (1,173 to 1,284) | 8.3 (7.9 to 9); 7.9 (7.8 to 8.5) |
+| 300 KB, 22% PUTs | 664 (642 to 678); 660 (651 to 682) | 2,717 (2,591 to 2,792); 2,615 (2,589 to 2,719) | 18 (17 to 21); 19 (19 to 22) |
+| GETs of 32 MiB | 15,200 (14,500 to 15,600); **24,200** (24,200 to 25,600) | 68,600 (66,000 to 69,700); 68,600 (66,300 to 70,500) | 52 (49 to 52); 55 (55 to 57) |
+| GETs of 4 KiB beside those | 606 (574 to 611); **692** (677 to 756) | 1,603 (1,515 to 1,614); 1,586 (1,517 to 1,661) | 10 (7.7 to 12); 8.2 (7.3 to 8.3) |
+| 4 KiB, TLS to the servers | 449 (429 to 449); 444 (414 to 459) | 1,371 (1,318 to 1,373); 1,226 (1,136 to 1,282) | 8.7 (8.5 to 8.9); 8.7 (7.5 to 9) |
+| 300 KB, TLS | 841 (839 to 870); 855 (850 to 875) | 2,832 (2,788 to 3,427); 2,843 (2,823 to 3,000) | 19 (19 to 35); **29** (21 to 35) |
+| 32 MiB, TLS | 47,000 (47,000 to 49,900); 39,000 (38,400 to 39,700) | 79,200 (78,400 to 81,500); **87,000** (80,000 to 87,900) | 80 (78 to 102); 93 (88 to 116) |
+| 4 KiB beside those, TLS | 1,000 (993 to 1,037); 878 (846 to 913) | 1,686 (1,684 to 1,739); 1,801 (1,659 to 1,908) | 20 (12 to 23); 8.5 (8.1 to 9) |
+
+Small calls do not wait behind large ones, at least on loopback. No run had a real network, with its round trips and losses.
+The figures below are from the four busy Xeon cores. There a large download cost the gateway a third more, and 300 KB saved the servers 6%, or 10% with TLS.
 
 **A gateway that is stopped for 1 s** under 2,000 GETs a second (`--scale 0.5 --cells 4k-get-paused`) then dialled 1,080 times (958 to 1,325), and now never. It ended with 1,053 connections to servers, and now with 89, most of them left from saving the files. Its p99.9 fell from 1,140 ms to 1,012.
 
