@@ -14,7 +14,9 @@ func TestACursorIsVoidOnceARolledBackLogHasGrownPastIt(t *testing.T) {
 	r := newRig(t)
 	u := r.under("")
 	old := r.disk.Clone(rand.New(rand.NewPCG(2, 2)))
-	r.commit(u, "lost", 1)
+	for _, name := range []string{"lost", "gone", "void", "undone"} { // more lines than the renewal takes
+		r.commit(u, name, 1)
+	}
 	_, cursor := r.scanAll(u, wire.Cursor{})
 
 	r.reboot(old)
