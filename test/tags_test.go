@@ -73,6 +73,6 @@ func TestTagsPoliciesAndNarrowKeysComeAlongInBackupsAndTagsInMirrors(t *testing.
 	other := c.behind(func(w http.ResponseWriter, r *http.Request) bool { counting.ServeHTTP(w, r); return true })
 	must(t, u.put("ink", "more", nil))
 	tag("ink/more", "new")
-	mirrored(t, other, mirror.File, t.TempDir(), "1 copied, 1 unchanged, 0 deleted")
+	mirrored(t, other, mirror.File, t.TempDir(), "1 copied, 1 unchanged, 0 deleted", "--accept-revival")
 	hasSameTags(mirror, "ink/more")
 }
