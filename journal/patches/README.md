@@ -18,3 +18,4 @@ The code of designs that were tried and not kept. Each applies to the commit of 
 - [stripes-model.patch](stripes-model.patch): [Coding across blobs](../decisions/coding-across-blobs.md)
 - [carriers-benchmark.patch](carriers-benchmark.patch): [A gateway's reads share connections](../decisions/shared-connections.md)
 - [threads-in-turns.patch](threads-in-turns.patch): [Threads that follow the load](../decisions/threads-that-follow-the-load.md)
+- [count-messages.patch](count-messages.patch): [Messages that serve no call](../decisions/messages-that-serve-no-call.md)
