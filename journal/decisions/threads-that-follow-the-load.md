@@ -39,6 +39,19 @@ Rows with a star had an earlier form of the rule, which looked every 5 ms and on
 **The guess was 0.7 of the CPU at a real server's rate. It is 0.85 to 0.95,** and 0.65 to 0.9 for a gateway. The 0.7 had come from two threads that were nearly full.
 
 `TestStormAtSeventyPercent` on all 32 cores found a capacity of 24,051 before, and 28,153 and 25,204 after. Its p99.9 was 39 ms, and then 41 and 45 at those higher rates.
+On four cores that other work also used, it failed in all three runs with the rule and in one of two without. In the run that was watched, every server kept all four threads.
+
+The change against its parent, in three runs each, in turns:
+
+| | Before | After |
+|---|---|---|
+| `baton-lab fleet local ./baton --rate 1200 --duration 12s --buckets 2000 --cores 0-7 --load-cores 8-11`: servers, µs | 3,967; 4,026; 3,850 | 3,750; 3,941; 3,869 |
+| Its gateway, µs | 557; 556; 536 | 451; 505; 494 |
+| Its p99.9, ms | 38; 39; 47 | 29; 50; 53 |
+| Three servers flat out on a disk, 100 KB, calls a second | 11,268; 10,840; 11,399 | 12,887; 12,104; 13,279 |
+| An idle server: share of a core; context switches a second | 1.2 to 1.4%; 273 to 292 | 1.1%; 170 to 173 |
+
+**So twelve servers on one machine gain only about 3%,** which is within the noise. They had four threads each, and now keep two or more.
 
 ## What lost
 
@@ -59,11 +72,11 @@ Rows with a star had an earlier form of the rule, which looked every 5 ms and on
 - **No change is possible during a garbage collection.** A jump that meets one waits for its end: up to 51 ms in these runs, whose heaps were small.
 - **A write that blocks keeps its processor** until the monitor takes it. With the servers' file system frozen for 40 ms in every 100, the p99 of recent GETs was 8.5 ms with four threads, 9 with one, and 8 with the rule.
 - **Go no longer follows a CPU limit that changes** while the process runs.
-- **Flat out on a shared disk,** three runs served 6,000 to 13,200 a second with forms of the rule, and 11,800 to 13,300 without. The disk's stalls dominated, and the threads averaged 7.3 of 8 in the one run that took turns, so the cause was not found.
+- **Flat out on a shared disk,** earlier forms of the rule served 6,000 to 13,200 a second, against 11,800 to 13,300. The disk often stalled in those runs, and the loss did not return in the three above.
 
 ## What is left
 
 With one thread each, twelve servers on three cores made about 150 system calls for each call of the old fleet's mix: 48 reads of sockets, of which 20 found nothing, 24 writes, 15 sleeps of the monitor, 13 polls and 11 `futex` calls.
 The scheduler took 9% of that profile and the monitor 5%. The wake-ups that remain come from messages and syncs, so only fewer of those will remove them.
 
-An idle server takes 1.2% of a core, and wakes for the heartbeat of `sys/arrival` 20 times a second, for `rpc` 5 times, and for reports 4 times. An idle control member takes 2.8% even on one thread, in the heartbeats of etcd and the polls of the ledger, so its threads were left alone.
+An idle server wakes for the heartbeat of `sys/arrival` 20 times a second, for `rpc` 5 times, and for reports 4 times. An idle control member takes 4.7% of a core with six threads, in the heartbeats of etcd and the polls of the ledger. Its threads do not follow the load.
