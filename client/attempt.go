@@ -112,6 +112,16 @@ func (a *attempt) send(r *http.Request) {
 		r.Body, r.GetBody = io.NopCloser(a.upload), nil
 	}
 	a.server.inFlight.Add(1)
+	a.ask(r)
+	if a.err == nil && !a.held && a.call.needsSocket(a.response) {
+		_ = a.response.Body.Close()
+		a.ask(r.WithContext(context.WithValue(r.Context(), ownConnectionKey{}, true)))
+	}
+	a.server.inFlight.Add(-1)
+	a.call.results <- a
+}
+
+func (a *attempt) ask(r *http.Request) {
 	a.response, a.err = a.server.pool.transport.RoundTrip(r) //nolint:bodyclose // the call closes it, or hands it to its caller
 	if a.err == nil && a.call.cluster.disowns(a.response) {
 		a.discard()
@@ -122,8 +132,6 @@ func (a *attempt) send(r *http.Request) {
 		a.held = true
 		a.response.Body, a.err = a.call.client.buffers.hold(a.response.Body, int(a.response.ContentLength))
 	}
-	a.server.inFlight.Add(-1)
-	a.call.results <- a
 }
 
 // unsent reports whether a collected attempt certainly reached no server, and read none of its body.

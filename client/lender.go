@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"io"
+	"net/http"
 )
 
 // Lender is a response's body that has its bytes in memory already, so that a proxy need not copy them.
@@ -11,6 +12,21 @@ type Lender interface {
 	// Lend is Read for a caller that has room for so many bytes. It may return more, which are valid until release.
 	// It returns bytes or an error, and never both. After errors.ErrUnsupported the rest can still be read.
 	Lend(room int) (bytes []byte, release func(), _ error)
+}
+
+// firstFrame is the size up to which a Lender has a body together with its head.
+const firstFrame = 16 << 10
+
+type ownConnectionKey struct{}
+
+// NeedsOwnConnection reports whether a Transport must send a request over a connection that carries no other.
+func NeedsOwnConnection(r *http.Request) bool { return r.Context().Value(ownConnectionKey{}) != nil }
+
+// needsSocket reports whether a small download that has found no memory must be asked for again. A Lender takes its bytes
+// only as they are read, so the rest would be lost with the server if the file is replaced. A socket takes them ahead.
+func (k *call) needsSocket(response *http.Response) bool {
+	_, lent := response.Body.(Lender)
+	return lent && k.downloads && k.bringsFile(response) && firstFrame < response.ContentLength && response.ContentLength <= smallDownload
 }
 
 // borrow is hold for a Lender.

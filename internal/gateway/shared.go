@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/mux"
 	"baton.example/baton/internal/sys/buffer"
@@ -63,7 +64,7 @@ func NewShared(own *Transport, accessKey, secretKey string, memory int64) *Share
 // RoundTrip implements http.RoundTripper.
 func (s *Shared) RoundTrip(r *http.Request) (*http.Response, error) {
 	// The client asks for a close to learn where a name leads now.
-	if r.Header.Get("Connection") == "close" || !mux.Carries(r) {
+	if r.Header.Get("Connection") == "close" || client.NeedsOwnConnection(r) || !mux.Carries(r) {
 		return s.own.RoundTrip(r)
 	}
 	connection, err := s.connect(r.Context(), r.URL, r.Header.Get(extension.ClusterHeader))

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/gateway"
@@ -315,5 +318,30 @@ func TestStrangersWhoStallPublicDownloadsOnASharedConnectionLockNoKeyOut(t *test
 	}
 	if c.sharedCalls.Load() <= limit/2 {
 		t.Errorf("%d calls came over a shared connection", c.sharedCalls.Load())
+	}
+}
+
+// On a shared connection, the rest of such a file would stay with its server until the client had read the start.
+func TestASmallDownloadThatFindsNoMemoryGetsAConnectionOfItsOwn(t *testing.T) {
+	for memory, wantShared := range map[int64]bool{gateway.MaxKept: true, 0: false} {
+		t.Run(fmt.Sprint(memory), func(t *testing.T) {
+			c, content := startWithoutHedges(t), strings.Repeat("x", 300_000)
+			c.must(c.put("k", strings.NewReader(content)))
+			sdk, _ := c.stock(memory)
+			var lastShared atomic.Bool
+			c.inject(func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+				if strings.HasSuffix(r.URL.Path, "/k") {
+					lastShared.Store(cameShared(w))
+				}
+				front.ServeHTTP(w, r)
+			})
+			file, err := sdk.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new(bucket), Key: new("k")})
+			c.must(err)
+			got, err := io.ReadAll(file.Body)
+			c.must(errors.Join(err, file.Body.Close()))
+			if string(got) != content || lastShared.Load() != wantShared {
+				t.Errorf("%d bytes have come; on a shared connection: %t", len(got), lastShared.Load())
+			}
+		})
 	}
 }
