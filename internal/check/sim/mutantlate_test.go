@@ -59,6 +59,8 @@ func lateMutants() []scriptedMutant {
 		{"l5-no-proof", sim, longCopy, undone, one(decide, "s.trail.follows(s.winner.Origin)", "true")},
 		{"l5-late-answer-starts-a-trail", sim, "TestALongCopyUndoesNoConditionalWrite", undone,
 			one(pulse, "case !Late(waited):", "case !Late(waited) || true:")},
+		{"l4-hidden-by-format-4", sim, "TestALongCopyHidesBeneathNoLateWriteOfFormat4", undone,
+			one(late, " && v.Began == 0", "")},
 		{"l5-break-forgotten", sim, "TestAnAbandonedLongCopyUndoesNoForgottenDeleteBelowAStrayBallot", undone,
 			one(pulse, "p.trail.follows(t.winner.Origin)", "true")},
 		{"l5-no-turn-held", sim, busy, "held up", one(pulse, "&& p.hold > 0 &&", "&& false &&")},
