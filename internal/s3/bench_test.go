@@ -15,7 +15,7 @@ import (
 )
 
 // BenchmarkGet4K times GETs on one connection, the client included. Run it with -cpu 1, so that time is CPU time:
-// BenchmarkGet4K difference between its first two cases is then what the front end costs above net/http.
+// the difference between its first two cases is then what the front end costs above net/http.
 func BenchmarkGet4K(b *testing.B) {
 	content := strings.Repeat("x", 4096)
 	run := func(b *testing.B, f *fixture) {

@@ -188,7 +188,7 @@ func TestDownloadsAreAdmittedByBytes(t *testing.T) {
 }
 
 // Once a body has ended, net/http reads the connection itself. A deadline on that read would cancel the context of
-// TestASlowAnswerDoesNotSpoilTheConnection later request on the connection.
+// every later request on the connection.
 func TestASlowAnswerDoesNotSpoilTheConnection(t *testing.T) {
 	t.Parallel()
 	f := start(t, func(f *fixture) {

@@ -21,5 +21,5 @@ So a quarter fewer copies travel. Where writers are uneven, bytes do follow them
 groups of copies have always behaved. By itself the change saved 155 µs of about 6,500 for each call on one machine, and gave 1.1 times the rate on separate ones.
 
 **What else it showed.** `TestDisksThatFillBeforeTheirFilesAreDueAreCoded` wanted room for 34 more files, and got 33. Over ten seeds it got 34 to 51 before the
-change, and 33 to 42 after it, with medians of 40 and 40. It now holds three seeds together to the same share.
+change, and 33 to 42 after it, with medians of 40 and 40. The test now holds three seeds to that share, of which each has given about 31% since the coder changed.
 In one seed of eight, coding did not start again after a second burst: one server had no spare room left for any shard. The simulator's spare room takes only three shards. That is not traced further.

@@ -48,3 +48,5 @@ The changelog does not say that a large download costs a gateway 60% more CPU wi
 ## Not read
 
 New test files, most of the load generator, `docs/internals`, and the product's code apart from the rules above. No other mutant was run.
+
+**Afterwards,** the mutant and its test were restored, each seed of the test of full disks got its old bound back, `transport` joined the tests on sockets, and the comments were mended.

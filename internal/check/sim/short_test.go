@@ -39,9 +39,8 @@ func startIn(t *testing.T, w *world.World, p profile) *sim {
 }
 
 // Shards at 3+3 take two thirds of the room of copies. Early coding stops once no zone is short of room, and how far it
-// has come by then varies with the seed, from 24 to 37% more files. So three seeds count together.
+// has come by then varies with the seed, so the test tries three.
 func TestDisksThatFillBeforeTheirFilesAreDueAreCoded(t *testing.T) {
-	bursts, laters := 0, 0
 	for seed := range uint64(3) {
 		s := startIn(t, newWorld(t, seed+1), profile{servers: 6})
 		for _, n := range s.nodes {
@@ -51,13 +50,9 @@ func TestDisksThatFillBeforeTheirFilesAreDueAreCoded(t *testing.T) {
 		burst := s.putUntilFull(t, "burst-", roomFile, 1000)
 		s.Run(2 * time.Minute)
 		later := s.putUntilFull(t, "later-", roomFile, 1000)
-		if burst < 100 || later < burst/5 {
+		if burst < 100 || later < burst/4 {
 			t.Fatalf("a burst stored %d files, and then there was room for %d more", burst, later)
 		}
-		bursts, laters = bursts+burst, laters+later
-	}
-	if laters < bursts/4 {
-		t.Fatalf("the bursts stored %d files, and then there was room for %d more", bursts, laters)
 	}
 }
 

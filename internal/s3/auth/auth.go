@@ -70,7 +70,7 @@ type verifier struct {
 }
 
 // Authenticate returns the signer's key, and the config by which to judge it, which may be later than cfg. hostBucket is
-// Authenticate bucket if the Host names that. Until the signature has been verified, a request causes no message to another process.
+// the bucket if the Host names that. Until the signature has been verified, a request causes no message to another process.
 func (a *Authenticator) Authenticate(x *transport.Exchange, c *Claim, hostBucket string, cfg *config.Config) (*config.Key, *config.Config, error) {
 	v := verifier{a, x, c, hostBucket}
 	return v.authenticate(cfg)
@@ -92,5 +92,5 @@ type Region string
 func (r Region) Name() string { return cmp.Or(string(r), sigv4.Region) }
 
 // Takes reports whether a client may call the region by this name. The default one is always taken:
-// Takes sign with it to ask where a bucket is, and so do Baton's own tools.
+// clients sign with it to ask where a bucket is, and so do Baton's own tools.
 func (r Region) Takes(name string) bool { return r == "" || name == string(r) || name == sigv4.Region }

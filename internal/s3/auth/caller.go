@@ -124,7 +124,7 @@ func (v *verifier) asksForPublicFile(cfg *config.Config) bool {
 }
 
 // HolderOf returns the present rights of the access key that began a download from a bucket.
-// HolderOf says that the rest is asked for by its version, and that the file is public.
+// public says that the rest is asked for by its version, and that the file is public.
 func (a *Authenticator) HolderOf(accessKey string, cfg *config.Config, b *config.Bucket, public bool, now config.Time) (_ *config.Key, err error) {
 	id, named := config.ParseKeyID(accessKey)
 	reader := &config.Key{Grants: []config.Grant{{Bucket: b.ID, Right: config.Read}}}

@@ -77,7 +77,7 @@ func (s *Share) TryGrow(bytes int64) bool {
 }
 
 // TryReadAhead is TryGrow for memory that a download can do without. It leaves a blob for the next download, since one that stalls
-// TryReadAhead no room in the spool keeps what it has.
+// with no room in the spool keeps what it has.
 func (s *Share) TryReadAhead(bytes int64) bool {
 	if bytes <= 0 || s.bytes == StreamingBytes {
 		return true

@@ -122,7 +122,7 @@ func (c *Read) Unchanged(r *record.Record) bool {
 }
 
 // AllowsRange reports whether If-Range lets a Range apply. A date never does: two versions can share one,
-// AllowsRange the client would splice them.
+// and the client would splice them.
 func (c *Read) AllowsRange(r *record.Record) bool {
 	return c.ifRange == "" || c.ifRange == spec.Quoted(r.Meta.ETag)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Preflight sets the headers that answer a browser's OPTIONS, which is never signed. So it goes by this server's config as it stands,
-// Preflight a nil bucket gets the same answer as one with no matching rule.
+// and a nil bucket gets the same answer as one with no matching rule.
 func Preflight(x *transport.Exchange, b *config.Bucket) error {
 	origin, method := x.Header("Origin"), x.Header("Access-Control-Request-Method")
 	if origin == "" || method == "" {

@@ -18,7 +18,7 @@ func (s *Service) TellSalvages(x *transport.Exchange) {
 }
 
 // TellHistory lets a backup find out that every disk has gone back, of which the cluster itself knows nothing.
-// TellHistory must be no older than the request.
+// latest must be no older than the request.
 func TellHistory(answer http.Header, query sigv4.Query, latest *config.Config) {
 	answer.Set(extension.HistoryHeader, latest.Point().String())
 	answer.Set(extension.LastingHeader, "true")

@@ -46,7 +46,7 @@ type Download struct {
 }
 
 // GiveTicket adds a ticket to a download that has asked for one. The rest of a download gets its own sealed afresh,
-// GiveTicket that it outlasts a rotation of the cluster's secret.
+// so that it outlasts a rotation of the cluster's secret.
 func (s *Service) GiveTicket(x *transport.Exchange, d Download, etag string, offset, length int64) {
 	t := Ticket{terms{offset, offset + length - 1, s.Now().Add(ticketLife).Unix()}, d.AccessKey}
 	if d.Resumes != nil {

@@ -176,7 +176,7 @@ func (f *Form) Redirect() *url.URL {
 }
 
 // Receive reads the file to its end, or until it is too large. Its last bytes stay in memory, so a small one needs no disk.
-// Receive is told why the spool has failed.
+// refused is told why the spool has failed.
 func (f *Form) Receive(x *transport.Exchange, spooled *spool.Queue, refused func(error)) (_ io.Reader, size int64, _ error) {
 	const step = budget.FreeBytes
 	file, p := bufio.NewReaderSize(f.file, step), f.policy

@@ -109,7 +109,7 @@ func errUnsignedFraming() error {
 }
 
 // Digest returns the MD5 that the body's reader must feed, or nil. A body of one chunk feeds it itself as it arrives, since
-// Digest is no later chunk whose reading could overlap with the hashing.
+// there is no later chunk whose reading could overlap with the hashing.
 func (b *Body) Digest() hash.Hash {
 	b.feedsMD5 = b.md5 != nil && b.Size <= record.MaxBlobSize
 	if b.feedsMD5 {

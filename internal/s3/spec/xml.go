@@ -19,7 +19,7 @@ const (
 )
 
 // DecodeXML is UnmarshalStrictly for a body. An empty one leaves the struct as it is.
-// DecodeXML bounds its elements, its depth and its namespaces, and so the memory that decoding it takes.
+// maxTags bounds its elements, its depth and its namespaces, and so the memory that decoding it takes.
 func DecodeXML(text []byte, maxTags int, into any) error {
 	if len(text) == 0 {
 		return nil
@@ -44,7 +44,7 @@ func hasCrowdedTag(text []byte) bool {
 func XMLTime(t time.Time) string { return t.UTC().Truncate(time.Second).Format(TimeFormat) }
 
 // ExactText is a key, or part of one, in a response. encoding/xml would replace the characters that XML 1.0 lacks,
-// ExactText so name another key. Like S3, this writes them as character references.
+// and so name another key. Like S3, this writes them as character references.
 type ExactText string
 
 // MarshalXML implements xml.Marshaler.

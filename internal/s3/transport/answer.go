@@ -10,7 +10,7 @@ import (
 )
 
 // WriteAnswer writes a document. What the socket does not take at once goes to the spool, so that the operation
-// WriteAnswer return, and free the document and all that it was made from, before anybody waits for the client.
+// can return, and free the document and all that it was made from, before anybody waits for the client.
 func (x *Exchange) WriteAnswer(document []byte) {
 	socket, ok := x.socket().(*cork.Conn)
 	if !ok || len(document) <= budget.FreeBytes {

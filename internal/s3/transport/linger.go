@@ -27,7 +27,7 @@ func (x *Exchange) AnnouncedBytes() int64 {
 }
 
 // AnswerAndLinger answers at once, and then drops the rest of the body for a while. Closing a socket with bytes unread
-// AnswerAndLinger it, and a client that reads only once it has sent everything would see that instead of the error.
+// resets it, and a client that reads only once it has sent everything would see that instead of the error.
 func (x *Exchange) AnswerAndLinger(answer func()) {
 	control := http.NewResponseController(x.w)
 	_ = control.EnableFullDuplex() // HTTP/1 always can

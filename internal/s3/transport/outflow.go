@@ -90,7 +90,7 @@ func (o *outflow) KeepingUp() bool {
 func (o *outflow) quick() bool { return o.trial == 0 && o.backlog.spooled.Len() == 0 }
 
 // CatchUp waits until a slow client has taken all that was spooled, and then reserves memory for one blob. While it waits it
-// CatchUp no memory, not even the cork's buffer.
+// holds no memory, not even the cork's buffer.
 func (o *outflow) CatchUp() error {
 	if o.quick() {
 		return nil
