@@ -335,3 +335,7 @@ It timed one call in 20.
 
 - A plan's own count of routes left stayed above zero for 30 s after a move whose new owner died. Those routes had stand-ins within 5 s, but no window is complete while its owner is away. The phase now counts a lent route as done.
 - The first pair timed one call in 50, so their slowest 1% is only 9 to 20 calls. `--time-one-in` changes that.
+
+## The same, with "new" first
+
+**The question.** Were the worse waits of the second pair the hosts' fault, or that of fewer threads? Only separate machines have stolen vCPUs and links.
