@@ -2,7 +2,7 @@
 
 A model that wrote none of the product ran this check. Its recorder, checker and cases are model-written too, in Python. They share no code with Baton, and are not in this repository.
 
-**Result.** No run lost an acknowledged write, or served a stale version or a wrong byte. One promise broke: [a download of up to 1 MiB can break off](#a-small-download-can-break-off). It did so in 0.6.0 too, but far less often. One recorded run failed on a known issue.
+**Result.** No run lost an acknowledged write, or served a stale version or a wrong byte. One promise broke: [a download of up to 1 MiB can break off](#a-small-download-can-break-off). It did so in 0.6.0 too, but far less often. A fix has brought it near that rate again. One recorded run failed on a known issue.
 
 Everything ran on 16 vCPUs of a VM with 32, up to six clusters at once. Each process had its own network namespace, and ext4 on a tmpfs. Other tests shared those vCPUs, and the VM's load was 90 to 180, so the runs say little about speed.
 
@@ -35,7 +35,7 @@ Each gave orders, put faults near their boundaries, and had every answer checked
 
 In the failed run, writes into the last 0.3% of a quota waited for 37 s after a power cut beside a dead server. That matches `TestRestartsLockNoPartOfAQuotaBesideADeadOwner`. The run of power cuts was made to compare the two programs. Only 0.6.0 showed such waits there, and it also failed one Complete.
 
-Two runs ended early. In that of power cuts, one of four servers was drained, so a dead one had no stand-in. 0.6.0 did the same. In the other, all disks were full, so `wait --until complete` timed out.
+Two runs ended early. In that of power cuts, one of four servers was drained, so a dead one had no stand-in. 0.6.0 did the same. In the other, all disks were full, so `wait --until complete` timed out, as it did in 0.6.0.
 
 With full disks, the first 150 s had 165 answers of 503 and 61 timeouts, against 180 and 42 in 0.6.0. The checker allows those beside a 507.
 In the run on nine servers, an abandoned write that a cut had held back landed on a later one. The [guarantees](../../docs/reference/guarantees.md#writes-that-their-clients-gave-up) name that limit.
@@ -71,7 +71,10 @@ Slow readers took 1 to 8 s for files of 300 KB to 1 MiB, which were overwritten 
 | 400 MiB | 300 | 41 of 2,311 | 2 of 2,192 |
 
 The suspected cause: on a connection of its own, the kernel's buffers usually had the rest of the file. On a shared one whose pool is spent, a call runs only 32 KiB ahead, so the rest dies with its server.
-Revoking a gateway's key breaks such downloads off too.
+Revoking a gateway's key broke such downloads off too.
+
+Since `c2e8e1f9`, such a download gets a socket of its own. The two cases then ran again, with twelve kills each on a quieter machine, and 5 of 1,385 and 5 of 2,847 broke off. So it is rare again, but not gone.
+In the first of them one PUT got 500, probably because it found no memory and so stayed with its server.
 
 ## Not checked
 
@@ -80,4 +83,4 @@ Revoking a gateway's key breaks such downloads off too.
 - Malformed frames on a shared connection, and whether a team's key can use `top` or `trace`.
 - A gateway at its limit of connections, and a copy that takes over 20 s.
 - Slow disks, faults of over 60 s, more than nine servers, and the default timers: renewals and coding were hurried.
-- Where copies lie, apart from the reads with servers down. Speed, and any commit after `2199122f`.
+- Where copies lie, apart from the reads with servers down. Speed, and any commit after `2199122f` but that fix.
