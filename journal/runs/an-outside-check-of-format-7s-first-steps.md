@@ -63,7 +63,7 @@ In 50 s of that flood, the key took 8,496 saves. In 0.6.0 it took 713, and gatew
 
 The manual said that only a download of over 1 MiB breaks off if its file is replaced and its server dies. A gateway holds a smaller one whole, but only if it finds the memory. Slow readers of one bucket can take all of that bucket's share.
 
-Slow readers took 1 to 8 s for files of 300 KB to 1 MiB, which were overwritten about twice a second. Servers were killed ten times in each run. The two programs ran side by side.
+Slow readers took 1 to 8 s for files of 300 KB to 1 MiB, which were overwritten about twice a second. A tenth of the downloads were of a 9 MB file that never changed. Servers were killed ten times in each run. The two programs ran side by side.
 
 | A gateway's memory | Slow readers | Broken off at `21ca2d7f` | In 0.6.0 |
 |---|---|---|---|
