@@ -67,3 +67,9 @@ These gateways ran side by side under equal loads, once each, so only large diff
 - **Relays that read HTTP go blind.** One that rewrites the addresses in routes, to keep a gateway behind it, must now do so on the shared connection too.
 
 The simulator does not run the front end, so G1 has no mutant. Ten edits that each break one of its rules were tried once, and the tests caught each.
+
+## Small downloads that found no memory
+
+A tester (a model) found that slow downloads of up to 1 MiB broke off ten to twenty times as often as before, once a gateway had no memory to hold them. On a connection of its own, the kernel had been holding the rest of such a file. On a shared one it stayed with the server.
+Such a download is now asked for again on a connection of its own. Deciding beforehand would spare that request, but memory can run out between the question and the answer, and reserving 1 MiB for every GET would send a backlog to the dialler.
+[The tester's runs](../runs/an-outside-check-of-format-7s-first-steps.md) have the counts. A few still break off, as at a6fdd5b9, which is now a known issue.
