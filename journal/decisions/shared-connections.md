@@ -73,3 +73,8 @@ The simulator does not run the front end, so G1 has no mutant. Ten edits that ea
 A tester (a model) found that slow downloads of up to 1 MiB broke off ten to twenty times as often as before, once a gateway had no memory to hold them. On a connection of its own, the kernel had been holding the rest of such a file. On a shared one it stayed with the server.
 Such a download is now asked for again on a connection of its own. Deciding beforehand would spare that request, but memory can run out between the question and the answer, and reserving 1 MiB for every GET would send a backlog to the dialler.
 [The tester's runs](../runs/an-outside-check-of-format-7s-first-steps.md) have the counts. A few still break off, as at a6fdd5b9, which is now a known issue.
+
+## A handler's panic
+
+`TestTheProgramNeverRecoversFromAPanic` forbade every `recover`, since net/http had the only one that was wanted. A call on a shared connection does not pass through net/http.
+With no `recover` there, a bug that one GET can reach would end a server for each attempt of the gateway. So the test now allows exactly one, in `mux/httpserver.go`. It logs every panic, and knows no `http.ErrAbortHandler`, so a panic is still no way to return.

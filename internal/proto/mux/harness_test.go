@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -73,11 +74,15 @@ func serve(t testing.TB, secure bool, h http.HandlerFunc) *pair {
 	return p
 }
 
+const meantPanic = "the test means this panic"
+
 // failing takes the lines of panics.
 type failing struct{ testing.TB }
 
 func (f failing) Write(line []byte) (int, error) {
-	f.Errorf("%s", line)
+	if !bytes.Contains(line, []byte(meantPanic)) {
+		f.Errorf("%s", line)
+	}
 	return len(line), nil
 }
 

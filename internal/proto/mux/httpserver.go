@@ -14,10 +14,11 @@ import (
 )
 
 // serveHTTP runs the host's handler. Whatever goes wrong, the gateway sees the answer break off.
+// A panic ends only its call, as under net/http. Otherwise a gateway's attempts at one bad request would end a server each.
 func (s *stream) serveHTTP() {
 	defer s.release()
 	defer func() {
-		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // as net/http does
+		if cause := recover(); cause != nil {
 			s.session.Server.ErrorLog.Printf("panic serving %s: %v\n%s", s.session.remote, cause, debug.Stack())
 		}
 	}()

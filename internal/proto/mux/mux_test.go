@@ -102,7 +102,7 @@ func TestNoWriteIsServed(t *testing.T) {
 
 func TestAnAnswerThatBreaksOffIsNeverTakenForWhole(t *testing.T) {
 	for name, end := range map[string]func(*pair, net.Conn){
-		"its handler panics":    func(*pair, net.Conn) { panic(http.ErrAbortHandler) },
+		"its handler panics":    func(*pair, net.Conn) { panic(meantPanic) },
 		"its handler hangs up":  func(_ *pair, conn net.Conn) { _ = conn.Close() },
 		"its connection closes": func(p *pair, _ net.Conn) { p.server.Close() },
 	} {
