@@ -339,3 +339,200 @@ It timed one call in 20.
 ## The same, with "new" first
 
 **The question.** Were the worse waits of the second pair the hosts' fault, or that of fewer threads? Only separate machines have stolen vCPUs and links.
+
+Three programs ran on a third set of machines, once each and in this order: "new" is 384bef3c, "old" is a6fdd5b9, and "fixed" is 384bef3c with its call of `runtime.GOMAXPROCS` taken out. The fixed rate was 3,920 calls a second.
+
+- **The main job's p99.9 was 235 ms, against 305,** and 193 against 285 without the starved load machines. No call failed, and no answer was wrong. So the second pair's worse calm did not repeat.
+- **"old" was not in the same state.** It began with 7.7 GB overdue for coding, where the others had 1 GB, for a reason that was not traced. So it coded more, and more of its cold GETs found copies. Over the three sets of machines, the main job's p99.9 was 0.75, 0.94 and 0.77 of a6fdd5b9's.
+- **The rate is still bound by the links:** 1.05 times a6fdd5b9's, with 1.9 bytes sent for each of the clients'.
+- **Fewer threads may cost some of the tail.** "fixed" had the shorter p99.9 in all four spans, by 14 to 33%, and took 4 to 7% more CPU in servers and 12 to 16% more in gateways. One run of each cannot settle that, since a6fdd5b9's own p99.9 went from 305 to 489 ms between runs.
+  The threads still follow the load. If three runs in turns repeat this, servers should keep all of theirs, since the tail is the main job's number.
+- **The drain's waits were worse again,** with a p99.9 of 340 ms against 218. With fixed threads it was 228, but "new" also had twice the stolen CPU of the others in that span.
+
+### The runs
+
+| | new | old | fixed |
+|---|---|---|---|
+| Machines recorded: servers; gateways | 12; 14 | 12; 14 | 12; 14 |
+| What servers can send each other, MB/s: in all; the median | 3,937; 350 | 3,937; 350 | 3,937; 350 |
+| Answers checked; problems | 565,239; none | 503,652; none | 564,622; none |
+
+### Flat out
+
+| | new | old | fixed |
+|---|---|---|---|
+| Calls a second; calls that failed; seconds | 6,484; 0; 13 | 6,171; 0; 13 | 6,206; 0; 13 |
+| Median; p99; **p99.9**; longest, ms | 83.6; 383; 569; 1,787 | 79; 439; 686; 1,878 | 91.1; 335; 455; 1,012 |
+| Load machines; those that lost over a fifth of their CPU | 14; 5 | 14; 4 | 14; 7 |
+| Without those | 79.6; 373; 567; 1,787 | 75; 429; 677; 1,331 | 85.4; 319; 433; 1,012 |
+| Of all machines' cold get | 94.6; 356; 487; 794 | 66.8; 364; 540; 1,252 | 99.1; 310; 420; 683 |
+| Of all machines' get | 44.3; 259; 387; 972 | 58.6; 338; 525; 858 | 51.7; 216; 327; 820 |
+| Of all machines' put | 143; 507; 683; 1,787 | 163; 595; 850; 1,878 | 164; 400; 554; 1,012 |
+| The worst load machine's p99.9, ms; its cores stolen | 597; 3.87 | 840; 0.37 | 601; 4.65 |
+| The links' limit, in calls a second; times from it | 14,436; 2.23 | 14,529; 2.35 | 14,516; 2.34 |
+| Bytes that servers sent for each of the clients'; MB/s | 1.89; 3,747 | 2; 3,765 | 1.9; 3,585 |
+| CPU for each call in servers; gateways; control members, µs | 4,049; 919; 66.7 | 3,974; 1,131; 76.8 | 4,351; 1,055; 65.6 |
+| For 100 calls: servers' requests; gateways' hedges; failovers | 146; 3.21; 0 | 148; 5.39; 0 | 146; 2.87; 0 |
+| The median server's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 2.21; 1.25; 0.39; 0.58; 1.18; 2.11 | 2.21; 1.26; 0.41; 0.47; 0.81; 2.82 | 2.29; 1.21; 0.38; 0.6; 1.73; 1.95 |
+| The median server's MB/s: sent; received; read; written. Its disks' % busy | 324; 238; 123; 149; 41.7 | 331; 234; 114; 131; 33.1 | 311; 215; 128; 125; 43.3 |
+| The median gateway's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 0.41; 0.75; 0.26; 0; 1.26; 5.67 | 0.5; 0.7; 0.26; 0; 0.9; 5.57 | 0.47; 0.65; 0.25; 0; 2; 5.8 |
+| The median gateway's MB/s: sent; received; read; written. Its disks' % busy | 33.1; 116; 0; 0; 0 | 33.1; 114; 0; 0; 0.03 | 32; 111; 0; 0; 0.03 |
+| The most on any server: Baton's cores; cores stolen; MB/s sent | 2.61; 3.79; 424 | 2.54; 4.63; 456 | 2.78; 4.12; 359 |
+| MB overdue for coding: at the start; at the end | 1,033; 1,945 | 7,691; 9,541 | 977; 1,771 |
+
+### Flat out: one call, in ms, without the starved load machines
+
+| | Calls; % PUT | In all | late | outside | auth | queue | client | bytes | record | body |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A typical get, new | 212; 0 | 40.4 | 0 | 15.7 | 0.05 | 0.04 | 0 | 3.78 | 20.7 | 0.18 |
+| A typical cold get, new | 225; 0 | 94.7 | 0 | 18 | 0.05 | 0.05 | 0 | 53 | 22.4 | 1.17 |
+| A typical put, new | 126; 100 | 139 | 0 | 43.8 | 0.1 | 0 | 34.5 | 2.13 | 58.4 | 0.01 |
+| The slowest 1%, new | 29; 82.8 | 441 | 0 | 202 | 0.17 | 0 | 72.1 | 44.7 | 112 | 9.73 |
+| A typical get, old | 225; 0 | 55.6 | 0 | 18.4 | 0.06 | 0.16 | 0 | 11.4 | 25.1 | 0.43 |
+| A typical cold get, old | 238; 0 | 64.1 | 0 | 18.8 | 0.06 | 0.15 | 0 | 18.2 | 26.3 | 0.65 |
+| A typical put, old | 135; 100 | 154 | 0 | 48.8 | 0.09 | 0.01 | 36.5 | 2.71 | 65.5 | 0.01 |
+| The slowest 1%, old | 30; 83.3 | 556 | 0 | 217 | 0.07 | 0.48 | 94.2 | 72.6 | 148 | 23.6 |
+| A typical get, fixed | 172; 0 | 45.4 | 0 | 17.5 | 0.07 | 0.04 | 0 | 3.19 | 24.4 | 0.24 |
+| A typical cold get, fixed | 171; 0 | 91.3 | 0 | 16.8 | 0.06 | 0.02 | 0 | 48.7 | 24.8 | 0.97 |
+| A typical put, fixed | 93; 100 | 151 | 0 | 48.6 | 0.11 | 0.02 | 36 | 3.39 | 62.6 | 0.02 |
+| The slowest 1%, fixed | 22; 72.7 | 331 | 0 | 129 | 0.07 | 0.72 | 37.4 | 60.5 | 104 | 0.05 |
+
+### Calm, at the fixed rate
+
+| | new | old | fixed |
+|---|---|---|---|
+| Calls a second; calls that failed; seconds | 3,896; 0; 14 | 3,926; 0; 14 | 3,915; 0; 14 |
+| Median; p99; **p99.9**; longest, ms | 32.1; 170; 273; 429 | 38.9; 235; 347; 884 | 30.1; 141; 225; 716 |
+| Load machines; those that lost over a fifth of their CPU | 14; 4 | 14; 5 | 14; 4 |
+| Without those | 27.5; 142; 234; 326 | 35.5; 225; 335; 628 | 27.1; 122; 184; 261 |
+| Of all machines' cold get | 33.8; 136; 205; 320 | 34.6; 186; 284; 546 | 31.8; 111; 166; 254 |
+| Of all machines' get | 19; 109; 184; 318 | 27.1; 167; 302; 430 | 17.4; 89.9; 145; 281 |
+| Of all machines' put | 58.6; 231; 349; 429 | 75.5; 296; 411; 884 | 55.9; 191; 263; 716 |
+| The worst load machine's p99.9, ms; its cores stolen | 393; 4.54 | 419; 3.48 | 275; 2.51 |
+| The links' limit, in calls a second; times from it | 14,692; 3.77 | 14,539; 3.7 | 14,608; 3.73 |
+| Bytes that servers sent for each of the clients'; MB/s | 1.95; 2,288 | 2.13; 2,547 | 1.93; 2,290 |
+| CPU for each call in servers; gateways; control members, µs | 5,154; 1,004; 109 | 5,271; 1,261; 117 | 5,365; 1,164; 121 |
+| For 100 calls: servers' requests; gateways' hedges; failovers | 147; 2.93; 0 | 149; 4.2; 0 | 147; 2.79; 0 |
+| The median server's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 1.7; 1.05; 0.33; 0.49; 1.36; 3.14 | 1.79; 1.09; 0.35; 0.41; 1.08; 3.3 | 1.73; 1.02; 0.34; 0.5; 1.61; 3.19 |
+| The median server's MB/s: sent; received; read; written. Its disks' % busy | 196; 145; 77.9; 101; 34.7 | 219; 159; 76; 97.8; 32.8 | 197; 136; 81.3; 95.4; 34.7 |
+| The median gateway's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 0.26; 0.54; 0.17; 0; 0.74; 6.58 | 0.34; 0.54; 0.21; 0; 1.25; 6.24 | 0.33; 0.46; 0.17; 0; 0.71; 6.56 |
+| The median gateway's MB/s: sent; received; read; written. Its disks' % busy | 19.3; 66.4; 0; 0; 0 | 20.3; 70.1; 0; 0; 0 | 19.3; 66.2; 0; 0; 0 |
+| The most on any server: Baton's cores; cores stolen; MB/s sent | 2.15; 3.65; 244 | 2.33; 4.21; 279 | 2.17; 4.12; 225 |
+| MB overdue for coding: at the start; at the end | 1,722; 1,227 | 9,317; 8,638 | 1,445; 930 |
+
+### Calm, at the fixed rate: one call, in ms, without the starved load machines
+
+| | Calls; % PUT | In all | late | outside | auth | queue | client | bytes | record | body |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A typical get, new | 157; 0 | 15.7 | 0.59 | 7.87 | 0.06 | 0 | 0 | 0.64 | 6.38 | 0.16 |
+| A typical cold get, new | 152; 0 | 30.5 | 0.63 | 8.14 | 0.07 | 0.01 | 0 | 15.1 | 6.26 | 0.27 |
+| A typical put, new | 88; 100 | 51.1 | 0.58 | 17.6 | 0.1 | 0 | 11 | 1.47 | 20.4 | 0.02 |
+| The slowest 1%, new | 20; 75 | 172 | 0.82 | 76 | 0.07 | 0.02 | 25.4 | 14.8 | 44 | 10.9 |
+| A typical get, old | 139; 0 | 23.3 | 0.7 | 9.64 | 0.07 | 0.01 | 0 | 3.56 | 8.83 | 0.49 |
+| A typical cold get, old | 135; 0 | 32.3 | 0.62 | 10.4 | 0.07 | 0.01 | 0 | 11 | 9.51 | 0.69 |
+| A typical put, old | 77; 100 | 70.1 | 0.71 | 22.5 | 0.1 | 0.01 | 16 | 1.06 | 29.6 | 0.02 |
+| The slowest 1%, old | 18; 55.6 | 247 | 0.54 | 76.9 | 0.06 | 0 | 37.6 | 29.9 | 64.1 | 37.5 |
+| A typical get, fixed | 157; 0 | 15.7 | 0.6 | 7.91 | 0.06 | 0.01 | 0 | 0.47 | 6.51 | 0.1 |
+| A typical cold get, fixed | 147; 0 | 29.4 | 0.57 | 7.86 | 0.07 | 0 | 0 | 13.5 | 7.12 | 0.29 |
+| A typical put, fixed | 87; 100 | 50 | 0.55 | 17.5 | 0.11 | 0 | 11.1 | 0.95 | 19.8 | 0.03 |
+| The slowest 1%, fixed | 20; 90 | 146 | 0.65 | 73.3 | 0.06 | 0 | 20.8 | 3.85 | 43 | 4.24 |
+
+### The main job: from 5 s before the move to 25 s after
+
+| | new | old | fixed |
+|---|---|---|---|
+| Calls a second; calls that failed; seconds | 3,918; 0; 30 | 3,923; 0; 30 | 3,935; 0; 30 |
+| Median; p99; **p99.9**; longest, ms | 31.4; 152; 235; 569 | 35.3; 190; 305; 469 | 28.2; 133; 201; 549 |
+| Load machines; those that lost over a fifth of their CPU | 14; 5 | 14; 4 | 14; 3 |
+| Without those | 26.3; 124; 193; 422 | 32.8; 179; 285; 469 | 25.8; 113; 177; 351 |
+| Of all machines' cold get | 32.2; 121; 187; 436 | 32.7; 153; 239; 469 | 28.8; 107; 163; 549 |
+| Of all machines' get | 19.6; 102; 166; 569 | 25.2; 135; 227; 360 | 17.5; 87.9; 138; 240 |
+| Of all machines' put | 56.9; 200; 281; 434 | 67.3; 254; 356; 461 | 51.9; 173; 254; 398 |
+| The worst load machine's p99.9, ms; its cores stolen | 294; 3.91 | 348; 3.14 | 270; 2.79 |
+| The links' limit, in calls a second; times from it | 14,468; 3.69 | 14,765; 3.76 | 14,518; 3.69 |
+| Bytes that servers sent for each of the clients'; MB/s | 1.88; 2,254 | 2.13; 2,502 | 1.89; 2,268 |
+| CPU for each call in servers; gateways; control members, µs | 5,019; 1,024; 177 | 5,265; 1,272; 173 | 5,204; 1,166; 168 |
+| For 100 calls: servers' requests; gateways' hedges; failovers | 159; 3.35; 0 | 161; 4.51; 0 | 159; 3.26; 0 |
+| The median server's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 1.74; 1.04; 0.34; 0.5; 1.35; 3.03 | 1.83; 1.08; 0.35; 0.43; 0.91; 3 | 1.78; 1.08; 0.33; 0.49; 1.07; 3.09 |
+| The median server's MB/s: sent; received; read; written. Its disks' % busy | 210; 142; 88; 91.3; 33.2 | 227; 160; 83.9; 93.8; 31.8 | 209; 144; 81.2; 90.5; 32.7 |
+| The median gateway's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 0.26; 0.48; 0.15; 0; 0.52; 6.94 | 0.34; 0.58; 0.2; 0; 1.29; 6.07 | 0.31; 0.47; 0.16; 0; 0.55; 6.69 |
+| The median gateway's MB/s: sent; received; read; written. Its disks' % busy | 20; 68.3; 0; 0; 0.01 | 19.5; 69.2; 0; 0; 0.01 | 20.3; 67.6; 0; 0; 0.01 |
+| The most on any server: Baton's cores; cores stolen; MB/s sent | 2.17; 3.47; 231 | 2.36; 4.04; 303 | 2.33; 4.2; 231 |
+| MB overdue for coding: at the start; at the end | 1,227; 2,536 | 8,638; 6,807 | 930; 2,164 |
+
+### The main job: from 5 s before the move to 25 s after: one call, in ms, without the starved load machines
+
+| | Calls; % PUT | In all | late | outside | auth | queue | client | bytes | record | body |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A typical get, new | 284; 0 | 15 | 0.56 | 6.94 | 0.06 | 0 | 0 | 1.36 | 5.97 | 0.13 |
+| A typical cold get, new | 284; 0 | 28.3 | 0.62 | 7.09 | 0.06 | 0 | 0 | 13.6 | 6.71 | 0.16 |
+| A typical put, new | 172; 100 | 49.6 | 0.56 | 16.3 | 0.1 | 0 | 11.3 | 0.69 | 20.6 | 0.02 |
+| The slowest 1%, new | 38; 81.6 | 155 | 0.55 | 58.1 | 0.1 | 0 | 34.6 | 14.4 | 42.4 | 4.71 |
+| A typical get, old | 320; 0 | 22.6 | 0.68 | 8.94 | 0.06 | 0.01 | 0 | 4.8 | 7.97 | 0.14 |
+| A typical cold get, old | 314; 0 | 30.4 | 0.7 | 8.86 | 0.06 | 0.01 | 0 | 11.1 | 9.28 | 0.44 |
+| A typical put, old | 188; 100 | 62.1 | 0.61 | 20.5 | 0.11 | 0 | 15.2 | 1.13 | 24.5 | 0.02 |
+| The slowest 1%, old | 42; 85.7 | 214 | 0.82 | 83.5 | 0.07 | 0 | 46.7 | 13.1 | 65.2 | 5.05 |
+| A typical get, fixed | 354; 0 | 15.6 | 0.62 | 7.18 | 0.07 | 0 | 0 | 1.44 | 6.18 | 0.14 |
+| A typical cold get, fixed | 350; 0 | 27.4 | 0.65 | 7.51 | 0.07 | 0.01 | 0 | 12.1 | 6.73 | 0.31 |
+| A typical put, fixed | 208; 100 | 49.4 | 0.59 | 17.5 | 0.12 | 0 | 11 | 1.03 | 19.2 | 0.02 |
+| The slowest 1%, fixed | 46; 87 | 151 | 0.8 | 55.7 | 0.09 | 0 | 31.9 | 11.7 | 48.4 | 2.76 |
+
+### During the drain
+
+| | new | old | fixed |
+|---|---|---|---|
+| Calls a second; calls that failed; seconds | 3,919; 0; 22 | 3,934; 0; 17 | 3,909; 0; 17 |
+| Median; p99; **p99.9**; longest, ms | 41.7; 214; 340; 690 | 30.6; 141; 218; 382 | 30.3; 148; 228; 539 |
+| Load machines; those that lost over a fifth of their CPU | 14; 5 | 14; 2 | 14; 2 |
+| Without those | 36.2; 188; 296; 627 | 29.2; 135; 211; 360 | 28.6; 143; 221; 411 |
+| Of all machines' cold get | 44.5; 175; 314; 687 | 29.9; 119; 176; 382 | 31.1; 121; 175; 242 |
+| Of all machines' get | 24.5; 137; 270; 490 | 20.5; 98.7; 181; 339 | 18.1; 97.5; 162; 295 |
+| Of all machines' put | 77.5; 275; 410; 690 | 57.9; 181; 259; 360 | 56.6; 197; 281; 539 |
+| The worst load machine's p99.9, ms; its cores stolen | 439; 4.09 | 289; 3.18 | 275; 2.9 |
+| The links' limit, in calls a second; times from it | 14,515; 3.7 | 14,292; 3.63 | 14,365; 3.67 |
+| Bytes that servers sent for each of the clients'; MB/s | 2.09; 2,495 | 2.23; 2,719 | 2.15; 2,590 |
+| CPU for each call in servers; gateways; control members, µs | 5,616; 1,039; 190 | 5,587; 1,197; 197 | 5,932; 1,166; 192 |
+| For 100 calls: servers' requests; gateways' hedges; failovers | 152; 3.61; 0 | 154; 3.95; 0 | 153; 3.24; 0 |
+| The median server's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 1.96; 1.08; 0.35; 0.55; 1.38; 2.43 | 1.94; 1.15; 0.37; 0.47; 0.74; 3.36 | 2.14; 1.13; 0.36; 0.54; 0.79; 2.65 |
+| The median server's MB/s: sent; received; read; written. Its disks' % busy | 232; 159; 116; 96.2; 38.3 | 247; 169; 106; 106; 29.3 | 241; 167; 114; 94.9; 35.1 |
+| The median gateway's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 0.26; 0.52; 0.17; 0; 0.71; 6.54 | 0.33; 0.54; 0.19; 0; 0.71; 6.5 | 0.32; 0.48; 0.17; 0; 0.52; 6.61 |
+| The median gateway's MB/s: sent; received; read; written. Its disks' % busy | 19.7; 68.2; 0; 0; 0.02 | 21; 70.9; 0; 0; 0.02 | 19.8; 68.4; 0; 0; 0 |
+| The most on any server: Baton's cores; cores stolen; MB/s sent | 2.43; 3.46; 276 | 2.33; 2.06; 309 | 2.46; 2.56; 287 |
+| MB overdue for coding: at the start; at the end | 2,539; 2,242 | 6,595; 4,944 | 2,153; 1,894 |
+
+### During the drain: one call, in ms, without the starved load machines
+
+| | Calls; % PUT | In all | late | outside | auth | queue | client | bytes | record | body |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A typical get, new | 224; 0 | 20.1 | 0.61 | 8.97 | 0.08 | 0 | 0 | 1 | 9.24 | 0.19 |
+| A typical cold get, new | 212; 0 | 40.6 | 0.6 | 9.64 | 0.06 | 0.01 | 0 | 20.5 | 9.56 | 0.29 |
+| A typical put, new | 126; 100 | 66.8 | 0.61 | 23.2 | 0.09 | 0 | 14.6 | 0.86 | 27.5 | 0.02 |
+| The slowest 1%, new | 29; 86.2 | 256 | 0.72 | 113 | 0.22 | 0 | 38.4 | 12.9 | 80.6 | 10.4 |
+| A typical get, old | 227; 0 | 18.9 | 0.71 | 8.65 | 0.05 | 0.01 | 0 | 2.3 | 6.95 | 0.19 |
+| A typical cold get, old | 215; 0 | 29.2 | 0.65 | 9 | 0.05 | 0.01 | 0 | 11.5 | 7.65 | 0.31 |
+| A typical put, old | 136; 100 | 56.3 | 0.73 | 18.8 | 0.09 | 0 | 13.2 | 0.63 | 22.8 | 0.02 |
+| The slowest 1%, old | 29; 65.5 | 182 | 1.54 | 60.2 | 0.07 | 0 | 28.9 | 31.1 | 31.7 | 28.4 |
+| A typical get, fixed | 230; 0 | 16.9 | 0.57 | 7.89 | 0.08 | 0 | 0 | 0.99 | 7.12 | 0.24 |
+| A typical cold get, fixed | 223; 0 | 29.6 | 0.66 | 7.7 | 0.07 | 0 | 0 | 13.2 | 7.69 | 0.31 |
+| A typical put, fixed | 125; 100 | 55.8 | 0.57 | 18.2 | 0.12 | 0 | 13.2 | 1.19 | 22.5 | 0.02 |
+| The slowest 1%, fixed | 29; 82.8 | 177 | 0.72 | 85.3 | 0.15 | 0 | 26.6 | 14.3 | 42.4 | 7.43 |
+
+### Phases, in seconds
+
+| | Began | How many | Half after | 90% | The last | While the last were left |
+|---|---|---|---|---|---|---|
+| The record of a machine stops for 44 s, new | 3.19 |  |  |  |  |  |
+| The move's routes settle, new | 0 | 5,000 | 0.8 | 1.05 | 1.33 |  |
+| The move's routes are complete, or have a stand-in, new | 0 | 5,000 | 2.08 | 2.57 | 3.08 |  |
+| Routes of servers that are down can bear another fault, new | 4.86 | 10,000 | 2.28 | 3.22 | 3.55 | servers down: [s5] |
+| The drain's MB are rebuilt, new | 25.2 | 1,997 | 7.01 | 18.1 | 21.1 | plan p2 is under way; servers down: [s5]; missing pieces: [s11] |
+| The record of a machine stops for 39 s, old | 3.09 |  |  |  |  |  |
+| The move's routes settle, old | 0 | 5,000 | 0.94 | 1.21 | 1.45 |  |
+| The move's routes are complete, or have a stand-in, old | 0 | 5,000 | 2.19 | 2.67 | 2.67 |  |
+| Routes of servers that are down can bear another fault, old | 4.65 | 10,001 | 2.46 | 3.08 | 3.36 | servers down: [s5] |
+| The drain's MB are rebuilt, old | 25.2 | 2,310 | 4.49 | 10.3 | 16.3 | plan p2 is under way; servers down: [s5]; missing pieces: [s8 s11] |
+| The record of a machine stops for 39 s, fixed | 3.03 |  |  |  |  |  |
+| The move's routes settle, fixed | 0 | 5,000 | 0.76 | 1.02 | 1.28 |  |
+| The move's routes are complete, or have a stand-in, fixed | 0 | 5,000 | 2.03 | 2.29 | 2.54 |  |
+| Routes of servers that are down can bear another fault, fixed | 4.76 | 10,000 | 2.55 | 2.81 | 3.1 | servers down: [s5] |
+| The drain's MB are rebuilt, fixed | 25.2 | 1,637 | 5.26 | 14.6 | 16.5 | servers down: [s5]; missing pieces: [s2 s8] |
