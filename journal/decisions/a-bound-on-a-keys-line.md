@@ -5,6 +5,20 @@ Given twice that through a gateway, a6fdd5b9 served none of them, and other team
 
 The case is six servers of one core each, 2 ms apart, and a gateway. Other teams send 2,000 calls of 4 KiB a second. The key's ceiling is measured with eight clients, and it is then given twice that, in an open loop whose clients leave after 5 s.
 
+## The result
+
+These ran in turns on eight cores of a quiet 32-vCPU AMD EPYC VM, three times each.
+
+| | a6fdd5b9 | f42def44 |
+|---|---|---|
+| The ceiling, in saves a second | 253; 268; 290 | 280; 296; 271 |
+| The share of it that is served at twice that | 0.00; 0.00; 0.00 | **0.77; 0.71; 1.02** |
+| Other teams' p99, against calm | 198; 42; 64 | 2.5; 2.7; 1.5 |
+| Their calls that failed | 5.4%; none; 1.9% | none |
+| Calls still waiting 3 s after the last client had left | 5,700 to 6,200 | none |
+
+The collapse is gone, but the goals of 0.95 and of 2 times are missed in two runs of three. The ceiling is measured with no other load. The likely cause is that each save's two hops wait behind the other teams' calls, on owners of one core.
+
 ## What each change gained
 
 These are single runs on eight cores of a crowded 32-vCPU VM, so only the large differences mean anything. Each row adds to the one above.
@@ -35,6 +49,8 @@ In the simulator, a key at twice its ceiling serves 442 saves where twelve clien
 The owners decide, since only they see the whole line. They refuse only a first announcement, so a refused write has no place, no twin and no record, and the rules for late writes are untouched.
 
 **What it costs.** Over about 90 clients that save one key without a pause now get some `SlowDown`, where they waited. The first second of an overload is taken whole, and those saves can wait for seconds.
+
+A second reader (a model) found no way to refuse a write that may take effect, and two lesser costs. Through a gateway, one crowded key has a whole DeleteObjects refused, whose other keys' announcements then hold their lines for a turn. And an upload whose place has lapsed can be refused after its body.
 
 **What it does not bound.** Conditional writes, changes of tags and Completes join the line later, by a bid. Nor does it raise the ceiling: that needs one round for all the saves that wait.
 

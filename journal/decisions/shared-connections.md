@@ -77,4 +77,4 @@ Such a download is now asked for again on a connection of its own. Deciding befo
 ## A handler's panic
 
 `TestTheProgramNeverRecoversFromAPanic` forbade every `recover`, since net/http had the only one that was wanted. A call on a shared connection does not pass through net/http.
-With no `recover` there, a bug that one GET can reach would end a server for each attempt of the gateway. So the test now allows exactly one, in `mux/httpserver.go`. It logs every panic, and knows no `http.ErrAbortHandler`, so a panic is still no way to return.
+With no `recover` there, a bug that one GET can reach would end a server for each attempt of the gateway. So the test now allows exactly one, in `mux/httpserver.go`. It logs every panic, and knows no `http.ErrAbortHandler`, so a panic is still no way to return. A second reader (a model) calls that a narrow easing: the test does not say where in that file the `recover` is, or that it logs.
