@@ -59,7 +59,7 @@ func Listener(server *http.Server, l net.Listener, limit int) net.Listener {
 		handler.ServeHTTP(w, r)
 	})
 	sockets := &socketKeeper{Listener: l}
-	return &limitedListener{Listener: netutil.LimitListener(sockets, limit), sockets: sockets, headers: make(chan struct{}, headerSteps)}
+	return &limitedListener{Listener: netutil.LimitListener(sockets, limit), sockets: sockets, seats: c.seats, headers: make(chan struct{}, headerSteps)}
 }
 
 // Backlogged is a handler that knows when it is short of CPU. Connections then look idle because the server has yet to
@@ -192,6 +192,7 @@ type limitedListener struct {
 	net.Listener
 	mu      sync.Mutex
 	sockets *socketKeeper
+	seats   *seats
 	headers chan struct{} // see meter
 }
 
@@ -204,7 +205,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	}
 	// If the process dies, its connections are reset, so that no peer takes their end for an orderly one.
 	_ = l.sockets.last.SetLinger(0)
-	c := &limitedConn{TCPConn: l.sockets.last, counted: counted}
+	c := &limitedConn{TCPConn: l.sockets.last, counted: counted, seats: l.seats}
 	raw, _ := c.TCPConn.SyscallConn() // it fails only for a nil connection
 	c.meter = meter{RawConn: raw, socket: c, store: l.headers, closed: make(chan struct{})}
 	return c, nil
@@ -225,6 +226,7 @@ func (k *socketKeeper) Accept() (net.Conn, error) {
 type limitedConn struct {
 	*net.TCPConn
 	counted net.Conn
+	seats   *seats
 	meter   meter
 	closing sync.Once
 }
@@ -239,6 +241,8 @@ func (c *limitedConn) Read(b []byte) (int, error) {
 
 // Close is orderly, so the kernel still sends what it has been given.
 func (c *limitedConn) Close() error {
+	// The next connection is accepted at once. If this one still counted, that one's caller could seem to have too many.
+	c.seats.leaveIfKept(&c.meter.seat)
 	_ = c.SetLinger(-1)
 	defer c.closing.Do(func() { close(c.meter.closed) })
 	return c.counted.Close()

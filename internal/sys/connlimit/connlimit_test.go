@@ -143,3 +143,34 @@ func TestAFullServerThatIsBehindCutsNoRequestAndStillMakesRoom(t *testing.T) {
 		t.Errorf("%d calls took %d connections", calls, n)
 	}
 }
+
+// net/http says that a connection has closed only after its place has been given away.
+func TestAClosedConnectionLeavesItsShareToTheNext(t *testing.T) {
+	t.Parallel()
+	next := make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if !KeepFor(r, "team") {
+			t.Error("the only open connection is not kept")
+		}
+	}))
+	server.Listener = Listener(server.Config, server.Listener, 1)
+	track := server.Config.ConnState
+	server.Config.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			go func() {
+				<-next
+				track(conn, state)
+			}()
+		} else {
+			track(conn, state)
+		}
+	}
+	server.Start()
+	defer server.Close()
+	defer close(next)
+	for range 2 {
+		if err := getAndDiscard(server); err != nil {
+			t.Error(err)
+		}
+	}
+}

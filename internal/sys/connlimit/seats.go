@@ -135,6 +135,19 @@ func (s *seats) count(t *seat, times int) {
 func (s *seats) leave(t *seat) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.vacate(t)
+}
+
+// leaveIfKept spares a request that is not kept, whose header counts for as long as its handler runs.
+func (s *seats) leaveIfKept(t *seat) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.kept {
+		s.vacate(t)
+	}
+}
+
+func (s *seats) vacate(t *seat) {
 	if t.kept {
 		s.count(t, -1)
 	}
