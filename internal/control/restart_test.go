@@ -64,6 +64,18 @@ func TestVouchWhenAWindowStalls(t *testing.T) {
 	})
 }
 
+func TestASplitPutsOffNoVouch(t *testing.T) {
+	withCluster(t, 3, Options{}, func(c *cluster) {
+		c.create(1)
+		c.boot(1, true)
+		time.Sleep(routes.StalledAfter / 2)
+		must(c.admin.Split(api.Split{Bucket: "b0"}))(c)
+		time.Sleep(routes.StalledAfter / 2)
+		equal(c, "routes", len(c.routes()), 2)
+		equal(c, "served", c.servedBy(1, 3), true)
+	})
+}
+
 func TestANewTermDoesNotTakeSilenceForDeath(t *testing.T) {
 	withCluster(t, 3, Options{}, func(c *cluster) {
 		c.create(1)

@@ -488,3 +488,4 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ## Format 7
 
+- [Two bugs that the full check found](a-split-put-off-a-vouch.md)

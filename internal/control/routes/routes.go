@@ -59,7 +59,7 @@ func (t *Tracker) LoadOf(r *config.Route) Load { return t.loads.of(r) }
 
 // Observe takes note of the routes that differ between a config and the next.
 func (t *Tracker) Observe(before, next *config.Config, changed []config.RouteID) {
-	now := t.term.Rt.Elapsed()
+	now, inherited := t.term.Rt.Elapsed(), t.waitsOfHalves(before, next, changed)
 	for _, id := range changed {
 		old, r := before.Route(id), next.Route(id)
 		if r == nil {
@@ -75,7 +75,9 @@ func (t *Tracker) Observe(before, next *config.Config, changed []config.RouteID)
 		if state.last != r.Last().Num {
 			state.last, state.seen, state.turn = r.Last().Num, now, 0
 		}
-		if old == nil || old.Settled != r.Settled || old.Settled == old.Last().Num {
+		if since, isHalf := inherited[id]; isHalf {
+			state.unsettled = since
+		} else if old == nil || old.Settled != r.Settled || old.Settled == old.Last().Num {
 			state.unsettled = now
 		}
 		t.routes[id] = state
@@ -86,6 +88,24 @@ func (t *Tracker) Observe(before, next *config.Config, changed []config.RouteID)
 			t.splits = append(t.splits, p.ID)
 		}
 	}
+}
+
+// waitsOfHalves returns, for the halves of routes that were split as they waited for a window to settle, when that wait
+// began. If it began anew, each split would put off the vouch that a stalled route's requests are waiting for.
+func (t *Tracker) waitsOfHalves(before, next *config.Config, changed []config.RouteID) map[config.RouteID]time.Duration {
+	waits := map[config.RouteID]time.Duration{}
+	for _, id := range changed {
+		parent := before.Route(id)
+		if parent == nil || next.Route(id) != nil || parent.Settled == parent.Last().Num {
+			continue
+		}
+		for _, half := range next.RoutesIn(parent.Span) {
+			if half.Settled == parent.Settled {
+				waits[half.ID] = t.routes[id].unsettled
+			}
+		}
+	}
+	return waits
 }
 
 // Draft adds decisions on routes to a draft.
