@@ -38,9 +38,10 @@ func prepare(t *testing.T, target Target, w Workload) *Bench {
 }
 
 // runUntil makes a test's amount of work independent of the machine's speed.
-func runUntil(t *testing.T, b *Bench, pace Pace, calls int64, swaps uint64) *Result {
+func runUntil(t *testing.T, b *Bench, pace Pace, calls int64, also ...func() bool) *Result {
 	load := b.Start(t.Context(), pace)
-	for load.done.Load()+load.failed.Load() < calls || b.swaps.Load() < swaps {
+	unmet := func(met func() bool) bool { return !met() }
+	for load.done.Load()+load.failed.Load() < calls || slices.ContainsFunc(also, unmet) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	return load.Stop()
@@ -51,7 +52,7 @@ func TestColdGetsFindFilesThatNoOtherCallTouches(t *testing.T) {
 	_, target := startFake(t, sound)
 	w := DefaultWorkload()
 	w.Buckets, w.Preload, w.Deletes, w.Heads, w.ColdGets, w.ColdFiles = 3, 0, 0.3, 0, 1, 20
-	result := runUntil(t, prepare(t, target, w), Pace{Workers: 4}, 1000, 0)
+	result := runUntil(t, prepare(t, target, w), Pace{Workers: 4}, 1000)
 	if result.ByKind["cold get"].Count < 300 || result.ByKind["get"].Count > 0 || result.Misses > 0 {
 		t.Fatal(result)
 	}
@@ -66,13 +67,11 @@ func TestEveryFlawIsCaught(t *testing.T) {
 	} {
 		t.Run(string(f), func(t *testing.T) {
 			t.Parallel()
-			_, target := startFake(t, f)
+			store, target := startFake(t, f)
 			b := prepare(t, target, smallWorkload())
-			swaps := uint64(20)
-			if f == ignoresCondition {
-				swaps = 200
-			}
-			result := runUntil(t, b, Pace{Workers: 4}, 2000, swaps)
+			swapped := func() bool { return b.swaps.Load() >= 20 }
+			raced := func() bool { return f != ignoresCondition || store.ignored.Load() >= 20 }
+			result := runUntil(t, b, Pace{Workers: 4}, 2000, swapped, raced)
 			report, err := b.Verify(t.Context(), history.PromisedRefusal, nil)
 			if want != "" {
 				if err == nil || !slices.ContainsFunc(report.Violations, func(v history.Violation) bool { return v.Fault == want }) {
@@ -118,7 +117,7 @@ func TestADeadEndpointCostsRetriesAndNoFailure(t *testing.T) {
 	t.Cleanup(dead.Close)
 	target.Endpoints = append(target.Endpoints, dead.URL)
 	b := prepare(t, target, smallWorkload())
-	result := runUntil(t, b, Pace{Rate: 1000}, 300, 0)
+	result := runUntil(t, b, Pace{Rate: 1000}, 300)
 	if _, err := b.Verify(t.Context(), history.PromisedRefusal, nil); err != nil || result.Failed > 0 || result.Retries == 0 {
 		t.Fatalf("%v\n%v", err, result)
 	}

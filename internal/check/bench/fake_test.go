@@ -12,7 +12,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // flaw is a way in which the fake store breaks a promise, on every flawEvery-th chance.
@@ -49,6 +51,8 @@ type fakeStore struct {
 	last    *fakeFile
 	writes  int
 	chances int
+
+	ignored atomic.Int64 // the writes that went through although another file had replaced the one they named
 }
 
 func startFake(t *testing.T, f flaw) (*fakeStore, Target) {
@@ -75,6 +79,9 @@ func (s *fakeStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
+	if s.flaw == ignoresCondition && r.Header.Get("If-Match") != "" {
+		time.Sleep(swapPause) // or swappers that have drifted apart would take turns, and never race
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	isBucket := strings.Count(r.URL.Path, "/") == 1
@@ -97,6 +104,9 @@ func (s *fakeStore) write(w http.ResponseWriter, r *http.Request, body []byte) {
 	if (r.Header.Get("If-None-Match") != "" && live || match != "" && (!live || match != old.etag)) && s.flaw != ignoresCondition {
 		refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
 		return
+	}
+	if live && match != "" && match != old.etag {
+		s.ignored.Add(1)
 	}
 	s.writes++
 	f := &fakeFile{body: body, etag: fmt.Sprintf(`"%x"`, md5.Sum(body)), version: fmt.Sprintf("%09d", s.writes), previous: old}

@@ -48,7 +48,7 @@ func TestTheChecksOfAnOldFleetReachEveryFile(t *testing.T) {
 		w := OldFleet(100, time.Second)
 		w.Size = 1000
 		b := prepare(t, target, w)
-		result := runUntil(t, b, Pace{Workers: 4}, 1000, 0)
+		result := runUntil(t, b, Pace{Workers: 4}, 1000)
 		report, err := b.Verify(t.Context(), time.Minute, nil)
 		if (err != nil) != broken || !broken && (result.Misses > 0 || report.Keys != w.ColdFiles+w.RecentFiles) {
 			t.Errorf("%s: %d keys, %d misses, and the verdict %v", f, report.Keys, result.Misses, err)

@@ -71,7 +71,7 @@ func TestOnlyTimedCallsAskForTheirTiming(t *testing.T) {
 	w.Size = 1000
 	b := prepare(t, target, w)
 	asked.Store(0)
-	r := runUntil(t, b, Pace{Workers: 4}, 2000, 0)
+	r := runUntil(t, b, Pace{Workers: 4}, 2000)
 	if timed := len(r.Timed); int64(timed) != asked.Load() || timed < r.Waits.Count/20 || timed > r.Waits.Count/5 {
 		t.Fatalf("of %d calls, %d asked and %d were timed", r.Waits.Count, asked.Load(), timed)
 	}
