@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"container/heap"
 	"container/list"
+	"math"
 )
 
-// A line is longer than another only if it has this fraction of all waiting work more. Among many short lines, the longest is
-// merely the one with the largest request, and refusing that would turn an overload against large requests.
-const clearlyLonger = 16
+// A line is longer than another only if it has over fewTurns, and this fraction of all waiting work more. Among many short lines,
+// the longest is merely the one with the largest requests, and refusing that would turn an overload against those.
+const fewTurns, clearlyLonger = 3, 16
+
+// A line may be this fraction of all waiting work ahead of the others. Or a bucket that sends two large requests by chance
+// would wait until every bucket had had as much.
+const lead = 8
 
 // line is one bucket's waiters, oldest first.
 type line struct {
@@ -16,29 +21,32 @@ type line struct {
 	turns   list.List
 	waiting Work
 	// done is the time on the lines' clock up to which the bucket has been served.
-	done  Work
+	done  float64
 	born  uint64 // breaks ties
 	index int    // in the heap
 }
 
 func (l *line) first() *Turn { return l.turns.Front().Value.(*Turn) }
 
-// due is when its first turn would be finished.
-func (l *line) due() Work {
+func (l *line) last() *Turn { return l.turns.Back().Value.(*Turn) }
+
+// start is when its next turn is due.
+func (l *line) start() float64 {
 	if l.turns.Len() == 0 {
 		return l.done
 	}
-	return l.done + l.first().Work
+	return max(l.done, l.first().arrived)
 }
 
-// lines is self-clocked fair queueing: the line that is due first is served, and the clock moves to that time.
-// So every bucket that keeps waiting gets the same work done, and one that asks for little goes almost at once.
-// An empty line is kept while it is ahead of the clock, so that work which is charged afterwards counts.
+// lines is start-time fair queueing. The line that has had the least done goes next, and a new one starts at the clock, which is
+// what each line would have had if all were served at once. So buckets that keep waiting get the same work done, and those that
+// ask for less go in order of arrival, whatever the size of their requests.
+// An empty line is kept until its turn comes round, so that its last work counts, and any that is charged afterwards.
 type lines struct {
 	urgent  line
 	of      map[uint64]*line
-	byDue   byDue
-	clock   Work
+	byStart byStart
+	clock   float64
 	born    uint64
 	longest *line // of those that have had an arrival lately
 
@@ -50,9 +58,12 @@ func (s *lines) lineOf(bucket uint64) *line {
 	l := s.of[bucket]
 	if l == nil {
 		s.born++
-		l = &line{bucket: bucket, done: s.clock, born: s.born}
+		l = &line{bucket: bucket, done: math.Inf(-1), born: s.born}
 		s.of[bucket] = l
-		heap.Push(&s.byDue, l)
+		heap.Push(&s.byStart, l)
+	}
+	if l.turns.Len() == 0 { // the caller fixes the heap
+		l.done = max(l.done, s.clock-float64(s.waiting/lead))
 	}
 	return l
 }
@@ -62,7 +73,7 @@ func (s *lines) add(t *Turn) {
 	if !t.Urgent {
 		l = s.lineOf(t.Bucket)
 	}
-	t.line, t.place = l, l.turns.PushBack(t)
+	t.line, t.place, t.arrived = l, l.turns.PushBack(t), s.clock
 	s.count(l, 1, t.Work)
 	if !t.Urgent {
 		s.compare(l)
@@ -82,19 +93,17 @@ func (s *lines) count(l *line, waiters int, work Work) {
 	l.waiting += work
 	switch {
 	case s.waiters == 0:
-		for len(s.byDue) > 0 {
-			s.forget(s.byDue[len(s.byDue)-1])
+		for len(s.byStart) > 0 {
+			s.forget(s.byStart[len(s.byStart)-1])
 		}
-	case l == &s.urgent:
-	case l.turns.Len() == 0 && l.done <= s.clock:
-		s.forget(l)
-	default:
-		heap.Fix(&s.byDue, l.index)
+		s.clock = 0
+	case l != &s.urgent:
+		heap.Fix(&s.byStart, l.index)
 	}
 }
 
 func (s *lines) forget(l *line) {
-	heap.Remove(&s.byDue, l.index)
+	heap.Remove(&s.byStart, l.index)
 	delete(s.of, l.bucket)
 }
 
@@ -103,16 +112,16 @@ func (s *lines) next() *Turn {
 	if s.urgent.turns.Len() > 0 {
 		return s.urgent.first()
 	}
-	for s.byDue[0].turns.Len() == 0 {
-		s.forget(s.byDue[0])
+	for s.byStart[0].turns.Len() == 0 {
+		s.forget(s.byStart[0])
 	}
-	return s.byDue[0].first()
+	return s.byStart[0].first()
 }
 
 func (s *lines) serve(t *Turn) {
 	if !t.Urgent {
-		t.line.done += t.Work
-		s.clock = max(s.clock, t.line.done)
+		s.clock = max(s.clock, t.line.start()) + float64(t.Work)/float64(len(s.of))
+		t.line.done += float64(t.Work)
 	}
 	s.remove(t)
 }
@@ -122,8 +131,8 @@ func (s *lines) charge(bucket uint64, more Work, mostLines int) {
 		return
 	}
 	l := s.lineOf(bucket)
-	l.done += more
-	heap.Fix(&s.byDue, l.index)
+	l.done += float64(more)
+	heap.Fix(&s.byStart, l.index)
 }
 
 func (s *lines) compare(l *line) {
@@ -132,40 +141,37 @@ func (s *lines) compare(l *line) {
 	}
 }
 
-// lastOfLongest returns the newest turn of the longest line, or nil if that is not clearly longer than the bucket's own.
-func (s *lines) lastOfLongest(bucket uint64) *Turn {
+// hasLongerThan reports whether the longest line is clearly longer than a bucket's.
+func (s *lines) hasLongerThan(bucket uint64) bool {
 	var own Work
 	if l := s.of[bucket]; l != nil {
 		own = l.waiting
 		s.compare(l)
 	}
-	if s.longest == nil || s.longest.turns.Len() < 2 || s.longest.waiting <= own+s.waiting/clearlyLonger {
-		return nil
-	}
-	return s.longest.turns.Back().Value.(*Turn)
+	return s.longest != nil && s.longest.turns.Len() > fewTurns && s.longest.waiting > own+s.waiting/clearlyLonger
 }
 
-// byDue is a heap.
-type byDue []*line
+// byStart is a heap.
+type byStart []*line
 
-func (h byDue) Len() int { return len(h) }
+func (h byStart) Len() int { return len(h) }
 
-func (h byDue) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].due(), h[j].due()), cmp.Compare(h[i].born, h[j].born)) < 0
+func (h byStart) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].start(), h[j].start()), cmp.Compare(h[i].born, h[j].born)) < 0
 }
 
-func (h byDue) Swap(i, j int) {
+func (h byStart) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
 	h[i].index, h[j].index = i, j
 }
 
-func (h *byDue) Push(x any) {
+func (h *byStart) Push(x any) {
 	l := x.(*line)
 	l.index = len(*h)
 	*h = append(*h, l)
 }
 
-func (h *byDue) Pop() any {
+func (h *byStart) Pop() any {
 	last := len(*h) - 1
 	(*h)[last] = nil
 	*h = (*h)[:last]

@@ -1,16 +1,22 @@
 package turns
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// LongWait is how long an overloaded queue is kept.
 	LongWait = 200 * time.Millisecond
 	// span is how often a queue is judged. An overload takes two to show.
 	span = 500 * time.Millisecond
+	// A queue has grown once it has gained this fraction of LongWait. Less may be chance.
+	growth = 3
 )
 
-// overload tells too much load from the backlog after a stall. Both make a long queue, but a backlog drains, and is waited out.
-// A queue is overloaded once it has been long for two whole spans, and was no shorter in the second.
+// overload tells too much load from other causes of a long queue. The backlog after a stall drains, and the queue of many clients
+// that each wait for their answer keeps its length. Both are waited out.
+// So a queue is overloaded only once it has been long for a whole span, has stayed so, and has grown beyond its length in that span.
 // That ends with the first span in which it refuses nothing.
 type overload struct {
 	// These describe the present span.
@@ -19,12 +25,12 @@ type overload struct {
 	shortest, longest Work
 	refused           bool
 
-	// These describe the last one. long is the work that took LongWait then, and stood is its longest queue if it was always long.
-	long, stood  Work
+	long         Work // what took LongWait in the last span
+	stood        Work // the longest queue in the first of the spans that have had only long ones, or zero
 	isOverloaded bool
 }
 
-func (o *overload) refuses(waiting Work) bool { return o.isOverloaded && waiting > o.long }
+func (o *overload) hasExcess(waiting Work) bool { return o.isOverloaded && waiting > o.long }
 
 // see is told the queue's length whenever that is about to grow, or has shrunk.
 func (o *overload) see(now time.Duration, waiting Work) {
@@ -37,9 +43,9 @@ func (o *overload) see(now time.Duration, waiting Work) {
 	if lasted < 2*span { // or else there was no queue, or the process was paused
 		next.long = Work(float64(o.served) * float64(LongWait) / float64(lasted))
 		if o.shortest > next.long {
-			next.stood = o.longest
+			next.stood = cmp.Or(o.stood, o.longest)
 		}
-		next.isOverloaded = o.isOverloaded && o.refused || o.stood > 0 && next.stood >= o.stood
+		next.isOverloaded = o.isOverloaded && o.refused || next.stood > 0 && waiting > next.stood+next.long/growth
 	}
 	*o = next
 }

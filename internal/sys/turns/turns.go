@@ -1,7 +1,7 @@
 // Package turns is the fair queue in front of a resource, such as the cores or a disk.
 //
 // Without one, a bucket that sends much work delays everybody, and an overload builds a queue that outlasts its clients.
-// So buckets are served in turn by the work done (lines.go), and a long queue that does not drain refuses its excess (overload.go).
+// So buckets are served in turn by the work done (lines.go), and a long queue that keeps growing refuses its excess (overload.go).
 // While nobody waits, a turn costs two uncontended locks, and neither allocates nor reads a clock.
 package turns
 
@@ -32,6 +32,8 @@ type Options struct {
 	Fits func(underWay, next Work) bool
 	// FewWaiters may always wait, however slow the resource is. MostWaiters bounds all but the urgent ones.
 	FewWaiters, MostWaiters int
+	// MostWaiting, unless it is zero, bounds their work too.
+	MostWaiting Work
 }
 
 // Width returns a Fits that starts turns while less than so much work is under way.
@@ -47,6 +49,8 @@ type Turn struct {
 	Work Work
 	// Urgent work goes before all other, in order of arrival, and is never refused.
 	Urgent bool
+	// Begun work belongs to a call that has had a turn already. It waits like any other, but only a full queue refuses it.
+	Begun bool
 	// Patience is how long it may wait. Zero is for ever.
 	Patience time.Duration
 
@@ -54,6 +58,7 @@ type Turn struct {
 	err      error
 	line     *line // nil unless it waits
 	place    *list.Element
+	arrived  float64 // on the lines' clock
 	deadline time.Duration
 	decided  env.Signal
 }
@@ -90,6 +95,21 @@ func (q *Queue) Enter(t *Turn) error {
 		q.giveUp(t, ErrExpired)
 	}
 	return t.err // it has started or failed, so nothing changes this any more
+}
+
+// Await is Enter for a turn that nobody cancels. It allocates only if it has to wait.
+func (q *Queue) Await(t Turn) error {
+	if q.TryEnter(&t) {
+		return nil
+	}
+	return q.Enter(new(t))
+}
+
+// Begin starts a turn at once, whether or not it fits. Leave must follow.
+func (q *Queue) Begin(t *Turn) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.start(t)
 }
 
 // Cancel makes a turn's Enter fail, now or when it is called. It does nothing to a turn that has started.
@@ -147,22 +167,38 @@ func (q *Queue) start(t *Turn) {
 	q.overload.served += t.Work
 }
 
-// join reports whether the turn has to wait. If the queue is too long, the bucket with the most waiting loses its last turn.
-func (q *Queue) join(t *Turn) bool {
-	if t.err != nil {
+// Refuses reports whether an overload would refuse a new turn of a bucket.
+func (q *Queue) Refuses(bucket uint64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.refuses(bucket)
+}
+
+// refuses spares a bucket if another clearly has more waiting.
+func (q *Queue) refuses(bucket uint64) bool {
+	if q.lines.waiters < q.o.FewWaiters || !q.overload.hasExcess(q.lines.waiting) || q.lines.hasLongerThan(bucket) {
 		return false
 	}
+	q.overload.refused = true
+	return true
+}
+
+// join reports whether the turn has to wait. If the queue is full, the bucket with the most waiting loses its last turn.
+func (q *Queue) join(t *Turn) bool {
 	now := q.rt.Elapsed()
 	q.overload.see(now, q.lines.waiting)
-	isFull := q.lines.waiters >= q.o.MostWaiters
-	if !t.Urgent && (isFull || q.lines.waiters >= q.o.FewWaiters && q.overload.refuses(q.lines.waiting)) {
-		q.overload.refused = true
-		last := q.lines.lastOfLongest(t.Bucket)
-		if last == nil {
-			t.err = ErrRefused
-			return false
-		}
-		q.drop(last, ErrRefused)
+	switch {
+	case t.err != nil, t.Urgent:
+	case !t.Begun && q.refuses(t.Bucket):
+		t.err = ErrRefused
+	case q.lines.waiters < q.o.MostWaiters && (q.o.MostWaiting == 0 || q.lines.waiting < q.o.MostWaiting):
+	case q.lines.hasLongerThan(t.Bucket):
+		q.drop(q.lines.longest.last(), ErrRefused)
+	default:
+		t.err = ErrRefused
+	}
+	if t.err != nil {
+		return false
 	}
 	t.deadline, t.decided = now+t.Patience, q.rt.NewSignal()
 	q.lines.add(t)

@@ -24,12 +24,12 @@ func TestTheOrderOfTurns(t *testing.T) {
 		chargeA                 Work
 	}{
 		"buckets alternate":                      {arrive: "aaaabb", served: "ababaa", most: 9},
-		"by work":                                {arrive: "AAbbbbbb", served: "bbAbbbAb", most: 9},
+		"by work":                                {arrive: "AAbbbbbb", served: "AbbbAbbb", most: 9},
 		"work that is charged afterwards counts": {arrive: "aabbbb", served: "bbabab", most: 9, chargeA: 2},
 		"urgent work goes first":                 {arrive: "aab!", served: "!aba", most: 9},
 		"a full queue refuses the longest line":  {arrive: "aaaab", served: "abaa", refused: "a", most: 4},
 		"and so an arrival of that line":         {arrive: "aaaba", served: "abaa", refused: "a", most: 4},
-		"but no lone large request":              {arrive: "Abcd", served: "bcA", refused: "d", most: 3},
+		"but no lone large request":              {arrive: "Abcd", served: "Abc", refused: "d", most: 3},
 		"and no urgent one":                      {arrive: "ab!!", served: "!!ab", most: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -88,7 +88,7 @@ func TestWaitersThatHaveGoneAreDropped(t *testing.T) {
 }
 
 // The resource serves 1,000 turns a second. A quiet bucket sends 100 of those, and a busy one the rest of the load.
-func TestOnlyALongQueueThatDoesNotDrainRefuses(t *testing.T) {
+func TestOnlyALongQueueThatGrowsRefuses(t *testing.T) {
 	for name, c := range map[string]struct {
 		backlog, perSecond int
 		refuses            bool
