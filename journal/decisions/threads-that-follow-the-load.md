@@ -80,3 +80,21 @@ With one thread each, twelve servers on three cores made about 150 system calls 
 The scheduler took 9% of that profile and the monitor 5%. The wake-ups that remain come from messages and syncs, so only fewer of those will remove them.
 
 An idle server wakes for the heartbeat of `sys/arrival` 20 times a second, for `rpc` 5 times, and for reports 4 times. An idle control member takes 4.7% of a core with six threads, in the heartbeats of etcd and the polls of the ledger. Its threads do not follow the load.
+
+## On separate machines
+
+**The question.** [One run](../runs/twelve-servers-in-turns.md) had a 14 to 33% shorter p99.9 with the threads fixed. Hosts that take vCPUs away make a stop of the world long, which one quiet machine cannot show. Does that hold in three runs of each, in turns?
+
+**It does not, so the rule stays.** Six servers and six gateways had AMD EPYC VMs of 8 vCPUs each, from which the hosts stole 1.5 to 2.9. The program was 2d3c90d5, with and without its call of `runtime.GOMAXPROCS`.
+The order was rule, fixed, fixed, rule, rule, fixed. 2,500 routes moved, and no server failed. Every answer was right. A first run is left out: it was stopped before it had read its files back.
+
+    baton-lab fleet load plan HOST --flat-out 0 --paced 40s --rate 330 --sized-for 400
+
+| | The rule | Fixed threads |
+|---|---|---|
+| Calm p99.9, ms | 302; 451; 382 | 438; 286; 342 |
+| p99.9 around the move, ms | 381; 327; 422 | 529; 374; 398 |
+| CPU for each call in servers, calm, µs | 4,598; 4,597; 4,624 | 4,698; 4,668; 4,659 |
+| In gateways | 1,039; 920; 986 | 1,293; 1,181; 1,183 |
+
+The waits differ more between runs of one program than between the two. The rule saves a server only 1 to 3% here, and a gateway a sixth.

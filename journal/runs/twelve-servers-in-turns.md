@@ -345,7 +345,7 @@ Three programs ran on a third set of machines, once each and in this order: "new
 - **The main job's p99.9 was 235 ms, against 305,** and 193 against 285 without the starved load machines. No call failed, and no answer was wrong. So the second pair's worse calm did not repeat.
 - **"old" was not in the same state.** It began with 7.7 GB overdue for coding, where the others had 1 GB, for a reason that was not traced. So it coded more, and more of its cold GETs found copies. Over the three sets of machines, the main job's p99.9 was 0.75, 0.94 and 0.77 of a6fdd5b9's.
 - **The rate is still bound by the links:** 1.05 times a6fdd5b9's, with 1.9 bytes sent for each of the clients'.
-- **Fewer threads may cost some of the tail.** "fixed" had the shorter p99.9 in all four spans, by 14 to 33%, and took 4 to 7% more CPU in servers and 12 to 16% more in gateways. One run of each cannot settle that, since a6fdd5b9's own p99.9 went from 305 to 489 ms between runs.
+- **Fewer threads may cost some of the tail.** "fixed" had the shorter p99.9 in all four spans, by 14 to 33%, and took 4 to 7% more CPU in servers and 12 to 16% more in gateways. [Three runs of each](../decisions/threads-that-follow-the-load.md#on-separate-machines) did not bear that out. One run says little, since a6fdd5b9's own p99.9 went from 305 to 489 ms between runs.
   The threads still follow the load. If three runs in turns repeat this, servers should keep all of theirs, since the tail is the main job's number.
 - **The drain's waits were worse again,** with a p99.9 of 340 ms against 218. With fixed threads it was 228, but "new" also had twice the stolen CPU of the others in that span.
 
