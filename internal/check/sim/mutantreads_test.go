@@ -4,7 +4,7 @@ package sim_test
 
 // readMutants break the reading of coded blobs (rule B3).
 func readMutants() []scriptedMutant {
-	const dir, read = "server/blob", "server/blob/read.go"
+	const dir, read = "server/blob", "server/blob/reader/reader.go"
 	return append(bufferMutants(), []scriptedMutant{
 		{"shard-unchecked", dir, "TestARottenShardIsNotServed", "are wrong",
 			one(read, "blocks.Check(blob.Piece(c.kind)); err != nil", "blocks.Check(blob.Piece(c.kind)); err != nil && c.kind == record.Copy")},

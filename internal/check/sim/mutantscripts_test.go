@@ -72,7 +72,7 @@ func scriptedMutants() []scriptedMutant {
 		{"mix-epochs", "server/blob", "TestAcknowledgementsDoNotAddUpAcrossEpochs", "counts as durable", one("server/blob/stage.go",
 			"s.enter(present)", "s.group = present\ns.sendMissing()")},
 		{"read-unchecked", "server/blob", "TestAReadTakesOnlyBytesWithTheWritersChecksum", "read 100000 bytes",
-			one("server/blob/read.go", "blocks.Check(blob.Piece(c.kind)); err != nil", "error(nil); err != nil")},
+			one("server/blob/reader/reader.go", "blocks.Check(blob.Piece(c.kind)); err != nil", "error(nil); err != nil")},
 		{"closed-era-kept", "server/blob", "TestBlobsThatASweepMayTakeAreStoredAgain", "a blob of era",
 			one("server/blob/upload.go", "b.ID.Era() < open", "b.ID.Era() < 0")},
 

@@ -8,7 +8,7 @@ import (
 
 	"baton.example/baton/internal/proto/feed"
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/stripe"
+	"baton.example/baton/internal/server/blob/reader"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
 )
@@ -35,8 +35,7 @@ type Options struct {
 type Client struct {
 	Options
 	cache   *cache
-	codecs  stripe.Codecs
-	ages    codingAges
+	reader  reader.Reader
 	room    roomWatch
 	choices atomic.Pointer[choices]
 	// usualWait is a moving average of the nanoseconds until a blob is durable. One slow holder does not move it.
@@ -50,7 +49,7 @@ type Client struct {
 
 // NewClient returns a Client.
 func NewClient(o Options) *Client {
-	return &Client{Options: o, cache: newCache(o.CacheBytes), eras: map[record.Era]int{}}
+	return &Client{Options: o, reader: reader.Reader{Runtime: o.Runtime}, cache: newCache(o.CacheBytes), eras: map[record.Era]int{}}
 }
 
 // OldestEra returns the era that the controller should keep open for this server's uploads, or zero.

@@ -43,7 +43,7 @@ func TestATransferThatFailsReleasesItsBlobs(t *testing.T) {
 func TestAWholeCodedBlobIsServedFromItsShardsAsTheyCame(t *testing.T) {
 	r := newCodedRig(t)
 	r.do(func() {
-		got, err := r.fetch(AppendExtents(nil, fileKey(), &r.file, 0, codedSize)[0]).wait()
+		got, err := r.fetch(AppendExtents(nil, fileKey(), &r.file, 0, codedSize)[0]).Wait()
 		if err != nil || len(got) != 3 || !bytes.Equal(joined(got), r.data) {
 			t.Errorf("%d bytes came in %d buffers, with error %v", got.Len(), len(got), err)
 		}

@@ -27,6 +27,12 @@ const (
 	mendTimeout = 30 * time.Second
 )
 
+// place is a piece, and a member that should have it.
+type place struct {
+	kind   record.PieceKind
+	member config.ServerID
+}
+
 // Count is what a census has found of one blob.
 type Count struct {
 	Copies int
@@ -158,7 +164,7 @@ func (c *Census) ask(cfg *config.Config, extents []Extent, counts []Count) (newe
 			counts[i] = e.Count(c)
 		case g == nil:
 			counts[i] = Count{Nowhere: cfg.GroupDeleted(e.Blob.ID.Group())}
-		case c.codecOf(g, e.Blob) != nil:
+		case c.reader.CodecOf(g, e.Blob) != nil:
 			counts[i] = Count{epoch: g.Epoch, code: g.Code}
 		default:
 			counts[i] = Count{epoch: g.Epoch}

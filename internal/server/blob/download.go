@@ -44,7 +44,7 @@ func (c *Client) Open(extents []Extent, oneBlob bool) (*Download, error) {
 // abandon gives up the extents that have been asked for.
 func (d *Download) abandon() {
 	for _, a := range d.asked {
-		a.abandon()
+		a.Abandon()
 	}
 	d.asked = nil
 }
@@ -62,7 +62,7 @@ func (d *Download) askAhead(more bool) {
 
 // receive takes the next extent in hand.
 func (d *Download) receive() (err error) {
-	d.inHand, err = d.asked[0].wait()
+	d.inHand, err = d.asked[0].Wait()
 	d.asked[0] = arrived{}
 	if errors.Is(err, peers.ErrAbsent) {
 		return &AbsentError{d.left[0]}

@@ -25,8 +25,8 @@ type Extent struct {
 
 // arrival is an extent that has been asked for. Its user calls one of the two methods, once.
 type arrival interface {
-	wait() (buffer.List, error)
-	abandon()
+	Wait() (buffer.List, error)
+	Abandon()
 }
 
 // arrived is an arrival whose outcome is known.
@@ -35,18 +35,20 @@ type arrived struct {
 	err  error
 }
 
-func (a arrived) wait() (buffer.List, error) { return a.data, a.err }
-func (a arrived) abandon()                   { a.data.Release() }
+func (a arrived) Wait() (buffer.List, error) { return a.data, a.err }
+func (a arrived) Abandon()                   { a.data.Release() }
 
 // Pending waits for bytes that have been asked for, and that are in no pool.
 type Pending func() ([]byte, error)
 
-func (p Pending) wait() (buffer.List, error) {
+// Wait calls the function.
+func (p Pending) Wait() (buffer.List, error) {
 	data, err := p()
 	return buffer.List{buffer.Of(data)}, err
 }
 
-func (Pending) abandon() {}
+// Abandon does nothing.
+func (Pending) Abandon() {}
 
 // cachedFileBytes is the size of the largest file that is cached. Larger ones are streamed once, as a rule.
 const cachedFileBytes = 4 * record.MaxBlobSize
@@ -83,5 +85,5 @@ func (c *Client) fetch(e Extent) arrival {
 	if g == nil {
 		return arrived{err: fmt.Errorf("%w: group %d is not known yet", peers.ErrNoHolder, e.Blob.ID.Group())}
 	}
-	return c.beginReading(cfg, g, e)
+	return c.reader.Begin(c.readOf(e, cfg, g), &members{c, e, g})
 }

@@ -46,7 +46,7 @@ func newCodedRig(t *testing.T) *wideRig {
 }
 
 func (r *wideRig) code() {
-	shards, err := r.codecs.For(config.NewCode(3, 3)).Encode(nil, r.id, record.SumBlob(r.id, r.data), r.data)
+	shards, err := r.reader.Codecs.For(config.NewCode(3, 3)).Encode(nil, r.id, record.SumBlob(r.id, r.data), r.data)
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -75,7 +75,7 @@ func (r *wideRig) get(from, to int) (asked []record.PieceKind, took time.Duratio
 	var got buffer.List
 	r.do(func() {
 		began := r.world.Elapsed()
-		got, err = r.fetch(AppendExtents(nil, fileKey(), &r.file, int64(from), int64(to-from))[0]).wait()
+		got, err = r.fetch(AppendExtents(nil, fileKey(), &r.file, int64(from), int64(to-from))[0]).Wait()
 		took = r.world.Elapsed() - began
 	})
 	defer got.Release()

@@ -176,7 +176,7 @@ func (u *Upload) secure(k record.Key, open record.Era) ([]record.Blob, error) {
 
 func (u *Upload) storeAgain(i int) error {
 	old := u.durable[i]
-	parts, err := u.fetch(Extent{Blob: old, To: old.Size}).wait()
+	parts, err := u.fetch(Extent{Blob: old, To: old.Size}).Wait()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}

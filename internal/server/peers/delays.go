@@ -32,7 +32,7 @@ func (p *Peers) delays(span, wait time.Duration) (all []delay) {
 	p.mu.Lock()
 	for id, k := range p.known {
 		for e := wire.ReadingRecords; e <= wire.WritingBytes; e++ {
-			d, took := &k.calls[e], k.calls[e].silentFor(now)
+			d, took := &k.calls[e], k.calls[e].SilentFor(now)
 			if d.ended >= now-span {
 				took = max(took, d.took)
 			}

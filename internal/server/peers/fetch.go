@@ -23,11 +23,11 @@ func (p *Peers) Fetch(to config.ServerID, request wire.Request, done func(Answer
 	began := p.Runtime.Elapsed()
 	p.Send(to, request, FetchTimeout, func(reply *wire.Reply, err error) {
 		if err == nil && reply.Status == wire.OK {
-			p.fetches.observe(p.Runtime.Elapsed() - began)
+			p.fetches.Observe(p.Runtime.Elapsed() - began)
 		}
 		done(Answer{to, reply, err})
 	})
 }
 
 // FetchHedge is how long a server gets to supply some bytes before another is asked too.
-func (p *Peers) FetchHedge() time.Duration { return p.fetches.after() }
+func (p *Peers) FetchHedge() time.Duration { return p.fetches.After() }

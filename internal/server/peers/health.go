@@ -7,15 +7,12 @@ import (
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/latency"
 )
 
 const (
 	// hungAfter is how long a server may leave all the calls of an errand unanswered before it is taken to have failed.
 	hungAfter = time.Second
-	// forgetAfter is the half-life of a measured wait while no call is sent, so that a server that was slow once is tried again.
-	forgetAfter = time.Second
-	// refusalCost is what a refusal adds to a server's wait, beyond a quarter. One changes no rank, and several do.
-	refusalCost = 500 * time.Microsecond
 	// probeEvery is how often a server that has failed or is full is asked whether it has recovered.
 	probeEvery   = 500 * time.Millisecond
 	probeTimeout = time.Second
@@ -27,39 +24,14 @@ const (
 
 // calls is how one server has lately answered the calls of one errand.
 type calls struct {
-	waiting int
-	heard   time.Duration // when one last ended, or was first sent since
-	usual   time.Duration // a moving average of how long they took
-	failed  bool          // the last one did
-	probed  time.Duration // when the last one failed, or a probe was sent
+	latency.Calls
+	failed bool          // the last one did
+	probed time.Duration // when the last one failed, or a probe was sent
 	// took and ended describe the last long call.
 	took, ended time.Duration
 	// count and total cover all that were useful or have failed.
 	count int64
 	total time.Duration
-}
-
-// silentFor is how long the calls that are under way have gone without any answer.
-func (c *calls) silentFor(now time.Duration) time.Duration {
-	if c.waiting == 0 {
-		return 0
-	}
-	return now - c.heard
-}
-
-// wait is how long the next call is likely to take.
-func (c *calls) wait(now time.Duration) time.Duration {
-	if c.waiting > 0 {
-		return max(c.usual, now-c.heard)
-	}
-	return c.usual >> min(max(now-c.heard, 0)/forgetAfter, 32) // now may have been read before the lock was taken
-}
-
-func (c *calls) begin(now time.Duration) {
-	if c.waiting == 0 {
-		c.usual, c.heard = c.wait(now), now
-	}
-	c.waiting++
 }
 
 // outcome is what the end of a call shows of its server.
@@ -89,16 +61,14 @@ func outcomeOf(kind wire.Kind, e wire.Errand, reply *wire.Reply) outcome {
 }
 
 func (c *calls) end(began, now time.Duration, result outcome) {
-	c.waiting--
-	c.heard, c.failed = now, result == failed
+	c.End(began, now, result == useful)
+	c.failed = result == failed
 	switch result {
-	case useful:
-		c.usual += (now - began - c.usual) / 4
 	case refused:
-		c.usual = min(c.usual+c.usual/4+refusalCost, max(c.usual, hungAfter/4))
+		c.Refused()
 	case failed:
 		c.probed = now
-	case alive:
+	case useful, alive:
 	}
 	if result == useful || result == failed {
 		c.count, c.total = c.count+1, c.total+now-began
@@ -117,10 +87,10 @@ func (p *Peers) asked(id config.ServerID, e wire.Errand) (began time.Duration, w
 		k.unansweredSince = cmp.Or(k.unansweredSince, now)
 	}
 	if e != wire.Anything {
-		k.calls[e].begin(now)
+		k.calls[e].Begin(now)
 	}
-	k.calls[wire.Anything].begin(now)
-	return now, k.calls[wire.Anything].waiting
+	k.calls[wire.Anything].Begin(now)
+	return now, k.calls[wire.Anything].Waiting
 }
 
 // answered takes the outcome of a call. reply is nil if there was no answer.
@@ -142,7 +112,7 @@ func (p *Peers) answered(id config.ServerID, kind wire.Kind, e wire.Errand, bega
 		p.lastAnswer, k.unansweredSince, k.silence, k.pinged = now, 0, 0, 0
 		k.answersOthers, k.queried = false, 0
 		if e == wire.ReadingRecords && result == useful {
-			p.queries.observe(now - began)
+			p.queries.Observe(now - began)
 			p.queryTook, p.queryEnded = now-began, now
 		}
 	}
@@ -170,10 +140,10 @@ func (p *Peers) Health(id config.ServerID, e wire.Errand) Health {
 	k := p.peer(id)
 	c := &k.calls[e]
 	h := Health{
-		Wait: c.wait(now), Failing: c.failed || c.silentFor(now) > hungAfter || e == wire.WritingBytes && k.full,
+		Wait: c.Wait(now), Failing: c.failed || c.SilentFor(now) > hungAfter || e == wire.WritingBytes && k.full,
 		Named: slices.Contains(p.named, id), Room: k.room, Unanswered: c.failed,
 	}
-	probe := h.Failing && c.waiting == 0 && now-c.probed >= probeEvery
+	probe := h.Failing && c.Waiting == 0 && now-c.probed >= probeEvery
 	if probe {
 		c.probed = now
 	}
@@ -200,7 +170,7 @@ func (p *Peers) LacksRoom(id config.ServerID, size int) bool {
 	k := p.peer(id)
 	c := &k.calls[wire.WritingBytes]
 	lacks := !c.failed && (k.full || !Health{Room: k.room}.Fits(size))
-	probe := lacks && c.waiting == 0 && now-max(c.probed, c.heard) >= askRoomEvery
+	probe := lacks && c.Waiting == 0 && now-max(c.probed, c.Heard) >= askRoomEvery
 	if probe {
 		c.probed = now
 	}
@@ -239,13 +209,13 @@ func (p *Peers) RankOwners(ids []config.ServerID, r *config.Route) {
 func (p *Peers) rank(e wire.Errand, ids, preferred, last []config.ServerID) {
 	now, lead := p.Runtime.Elapsed(), 2*time.Millisecond
 	if e == wire.ReadingBytes {
-		lead = max(lead, p.fetches.noise())
+		lead = max(lead, p.fetches.Noise())
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	cost := func(id config.ServerID) time.Duration {
 		k := p.peer(id)
-		c := max(k.calls[e].wait(now), k.calls[wire.Anything].silentFor(now))
+		c := max(k.calls[e].Wait(now), k.calls[wire.Anything].SilentFor(now))
 		if k.justFailed(now) {
 			c += time.Minute
 		}
@@ -264,5 +234,5 @@ func (p *Peers) rank(e wire.Errand, ids, preferred, last []config.ServerID) {
 
 // justFailed reports whether the last call of any kind went unanswered, within the last second.
 func (k *peer) justFailed(now time.Duration) bool {
-	return k.calls[wire.Anything].failed && now-k.calls[wire.Anything].heard < forgetAfter
+	return k.calls[wire.Anything].failed && now-k.calls[wire.Anything].Heard < latency.HalfLife
 }

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/latency"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -103,7 +104,7 @@ func TestAServerThatRefusesQuicklyIsAskedLast(t *testing.T) {
 			if firstAfter(5) != 3 {
 				t.Errorf("%v: the server that always refuses is asked first", status)
 			}
-			env.Sleep(l.process, 5*forgetAfter)
+			env.Sleep(l.process, 5*latency.HalfLife)
 			if firstAfter(0) != 2 {
 				t.Errorf("%v: the server gets no second chance", status)
 			}
@@ -113,13 +114,13 @@ func TestAServerThatRefusesQuicklyIsAskedLast(t *testing.T) {
 
 func TestFewCallsAreHedgedWhenAllWaitsAreLongAndUneven(t *testing.T) {
 	const calls = 20_000
-	h, rng, hedged := hedge{least: leastFetchHedge}, rand.New(rand.NewPCG(1, 1)), 0
+	h, rng, hedged := latency.Hedge{Least: leastFetchHedge}, rand.New(rand.NewPCG(1, 1)), 0
 	for range calls {
 		took := time.Duration(rng.ExpFloat64() * float64(20*time.Millisecond))
-		if took > h.after() {
+		if took > h.After() {
 			hedged++
 		}
-		h.observe(took)
+		h.Observe(took)
 	}
 	if hedged > calls/50 {
 		t.Errorf("%d calls of %d were hedged", hedged, calls)

@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/latency"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -44,7 +45,7 @@ type Options struct {
 type Peers struct {
 	Options
 
-	queries, fetches hedge
+	queries, fetches latency.Hedge
 	heardFormat      atomic.Uint32 // a format.Level
 	opened           atomic.Int64  // a config.Time
 	fleet            atomic.Pointer[wire.Fleet]
@@ -86,7 +87,7 @@ type peer struct {
 // New returns Peers that know nobody yet.
 func New(o Options) *Peers {
 	p := &Peers{Options: o, known: map[config.ServerID]*peer{}, wanted: o.Runtime.NewSignal()}
-	p.queries.least, p.fetches.least = leastQueryHedge, leastFetchHedge
+	p.queries.Least, p.fetches.Least = leastQueryHedge, leastFetchHedge
 	return p
 }
 
@@ -98,6 +99,9 @@ func (p *Peers) peer(id config.ServerID) *peer {
 	}
 	return k
 }
+
+// QueryHedge is how long the best servers get to answer a query before the rest are asked too.
+func (p *Peers) QueryHedge() time.Duration { return p.queries.After() }
 
 // Sender returns this server's stamp for a message.
 func (p *Peers) Sender() wire.Sender {

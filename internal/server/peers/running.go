@@ -15,7 +15,7 @@ const greetingTimeout = time.Second
 func (p *Peers) HasShownUp(cfg *config.Config, id config.ServerID) bool {
 	p.mu.Lock()
 	k := p.peer(id)
-	heard, idle := k.furthest.Boot == cfg.Server(id).Boot, k.calls[wire.Anything].waiting == 0 && !k.justFailed(p.Runtime.Elapsed())
+	heard, idle := k.furthest.Boot == cfg.Server(id).Boot, k.calls[wire.Anything].Waiting == 0 && !k.justFailed(p.Runtime.Elapsed())
 	p.mu.Unlock()
 	if !heard && idle && id != p.Self {
 		p.Send(id, wire.Request{AskTime: &wire.AskTime{}}, greetingTimeout, func(*wire.Reply, error) {})

@@ -27,7 +27,7 @@ func (p *Peers) Summaries() (all []Summary) {
 				continue
 			}
 			// A server that has left is called no more, so its last failure would stand for good.
-			wait := c.wait(now)
+			wait := c.Wait(now)
 			if c.failing(now) && server.Leaves == 0 {
 				s.Failing++
 				wait = max(wait, c.took) // each call that times out ends the silence, and is in no average
@@ -41,7 +41,7 @@ func (p *Peers) Summaries() (all []Summary) {
 	return all
 }
 
-func (c *calls) failing(now time.Duration) bool { return c.failed || c.silentFor(now) > hungAfter }
+func (c *calls) failing(now time.Duration) bool { return c.failed || c.SilentFor(now) > hungAfter }
 
 // Totals returns all the calls that this server has made to others, of the errands that clients wait for.
 func (p *Peers) Totals() (all []wire.PeerCalls) {

@@ -1,13 +1,13 @@
-package peers
+package latency
 
 import "testing"
 
 // A task can read the clock, and then be kept from the lock while other calls end.
 func TestATimeFromBeforeTheLastAnswerCountsAsThen(t *testing.T) {
-	var c calls
-	c.begin(0)
-	c.end(0, 4*forgetAfter, useful)
-	if got := c.wait(forgetAfter); got != c.usual {
-		t.Fatalf("the wait is %v, want %v", got, c.usual)
+	var c Calls
+	c.Begin(0)
+	c.End(0, 4*HalfLife, true)
+	if got := c.Wait(HalfLife); got != c.Usual {
+		t.Fatalf("the wait is %v, want %v", got, c.Usual)
 	}
 }

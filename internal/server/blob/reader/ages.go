@@ -1,10 +1,9 @@
-package blob
+package reader
 
 import (
 	"sync"
 	"time"
 
-	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -17,13 +16,13 @@ type codingAges struct {
 	learned map[record.GroupID]time.Duration
 }
 
-func (a *codingAges) likelyCoded(cfg *config.Config, g *config.Group, age time.Duration) bool {
+func (a *codingAges) likelyCoded(r Read) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if from, known := a.learned[g.ID]; known {
-		return age >= from
+	if from, known := a.learned[r.Group.ID]; known {
+		return r.Age >= from
 	}
-	return age >= cfg.Settings.CodingAge()
+	return r.Age >= r.CodingAge
 }
 
 // learn follows a wrong guess. A copy's age is given a margin, or the next read of the same blob would guess wrong again.
@@ -37,12 +36,4 @@ func (a *codingAges) learn(g record.GroupID, age time.Duration, coded bool) {
 		a.learned = map[record.GroupID]time.Duration{}
 	}
 	a.learned[g] = age
-}
-
-// age is zero for an extent that has no date.
-func (c *Client) age(e Extent) time.Duration {
-	if e.Written == 0 {
-		return 0
-	}
-	return time.Duration(max(c.Peers.Now()-e.Written, 0))
 }

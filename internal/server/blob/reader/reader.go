@@ -1,4 +1,6 @@
-package blob
+// Package reader gets a blob from the members of its group (rule B3): it hedges, decodes and checks checksums.
+// Servers and gateways both use it. It needs no config, and reaches the members only through a Source.
+package reader
 
 import (
 	"bytes"
@@ -16,17 +18,56 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// reading gets an extent from the members of its group (rule B3). There are three ways to it, and the first to succeed ends it:
+// Reader is what all the reads of a process share. It is safe for concurrent use.
+type Reader struct {
+	Runtime env.Runtime
+	Codecs  stripe.Codecs
+	ages    codingAges
+}
+
+// Read asks for the bytes [From, To) of a blob.
+type Read struct {
+	Blob     record.Blob
+	From, To int64
+	Group    *config.Group
+	// Age and CodingAge, at which blobs are due to be coded, are only hints to whether this one has been.
+	Age, CodingAge time.Duration
+	// Suspects, if set, are more than k shards, of which one is said to be wrong. The read takes all of them.
+	Suspects record.PieceKinds
+}
+
+// Source is a process's way to the members, for one read. None of its methods blocks.
+type Source interface {
+	// Rank sorts members by how soon they are likely to answer. The preferred come before others that are about as quick.
+	Rank(members, preferred []config.ServerID)
+	// Fetch calls done once, within about peers.FetchTimeout.
+	Fetch(member config.ServerID, get *wire.GetCopy, done func(peers.Answer))
+	// Hedge is how long a member gets before another is asked too, if MayHedge then allows that.
+	Hedge() time.Duration
+	MayHedge(late config.ServerID, sent time.Duration, bytes int) bool
+	// PrefersWhole reports whether to read all of a coded blob, though the ranges from these holders would do.
+	PrefersWhole(holders []config.ServerID) bool
+	// Keep is lent all the bytes that the read has got, which may be more than it asked for.
+	Keep(buffer.List)
+	// Replace is lent the right shard for a slot whose own has sound checksums, and does not fit the others among some.
+	Replace(slot int, right stripe.Shard, among record.PieceKinds)
+}
+
+// ErrInterrupted ends a read that is no longer wanted.
+var ErrInterrupted = errors.New("the read was interrupted")
+
+// Reading gets an extent from the members of its group (rule B3). There are three ways to it, and the first to succeed ends it:
 //
 //   - a range of one copy;
 //   - ranges of the data shards that the extent lies in, which need no decoding;
 //   - any k whole shards, which are held against the checksums of the blob's writer. Only missing data shards are decoded.
 //
 // It begins with one way. A call that fails or is slow is replaced by another, and is still heard if it answers after all.
-type reading struct {
-	*Client
-	Extent
-	group *config.Group
+// Its user calls Wait or Abandon, once.
+type Reading struct {
+	*Reader
+	Read
+	source Source
 	// codec is nil if the blob can have no shards.
 	codec *stripe.Codec
 
@@ -61,8 +102,9 @@ type place struct {
 type call struct {
 	place
 	from, to, size int
-	sent           time.Duration
-	late           bool
+	// It is late once a hedge has passed since its start, which is put off while the Source allows no other call.
+	sent, start time.Duration
+	late        bool
 	// answer is written before the call is put in the mailbox.
 	answer peers.Answer
 }
@@ -70,13 +112,18 @@ type call struct {
 // isPart reports whether the call is for a range of a data shard. A whole one includes its trailer.
 func (c *call) isPart() bool { return c.kind != record.Copy && c.to < c.size }
 
-func (c *call) failed() bool { return c.answer.Err != nil || c.answer.Reply.Status != wire.OK }
+func (c *call) failed() bool {
+	return c == nil || c.answer.Err != nil || c.answer.Reply.Status != wire.OK
+}
 
-// beginReading sends the first calls.
-func (c *Client) beginReading(cfg *config.Config, g *config.Group, e Extent) *reading {
-	r := &reading{Client: c, Extent: e, group: g, codec: c.codecOf(g, e.Blob), answers: env.NewMailbox[*call](c.Runtime), problem: wire.ErrTimeout}
+// Begin sends the first calls.
+func (rd *Reader) Begin(read Read, from Source) *Reading {
+	r := &Reading{
+		Reader: rd, Read: read, source: from, codec: rd.CodecOf(read.Group, read.Blob),
+		answers: env.NewMailbox[*call](rd.Runtime), problem: wire.ErrTimeout,
+	}
 	if r.codec != nil {
-		r.likelyCoded, r.enough = c.ages.likelyCoded(cfg, g, c.age(e)), r.codec.K
+		r.likelyCoded, r.enough = rd.LikelyCoded(read), max(r.codec.K, read.Suspects.Count())
 	}
 	r.listPlaces()
 	r.tryCopy = !r.likelyCoded
@@ -85,20 +132,25 @@ func (c *Client) beginReading(cfg *config.Config, g *config.Group, e Extent) *re
 	return r
 }
 
-// codecOf returns nil for a blob that is never coded.
-func (c *Client) codecOf(g *config.Group, b record.Blob) *stripe.Codec {
+// CodecOf returns nil for a blob that is never coded.
+func (rd *Reader) CodecOf(g *config.Group, b record.Blob) *stripe.Codec {
 	if !g.IsWide() {
 		return nil
 	}
-	if codec := c.codecs.For(g.Code); codec.Gains(int(b.Size)) {
+	if codec := rd.Codecs.For(g.Code); codec.Gains(int(b.Size)) {
 		return codec
 	}
 	return nil
 }
 
+// LikelyCoded is the guess that a read begins with.
+func (rd *Reader) LikelyCoded(r Read) bool {
+	return rd.CodecOf(r.Group, r.Blob) != nil && (r.Suspects != 0 || rd.ages.likelyCoded(r))
+}
+
 // listPlaces puts the members that are quick first. Among equals it prefers those that need no decoding and are sure to have their piece.
-func (r *reading) listPlaces() {
-	g, members := r.group, r.group.Members()
+func (r *Reading) listPlaces() {
+	g, members := r.Group, r.Group.Members()
 	preferred := g.Holders[:config.Copies]
 	if r.likelyCoded {
 		preferred = slices.Clone(g.Holders[:g.Code.K])
@@ -106,7 +158,7 @@ func (r *reading) listPlaces() {
 			preferred = slices.DeleteFunc(preferred, func(id config.ServerID) bool { return id == g.Holders[past.Slot] })
 		}
 	}
-	r.Peers.RankFor(wire.ReadingBytes, members, preferred)
+	r.source.Rank(members, preferred)
 	for _, member := range members {
 		slots := g.SlotsHeld(member)
 		if slots.HasCopy() {
@@ -121,28 +173,23 @@ func (r *reading) listPlaces() {
 }
 
 // askForParts asks for the extent's ranges of the data shards, unless the whole blob is the better read.
-func (r *reading) askForParts() bool {
+func (r *Reading) askForParts() bool {
 	length, from, to := r.codec.ShardLen(int(r.Blob.Size)), int(r.From), int(r.To)
 	first, last := from/length, (to-1)/length
-	if last-first+1 == r.codec.K || r.cache.wantsWhole(r.Extent) || slices.ContainsFunc(r.group.Holders[first:last+1], r.isSlow) {
+	if last-first+1 == r.codec.K || r.source.PrefersWhole(r.Group.Holders[first:last+1]) {
 		return false
 	}
 	r.parts, r.partsLeft = make(buffer.List, last-first+1), last-first+1
 	for slot := first; slot <= last; slot++ {
 		start := slot * length
-		r.send(place{record.ShardKind(slot), r.group.Holders[slot]}, max(from-start, 0), min(to-start, length))
+		r.send(place{record.ShardKind(slot), r.Group.Holders[slot]}, max(from-start, 0), min(to-start, length))
 	}
 	return true
 }
 
-func (r *reading) isSlow(member config.ServerID) bool {
-	health := r.Peers.Health(member, wire.ReadingBytes)
-	return health.Failing || health.Wait > r.Peers.FetchHedge()
-}
-
 // ask keeps one copy on its way, and enough shards, as far as each is being tried. Calls that are late do not count.
 // If that leaves nothing to wait for, it tries both.
-func (r *reading) ask() {
+func (r *Reading) ask() {
 	expected, timely := r.has, false
 	for _, c := range r.calls {
 		timely = timely || !c.late
@@ -171,9 +218,9 @@ func (r *reading) ask() {
 }
 
 // wants reports whether to ask for a piece, given those that are in hand or on their way.
-func (r *reading) wants(kind record.PieceKind, expected record.PieceKinds) bool {
+func (r *Reading) wants(kind record.PieceKind, expected record.PieceKinds) bool {
 	switch {
-	case expected.Has(kind):
+	case expected.Has(kind), r.Suspects != 0 && !r.Suspects.Has(kind):
 		return false
 	case kind == record.Copy:
 		return r.tryCopy
@@ -181,21 +228,22 @@ func (r *reading) wants(kind record.PieceKind, expected record.PieceKinds) bool 
 	return r.tryShards && expected.Shards().Count() < r.enough
 }
 
-func (r *reading) send(p place, from, to int) {
-	c := &call{place: p, from: from, to: to, size: int(r.Blob.Size), sent: r.Runtime.Elapsed()}
+func (r *Reading) send(p place, from, to int) {
+	now := r.Runtime.Elapsed()
+	c := &call{place: p, from: from, to: to, size: int(r.Blob.Size), sent: now, start: now}
 	if p.kind != record.Copy {
 		c.size = r.codec.PieceSize(c.size)
 	}
 	r.calls = append(r.calls, c)
 	answers, get := r.answers, &wire.GetCopy{Blob: r.Blob.ID.Piece(p.kind), From: int64(from), To: int64(to)}
-	r.Peers.Fetch(p.member, wire.Request{GetCopy: get}, func(a peers.Answer) {
+	r.source.Fetch(p.member, get, func(a peers.Answer) {
 		c.answer = a
 		answers.Put(c)
 	})
 }
 
-// abandon releases all that has come, and whatever the calls that are still under way bring.
-func (r *reading) abandon() {
+// Abandon releases all that has come, and whatever the calls that are still under way bring.
+func (r *Reading) Abandon() {
 	r.answers.Close((*call).release)
 	r.parts.Release()
 	for _, c := range r.shards {
@@ -203,27 +251,31 @@ func (r *reading) abandon() {
 	}
 }
 
-// wait returns the extent's bytes.
-func (r *reading) wait() (buffer.List, error) {
-	defer r.abandon()
+// Wait returns the extent's bytes.
+func (r *Reading) Wait() (buffer.List, error) {
+	defer r.Abandon()
 	if len(r.calls) > 1 {
-		r.answers.Gather(len(r.calls), (*call).failed, r.calls[0].sent+r.Peers.FetchHedge()-r.Runtime.Elapsed())
+		r.answers.Gather(len(r.calls), (*call).failed, r.calls[0].sent+r.source.Hedge()-r.Runtime.Elapsed())
 	}
 	for len(r.calls) > 0 {
 		// Calls are in the order in which they were sent. One to this server has no timeout of its own.
 		until := r.calls[len(r.calls)-1].sent + peers.FetchTimeout
 		next := slices.IndexFunc(r.calls, func(c *call) bool { return !c.late })
 		if next >= 0 {
-			until = r.calls[next].sent + r.Peers.FetchHedge()
+			until = r.calls[next].start + r.source.Hedge()
 		}
 		c, answered := r.answers.Take(until - r.Runtime.Elapsed())
 		switch {
+		case answered && c == nil:
+			return nil, ErrInterrupted
 		case answered:
 			if data := r.take(c); data != nil {
 				return data, nil
 			}
 		case next < 0:
 			return nil, fmt.Errorf("%w: %w", peers.ErrNoHolder, wire.ErrTimeout)
+		case !r.mayHedge(r.calls[next]):
+			r.calls[next].start = r.Runtime.Elapsed()
 		default:
 			r.calls[next].late = true
 			r.doWithout(r.calls[next].member)
@@ -236,15 +288,22 @@ func (r *reading) wait() (buffer.List, error) {
 	return nil, fmt.Errorf("%w: %w", peers.ErrNoHolder, r.problem)
 }
 
+func (r *Reading) mayHedge(c *call) bool {
+	return r.Runtime.Elapsed()-c.sent >= peers.FetchTimeout || r.source.MayHedge(c.member, c.sent, c.to-c.from)
+}
+
+// Interrupt ends Wait. Any task may call it, at any time.
+func (r *Reading) Interrupt() { r.answers.Put(nil) }
+
 // doWithout follows a call that is late or has failed. That member is asked last from now on, and ranges of shards will not do.
-func (r *reading) doWithout(member config.ServerID) {
+func (r *Reading) doWithout(member config.ServerID) {
 	others := slices.DeleteFunc(slices.Clone(r.unasked), func(p place) bool { return p.member == member })
 	r.unasked = append(others, slices.DeleteFunc(r.unasked, func(p place) bool { return p.member != member })...)
 	r.tryShards = r.tryShards || r.likelyCoded
 }
 
 // take takes over an answer, and returns the extent's bytes if it completes them.
-func (r *reading) take(c *call) (data buffer.List) {
+func (r *Reading) take(c *call) (data buffer.List) {
 	r.calls = slices.DeleteFunc(r.calls, func(other *call) bool { return other == c })
 	if err := c.answer.Problem(); err != nil {
 		r.reject(c, err)
@@ -256,13 +315,13 @@ func (r *reading) take(c *call) (data buffer.List) {
 		data = r.takeShard(c)
 	}
 	if coded := c.kind != record.Copy; data != nil && coded != r.likelyCoded {
-		r.ages.learn(r.group.ID, r.age(r.Extent), coded)
+		r.ages.learn(r.Group.ID, r.Age, coded)
 	}
 	return data
 }
 
 // reject ends a call that has brought nothing of use.
-func (r *reading) reject(c *call, problem error) {
+func (r *Reading) reject(c *call, problem error) {
 	c.release()
 	absent := c.answer.Err == nil && c.answer.Reply.Status == wire.Absent
 	r.problem, r.unsure = problem, r.unsure || !absent
@@ -274,7 +333,7 @@ func (r *reading) reject(c *call, problem error) {
 }
 
 // takeRange takes a range of a copy, or of a data shard.
-func (r *reading) takeRange(c *call) buffer.List {
+func (r *Reading) takeRange(c *call) buffer.List {
 	part, err := c.checked(r.Blob.ID)
 	if err != nil {
 		r.reject(c, err)
@@ -282,7 +341,7 @@ func (r *reading) takeRange(c *call) buffer.List {
 	}
 	if c.kind == record.Copy {
 		data := buffer.List{part}
-		r.cache.put(r.Extent, data)
+		r.source.Keep(data)
 		return data
 	}
 	first := int(r.From) / r.codec.ShardLen(int(r.Blob.Size))
@@ -298,7 +357,7 @@ func (r *reading) takeRange(c *call) buffer.List {
 
 // takeShard returns the extent's bytes once the shards give what the blob's writer uploaded.
 // That check covers every byte, so the shards' own checksums are looked at only if it fails.
-func (r *reading) takeShard(c *call) buffer.List {
+func (r *Reading) takeShard(c *call) buffer.List {
 	if r.shards == nil {
 		r.shards = make([]*call, r.codec.Width())
 	}
@@ -327,7 +386,7 @@ func (r *reading) takeShard(c *call) buffer.List {
 	if r.enough > r.codec.K {
 		r.replaceWrongShards(sums, whole)
 	}
-	r.cache.put(r.Extent, whole)
+	r.source.Keep(whole)
 	if r.To-r.From == r.Blob.Size {
 		return whole
 	}
@@ -335,7 +394,7 @@ func (r *reading) takeShard(c *call) buffer.List {
 	return whole.Share(int(r.From), int(r.To))
 }
 
-func (r *reading) assemble() (buffer.List, record.Sums, error) {
+func (r *Reading) assemble() (buffer.List, record.Sums, error) {
 	pieces := make([]buffer.Buffer, len(r.shards))
 	for number, c := range r.shards {
 		if c != nil {
@@ -351,7 +410,7 @@ func (r *reading) assemble() (buffer.List, record.Sums, error) {
 }
 
 // rejectDamagedShards gives up the whole shards that fail their own checksums.
-func (r *reading) rejectDamagedShards() {
+func (r *Reading) rejectDamagedShards() {
 	for number, c := range r.shards {
 		if c == nil {
 			continue
@@ -364,8 +423,8 @@ func (r *reading) rejectDamagedShards() {
 }
 
 // replaceWrongShards is for shards that have sound checksums and do not decode. A holder finds any other damage by itself.
-// It does not wait. If it fails, the next read tries again.
-func (r *reading) replaceWrongShards(sums record.Sums, whole buffer.List) {
+// If it fails, the next read tries again.
+func (r *Reading) replaceWrongShards(sums record.Sums, whole buffer.List) {
 	blob := whole.Join(r.Runtime.Buffers())
 	defer blob.Release()
 	right, err := r.codec.Encode(r.Runtime.Buffers(), r.Blob.ID, sums, blob.Bytes())
@@ -375,23 +434,8 @@ func (r *reading) replaceWrongShards(sums record.Sums, whole buffer.List) {
 	defer right.Release()
 	for slot, c := range r.shards {
 		if c != nil && !bytes.Equal(c.answer.Reply.Payload.Bytes(), right[slot].Data.Bytes()) {
-			shard := stripe.Shard{Sums: right[slot].Sums, Data: right[slot].Data.Share()}
-			r.Runtime.Go(func() {
-				r.replaceShard(slot, shard)
-				shard.Data.Release()
-			})
+			r.source.Replace(slot, right[slot], r.has)
 		}
-	}
-}
-
-func (r *reading) replaceShard(slot int, right stripe.Shard) {
-	holder, id := r.group.Holders[slot], r.Blob.ID.Shard(slot)
-	fetch := &wire.FetchPiece{Blob: id, Epoch: r.group.Epoch}
-	wrong, err := r.Peers.Call(holder, wire.Request{FetchPiece: fetch}, peers.FetchTimeout)
-	wrong.Release() // only its key is needed
-	if err == nil && wrong.Key != nil {
-		put := &wire.PutShard{Shard: id, Epoch: r.group.Epoch, Key: *wrong.Key, Sums: right.Sums}
-		_, _ = r.Peers.Call(holder, wire.Request{PutShard: put, Payload: right.Data}, peers.FetchTimeout)
 	}
 }
 
