@@ -1,6 +1,7 @@
 package client
 
 import (
+	"net/http"
 	"sync/atomic"
 	"time"
 )
@@ -70,8 +71,37 @@ func (b *budget) woke(due, now int64) {
 
 // afford reports whether the budget has paid for another attempt of the call.
 func (k *call) afford(why reason) bool {
-	if why == answerLate && k.sender != nil && k.sender.Behind() {
+	return Budget{k.client, k.sender}.afford(why, max(k.size(), k.copied))
+}
+
+// Budget lets a proxy's Transport charge the further requests that it makes for a download.
+type Budget struct {
+	client *Client
+	sender Sender // may be nil
+}
+
+type budgetKey struct{}
+
+// BudgetOf returns nil unless a request is the first attempt at a proxy's download, or at the rest of one.
+func BudgetOf(r *http.Request) *Budget {
+	b, _ := r.Context().Value(budgetKey{}).(*Budget)
+	return b
+}
+
+// Earn is called for each first request for some bytes.
+func (b Budget) Earn(bytes int64) { b.client.budget.earn(bytes) }
+
+// Hedge reports whether the budget has paid for a second request. doubted says that the first's server lags behind others.
+func (b Budget) Hedge(bytes int64, doubted bool) bool {
+	if doubted {
+		return b.afford(serverDoubted, bytes)
+	}
+	return b.afford(answerLate, bytes)
+}
+
+func (b Budget) afford(why reason, bytes int64) bool {
+	if why == answerLate && b.sender != nil && b.sender.Behind() {
 		return false
 	}
-	return k.client.budget.spend(why, max(k.size(), k.copied), k.client.servers.instant())
+	return b.client.budget.spend(why, bytes, b.client.servers.instant())
 }

@@ -46,6 +46,7 @@ type call struct {
 	retried   bool
 	inLine    bool      // it waits behind other writes of its key, which a second attempt would only hold up
 	downloads bool      // it is the GET of a file
+	budget    *Budget   // nil unless it is a proxy's download, or the rest of one
 	copied    int64     // the size of a copy's source
 	tail      *tail     // nil unless one follows the body
 	dated     time.Time // when a write with no reservation got its date
@@ -357,6 +358,9 @@ func (k *call) launch() bool {
 	a.cancel = cancel
 	k.attempts = append(k.attempts, a)
 	k.pending++
+	if k.budget != nil && len(k.attempts) == 1 {
+		ctx = context.WithValue(ctx, budgetKey{}, k.budget)
+	}
 	r := k.request.WithContext(ctx)
 	if k.tail != nil {
 		k.tail.follow(r, a.upload)

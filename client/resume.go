@@ -258,7 +258,7 @@ func (d *download) askForVersion(excluded *server, offset int64, version string)
 	if err != nil {
 		return nil, err
 	}
-	k.excluded = excluded
+	k.excluded, k.budget = excluded, first.budget
 	response, err := k.run()
 	if err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ const (
 func (k *call) get() (*http.Response, error) {
 	if k.sender != nil {
 		k.request.Header.Set(extension.TicketHeader, extension.TicketWanted)
+		k.budget = &Budget{k.client, k.sender}
 	} else if k.request.Header[extension.TicketHeader] == nil {
 		k.request.Header.Set(extension.TicketHeader, extension.TicketIfPublic)
 	}

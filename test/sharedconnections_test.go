@@ -10,25 +10,12 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/format"
 )
-
-// gatewayMetric returns the value of baton_gateway_NAME.
-func (c *cluster) gatewayMetric(gateway, name string) int {
-	_, page := fetch(c.Process(gateway).Monitor + "/metrics")
-	found := regexp.MustCompile(`(?m)^baton_gateway_` + name + ` (\d+)$`).FindStringSubmatch(page)
-	if found == nil {
-		c.t.Fatalf("%s has no metric %s", gateway, name)
-	}
-	value, _ := strconv.Atoi(found[1])
-	return value
-}
 
 // awaitSharing saves and opens files of the bucket ink through a gateway until it has at least so many shared connections, or none if that is 0.
 func (c *cluster) awaitSharing(gateway string, least int) {

@@ -140,7 +140,7 @@ func (f *gatewayFlags) run(ctx context.Context, file string) error {
 		return err
 	}
 	watch.Register(g.Metrics()...)
-	watch.Register(shared.Metric())
+	watch.Register(shared.Metrics()...)
 	front, failed := g.Server(), make(chan error, 1)
 	threads := cores.NewThreads(cores.Relaying)
 	front.Handler = threads.Handler(front.Handler)

@@ -286,7 +286,7 @@ func (f *serverFlags) serveS3(
 		Backend: node.Objects(), Credentials: rootOf(key), Next: nextSecret(key), OldestSecret: key.All()[0].Digest(),
 		SecretOf:       keySecrets(key),
 		ReservationKey: reservationKey(key), Now: node.Objects().Records.Peers.ClusterTime, Log: log,
-		Multipart: node.Uploads(), Changes: node.Changes(), Copies: node.Objects(), LogCrowded: f.logQueue.Crowded,
+		Holder: node, Multipart: node.Uploads(), Changes: node.Changes(), Copies: node.Objects(), LogCrowded: f.logQueue.Crowded,
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		Activity: node.Activity, WaitedFor: blame(node.Objects().Records.Peers, node.Activity.Meter),

@@ -31,6 +31,7 @@ func (x *exchange) Write(p []byte) (written int, _ error) {
 		x.allowWrite()
 		n, err := socket.WriteThrough(x.w, [][]byte{step})
 		written += int(n)
+		x.sent.Add(float64(n))
 		if err != nil {
 			return written, errors.Join(err, socket.Uncork())
 		}

@@ -61,6 +61,7 @@ type Gateway struct {
 	started  time.Time
 	answers  *prometheus.CounterVec
 	streamed prometheus.Counter
+	sent     prometheus.Counter
 }
 
 // New returns a gateway. It contacts no server.
@@ -72,7 +73,8 @@ func New(o Options) (*Gateway, error) {
 	return &Gateway{
 		queue:   newQueue(callsPerPass*cores.Count(), pass),
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
-		answers: newAnswers(), streamed: newStreamed(), voucher: o.Client.Voucher(), clock: rand.Uint32(), started: time.Now(),
+		answers: newAnswers(), streamed: newStreamed(), sent: newSent(),
+		voucher: o.Client.Voucher(), clock: rand.Uint32(), started: time.Now(),
 	}, nil
 }
 

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"baton.example/baton/client"
@@ -16,6 +18,10 @@ func newStreamed() prometheus.Counter {
 	return prometheus.NewCounter(prometheus.CounterOpts{Name: "baton_gateway_streamed_total", Help: help})
 }
 
+func newSent() prometheus.Counter {
+	return prometheus.NewCounter(prometheus.CounterOpts{Name: "baton_gateway_sent_bytes_total", Help: "Bytes of bodies sent to clients."})
+}
+
 // Held returns how many bytes of the budget are in use.
 func (g *Gateway) Held() int64 { return g.memory.inUse() }
 
@@ -24,7 +30,7 @@ func (g *Gateway) Metrics() []prometheus.Collector {
 	held := prometheus.GaugeOpts{Name: "baton_gateway_held_bytes", Help: "Bytes of bodies in memory."}
 	queued := prometheus.GaugeOpts{Name: "baton_gateway_queued_calls", Help: "Calls that wait for the gateway or the servers to catch up."}
 	metrics := []prometheus.Collector{
-		g.answers, g.streamed, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.Held()) }),
+		g.answers, g.streamed, g.sent, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.Held()) }),
 		prometheus.NewGaugeFunc(queued, func() float64 { return float64(g.queue.length()) }),
 	}
 	count := func(name, help string, of func(client.Stats) uint64) {
@@ -39,8 +45,16 @@ func (g *Gateway) Metrics() []prometheus.Collector {
 	return metrics
 }
 
-// Metric returns the count of shared connections.
-func (s *Shared) Metric() prometheus.Collector {
+// Metrics returns those of the shared connections.
+func (s *Shared) Metrics() []prometheus.Collector {
 	opts := prometheus.GaugeOpts{Name: "baton_gateway_shared_connections", Help: "Connections to servers that carry many calls."}
-	return prometheus.NewGaugeFunc(opts, func() float64 { return float64(s.Connections()) })
+	count := func(name, help string, n *atomic.Int64) prometheus.Collector {
+		opts := prometheus.CounterOpts{Name: "baton_gateway_" + name + "_total", Help: help}
+		return prometheus.NewCounterFunc(opts, func() float64 { return float64(n.Load()) })
+	}
+	return []prometheus.Collector{
+		prometheus.NewGaugeFunc(opts, func() float64 { return float64(s.Connections()) }),
+		count("direct_bytes", "Bytes of downloads that were read from their holders.", &s.direct),
+		count("repeated_downloads", "Downloads that were asked for again, since their holders did not supply the first blob.", &s.repeats),
+	}
 }

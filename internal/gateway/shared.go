@@ -7,12 +7,15 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
+	"baton.example/baton/internal/gateway/direct"
 	"baton.example/baton/internal/proto/mux"
 	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/env"
 )
 
 const (
@@ -32,6 +35,9 @@ type Shared struct {
 	own                  *Transport
 	accessKey, secretKey string
 	memory               *mux.Memory
+	holders              *direct.Holders
+	// direct counts the bytes that passes have brought, and repeats the downloads whose first pass brought none.
+	direct, repeats atomic.Int64
 
 	mu      sync.Mutex
 	servers map[string]*sharedServer // by host
@@ -55,9 +61,10 @@ type sharedDial struct {
 
 // NewShared takes a gateway's key, and how many bytes may come ahead of their readers.
 func NewShared(own *Transport, accessKey, secretKey string, memory int64) *Shared {
+	buffers := buffer.NewPool(memory / 4)
 	return &Shared{
 		own: own, accessKey: accessKey, secretKey: secretKey,
-		memory: mux.NewMemory(memory, buffer.NewPool(memory/4)), servers: map[string]*sharedServer{},
+		memory: mux.NewMemory(memory, buffers), holders: direct.New(env.RealWith(0, buffers)), servers: map[string]*sharedServer{},
 	}
 }
 
@@ -72,7 +79,7 @@ func (s *Shared) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if connection != nil {
-		response, err := connection.RoundTrip(r)
+		response, err := s.download(connection, r)
 		if !errors.Is(err, mux.ErrNotCarried) {
 			return response, err
 		}

@@ -41,7 +41,8 @@ func (q *request) shareWithGateway(cluster string) {
 		q.WriteHeader(http.StatusForbidden)
 		return
 	}
-	err := q.Share(transport.Sharer{AccessKey: accessKey, Trusted: trusted, Replaced: q.replaced})
+	passes := &ext.Passes{Keys: q.keys, Cluster: cluster, Gateway: accessKey, Now: q.Now, Holder: q.Holder}
+	err := q.Share(transport.Sharer{AccessKey: accessKey, Trusted: trusted, Replaced: q.replaced, Passes: passes})
 	if errors.Is(err, mux.ErrUntrusted) || errors.Is(err, mux.ErrMalformed) {
 		q.Log.Warn("closed a gateway's shared connection", "gateway", accessKey, "from", q.R.RemoteAddr, "error", err)
 	}

@@ -42,7 +42,7 @@ func (q *request) readFile(toOpen bool) (*object.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.Bucket, Key: q.Key, Version: version, ToOpen: toOpen})
+	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.Bucket, Key: q.Key, Version: version, ToOpen: toOpen, Sealer: q.Sealer()})
 	return file, q.explainMarker(err, version)
 }
 

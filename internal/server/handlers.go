@@ -51,6 +51,16 @@ func (s *Server) dispatch(req *wire.Request) *wire.Reply {
 	return reply
 }
 
+// ReadPiece answers a gateway that has shown a pass, by the handler that a peer would reach.
+func (s *Server) ReadPiece(_ record.BucketID, get *wire.GetCopy) *wire.Reply {
+	return s.Handle(&wire.Request{GetCopy: get})
+}
+
+// Examine is as in a blob.Client. It may be called once Boot has succeeded.
+func (s *Server) Examine(b record.Blob, suspects record.PieceKinds) {
+	s.running.Load().blobs.Examine(b, suspects)
+}
+
 // register has each part add the handlers of its requests.
 func (r *running) register() {
 	m := &r.mux

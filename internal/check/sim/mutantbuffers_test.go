@@ -20,7 +20,7 @@ func bufferMutants() []scriptedMutant {
 			in("stage.go", "Payload: s.data}", "Payload: buffer.Of(s.data.Bytes())}")},
 		{"local-call-borrows", "check/sim", slowCopy, early,
 			one("server/peers/peers.go", "req.Payload = req.Payload.Share()", "")},
-		{"hedged-answer-kept", dir, hedged, leak, in("read.go", "r.answers.Close((*call).release)", "")},
+		{"hedged-answer-kept", dir, hedged, leak, in("reader/reader.go", "r.answers.Close((*call).release)", "")},
 		{"hedged-read-frees-its-winners", dir, hedged, early,
 			one("proto/stripe/decode.go", "pieces[i].Slice(0, length).Share()", "pieces[i].Slice(0, length)")},
 		{"read-ahead-kept", dir, "TestATransferThatFailsReleasesItsBlobs", leak, in("download.go", "defer d.abandon()", "")},

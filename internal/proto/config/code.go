@@ -51,8 +51,8 @@ func (c Code) String() string {
 	return fmt.Sprintf("%d+%d", c.K, c.M)
 }
 
-// check refuses a code that is less safe than copies against a lost zone, or two lost servers.
-func (c Code) check() error {
+// Check refuses a code that is less safe than copies against a lost zone, or two lost servers.
+func (c Code) Check() error {
 	switch {
 	case c.Codec != ReedSolomon:
 		return fmt.Errorf("codec %d is unknown", c.Codec)
@@ -68,7 +68,7 @@ func (c Code) check() error {
 }
 
 // CheckSaving refuses a code under which no blob would be coded, since its shards take over nine tenths of the space of copies.
-// It is no part of check, because older releases put such codes in configs.
+// It is no part of Check, because older releases put such codes in configs.
 func (c Code) CheckSaving() error {
 	if !c.IsZero() && 10*c.Width() >= 9*Copies*c.K {
 		return fmt.Errorf("%s would save less than a tenth of the space of three copies: K+M must be under 2.7 times K", c)
@@ -110,7 +110,7 @@ func (c CodeChoice) check() error {
 	if c == NoCode || c == AutoCode {
 		return nil
 	}
-	return c.Code().check()
+	return c.Code().Check()
 }
 
 func parseCodeChoice(text string) (CodeChoice, error) {

@@ -199,7 +199,7 @@ func (c *Config) checkSlots(g *Group) error {
 		return cmp.Or(c.checkOwners(g.CopyHolders()), require(len(g.Past) == 0, "only a wide group records past slots"))
 	}
 	return cmp.Or(
-		g.Code.check(), c.checkOwners(g.CopyHolders()),
+		g.Code.Check(), c.checkOwners(g.CopyHolders()),
 		require(c.Format >= CodingFormat, "the holders of an older format would keep no shards"),
 		require(!g.IsComplete() || len(g.Past) == 0, "a complete group has no past slots"),
 		each(g.Holders, func(id ServerID) error {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/buffer"
 )
 
@@ -31,6 +32,9 @@ type call struct {
 	loan, owed int64
 	begun      bool
 	failure    error // follows the pieces
+	// passing is set while passes stand for the bytes, so that few are coming, whatever the credit.
+	takesPasses, passing bool
+	passes               []*wire.Pass
 }
 
 // receive reports false if the server had no credit for the bytes.
@@ -62,6 +66,9 @@ func (c *call) account() {
 	if loan := max(c.held+coming-baseCredit, 0); loan != c.loan {
 		c.client.memory.lent.Add(loan - c.loan)
 		c.loan = loan
+	}
+	if c.passing {
+		coming = 0
 	}
 	if c.begun && coming != c.owed {
 		c.client.owed.Add(coming - c.owed)
@@ -159,7 +166,7 @@ func (c *call) grant(room int) int64 {
 		return 0
 	}
 	window := int64(longWindow)
-	if !c.client.memory.plentiful() {
+	if c.passing || !c.client.memory.plentiful() {
 		window = max(baseCredit, min(int64(room), firstLoan))
 	}
 	free := window - c.held - c.credit

@@ -42,6 +42,7 @@ type Client struct {
 
 	mu    sync.Mutex
 	calls map[callID]*call // whose answers have not all come
+	asks  map[callID]*ask  // the same, to the holder
 	last  callID
 	// asked is set while a call has had no sign of life, even if it has been given up.
 	asked         bool
@@ -51,7 +52,7 @@ type Client struct {
 
 // NewClient takes a connection whose handshake is over. That is TCP, or TLS on a *cork.Conn.
 func NewClient(conn net.Conn, memory *Memory) *Client {
-	c := &Client{out: newOutbox(conn), memory: memory, calls: map[callID]*call{}}
+	c := &Client{out: newOutbox(conn), memory: memory, calls: map[callID]*call{}, asks: map[callID]*ask{}}
 	go func() { c.end(c.read(bufio.NewReaderSize(noting{conn, &c.heard}, readAhead))) }()
 	return c
 }
@@ -77,16 +78,17 @@ func (c *Client) Owed() int64 { return c.owed.Load() }
 // healed sooner than TCP's next try would. Its calls go on waiting, since a paused server may be the only one that
 // still has a replaced file. Their callers decide when to give up.
 func (c *Client) Check() {
+	c.expireAsks()
 	c.mu.Lock()
 	used := c.last != c.checked
 	c.checked, c.asked = c.last, c.asked || used
 	if c.heard.Swap(false) {
 		c.asked, c.silence = false, 0
-	} else if c.asked || len(c.calls) > 0 {
+	} else if c.asked || c.busy() {
 		c.silence++
 	}
 	c.idle++
-	if used || len(c.calls) > 0 {
+	if used || c.busy() {
 		c.idle = 0
 	}
 	ping, done := c.silence == 1, c.silence >= silentChecks || c.idle >= idleChecks
@@ -106,7 +108,9 @@ func (c *Client) Closed() bool {
 	return c.finished()
 }
 
-func (c *Client) finished() bool { return c.retired.Load() && len(c.calls) == 0 }
+func (c *Client) finished() bool { return c.retired.Load() && !c.busy() }
+
+func (c *Client) busy() bool { return len(c.calls)+len(c.asks) > 0 }
 
 // Retire has the connection take no more calls, and close as soon as it has none.
 func (c *Client) Retire() {
@@ -120,6 +124,7 @@ func (c *Client) Retire() {
 func (c *Client) forget(id callID) {
 	c.mu.Lock()
 	delete(c.calls, id)
+	delete(c.asks, id)
 	finished := c.finished()
 	c.mu.Unlock()
 	if finished {
@@ -128,7 +133,8 @@ func (c *Client) forget(id callID) {
 }
 
 // begin sends the message of a call. If its answer may be large, that gets credit for a whole blob.
-func (c *Client) begin(ctx context.Context, message []byte, large bool) (*call, error) {
+// Only with that may it take passes, since the memory for the first blob must be sure.
+func (c *Client) begin(ctx context.Context, k kind, message []byte, large bool) (*call, error) {
 	if !c.out.awaitRoom(ctx.Done()) {
 		return nil, context.Cause(ctx)
 	}
@@ -140,10 +146,13 @@ func (c *Client) begin(ctx context.Context, message []byte, large bool) (*call, 
 	}
 	if large && c.memory.lend(firstLoan) {
 		next.credit, next.loan = baseCredit+firstLoan, firstLoan
+	} else {
+		k = kindHTTP
 	}
+	next.takesPasses = k == kindDownload
 	c.last++
 	next.id, c.calls[c.last] = c.last, next
-	c.out.enqueue(header{kindHTTP, next.id, uint32(len(message)), uint32(next.loan)}, message) // under the lock, so that ids rise
+	c.out.enqueue(header{k, next.id, uint32(len(message)), uint32(next.loan)}, message) // under the lock, so that ids rise
 	c.mu.Unlock()
 	c.out.flush()
 	return next, nil
@@ -169,7 +178,11 @@ func (c *Client) read(from *bufio.Reader) error {
 			if reset := c.find(h.call); reset != nil {
 				reset.fail(causeOfReset(h))
 				c.forget(h.call)
+			} else if a := c.findAsk(h.call); a != nil {
+				c.endAsk(h.call, a, causeOfReset(h))
 			}
+		case kindPass:
+			err = c.readPass(h, from)
 		case kindGoAway:
 			c.Retire()
 		case kindPing:
@@ -190,6 +203,9 @@ func causeOfReset(h header) error {
 }
 
 func (c *Client) readData(h header, from *bufio.Reader) error {
+	if a := c.findAsk(h.call); a != nil {
+		return c.readAnswer(a, h, from)
+	}
 	answered := c.find(h.call)
 	if answered == nil {
 		_, err := from.Discard(int(h.length))
@@ -214,11 +230,14 @@ func (c *Client) end(cause error) {
 	c.out.close()
 	c.mu.Lock()
 	c.retired.Store(true)
-	calls := c.calls
-	c.calls = nil
+	calls, asks := c.calls, c.asks
+	c.calls, c.asks = nil, nil
 	c.mu.Unlock()
 	// The cause may be io.EOF, which would pass for the end of an answer.
 	broke := fmt.Errorf("the shared connection to %s broke: %s", c.out.conn.RemoteAddr(), cause.Error())
+	for id, a := range asks {
+		c.endAsk(id, a, broke)
+	}
 	for _, broken := range calls {
 		if broken.begun { // only this goroutine sets that
 			broken.fail(broke)
@@ -250,6 +269,18 @@ func (m *Memory) lend(bytes int64) bool {
 	}
 	return true
 }
+
+// Borrow takes memory for a blob that is read by a pass. Unless it is needed, it comes from the half for long downloads.
+func (m *Memory) Borrow(bytes int64, needed bool) bool {
+	if !needed && !m.plentiful() {
+		return false
+	}
+	m.lent.Add(bytes)
+	return true
+}
+
+// Repay follows Borrow.
+func (m *Memory) Repay(bytes int64) { m.lent.Add(-bytes) }
 
 // plentiful keeps half of the memory from long downloads, whose clients may stall with it.
 func (m *Memory) plentiful() bool { return m.lent.Load()+longWindow <= m.limit/2 }

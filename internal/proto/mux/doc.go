@@ -2,11 +2,13 @@
 // docs/internals/gateway.md has the handshake, the frames and the reasons.
 //
 // A call is one message from the gateway, and a stream of bytes in answer. The message's kind says what both mean.
-// The only kind so far is an HTTP request with no body.
+// It is an HTTP request with no body, or a call to the server's holder.
 //
 //	frame.go, outbox.go    the frames, and the order in which they leave
 //	client.go, call.go     the gateway's end: credit, cancellation, and notice of a silent server
 //	server.go, stream.go   the server's end, where each answer is a net.Conn with deadlines of its own
 //	http*.go               HTTP requests and responses as calls
+//	passes.go              the passes of a download, and their receipts
+//	holder.go              calls that bear a pass
 //	proof.go               what a gateway signs in the handshake
 package mux

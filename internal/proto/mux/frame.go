@@ -39,14 +39,23 @@ const (
 	kindPing
 	// kindGoAway asks the gateway to begin no more calls on the connection.
 	kindGoAway
+	// kindDownload is kindHTTP for a gateway that takes passes.
+	kindDownload
+	// kindPass stands for some of the answer to a kindDownload, and kindReceipt is the gateway's word on the oldest.
+	kindPass
+	kindReceipt
+	// kindHolder begins a call to the server's holder. Its count is as for kindHTTP.
+	kindHolder
 )
+
+func (k kind) beginsCall() bool { return k == kindHTTP || k == kindDownload || k == kindHolder }
 
 // maxPayload is zero for a kind that has none.
 func (k kind) maxPayload() uint32 {
-	switch k {
-	case kindHTTP:
+	switch {
+	case k.beginsCall(), k == kindPass:
 		return maxMessage
-	case kindData:
+	case k == kindData:
 		return maxData
 	}
 	return 0

@@ -15,8 +15,22 @@ const maxResponseHead = 128 << 10
 
 // RoundTrip implements http.RoundTripper for a request that Carries accepts.
 func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, _, err := c.exchange(kindHTTP, r)
+	return response, err
+}
+
+// Download is RoundTrip for a GET whose answer may have passes. If it has, they take the place of the response's Body.
+func (c *Client) Download(r *http.Request) (*http.Response, *Passes, error) {
+	response, answer, err := c.exchange(kindDownload, r)
+	if err != nil || response.Body == http.NoBody || !answer.hasPasses() {
+		return response, nil, err
+	}
+	return response, &Passes{answer}, nil
+}
+
+func (c *Client) exchange(k kind, r *http.Request) (*http.Response, *call, error) {
 	if err := context.Cause(r.Context()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	head := appendText(make([]byte, 0, 2<<10), r.Method)
 	head = appendText(appendText(head, r.URL.RequestURI()), cmp.Or(r.Host, r.URL.Host))
@@ -25,17 +39,17 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 		head = appendText(appendText(head, contentLength), "0") // a signature may cover it
 	}
 	if len(head) > maxMessage {
-		return nil, ErrNotCarried
+		return nil, nil, ErrNotCarried
 	}
-	answer, err := c.begin(r.Context(), head, r.Method == http.MethodGet)
+	answer, err := c.begin(r.Context(), k, head, r.Method == http.MethodGet)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	response, err := readResponse(answer, r)
 	if err != nil || response.Body == http.NoBody {
 		_ = answer.Close()
 	}
-	return response, err
+	return response, answer, err
 }
 
 // readResponse reads the length of a head as a uint32, and then that head. The rest of the answer is the body.

@@ -13,15 +13,23 @@ import (
 	"golang.org/x/net/http/httpguts"
 )
 
-// serveHTTP runs the host's handler. Whatever goes wrong, the gateway sees the answer break off.
+// serve runs the host's handler. Whatever goes wrong, the gateway sees the answer break off.
 // A panic ends only its call, as under net/http. Otherwise a gateway's attempts at one bad request would end a server each.
-func (s *stream) serveHTTP() {
+func (s *stream) serve() {
 	defer s.release()
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.session.Server.ErrorLog.Printf("panic serving %s: %v\n%s", s.session.remote, cause, debug.Stack())
 		}
 	}()
+	if s.kind == kindHolder {
+		s.serveHolder()
+	} else {
+		s.serveHTTP()
+	}
+}
+
+func (s *stream) serveHTTP() {
 	server := s.session.server
 	conn := server.corks.Wrap(s)
 	ctx, done, ok := s.session.Admit(s.ctx, conn)
@@ -93,10 +101,10 @@ func (w *responseWriter) begin() {
 		head = appendText(appendText(head, contentLength), w.header[contentLength][0])
 	}
 	binary.BigEndian.PutUint32(head, uint32(len(head)-4))
-	if !hasBody(w.method, w.status) {
+	if !hasBody(w.method, w.status) || w.stream.onlyPass {
 		w.room = 0
 	}
-	if w.room >= 0 {
+	if w.room == 0 || w.room > 0 && !w.stream.passed {
 		w.stream.left = int64(len(head)) + w.room // so the frame with the last byte ends the call
 	}
 	_, _ = w.out.Write(head) // the next write or flush reports a failure

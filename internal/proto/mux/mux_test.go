@@ -289,7 +289,7 @@ func TestASilentServersConnectionIsRetiredAndItsCallsGoOnWaiting(t *testing.T) {
 	var far net.Conn
 	p.near, far = sockets(t, false)
 	p.addClient(ample)
-	waiting, err := p.client.begin(t.Context(), nil, true)
+	waiting, err := p.client.begin(t.Context(), kindHTTP, nil, true)
 	must(t, err)
 	defer func() { _ = waiting.Close() }()
 	for range silentChecks {
@@ -308,7 +308,7 @@ func TestASilentServersConnectionIsRetiredAndItsCallsGoOnWaiting(t *testing.T) {
 
 func TestASlowAnswerIsNoSilenceAndAnIdleConnectionCloses(t *testing.T) {
 	p := connect(t, false, ample, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
-	slow, err := p.client.begin(t.Context(), getFrame(1, 0, "/")[headerBytes:], true)
+	slow, err := p.client.begin(t.Context(), kindHTTP, getFrame(1, 0, "/")[headerBytes:], true)
 	must(t, err)
 	for range 3 * silentChecks {
 		p.client.Check()
@@ -332,7 +332,7 @@ func TestAServerThatSendsPastItsCreditLosesItsConnection(t *testing.T) {
 	var far net.Conn
 	p.near, far = sockets(t, false)
 	p.addClient(0)
-	flooded, err := p.client.begin(t.Context(), nil, true)
+	flooded, err := p.client.begin(t.Context(), kindHTTP, nil, true)
 	must(t, err)
 	defer func() { _ = flooded.Close() }()
 	_, err = far.Write(append(header{kindData, 1, baseCredit + 1, 0}.appendTo(nil), make([]byte, baseCredit+1)...))

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/cork"
 	"baton.example/baton/internal/sys/workers"
 )
@@ -43,7 +44,7 @@ type Server struct {
 // NewServer returns a server with no connections.
 func NewServer() *Server {
 	return &Server{
-		workers: workers.New(maxCalls, (*stream).serveHTTP), corks: cork.NewBuffers(corkBytes),
+		workers: workers.New(maxCalls, (*stream).serve), corks: cork.NewBuffers(corkBytes),
 		writers: sync.Pool{New: func() any { return bufio.NewWriter(nil) }}, sessions: map[*session]struct{}{},
 	}
 }
@@ -56,6 +57,8 @@ type Host struct {
 	Trusted func() bool
 	// Admit returns the context of a call whose answer goes to conn, and a function for its end. It may refuse the call.
 	Admit func(ctx context.Context, conn net.Conn) (_ context.Context, done func(), ok bool)
+	// Holder lends send the answer to a call, unless it refuses that.
+	Holder func(ctx context.Context, call *wire.HolderCall, send func(*wire.Reply))
 }
 
 // session is one connection.
@@ -67,6 +70,7 @@ type session struct {
 	tls    *tls.ConnectionState // or nil
 	// leaving is set once the gateway has been told to go away.
 	leaving atomic.Bool
+	asked   atomic.Int64 // of the holder, in bytes
 
 	mu      sync.Mutex
 	streams map[callID]*stream
@@ -206,16 +210,20 @@ func (c *session) read(ctx context.Context, from *bufio.Reader) error {
 		}
 		c.out.awaitRoom(nil) // a gateway that takes no answers gets no more work done
 		switch known := c.find(h.call); {
-		case h.kind == kindHTTP && h.call > c.last:
+		case h.kind.beginsCall() && h.call > c.last:
 			begun = append(begun, c.begin(ctx, h, message))
 		case h.kind == kindPing:
 			c.out.post(header{kind: kindPing})
-		case h.kind != kindCredit && h.kind != kindReset:
+		case h.kind != kindCredit && h.kind != kindReset && h.kind != kindReceipt:
 			return h.malformed()
 		case known == nil:
 		case h.kind == kindCredit:
 			known.credit.Add(int64(h.count))
 			signal(known.granted)
+		case h.kind == kindReceipt:
+			if !known.receive(h) {
+				return h.malformed()
+			}
 		default:
 			known.ended.Store(true)
 			known.cancel()
@@ -224,7 +232,10 @@ func (c *session) read(ctx context.Context, from *bufio.Reader) error {
 }
 
 func (c *session) begin(ctx context.Context, h header, message []byte) *stream {
-	s := &stream{Conn: c.out.conn, session: c, id: h.call, message: message, left: -1, granted: make(chan struct{}, 1)}
+	s := &stream{Conn: c.out.conn, session: c, kind: h.kind, id: h.call, message: message, left: -1, granted: make(chan struct{}, 1)}
+	if h.kind == kindDownload {
+		s.receipts = make(chan bool, wire.PassesAhead)
+	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.credit.Store(baseCredit + int64(h.count))
 	c.mu.Lock()

@@ -16,19 +16,22 @@ import (
 type stream struct {
 	net.Conn // the shared one, for its addresses
 	session  *session
+	kind     kind
 	id       callID
 	message  []byte
 	ctx      context.Context //nolint:containedctx // that of the call, since Write has none
 	cancel   context.CancelFunc
 
-	credit  atomic.Int64
-	granted chan struct{}
-	ended   atomic.Bool // the gateway expects no more frames
+	credit   atomic.Int64
+	granted  chan struct{}
+	receipts chan bool   // nil unless it takes passes
+	ended    atomic.Bool // the gateway expects no more frames
 
 	// Only the writer uses these. left is -1 if the answer's length is not known.
-	sent, left int64
-	deadline   time.Time
-	frame      [][]byte
+	sent, left       int64
+	deadline         time.Time
+	frame            [][]byte
+	passed, onlyPass bool
 }
 
 func (s *stream) Read([]byte) (int, error)        { return 0, io.EOF }

@@ -1,5 +1,5 @@
 // Package sealed protects the state that a server hands to a client, and that any server must take back unforged:
-// reservations, tickets, admissions and checkpoints.
+// reservations, tickets, passes, admissions and checkpoints.
 package sealed
 
 import (
@@ -33,6 +33,7 @@ const (
 	ForTicket
 	ForCopy
 	ForAdmission
+	ForPass
 )
 
 func (p Purpose) digest(content []byte) []byte {

@@ -1,11 +1,14 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"time"
 
+	"baton.example/baton/internal/proto/mux"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/sys/cork"
@@ -21,7 +24,7 @@ const (
 	trialBlobs = 8
 )
 
-// outflow sends a file. It is a blob.Sink.
+// outflow sends a file. It is a blob.PassSink.
 //
 // A download starts with one blob's memory from the quick budget, and takes more to read ahead if nobody is waiting for it.
 // When its client falls behind, the blobs in hand go to the spool, and it gives the memory back before it waits.
@@ -33,6 +36,8 @@ type outflow struct {
 	left    int64 // the bytes not yet written
 	backlog backlog
 	trial   int // the blobs that the client has yet to take at once; zero while it counts as quick
+	// passed has the sizes of the blobs whose passes have no receipt yet.
+	passed []int64
 }
 
 // AdmitDownload waits for the memory of the first blob of so many bytes, which goes to SendBody.
@@ -115,4 +120,33 @@ func (o *outflow) CatchUp() error {
 	}
 	*o.memory, err = from.Await(o.x.R.Context(), o.x.Bucket, record.MaxBlobSize)
 	return err
+}
+
+// Pass counts the blob as sent, since the gateway can read it from now on.
+func (o *outflow) Pass(p *wire.Pass, only bool) {
+	o.socket.Conn.(mux.PassStream).Pass(p, only)
+	o.passed = append(o.passed, p.Blob.Size)
+	o.x.Sent += p.Blob.Size
+	o.left -= p.Blob.Size
+}
+
+// Receipt waits for the gateway's client, and so holds neither memory nor a turn.
+func (o *outflow) Receipt() (got bool, err error) {
+	o.x.YieldTurn()
+	o.trial = 1 // so that CatchUp takes memory again
+	defer o.socket.CorkInto(&o.backlog)
+	err = errors.Join(http.NewResponseController(o.x.w).Flush(), o.socket.Uncork())
+	o.memory.Release()
+	if err := cmp.Or(err, o.backlog.drain()); err != nil {
+		return false, err
+	}
+	if got, err = o.socket.Conn.(mux.PassStream).Receipt(o.backlog.idle * record.MaxBlobSize / writeStep); got || err != nil {
+		o.passed = o.passed[1:]
+		return got, err
+	}
+	for _, size := range o.passed { // these will be counted as they are sent
+		o.x.Sent -= size
+		o.left += size
+	}
+	return false, nil
 }

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/mux"
+	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/connlimit"
+	"baton.example/baton/internal/sys/cork"
 )
 
 // challengeKey finds, in a request's context, a *string with the challenge that its connection has yet to answer.
@@ -42,6 +45,24 @@ type Sharer struct {
 	Trusted func() bool
 	// Replaced is asked for each call. Once it reports true, gateways are sent away, so that a balancer takes them elsewhere.
 	Replaced func() bool
+	Passes   interface {
+		blob.Sealer
+		Answer(*wire.HolderCall) *wire.Reply
+	}
+}
+
+// sealerKey finds a Sharer's Passes in the context of its calls.
+type sealerKey struct{}
+
+// Sealer returns nil unless the request is a download on a shared connection, whose gateway takes passes.
+// No header can say that: an old gateway would forward a client's, and then serve the pass as the file.
+func (x *Exchange) Sealer() blob.Sealer {
+	if socket, ok := x.socket().(*cork.Conn); ok {
+		if stream, ok := socket.Conn.(mux.PassStream); ok && stream.TakesPasses() {
+			return x.R.Context().Value(sealerKey{}).(blob.Sealer)
+		}
+	}
+	return nil
 }
 
 // Share switches the request's connection to package mux, and serves its calls until it ends.
@@ -59,7 +80,7 @@ func (x *Exchange) Share(gateway Sharer) error {
 		return err
 	}
 	arrival.StopDating(conn)
-	ctx := x.R.Context()
+	ctx := context.WithValue(x.R.Context(), sealerKey{}, gateway.Passes)
 	return x.port.shared.Serve(context.WithValue(ctx, challengeKey{}, nil), conn, mux.Host{
 		Server: ctx.Value(http.ServerContextKey).(*http.Server), Trusted: gateway.Trusted,
 		Admit: func(ctx context.Context, answer net.Conn) (context.Context, func(), bool) {
@@ -67,6 +88,14 @@ func (x *Exchange) Share(gateway Sharer) error {
 				x.port.shared.GoAway()
 			}
 			return connlimit.Call(context.WithValue(ctx, connKey{}, answer), answer)
+		},
+		Holder: func(ctx context.Context, call *wire.HolderCall, send func(*wire.Reply)) {
+			if memory, err := x.port.downloads.quick.Admit(ctx, x.R.RemoteAddr, call.Bytes()); err == nil {
+				defer memory.Release()
+				reply := gateway.Passes.Answer(call)
+				defer reply.Release()
+				send(reply)
+			}
 		},
 	})
 }

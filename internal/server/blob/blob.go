@@ -40,6 +40,7 @@ type Client struct {
 	choices atomic.Pointer[choices]
 	// usualWait is a moving average of the nanoseconds until a blob is durable. One slow holder does not move it.
 	usualWait atomic.Int64
+	examining atomic.Bool
 	heldUp    atomic.Int32 // uploads that are waiting for a blob to become durable
 
 	mu sync.Mutex

@@ -14,14 +14,14 @@ import (
 type cache struct {
 	blobs *otter.Cache[Place, *cached]
 	byID  sync.Map // record.BlobID to *cached, for the same entries
-	// ranges counts the recent reads of a range of each coded blob.
-	ranges *otter.Cache[record.BlobID, int]
+	// reads counts the recent reads of each blob that left it out of the cache: those of a range, and those by a pass.
+	reads *otter.Cache[record.BlobID, int]
 }
 
 const (
-	// popularAfter is how many ranges of a coded blob are read before the next read takes all of it, for the cache.
-	popularAfter  = 2
-	countedRanges = 1 << 14
+	// popularAfter is how many such reads a blob has before the next takes all of it, for the cache.
+	popularAfter = 2
+	countedBlobs = 1 << 14
 )
 
 // Place is a position in a file, whichever blob is there now. It is the cache's key, so a new version takes over the memory
@@ -79,7 +79,7 @@ func newCache(bytes uint64) *cache {
 		OnAtomicDeletion: func(e otter.DeletionEvent[Place, *cached]) { c.forget(e.Value) },
 		Executor:         func(upkeep func()) { upkeep() },
 	})
-	c.ranges = otter.Must(&otter.Options[record.BlobID, int]{MaximumSize: countedRanges, Executor: func(upkeep func()) { upkeep() }})
+	c.reads = otter.Must(&otter.Options[record.BlobID, int]{MaximumSize: countedBlobs, Executor: func(upkeep func()) { upkeep() }})
 	return c
 }
 
@@ -105,16 +105,19 @@ func (c *cache) find(id record.BlobID) *cached {
 	return b
 }
 
-// wantsWhole counts a read of a range, and reports whether the blob has become popular enough to be cached whole.
+// wantsWhole counts a read of a range or by a pass, and reports whether the blob has become popular enough to be cached whole.
 func (c *cache) wantsWhole(e Extent) bool {
 	if c == nil || !e.Cache {
 		return false
 	}
-	earlier, _ := c.ranges.GetIfPresent(e.Blob.ID)
+	earlier, _ := c.reads.GetIfPresent(e.Blob.ID)
 	// The count then starts again, or a blob that the cache does not admit would be read whole every time.
-	c.ranges.Set(e.Blob.ID, (earlier+1)%(popularAfter+1))
+	c.reads.Set(e.Blob.ID, (earlier+1)%(popularAfter+1))
 	return earlier == popularAfter
 }
+
+// has is get with no effect.
+func (c *cache) has(e Extent) bool { return c != nil && e.Cache && c.find(e.Blob.ID) != nil }
 
 // get returns the bytes of an extent, or nil.
 func (c *cache) get(e Extent) buffer.List {

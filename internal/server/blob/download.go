@@ -95,6 +95,11 @@ func (d *Download) insist() error {
 func (d *Download) SendTo(client Sink) (written int64, err error) {
 	defer d.abandon()
 	for {
+		if d.inHand == nil {
+			if err := d.awaitNext(client); err != nil {
+				return written, err
+			}
+		}
 		if client.KeepingUp() {
 			d.askAhead(true)
 		}
@@ -105,14 +110,15 @@ func (d *Download) SendTo(client Sink) (written int64, err error) {
 		if err != nil || len(d.left) == 0 {
 			return written, err
 		}
-		if len(d.asked) == 0 {
-			if err := client.CatchUp(); err != nil {
-				return written, err
-			}
-			d.askAhead(client.KeepingUp())
-		}
-		if err := d.insist(); err != nil {
-			return written, err
-		}
 	}
+}
+
+func (d *Download) awaitNext(client Sink) error {
+	if len(d.asked) == 0 {
+		if err := client.CatchUp(); err != nil {
+			return err
+		}
+		d.askAhead(client.KeepingUp())
+	}
+	return d.insist()
 }

@@ -8,21 +8,21 @@ import (
 
 // openHeld is open for a download, which cannot turn to a newer file once it has begun. So it holds the file's blobs
 // against being released. A file of one blob needs no hold: all of it is in hand before anything is sent.
-func (l Locator) openHeld(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
-	k, r := file.Key.OfBytes(), &file.Record
-	held := heldBody{holds: l.files.holds}
+func (r *opener) openHeld(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
+	k, value := file.Key.OfBytes(), &file.Record
+	held := heldBody{holds: r.files.holds}
 	switch {
-	case r.Manifest != nil:
-		held.file.Key = record.Key{Bucket: k.Bucket, Name: record.Upload{File: k.Name, ID: r.Manifest.Upload}.Name()}
-	case len(r.Blobs) > 1:
-		held.file = wire.FileHold{Key: k, First: r.Blobs[0].ID}
+	case value.Manifest != nil:
+		held.file.Key = record.Key{Bucket: k.Bucket, Name: record.Upload{File: k.Name, ID: value.Manifest.Upload}.Name()}
+	case len(value.Blobs) > 1:
+		held.file = wire.FileHold{Key: k, First: value.Blobs[0].ID}
 	default:
-		return l.open(file, offset, length, oneBlob)
+		return r.open(file, offset, length, oneBlob)
 	}
-	release := l.files.holds.Hold(held.file)
+	release := r.files.holds.Hold(held.file)
 	defer release()
 	var err error
-	held.body, err = l.open(file, offset, length, oneBlob)
+	held.body, err = r.open(file, offset, length, oneBlob)
 	return held, err
 }
 

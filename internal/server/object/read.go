@@ -88,29 +88,36 @@ func (r *opener) Open(offset, length int64, oneBlob bool) (blob.Stream, error) {
 }
 
 // open returns a range of a file's bytes, whether they are its own or its parts'.
-func (l Locator) open(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
-	r := &file.Record
+func (r *opener) open(file *record.Entry, offset, length int64, oneBlob bool) (blob.Stream, error) {
+	value := &file.Record
 	switch {
-	case offset < 0 || length > r.Size-offset:
-		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, r.Size)
-	case r.IsInline() && r.Lost:
+	case offset < 0 || length > value.Size-offset:
+		return nil, fmt.Errorf("%d bytes from %d lie outside a file of %d", length, offset, value.Size)
+	case value.IsInline() && value.Lost:
 		return nil, ErrLost
-	case r.IsInline():
-		return blob.Bytes(r.Inline[offset : offset+length]), nil
+	case value.IsInline():
+		return blob.Bytes(value.Inline[offset : offset+length]), nil
 	}
-	extents, err := l.Extents(file, offset, length)
-	if err == nil && r.Lost {
-		err = l.askOnce(file, extents, length == r.Size)
+	extents, err := r.Extents(file, offset, length)
+	if err == nil && value.Lost {
+		err = r.askOnce(file, extents, length == value.Size)
 	}
 	if err != nil {
 		return nil, err
 	}
-	download, err := l.files.Blobs.Open(extents, oneBlob)
-	download.Verdict = func(failure error) error {
-		if err := l.verdict(file, failure); errors.Is(err, ErrLost) {
+	verdict := func(failure error) error {
+		if err := r.verdict(file, failure); errors.Is(err, ErrLost) {
 			return err
 		}
 		return nil
 	}
+	if r.req.Sealer != nil && !value.Lost {
+		if passing, err := r.files.Blobs.OpenPassing(extents, r.req.Sealer); passing != nil {
+			passing.Verdict = verdict
+			return passing, err
+		}
+	}
+	download, err := r.files.Blobs.Open(extents, oneBlob)
+	download.Verdict = verdict
 	return download, err
 }

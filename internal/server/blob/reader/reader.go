@@ -41,7 +41,7 @@ type Source interface {
 	// Rank sorts members by how soon they are likely to answer. The preferred come before others that are about as quick.
 	Rank(members, preferred []config.ServerID)
 	// Fetch calls done once, within about peers.FetchTimeout.
-	Fetch(member config.ServerID, get *wire.GetCopy, done func(peers.Answer))
+	Fetch(member config.ServerID, get *wire.GetCopy, done func(Answer))
 	// Hedge is how long a member gets before another is asked too, if MayHedge then allows that.
 	Hedge() time.Duration
 	MayHedge(late config.ServerID, sent time.Duration, bytes int) bool
@@ -52,6 +52,9 @@ type Source interface {
 	// Replace is lent the right shard for a slot whose own has sound checksums, and does not fit the others among some.
 	Replace(slot int, right stripe.Shard, among record.PieceKinds)
 }
+
+// Answer is the outcome of a Fetch.
+type Answer = peers.Answer
 
 // ErrInterrupted ends a read that is no longer wanted.
 var ErrInterrupted = errors.New("the read was interrupted")
@@ -106,7 +109,7 @@ type call struct {
 	sent, start time.Duration
 	late        bool
 	// answer is written before the call is put in the mailbox.
-	answer peers.Answer
+	answer Answer
 }
 
 // isPart reports whether the call is for a range of a data shard. A whole one includes its trailer.
@@ -236,7 +239,7 @@ func (r *Reading) send(p place, from, to int) {
 	}
 	r.calls = append(r.calls, c)
 	answers, get := r.answers, &wire.GetCopy{Blob: r.Blob.ID.Piece(p.kind), From: int64(from), To: int64(to)}
-	r.source.Fetch(p.member, get, func(a peers.Answer) {
+	r.source.Fetch(p.member, get, func(a Answer) {
 		c.answer = a
 		answers.Put(c)
 	})
