@@ -82,6 +82,10 @@ func (b *passedBody) open(ctx context.Context) error {
 func (b *passedBody) Lend(room int) ([]byte, func(), error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if unread, release := b.unread, b.release; len(unread) > 0 { // a download that moves reads up to its place first
+		b.unread, b.release = nil, nil
+		return unread, release, nil
+	}
 	return b.lend(room)
 }
 
