@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton.example/baton/client/shared/congestion"
+	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/ops/monitor"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/rpc"
@@ -230,6 +231,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	})
 	erasure.Follow(node)
 	watch.RefusesWhile(node.Deposed)
+	watch.AnswerComplete(completeSinceStart(ctx, admin.NewClient(rt, network, f.controls)))
 	f.threads = cores.NewThreads(cores.Storing)
 	// Peers are answered before the boot: a control plane that has lost its disks needs the stored config to start.
 	defer peerLimits.Serve(peerListener, key.TLS(), func(request *wire.Request) *wire.Reply {

@@ -29,6 +29,7 @@ type Monitor struct {
 
 	stalled  atomic.Pointer[func() bool]
 	refusal  atomic.Pointer[func() error]
+	routes   *http.ServeMux
 	registry *prometheus.Registry
 	server   *http.Server
 }
@@ -43,6 +44,7 @@ func New(role, build string, log *slog.Logger) *Monitor {
 	m.gauge("baton_ready", "1 while /-/ready answers 200.", func() float64 { return oneIf(m.ready()) })
 
 	mux := http.NewServeMux()
+	m.routes = mux
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	mux.HandleFunc("GET /-/live", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
@@ -70,6 +72,15 @@ func (m *Monitor) UnreadyWhile(stalled func() bool) { m.stalled.Store(&stalled) 
 
 // RefusesWhile fails the readiness check for as long as reason returns one, and shows it.
 func (m *Monitor) RefusesWhile(reason func() error) { m.refusal.Store(&reason) }
+
+// AnswerComplete adds /-/complete, by which a supervisor knows that it may restart the next server.
+func (m *Monitor) AnswerComplete(complete func() bool) {
+	m.routes.HandleFunc("GET /-/complete", func(w http.ResponseWriter, _ *http.Request) {
+		if !m.ready() || !complete() {
+			http.Error(w, "not ready, or the cluster has not been complete since this server started: see baton status", http.StatusServiceUnavailable)
+		}
+	})
+}
 
 func (m *Monitor) refused() error {
 	if reason := m.refusal.Load(); reason != nil {
