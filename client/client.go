@@ -21,6 +21,8 @@ type Options struct {
 	// Endpoints are the URLs of some servers, such as "http://10.0.0.1:9000". The rest are learned from routes.
 	Endpoints            []string
 	AccessKey, SecretKey string
+	// SessionToken goes with the keys of a session from STS's AssumeRole. The Client lasts only as long as the session.
+	SessionToken string
 
 	// TLS is what the default Transport uses for https endpoints. Without it, the system's authorities are trusted.
 	TLS *tls.Config
@@ -176,6 +178,9 @@ func (c *Client) newCall(r *http.Request, sender Sender) (*call, error) {
 // sign signs a path-style request with the client's key.
 func (c *Client) sign(r *http.Request, now time.Time) error {
 	r.Header.Set(extension.PathStyleHeader, "true")
+	if c.options.SessionToken != "" {
+		r.Header.Set(sigv4.TokenHeader, c.options.SessionToken)
+	}
 	return c.keyring.SignIn(sigv4.Region, r, now, extension.PathStyleHeader)
 }
 

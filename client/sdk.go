@@ -21,7 +21,7 @@ import (
 func (c *Client) Configure(o *s3.Options) {
 	o.BaseEndpoint = aws.String(c.servers.seed.String())
 	o.Region, o.UsePathStyle = sigv4.Region, true
-	o.Credentials = credentials.NewStaticCredentialsProvider(c.options.AccessKey, c.options.SecretKey, "")
+	o.Credentials = credentials.NewStaticCredentialsProvider(c.options.AccessKey, c.options.SecretKey, c.options.SessionToken)
 	o.HTTPClient = smithyhttp.ClientDoFunc(c.RoundTrip)
 	o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
 		if id := stack.ID(); c.servers.seed.Scheme == "https" && (id == "PutObject" || id == "UploadPart") {

@@ -22,7 +22,7 @@ const (
 
 // get runs a GET of a file.
 func (k *call) get() (*http.Response, error) {
-	if k.sender != nil {
+	if k.sender != nil || k.client.options.SessionToken != "" { // a session may have no right to name a version
 		k.request.Header.Set(extension.TicketHeader, extension.TicketWanted)
 		k.budget = &Budget{k.client, k.sender}
 	} else if k.request.Header[extension.TicketHeader] == nil {

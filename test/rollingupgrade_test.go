@@ -34,7 +34,7 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 			c.addStage(old, "before")
 			c.awaitShards()
 			l := c.startLoad()
-			behind := c.startLoadBehindAGatewayOf(old, l.grace)
+			behind, oldGateway := c.startLoadBehindAGatewayOf(old, l.grace)
 			must(t, c.user("s1").createBucket("films"))
 			verifyUploads := c.keepUploading("films", c.serversBut())
 
@@ -45,11 +45,20 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 				stopMoving()
 				c.awaitComplete()
 				same(t, "the format while a process is older", c.status().Format, format.OldestPeer)
+				for _, server := range c.serversBut() {
+					_, err := c.user(server).assumeRole("")
+					if err == nil || c.Process(server).Command[0] == binary && errorCode(err) != "InvalidAction" {
+						t.Errorf("while a process is older, AssumeRole at %s ends with %v", server, err)
+					}
+				}
 				c.expectEverything()
 			})
 			c.awaitFormat(format.Newest)
 			c.addStage(binary, "after")
 			c.awaitFloorRise(l.hot)
+			inSession := c.user(oldGateway).in(c.beginSession(oldGateway, policyAllowing("films/ann", "s3:*Object")))
+			text := []byte("text")
+			must(t, errors.Join(inSession.put("films", "ann", text), inSession.expect("films", "ann", text), inSession.delete("films", "ann")))
 			c.completeUploads()
 			c.expectEverything()
 			verifyUploads()
@@ -63,14 +72,14 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 }
 
 // startLoadBehindAGatewayOf has plain clients use buckets with versions. The gateway, and so its Go client, is never upgraded.
-func (c *upgrading) startLoadBehindAGatewayOf(program string, grace time.Duration) *load {
+func (c *upgrading) startLoadBehindAGatewayOf(program string, grace time.Duration) (_ *load, gateway string) {
 	key := askWith[keyPair](c.cluster, program, "key", "create", "gw", "--gateway")
 	name, err := c.AddGateway(c.t.Context(), program, c.gatewayFile(key))
 	must(c.t, err)
 	target, w := storm.Target(c.Running, bench.Plain), collidingWorkload()
 	target.Endpoints, target.Direct = []string{c.Process(name).Endpoint}, false
 	w.Name, w.Buckets, w.Versioning, w.Swappers = "behind", versionedBuckets, true, 2
-	return c.startAgainst(target, loadRate*versionedBuckets/loadBuckets, grace, w)
+	return c.startAgainst(target, loadRate*versionedBuckets/loadBuckets, grace, w), name
 }
 
 // switchInOrder stops to call mixed when half of the servers are new, and again when only one process is old.

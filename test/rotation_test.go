@@ -107,6 +107,7 @@ func TestRotatingTheSecretUnderLoadFailsNoRequest(t *testing.T) {
 	oldRoot, oldKey := keyPair{c.AccessKey, c.SecretKey}, ask[keyPair](c, "key", "create", "before", "--admin")
 	ana := c.holder("ana", "watch")
 	teamLoad, rootLoad := c.loadAs("team", oldKey), c.loadAs("old-root", oldRoot)
+	teamSession, rootSession := c.as(oldKey).beginSession("s1", ""), c.beginSession("s1", "")
 
 	c.expectRefusal("secret retire", "begin with")
 	// A new file would have no lock, so a redeploy that resumes would not see this command.
@@ -129,6 +130,8 @@ func TestRotatingTheSecretUnderLoadFailsNoRequest(t *testing.T) {
 	rootLoad.verifyUnharmed()
 	rootLoad = c.loadAs("new-root", newRoot)
 	newKey := ask[keyPair](c, "key", "create", "after", "--read-all")
+	newRootSession := c.beginSession("s1", "")
+	must(t, c.user("s2").in(rootSession).createBucket("midway"))
 	c.rollOut()
 	rootLoad.verifyUnharmed()
 	teamLoad.verifyUnharmed()
@@ -141,6 +144,9 @@ func TestRotatingTheSecretUnderLoadFailsNoRequest(t *testing.T) {
 	must(t, c.as(oldKey).user("s1").put(bucket, "file", []byte("content")))
 	must(t, c.as(newKey).user("s2").expect(bucket, "file", []byte("content")))
 	wantCode(t, "the old root", "InvalidAccessKeyId", c.as(oldRoot).user("s1").delete(bucket, "file"))
+	must(t, c.user("s2").in(teamSession).expect(bucket, "file", []byte("content")))
+	must(t, c.user("s2").in(newRootSession).expect(bucket, "file", []byte("content")))
+	wantCode(t, "a session of the old root", "InvalidToken", c.user("s2").in(rootSession).delete(bucket, "file"))
 	derived := keyPair{newKey.AccessKey, old.S3SecretKey(newKey.AccessKey)}
 	wantCode(t, "a new key, derived from the old secret", "SignatureDoesNotMatch", c.as(derived).user("s1").delete(bucket, "file"))
 	c.startConsole()

@@ -202,7 +202,11 @@ func (s *sequence) deleteMany(string) error {
 	if len(out.Deleted) != len(named) {
 		return fmt.Errorf("%d of %d keys were deleted", len(out.Deleted), len(named))
 	}
-	for _, d := range out.Deleted {
+	return s.noteDeleted(out.Deleted)
+}
+
+func (s *sequence) noteDeleted(deleted []types.DeletedObject) (err error) {
+	for _, d := range deleted {
 		s.removed(*d.Key, aws.ToString(d.VersionId))
 		if d.VersionId == nil {
 			err = errors.Join(err, s.add(*d.Key, modelVersion{id: aws.ToString(d.DeleteMarkerVersionId)}))

@@ -120,7 +120,7 @@ func (s *sequence) step() error {
 	key, doors := oneOf(s, s.keys...), slices.Sorted(maps.Keys(s.doors))
 	s.enter(doors...)
 	change := oneOf(s, s.save, s.save, s.save, s.copyFile, s.copyFile, s.uploadParts, s.deleteOne, s.deleteOne, s.deleteMany,
-		s.retag, s.repeat, s.repeat, s.switchMode)
+		s.retag, s.repeat, s.repeat, s.switchMode, s.inSession, s.inSession)
 	err := change(key)
 	s.lossy.armed.Store(false)
 	if err != nil {

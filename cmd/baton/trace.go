@@ -80,6 +80,9 @@ func callCells(c api.TracedCall) []string {
 	if len(c.WaitedFor) > 0 {
 		account += "; waited for " + strings.Join(c.WaitedFor, ", ")
 	}
+	if c.Session != "" {
+		account += "; session " + c.Session
+	}
 	file := c.Bucket
 	if c.Key != "" {
 		file += "/" + c.Key

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"baton.example/baton/client/shared/extension"
-	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/ext"
@@ -36,7 +35,7 @@ func (q *request) authorize(op *operation) error {
 	}
 	err := q.may(need, q.found, q.nameFor(op))
 	// rclone creates a bucket before it uploads, so a key that has the bucket is told that it exists.
-	if err != nil && op.name == "CreateBucket" && q.found != nil && q.may(access.Find, q.found, "") == nil {
+	if op.name == "CreateBucket" && (err != nil || len(q.policy()) > 0) && q.finds(q.found) {
 		return object.ErrBucketExists
 	} else if err != nil {
 		return err
@@ -47,7 +46,7 @@ func (q *request) authorize(op *operation) error {
 		}
 	}
 	if q.R.Header[spec.CopySourceHeader] == nil {
-		return nil
+		return q.permitSession(op)
 	}
 	from, err := parseSource(q.Header(spec.CopySourceHeader))
 	if err != nil {
@@ -57,7 +56,12 @@ func (q *request) authorize(op *operation) error {
 		return err
 	}
 	q.source = from
-	return nil
+	return q.permitSession(op)
+}
+
+// finds reports whether a bucket, which may be nil, exists and the caller may know of it.
+func (q *request) finds(b *config.Bucket) bool {
+	return b != nil && q.may(access.Find, b, "") == nil && q.policy().Reaches(b.Name)
 }
 
 // nameFor returns the file or the prefix that the request is about. It is empty for all of a bucket.
@@ -156,16 +160,6 @@ func (q *request) useConfig(cfg *config.Config) {
 	if cfg != q.config {
 		q.config, q.found = cfg, cfg.BucketNamed(q.Bucket)
 	}
-}
-
-// refuseSessionToken refuses every token, since Baton issues none. Its sender may believe that the token limits the key.
-func (q *request) refuseSessionToken() error {
-	const name = "X-Amz-Security-Token"
-	isToken := func(p sigv4.Param) bool { return p.Value != "" && strings.EqualFold(p.Name, name) }
-	if q.Header(name) == "" && !slices.ContainsFunc(q.Query, isToken) {
-		return nil
-	}
-	return s3err.BadRequest("InvalidToken", "Baton issues no session tokens. Send none: unset AWS_SESSION_TOKEN.")
 }
 
 // identify notes whose the request is, which bucket it is for, and when it came.

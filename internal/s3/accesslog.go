@@ -16,6 +16,7 @@ import (
 type Access struct {
 	Time        string   `json:"time"`
 	AccessKey   string   `json:"access_key"`
+	Session     string   `json:"session,omitempty"`
 	Unverified  bool     `json:"unverified,omitempty"`
 	Client      string   `json:"client"`
 	Operation   string   `json:"operation"`
@@ -68,7 +69,7 @@ func (q *request) logAccess() {
 	t := &q.trace
 	line := &Access{
 		Time:      q.answerDate().Truncate(time.Millisecond).Format(time.RFC3339Nano),
-		AccessKey: q.loggedKey(), Client: q.claim.Sender.Client.String(), Gateway: q.claim.Sender.Gateway,
+		AccessKey: q.loggedKey(), Session: q.sessionName(), Client: q.claim.Sender.Client.String(), Gateway: q.claim.Sender.Gateway,
 		Operation: q.loggedOperation(), Bucket: cut(q.Bucket, maxBucketName), Key: q.loggedFile(),
 		Status: t.Status, Bytes: q.Sent, RequestID: t.id(), Error: t.code,
 		Wait: api.Milliseconds(t.Wait), Duration: api.Milliseconds(q.Watch.Elapsed()), TraceParent: q.traceParent(),
@@ -118,6 +119,8 @@ func (q *request) loggedOperation() string {
 	switch {
 	case q.R.Method == http.MethodOptions:
 		return "Preflight"
+	case q.claim.ToSTS:
+		return "AssumeRole"
 	case q.claim.Sender.AddsReservation(&q.Exchange):
 		op = q.match(auth.ClientsMethod(&q.Exchange), extension.ReserveParam)
 	case op == nil && q.config != nil: // so its path and query have been read

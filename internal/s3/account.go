@@ -49,7 +49,7 @@ func (q *request) record() {
 		age := q.Watch.Elapsed()
 		traced := wire.TracedCall{
 			Began: config.TimeOf(q.Now().Add(-age)), RequestID: strings.Clone(t.id()), TraceParent: q.traceParent(),
-			Operation: q.loggedOperation(), Bucket: strings.Clone(call.Bucket), Key: strings.Clone(call.Key),
+			Session: strings.Clone(q.sessionName()), Operation: q.loggedOperation(), Bucket: strings.Clone(call.Bucket), Key: strings.Clone(call.Key),
 			Status: t.Status, Code: t.code, Abandoned: t.abandoned, Wait: t.Wait, Steps: make([]wire.Step, 0, transport.Steps),
 		}
 		for step := range transport.Steps {

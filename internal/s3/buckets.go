@@ -185,6 +185,9 @@ func (q *request) listBuckets() error {
 		if !strings.HasPrefix(b.Name, list.Prefix) || region != "" && !q.region.Takes(region) {
 			continue
 		}
+		if !q.policy().Reaches(b.Name) {
+			continue
+		}
 		if b.Name == config.StandbyBucket {
 			continue // a backup or a mirror could not create it elsewhere
 		}

@@ -52,10 +52,14 @@ func (q *request) who() []slog.Attr {
 	if !q.auth.IsRoot(q.access) {
 		accessKey = q.access.ID.String()
 	}
-	return []slog.Attr{
+	who := []slog.Attr{
 		slog.String("access_key", accessKey), slog.String("key_name", q.access.Name),
 		slog.String("client", q.claim.Sender.Client.String()), slog.String("request_id", q.trace.id()),
 	}
+	if name := q.sessionName(); name != "" {
+		who = append(who, slog.String("session", name))
+	}
+	return who
 }
 
 func (q *request) refuseUnlogged() error {

@@ -87,6 +87,7 @@ type fixture struct {
 
 	server  *httptest.Server
 	keyring *sigv4.Keyring
+	token   string // of a session
 	sdk     *sdk.Client
 }
 
@@ -162,6 +163,9 @@ func (f *fixture) signed(method, target, body string, headers ...string) *http.R
 	for _, h := range headers {
 		name, value, _ := strings.Cut(h, ": ")
 		r.Header.Add(name, value)
+	}
+	if f.token != "" {
+		r.Header.Set(sigv4.TokenHeader, f.token)
 	}
 	f.must(f.keyring.Sign(r, time.Now()))
 	return r

@@ -10,11 +10,14 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/sts"
 	"baton.example/baton/internal/server/access"
 )
 
 // isPublicsOnly reports whether the caller has the request's file only because everybody has.
-func (q *request) isPublicsOnly() bool { return q.may(access.Read, q.found, q.Key) != nil }
+func (q *request) isPublicsOnly() bool {
+	return q.may(access.Read, q.found, q.Key) != nil || !q.policy().Allows(sts.GetObject|sts.GetObjectVersion, q.Bucket, q.Key)
+}
 
 func (q *request) setOption(what config.Removable, from config.Options, status int) error {
 	if err := q.Backend.SetOption(q.caller, q.Bucket, what, from); err != nil {

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"encoding/json"
 	"encoding/xml"
 	"net/http"
@@ -104,6 +103,7 @@ func (q *request) serve() (err error) {
 		return err
 	}
 	q.useConfig(q.Backend.Config())
+	q.claim.ToSTS = auth.CallsSTS(&q.Exchange)
 	if q.R.Method == http.MethodOptions {
 		return q.preflight()
 	}
@@ -114,8 +114,14 @@ func (q *request) serve() (err error) {
 	if err := q.authenticate(); err != nil {
 		return err
 	}
-	if err := cmp.Or(q.may(access.SignIn, nil, ""), q.refuseSessionToken()); err != nil {
+	if q.claim.SessionEnded {
+		return s3err.BadRequest("ExpiredToken", "The provided token has expired.")
+	}
+	if err := q.may(access.SignIn, nil, ""); err != nil {
 		return err
+	}
+	if q.claim.ToSTS {
+		return q.assumeRole()
 	}
 	if q.claim.Stranger && q.found.Publishes(q.Key) {
 		defer connlimit.KeepStranger(q.R)()

@@ -55,7 +55,7 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 	reservations := make([]coord.Reservation, len(order.Objects))
 	err = reserving.run(func(places []int) error {
 		key := order.Objects[places[0]].Key
-		if refused := q.checkDeleted(key) != nil; refused {
+		if refused := q.checkDeleted(order.Objects[places[0]]) != nil; refused {
 			return nil
 		}
 		if file := order.Objects[places[0]]; file.byID() {

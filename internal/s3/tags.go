@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/sts"
 	"baton.example/baton/internal/server/object"
 )
 
@@ -90,7 +91,7 @@ func (q *request) wantsTags() bool {
 
 // setTags tells of a file's tags in the answer to a download.
 func (q *request) setTags(tags record.Tags) {
-	if tags == "" || q.isPublicsOnly() {
+	if tags == "" || q.isPublicsOnly() || !q.policy().Allows(sts.GetObjectTagging, q.Bucket, q.Key) {
 		return
 	}
 	q.Set("X-Amz-Tagging-Count", strconv.Itoa(1+strings.Count(string(tags), "&")))

@@ -238,3 +238,4 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [How long a blob has two copies](how-long-a-blob-has-two-copies.md)
 - [Seeing why a call is slow](seeing-why-a-call-is-slow.md)
 - [Messages that serve no call](messages-that-serve-no-call.md)
+- [Sessions that are stored nowhere](sessions.md)

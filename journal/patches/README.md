@@ -20,3 +20,4 @@ The code of designs that were tried and not kept. Each applies to the commit of 
 - [threads-in-turns.patch](threads-in-turns.patch): [Threads that follow the load](../decisions/threads-that-follow-the-load.md)
 - [count-messages.patch](count-messages.patch): [Messages that serve no call](../decisions/messages-that-serve-no-call.md)
 - [relay-on-shared-connections.patch](relay-on-shared-connections.patch), which is for the bug scripts and still needed: [A second reading of the changed tests](../runs/a-second-reading-of-changed-tests.md)
+- [cost-of-sessions.patch](cost-of-sessions.patch): [Sessions that are stored nowhere](../decisions/sessions.md)

@@ -20,12 +20,17 @@ import (
 // Region is the one that Sign names. Verify takes any.
 const Region = "us-east-1"
 
+// TokenHeader carries a session's token. It is also the name of the parameter in a URL, and of the field in a form.
+const TokenHeader = "X-Amz-Security-Token"
+
+// A credential's scope ends with its service.
+const forS3, forSTS = "/s3/aws4_request", "/sts/aws4_request"
+
 const (
-	algorithm   = "AWS4-HMAC-SHA256"
-	scopeSuffix = "/s3/aws4_request"
-	timeFormat  = "20060102T150405Z"
-	dayLength   = len("20060102")
-	maxRegion   = 64
+	algorithm  = "AWS4-HMAC-SHA256"
+	timeFormat = "20060102T150405Z"
+	dayLength  = len("20060102")
+	maxRegion  = 64
 
 	dateHeader    = "X-Amz-Date"
 	payloadHeader = "X-Amz-Content-Sha256"
@@ -52,10 +57,11 @@ func NewKeyring(c Credentials) *Keyring {
 // keys would cost more memory than the keys, and be empty whenever it was needed.
 func (k *Keyring) With(c Credentials) *Keyring { return &Keyring{credentials: c, signers: k.signers} }
 
-// dayKey is the signing key of one day and region.
+// dayKey is the signing key of one day, region and service.
 type dayKey struct {
 	day     int64
 	region  string
+	service string
 	secret  []byte
 	signers *sync.Pool
 }
@@ -72,19 +78,23 @@ type signature [2 * sha256.Size]byte
 
 func (s *signature) matches(text string) bool { return hmac.Equal(s[:], []byte(text)) }
 
-func (k *Keyring) keyFor(t time.Time, region string) *dayKey {
+func (k *Keyring) keyFor(t time.Time, region, service string) *dayKey {
 	day := t.Unix() / (24 * 60 * 60)
-	slot := &k.days[uint64(day)%uint64(len(k.days))]
-	if key := slot.Load(); key != nil && key.day == day && key.region == region {
+	place := uint64(day)
+	if service == forSTS {
+		place++ // tomorrow's, or a key that calls both services would derive for each call
+	}
+	slot := &k.days[place%uint64(len(k.days))]
+	if key := slot.Load(); key != nil && key.day == day && key.region == region && key.service == service {
 		return key
 	}
 	secret := []byte("AWS4" + k.credentials.SecretKey)
-	for part := range strings.SplitSeq(t.UTC().Format(timeFormat)[:dayLength]+"/"+region+scopeSuffix, "/") {
+	for part := range strings.SplitSeq(t.UTC().Format(timeFormat)[:dayLength]+"/"+region+service, "/") {
 		mac := hmac.New(sha256.New, secret)
 		mac.Write([]byte(part))
 		secret = mac.Sum(nil)
 	}
-	key := &dayKey{day, strings.Clone(region), secret, k.signers}
+	key := &dayKey{day, strings.Clone(region), service, secret, k.signers}
 	slot.Store(key)
 	return key
 }
@@ -96,7 +106,7 @@ func (k *dayKey) sign(kind, stamp string, appendRest func([]byte) []byte) (sig s
 	if s.key != k {
 		s.key, s.mac = k, hmac.New(sha256.New, k.secret)
 	}
-	b := concat.Append(s.buf[:0], kind, "\n", stamp, "\n", stamp[:dayLength], "/", k.region, scopeSuffix, "\n")
+	b := concat.Append(s.buf[:0], kind, "\n", stamp, "\n", stamp[:dayLength], "/", k.region, k.service, "\n")
 	b = appendRest(b)
 	s.mac.Reset()
 	s.mac.Write(b)
@@ -137,8 +147,8 @@ func (k *Keyring) SignIn(region string, r *http.Request, now time.Time, further 
 	}
 	slices.Sort(names)
 	signed := strings.Join(names, ";")
-	sig := k.keyFor(now, region).signRequest(r, query, stamp, signed, r.Header.Get(payloadHeader))
-	r.Header.Set("Authorization", algorithm+" Credential="+k.credentials.AccessKey+"/"+stamp[:dayLength]+"/"+region+scopeSuffix+
+	sig := k.keyFor(now, region, forS3).signRequest(r, query, stamp, signed, r.Header.Get(payloadHeader))
+	r.Header.Set("Authorization", algorithm+" Credential="+k.credentials.AccessKey+"/"+stamp[:dayLength]+"/"+region+forS3+
 		", SignedHeaders="+signed+", Signature="+string(sig[:]))
 	return nil
 }

@@ -48,11 +48,11 @@ func (k *Keyring) VerifyForm(fields http.Header) (Payload, error) {
 		return Payload{}, &Error{"InvalidArgument", "A form needs a valid x-amz-date, and the x-amz-algorithm " + algorithm + "."}
 	}
 	_, scope := splitCredential(fields.Get(credentialParam))
-	region, ok := regionOf(strings.TrimSuffix(scope, "/"), stamp)
+	region, ok := regionOf(strings.TrimSuffix(scope, "/"), stamp, forS3)
 	if !ok {
-		return Payload{}, &Error{"InvalidArgument", wrongScope(stamp)}
+		return Payload{}, &Error{"InvalidArgument", wrongScope(stamp, forS3)}
 	}
-	mac := hmac.New(sha256.New, k.keyFor(signedAt, region).secret)
+	mac := hmac.New(sha256.New, k.keyFor(signedAt, region, forS3).secret)
 	mac.Write(policy)
 	if !hmac.Equal(hex.AppendEncode(nil, mac.Sum(nil)), []byte(fields.Get(signatureParam))) {
 		return Payload{}, mismatch()

@@ -114,14 +114,14 @@ func splitCredential(credential string) (accessKey, scope string) {
 }
 
 // regionOf checks a credential's scope against a valid stamp.
-func regionOf(scope, stamp string) (region string, ok bool) {
+func regionOf(scope, stamp, service string) (region string, ok bool) {
 	day, rest, _ := strings.Cut(scope, "/")
-	region, ok = strings.CutSuffix(rest, scopeSuffix)
+	region, ok = strings.CutSuffix(rest, service)
 	return region, ok && day == stamp[:dayLength] && len(region) <= maxRegion && !strings.Contains(region, "/")
 }
 
-func wrongScope(stamp string) string {
-	return "The credential's scope must be " + stamp[:dayLength] + "/REGION" + scopeSuffix + "."
+func wrongScope(stamp, service string) string {
+	return "The credential's scope must be " + stamp[:dayLength] + "/REGION" + service + "."
 }
 
 // Verify checks the signature of r, whose parsed query is given. Every error is an *Error.
@@ -130,15 +130,33 @@ func (k *Keyring) Verify(r *http.Request, query Query, now time.Time) (Payload, 
 	if err != nil {
 		return Payload{}, err
 	}
+	if c.payload == "" {
+		return Payload{}, &Error{"InvalidRequest", "The header x-amz-content-sha256 is missing."}
+	}
+	return k.verify(r, query, &c, forS3, now)
+}
+
+// VerifySTS is Verify for a call to STS, whose signature always covers its body, and need not state the hash.
+func (k *Keyring) VerifySTS(r *http.Request, query Query, body []byte, now time.Time) (Payload, error) {
+	c, err := parseClaim(r.Header, query)
+	if err != nil {
+		return Payload{}, err
+	}
+	sum := sha256.Sum256(body)
+	c.payload = hex.EncodeToString(sum[:])
+	return k.verify(r, query, &c, forSTS, now)
+}
+
+func (k *Keyring) verify(r *http.Request, query Query, c *claim, service string, now time.Time) (Payload, error) {
 	signedAt, err := c.checkTime(now)
 	if err != nil {
 		return Payload{}, err
 	}
-	region, err := c.checkCredential(k.credentials.AccessKey)
+	region, err := c.checkCredential(k.credentials.AccessKey, service)
 	if err := cmp.Or(err, c.checkCoverage(r.Header)); err != nil {
 		return Payload{}, err
 	}
-	key := k.keyFor(signedAt, region)
+	key := k.keyFor(signedAt, region, service)
 	sig := key.signRequest(r, query, c.stamp, c.signedHeaders, c.payload)
 	if !sig.matches(c.signature) {
 		if spaced := withoutTabs(r); spaced != nil {
@@ -198,9 +216,6 @@ func parseClaim(h http.Header, query Query) (claim, error) {
 			c.stamp = date.UTC().Format(timeFormat)
 		}
 	}
-	if c.payload == "" {
-		return c, &Error{"InvalidRequest", "The header x-amz-content-sha256 is missing."}
-	}
 	return c, nil
 }
 
@@ -237,11 +252,11 @@ func (c *claim) checkTime(now time.Time) (time.Time, error) {
 }
 
 // checkCredential needs a stamp that checkTime has accepted.
-func (c *claim) checkCredential(accessKey string) (region string, _ error) {
+func (c *claim) checkCredential(accessKey, service string) (region string, _ error) {
 	key, scope := splitCredential(c.credential)
-	region, ok := regionOf(scope, c.stamp)
+	region, ok := regionOf(scope, c.stamp, service)
 	if !ok {
-		return "", c.malformed(wrongScope(c.stamp))
+		return "", c.malformed(wrongScope(c.stamp, service))
 	}
 	if key != accessKey {
 		return "", UnknownKey()

@@ -47,6 +47,7 @@ type TracedCall struct {
 	Operation   string    `json:"operation"`
 	Bucket      string    `json:"bucket"`
 	Key         string    `json:"key,omitempty"`
+	Session     string    `json:"session,omitempty"`
 	Status      int       `json:"status"`
 	Error       string    `json:"error,omitempty"`
 	// Abandoned says that the caller had hung up, as a gateway does once another server has answered.
@@ -63,7 +64,8 @@ func TracedCallOf(c wire.TracedCall) TracedCall {
 		steps[step.Name] = Milliseconds(step.Took)
 	}
 	return TracedCall{
-		Time: c.Began.Std(), RequestID: c.RequestID, TraceParent: c.TraceParent, Server: c.Server, Operation: c.Operation, Bucket: c.Bucket, Key: c.Key,
+		Session: c.Session,
+		Time:    c.Began.Std(), RequestID: c.RequestID, TraceParent: c.TraceParent, Server: c.Server, Operation: c.Operation, Bucket: c.Bucket, Key: c.Key,
 		Status: c.Status, Error: c.Code, Abandoned: c.Abandoned, Wait: Milliseconds(c.Wait), Steps: steps, WaitedFor: append([]string{}, c.WaitedFor...),
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -54,7 +55,7 @@ func Parse(bucket string, text []byte) (public []string, _ error) {
 		return nil, err
 	}
 	r := reading{bucket: bucket}
-	for _, statement := range oneOrMany[json.RawMessage](policy["Statement"]) {
+	for _, statement := range OneOrMany[json.RawMessage](policy["Statement"]) {
 		if err := r.add(statement); err != nil {
 			return nil, err
 		}
@@ -73,11 +74,11 @@ func (r *reading) add(text json.RawMessage) error {
 	if err != nil {
 		return err
 	}
-	actions, resources := oneOrMany[string](s["Action"]), oneOrMany[string](s["Resource"])
+	actions, resources := OneOrMany[string](s["Action"]), OneOrMany[string](s["Resource"])
 	switch {
 	case s["Effect"] == nil || s["Principal"] == nil || len(actions) == 0 || len(resources) == 0:
 		return malformed("each statement needs an Effect, a Principal, an Action and a Resource")
-	case !isOnly(s["Effect"], "Allow"):
+	case !IsOnly(s["Effect"], "Allow"):
 		return unsupported("the Effect %.80s", s["Effect"])
 	case !isEverybody(s["Principal"]):
 		return unsupported("the Principal %.80s", s["Principal"])
@@ -124,15 +125,16 @@ func (r *reading) filesOf(resource string) (string, error) {
 
 func isEverybody(principal json.RawMessage) bool {
 	accounts, err := fields(principal, "AWS")
-	return isOnly(principal, "*") || err == nil && isOnly(accounts["AWS"], "*")
+	return IsOnly(principal, "*") || err == nil && IsOnly(accounts["AWS"], "*")
 }
 
-func isOnly(text json.RawMessage, word string) bool {
-	return slices.Equal(oneOrMany[string](text), []string{word})
+// IsOnly reports whether some JSON is a word, or a list of that one word.
+func IsOnly(text json.RawMessage, word string) bool {
+	return slices.Equal(OneOrMany[string](text), []string{word})
 }
 
-// oneOrMany returns nothing for JSON that is neither a T nor a list of them.
-func oneOrMany[T any](text json.RawMessage) []T {
+// OneOrMany returns nothing for JSON that is neither a T nor a list of them.
+func OneOrMany[T any](text json.RawMessage) []T {
 	var many []T
 	if json.Unmarshal(text, &many) == nil {
 		return many
@@ -144,21 +146,31 @@ func oneOrMany[T any](text json.RawMessage) []T {
 	return nil
 }
 
-// fields takes valid JSON. json.Unmarshal would drop the first of two fields with one name, which may be a Deny.
 func fields(text json.RawMessage, known ...string) (map[string]json.RawMessage, error) {
+	found, err := Fields(text)
+	if err != nil {
+		return nil, malformed("%v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(found)) {
+		if !slices.Contains(known, name) {
+			return nil, unsupported("the element %.80s", name)
+		}
+	}
+	return found, nil
+}
+
+// Fields takes valid JSON. json.Unmarshal would drop the first of two fields with one name, which may be a Deny.
+func Fields(text json.RawMessage) (map[string]json.RawMessage, error) {
 	decoder, found := json.NewDecoder(bytes.NewReader(text)), map[string]json.RawMessage{}
 	if first, _ := decoder.Token(); first != json.Delim('{') {
-		return nil, malformed("%.80s is no JSON object", text)
+		return nil, fmt.Errorf("%.80s is no JSON object", text)
 	}
 	for decoder.More() {
 		token, _ := decoder.Token()
 		name, _ := token.(string)
 		var value json.RawMessage
-		switch err := decoder.Decode(&value); {
-		case err != nil || found[name] != nil:
-			return nil, malformed("it has %.80s twice", name)
-		case !slices.Contains(known, name):
-			return nil, unsupported("the element %.80s", name)
+		if err := decoder.Decode(&value); err != nil || found[name] != nil {
+			return nil, fmt.Errorf("it has %.80s twice", name)
 		}
 		found[name] = value
 	}

@@ -93,6 +93,7 @@ type TracedCall struct {
 	Wait      time.Duration
 	Steps     []Step
 	WaitedFor []string // servers' names
+	Session   string   // the caller's name for itself, which is shown only with Key
 }
 
 // Step is a part of a call's wait.

@@ -965,9 +965,9 @@ func (z *Timings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TracedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Began"
-	o = append(o, 0x8c, 0xa5, 0x42, 0x65, 0x67, 0x61, 0x6e)
+	o = append(o, 0x8d, 0xa5, 0x42, 0x65, 0x67, 0x61, 0x6e)
 	o, err = z.Began.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Began")
@@ -1015,6 +1015,9 @@ func (z *TracedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.WaitedFor {
 		o = msgp.AppendString(o, z.WaitedFor[za0002])
 	}
+	// string "Session"
+	o = append(o, 0xa7, 0x53, 0x65, 0x73, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Session)
 	return
 }
 
@@ -1172,6 +1175,12 @@ func (z *TracedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Session":
+			z.Session, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Session")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1194,5 +1203,6 @@ func (z *TracedCall) Msgsize() (s int) {
 	for za0002 := range z.WaitedFor {
 		s += msgp.StringPrefixSize + len(z.WaitedFor[za0002])
 	}
+	s += 8 + msgp.StringPrefixSize + len(z.Session)
 	return
 }

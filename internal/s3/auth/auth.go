@@ -1,9 +1,11 @@
-// Package auth finds out who has sent a request: by a signature in its header, its URL or its form, by a gateway's word
-// for where it came from, or as a stranger who reads a public file. What the sender may do is for package access to say.
+// Package auth finds out who has sent a request: by a signature in its header, its URL or its form, which may be a session's,
+// by a gateway's word for where it came from, or as a stranger who reads a public file. What the sender may do is for
+// package access to say.
 package auth
 
 import (
 	"cmp"
+	"hash/maphash"
 	"sync"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/form"
 	"baton.example/baton/internal/s3/sealed"
+	"baton.example/baton/internal/s3/sts"
 	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/sys/proxies"
 )
@@ -40,25 +43,33 @@ type Authenticator struct {
 	root     caller
 	nextRoot *sigv4.Keyring
 	callers  callers
-	vouchers sync.Map // of gateways, by *config.Key
+	sessions sessions
+	seed     maphash.Seed // of sessions
+	vouchers sync.Map     // of gateways, by *config.Key
 }
 
 // New returns an Authenticator with no key in its cache.
 func New(o Options) *Authenticator {
-	a := &Authenticator{Options: o, root: caller{access: &config.Key{Admin: true}, keyring: sigv4.NewKeyring(o.Root)}}
+	a := &Authenticator{Options: o, seed: maphash.MakeSeed(), root: caller{access: &config.Key{Admin: true}, keyring: sigv4.NewKeyring(o.Root)}}
 	if o.NextRoot != nil {
 		a.nextRoot = sigv4.NewKeyring(*o.NextRoot)
 	}
 	return a
 }
 
-// Claim is what a request says of itself. Authenticate fills in all but the Sender, as far as it gets.
+// Claim is what a request says of itself. Authenticate fills in all but the Sender and ToSTS, as far as it gets.
 type Claim struct {
 	Sender    Sender
-	AccessKey string
+	AccessKey string        // for a Session, its parent's
+	Session   *sts.Session  // nil unless one has signed the request
 	Payload   sigv4.Payload // what the signature says of the body and the headers
 	Form      *form.Form    // nil unless the request is a browser's form
 	Stranger  bool          // it is an unsigned read of a public file
+	// SessionEnded must get the request refused. Its sender is known, so the refusal can wait for a body that is still coming.
+	SessionEnded bool
+	// ToSTS is set by the front end, for a call to that service. STSBody is then the body.
+	ToSTS   bool
+	STSBody []byte
 }
 
 // verifier is one call of Authenticate.
@@ -82,7 +93,7 @@ func (a *Authenticator) IsRoot(key *config.Key) bool { return key == a.root.acce
 // IsAccessKey reports whether some text is the root's access key, or has the form of any other.
 func (a *Authenticator) IsAccessKey(text string) bool {
 	_, named := config.ParseKeyID(text)
-	return named || text == a.Root.AccessKey || a.NextRoot != nil && text == a.NextRoot.AccessKey
+	return named || sts.IsAccessKey(text) || text == a.Root.AccessKey || a.NextRoot != nil && text == a.NextRoot.AccessKey
 }
 
 // Region is the cluster's. If it is empty, a client may name any.

@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/s3/form"
+	"baton.example/baton/internal/s3/sts"
 	"baton.example/baton/internal/server/access"
 )
 
@@ -27,10 +28,27 @@ type callers [CacheSlots]atomic.Pointer[caller]
 const CacheSlots = 1 << 17
 
 func (v *verifier) authenticate(cfg *config.Config) (_ *config.Key, _ *config.Config, err error) {
-	if v.Form, err = form.Read(v.Exchange); err != nil {
+	if v.ToSTS {
+		v.STSBody, err = form.ReadPlain(v.Exchange)
+	} else {
+		v.Form, err = form.Read(v.Exchange)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	v.AccessKey = v.AccessKeyIn(v.Exchange)
+	token := v.token()
+	if sts.IsAccessKey(v.AccessKey) {
+		return v.authenticateSession(token, cfg)
+	}
+	key, cfg, err := v.authenticateKey(cfg)
+	if err == nil && token != "" { // its sender may believe that it limits the key
+		return nil, nil, invalidToken("A token goes only with its own session's access key. Unset AWS_SESSION_TOKEN.")
+	}
+	return key, cfg, err
+}
+
+func (v *verifier) authenticateKey(cfg *config.Config) (_ *config.Key, _ *config.Config, err error) {
 	v.Stranger = v.asksForPublicFile(cfg)
 	if v.Stranger {
 		// As for a key: a server that is cut off must not keep a file public.
@@ -60,14 +78,9 @@ func (v *verifier) authenticate(cfg *config.Config) (_ *config.Key, _ *config.Co
 	if err != nil {
 		return nil, nil, err
 	}
-	cfg, err = v.Configs.Recent()
-	if err == nil && cfg.Version < id.Born && cfg.Key(id) == nil {
-		cfg, err = v.Configs.Latest()
-	}
-	if err != nil {
+	if key, cfg, err = v.recentKey(id); err != nil {
 		return nil, nil, err
 	}
-	key = cfg.Key(id)
 	if secret, ok := v.secretOf(key, c); !ok || secret != c.secret {
 		return nil, nil, sigv4.UnknownKey()
 	}
@@ -76,6 +89,18 @@ func (v *verifier) authenticate(cfg *config.Config) (_ *config.Key, _ *config.Co
 		slot.Store(c)
 	}
 	return key, cfg, nil
+}
+
+// recentKey follows a signature that has been verified. The key is nil if it has been revoked, or has never existed.
+func (v *verifier) recentKey(id config.KeyID) (*config.Key, *config.Config, error) {
+	cfg, err := v.Configs.Recent()
+	if err == nil && cfg.Version < id.Born && cfg.Key(id) == nil {
+		cfg, err = v.Configs.Latest()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return cfg.Key(id), cfg, nil
 }
 
 func (v *verifier) rootKeyring() *sigv4.Keyring {

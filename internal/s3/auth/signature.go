@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
@@ -41,7 +42,6 @@ func (v *verifier) verify(keyring *sigv4.Keyring) (err error) {
 	asked, write := v.R, v.R.Clone(v.R.Context())
 	write.Method, write.TransferEncoding = signed.Get("method"), signed["transfer-encoding"]
 	write.Header["Content-Length"] = signed["content-length"]
-	isReserve := func(p sigv4.Param) bool { return p.Name == extension.ReserveParam }
 
 	v.R, v.Query = write, slices.DeleteFunc(slices.Clone(v.Query), isReserve)
 	err = v.verifyAsItIs(keyring)
@@ -49,9 +49,23 @@ func (v *verifier) verify(keyring *sigv4.Keyring) (err error) {
 	return err
 }
 
+func isReserve(p sigv4.Param) bool { return p.Name == extension.ReserveParam }
+
+// CallsSTS reports whether a request with no bucket is a form, or names an action in its query. No call to S3 is either.
+func CallsSTS(x *transport.Exchange) bool {
+	if x.Bucket != "" {
+		return false
+	}
+	kind, _, _ := strings.Cut(x.Header("Content-Type"), ";")
+	isForm := x.R.Method == http.MethodPost && strings.EqualFold(strings.TrimSpace(kind), "application/x-www-form-urlencoded")
+	return x.Query.Has("Action") || isForm && (len(x.Query) == 0 || len(x.Query) == 1 && isReserve(x.Query[0]))
+}
+
 // verifyAsItIs checks the request's signature, in whichever form it comes.
 func (v *verifier) verifyAsItIs(keyring *sigv4.Keyring) (err error) {
 	switch {
+	case v.ToSTS: // a gateway's reservation has the whole body, as it has the start of any form
+		v.Payload, err = keyring.VerifySTS(v.R, slices.DeleteFunc(slices.Clone(v.Query), isReserve), v.STSBody, v.signatureTime())
 	case v.Form != nil:
 		if v.Payload, err = keyring.VerifyForm(v.Form.Fields); err == nil {
 			err = v.Form.Adopt(v.Exchange, v.signatureTime())

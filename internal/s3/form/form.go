@@ -105,6 +105,22 @@ func Read(x *transport.Exchange) (*Form, error) {
 	}
 }
 
+// ReadPlain reads a body of fields with no file, which comes before the caller is known as a form's fields do.
+func ReadPlain(x *transport.Exchange) ([]byte, error) {
+	lead := &formLead{r: x.R, arrival: x.Arrival()}
+	body, err := io.ReadAll(io.LimitReader(lead, MaxLeadBytes+1))
+	x.Received = int64(len(body))
+	switch {
+	case lead.refused:
+		return nil, s3err.NoMemory()
+	case err != nil:
+		return nil, transport.ReadFailure(err)
+	case len(body) > MaxLeadBytes:
+		return nil, s3err.BadRequest("ValidationError", "The request's body may have at most 32 KiB.")
+	}
+	return body, nil
+}
+
 // name puts the file's name into the fields, so that the policy judges what will be used.
 func (f *Form) name(bucket, filename string) error {
 	filename = filename[strings.LastIndexByte(filename, '\\')+1:]

@@ -93,7 +93,7 @@ func (r *Recorder) Answer(asked wire.Activity, peerTotals func() []wire.PeerCall
 	if !asked.Keys {
 		answer.Keys = nil
 		for i := range answer.Calls {
-			answer.Calls[i].Key = ""
+			answer.Calls[i].Key, answer.Calls[i].Session = "", ""
 		}
 	}
 	return &wire.Reply{Activity: answer}
