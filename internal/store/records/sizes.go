@@ -7,8 +7,12 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// recordOverhead is about what a record takes on disk besides an inline body.
-const recordOverhead = 256
+const (
+	// recordOverhead is what the sizes table counts for a record besides an inline body. Most take about half of that.
+	recordOverhead = 256
+	// leastMeasured is how many records an index needs for its size to say what each takes.
+	leastMeasured = 1 << 18
+)
 
 // bucketSizes is a copy of the sizes table. It has a lock of its own, so that readers never wait for a transaction.
 type bucketSizes struct {
@@ -16,6 +20,8 @@ type bucketSizes struct {
 
 	mu   sync.Mutex
 	rows map[record.BucketID]sizeRow
+	// records is the sum of the files and parts. excess is how much less than recordOverhead each takes in the index.
+	records, excess int64
 }
 
 func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
@@ -23,6 +29,7 @@ func (b *bucketSizes) add(bucket record.BucketID, more sizeRow) {
 	defer b.mu.Unlock()
 	b.files += more.Files
 	r := b.rows[bucket]
+	b.records += more.Files + max(more.Parts, -r.Parts)
 	r = sizeRow{r.Files + more.Files, r.Bytes + more.Bytes, max(r.Parts+more.Parts, 0), r.Records + more.Records}
 	// These bounds bring a sum that began as an estimate back to zero with the last record.
 	overhead := (r.Files + r.Parts) * recordOverhead
@@ -63,7 +70,25 @@ func (s *Store) FileCount() int64 {
 }
 
 // RecordBytes returns about what a bucket's live records take on disk, with their inline bodies and without their blobs.
-func (s *Store) RecordBytes(b record.BucketID) int64 { return s.sizes.of(b).Records }
+func (s *Store) RecordBytes(b record.BucketID) int64 { return s.sizes.bytesOf(b) }
+
+func (b *bucketSizes) bytesOf(bucket record.BucketID) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.rows[bucket]
+	return r.Records - (r.Files+r.Parts)*b.excess
+}
+
+// measure shares the bytes of the index among the records, so that the buckets' sizes add up to no more than is in use.
+// Otherwise the controller would take a disk that is half full for one with no room.
+func (b *bucketSizes) measure(index int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.excess = 0
+	if b.records >= leastMeasured {
+		b.excess = max(recordOverhead-index/b.records, 0)
+	}
+}
 
 // Parts returns how many parts of uploads and files the store has in a bucket.
 func (s *Store) Parts(b record.BucketID) int64 { return s.sizes.of(b).Parts }

@@ -28,3 +28,18 @@ func TestSizesFromAnOlderFormatAreEstimatedAndEndAtZero(t *testing.T) {
 		}
 	}
 }
+
+func TestManyRecordsTakeWhatTheIndexDoes(t *testing.T) {
+	const inline = 5000
+	for _, test := range []struct{ files, each, want int64 }{
+		{leastMeasured, 139, 139}, {leastMeasured, 1000, recordOverhead}, {100, 139, recordOverhead},
+	} {
+		b := bucketSizes{rows: map[record.BucketID]sizeRow{}}
+		b.add(1, sizeRow{Files: test.files, Bytes: inline, Records: test.files*recordOverhead + inline})
+		b.add(2, sizeRow{Parts: test.files})
+		b.measure(2 * test.files * test.each)
+		if got := b.bytesOf(1); got != test.files*test.want+inline {
+			t.Errorf("%+v: the records take %d bytes", test, got)
+		}
+	}
+}

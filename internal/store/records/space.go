@@ -39,9 +39,11 @@ type space struct {
 	wasFull bool
 }
 
-// Usage returns the bytes that the store takes on disk, and those still free there.
+// Usage returns the bytes that the store takes on disk, and those still free there. RecordBytes goes by the last call.
 func (s *Store) Usage() (used, free int64) {
-	return s.space.logBytes.Load() + s.index.Size(), s.space.free.Load()
+	index := s.index.Size()
+	s.sizes.measure(index)
+	return s.space.logBytes.Load() + index, s.space.free.Load()
 }
 
 // Measure asks the device how much is free, which the store otherwise does only now and then.
