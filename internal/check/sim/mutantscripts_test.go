@@ -111,7 +111,7 @@ func scriptedMutants() []scriptedMutant {
 		{"serve-before-pull", "server/owner", "TestARestartedOwnerCountsOnlyForLaterWindowsAndPullsFirst", "got ok .*want not ready",
 			one("server/owner/admit.go", "return v.pulled == 0 &&", "return false &&")},
 		{"cursor-survives-rollback", "server/owner", "TestACursorIsVoidOnceARolledBackLogHasGrownPastIt", "the scan showed",
-			one("server/owner/scan.go", "st.Continues(c.Log) &&", "c.Log.Run != 0 && c.Log.Seq <= head.Seq &&")},
+			one("server/owner/scan.go", "continues := st.Continues(c.Log)", "continues := c.Log.Run != 0 && c.Log.Seq <= head.Seq")},
 		{"rotten-lone-body-stays", "check/sim", "TestARottenBodyThatNobodyElseHasHoldsUpNoFloor", "the floors are",
 			one("server/handover/heal.go", "return h.Displace(e.Key, e.Record.Ballot, scanTimeout)", "return nil")},
 

@@ -118,6 +118,9 @@ type Cursor struct {
 	// Partial is set while the route is being read in order of name, and Rest is the first name not yet read.
 	Partial bool
 	Rest    string
+	// After is where the holder's cursor stood when the log was trimmed past it. The read in order of name leaves out
+	// the entries that have not changed since. A peer that drops this field is shown them all.
+	After record.Seq
 }
 
 //msgp:vartuple Cursor

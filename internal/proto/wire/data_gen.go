@@ -297,8 +297,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Cursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Log.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Log")
@@ -306,6 +306,11 @@ func (z *Cursor) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Partial)
 	o = msgp.AppendString(o, z.Rest)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
 	return
 }
 
@@ -342,6 +347,14 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -356,7 +369,7 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Cursor) Msgsize() (s int) {
-	s = 1 + z.Log.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Rest)
+	s = 1 + z.Log.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Rest) + z.After.Msgsize()
 	return
 }
 
@@ -960,9 +973,16 @@ func (z *Scan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x83, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
 	for za0001 := range z.Routes {
-		o, err = z.Routes[za0001].MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Routes[za0001].Under.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Routes", za0001)
+			err = msgp.WrapError(err, "Routes", za0001, "Under")
+			return
+		}
+		o, err = z.Routes[za0001].Cursor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes", za0001, "Cursor")
 			return
 		}
 	}
@@ -1014,10 +1034,36 @@ func (z *Scan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Routes = make([]ScanRoute, zb0002)
 			}
 			for za0001 := range z.Routes {
-				bts, err = z.Routes[za0001].UnmarshalMsg(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Routes", za0001)
 					return
+				}
+				for zb0003 > 0 {
+					bts, err = z.Routes[za0001].Under.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Routes", za0001, "Under")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Routes[za0001].Cursor.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Routes", za0001, "Cursor")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "Pull":
@@ -1048,7 +1094,7 @@ func (z *Scan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Scan) Msgsize() (s int) {
 	s = 1 + 7 + msgp.ArrayHeaderSize
 	for za0001 := range z.Routes {
-		s += z.Routes[za0001].Msgsize()
+		s += 1 + z.Routes[za0001].Under.Msgsize() + z.Routes[za0001].Cursor.Msgsize()
 	}
 	s += 5 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
@@ -1184,15 +1230,11 @@ func (z *ScanRoute) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Under")
 		return
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Cursor.Log.MarshalMsg(o)
+	o, err = z.Cursor.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Cursor", "Log")
+		err = msgp.WrapError(err, "Cursor")
 		return
 	}
-	o = msgp.AppendBool(o, z.Cursor.Partial)
-	o = msgp.AppendString(o, z.Cursor.Rest)
 	return
 }
 
@@ -1213,44 +1255,10 @@ func (z *ScanRoute) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Cursor.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Cursor")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Cursor.Log.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cursor", "Log")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Cursor.Partial, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cursor", "Partial")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Cursor.Rest, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cursor", "Rest")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1269,7 +1277,7 @@ func (z *ScanRoute) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRoute) Msgsize() (s int) {
-	s = 1 + z.Under.Msgsize() + 1 + z.Cursor.Log.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Cursor.Rest)
+	s = 1 + z.Under.Msgsize() + z.Cursor.Msgsize()
 	return
 }
 
@@ -1289,15 +1297,11 @@ func (z *ScanVerdict) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Since")
 		return
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Cursor.Log.MarshalMsg(o)
+	o, err = z.Cursor.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Cursor", "Log")
+		err = msgp.WrapError(err, "Cursor")
 		return
 	}
-	o = msgp.AppendBool(o, z.Cursor.Partial)
-	o = msgp.AppendString(o, z.Cursor.Rest)
 	o = msgp.AppendBool(o, z.Done)
 	return
 }
@@ -1339,44 +1343,10 @@ func (z *ScanVerdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Cursor.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Cursor")
 			return
-		}
-		for zb0003 > 0 {
-			bts, err = z.Cursor.Log.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cursor", "Log")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Cursor.Partial, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cursor", "Partial")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Cursor.Rest, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cursor", "Rest")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1403,7 +1373,7 @@ func (z *ScanVerdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanVerdict) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Fence.Msgsize() + z.Since.Msgsize() + 1 + z.Cursor.Log.Msgsize() + msgp.BoolSize + msgp.StringPrefixSize + len(z.Cursor.Rest) + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + z.Fence.Msgsize() + z.Since.Msgsize() + z.Cursor.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -129,11 +129,7 @@ func (h *Handover) replace(id config.RouteID, old, a *assignment) {
 		for _, server := range a.sources {
 			s, l := h.source(server), &link{assignment: a, bucket: a.bucket}
 			s.links.Set(id, l)
-			s.setDue(l, h.firstDue(a, s))
-			if a.state == pulling {
-				s.pullWaits.Store(true)
-			}
-			s.wake.Notify()
+			s.begin(l, h.firstDue(a, s))
 		}
 	}
 }

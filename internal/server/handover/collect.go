@@ -18,6 +18,8 @@ import (
 const (
 	// collectKeys bounds a batch, which a request's commit may have to wait behind in the journal.
 	collectKeys = 128
+	// copyKeys is the same for a copier, whose speed is a batch for each round trip and sync.
+	copyKeys = 512
 	// Within nearBoundary of a boundary, a source rests for at most hurriedRest times as long as it has worked.
 	nearBoundary = 30 * time.Second
 	hurriedRest  = 8
@@ -64,7 +66,7 @@ func (h *Handover) eachLacking(p *page, digests []record.Digest, collect func([]
 			wanted = append(wanted, digests[i])
 		}
 		loop.Step()
-		if len(wanted) == collectKeys {
+		if len(wanted) == p.batch() {
 			failed, wanted = collect(wanted), wanted[:0]
 			loop = h.Peers.Pacer.Begin(urgency)
 		}
@@ -161,7 +163,7 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 	req := &wire.Collect{}
 	var places []int
 	slots := map[int]int{} // from a place in the page to one in req.Routes
-	asked := min(len(keys), collectKeys)
+	asked := min(len(keys), p.batch())
 	var sources []int // for each of req.Keys, its place in keys
 	for n, k := range keys[:asked] {
 		i, ok := p.place(k)
@@ -201,6 +203,7 @@ func (h *Handover) collect(p *page, keys []record.Key) ([]record.Key, error) {
 	for _, e := range reply.Entries {
 		if i, ok := p.place(e.Key); ok {
 			entries[i] = append(entries[i], e)
+			p.brought[i]++
 		}
 	}
 	return keys[sources[len(reply.Entries)-1]+1:], h.mergeAll(p, places, entries)

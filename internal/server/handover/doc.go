@@ -3,6 +3,7 @@
 //
 // All four are one mechanism. Each route gives this server an assignment, and each assignment names the servers whose change logs
 // it follows. One task for each of those servers scans for all its routes at once, pulls first.
+// It leaves the routes that have many pages to go to a second task, so that a large move holds up no other route.
 //
 // # Storms
 //

@@ -18,10 +18,11 @@ type page struct {
 	source *source
 	boot   config.Version // of the source, when it showed the digests
 	began  time.Duration
-	// links, spans, request.Routes and verdicts line up. A verdict turns bad when the route's answer must be discarded.
+	// links, spans, request.Routes, verdicts and brought line up. A verdict turns bad when the route's answer must be discarded.
 	links    []*link
 	request  wire.Scan
 	verdicts []wire.ScanVerdict
+	brought  []int // how many entries have been collected
 	config   *config.Config
 	spans    []record.Span
 	byBucket map[record.BucketID][]int // places in links
@@ -31,6 +32,14 @@ var errMalformed = errors.New("the answer does not match the request")
 
 // overtaken reports whether the page should give way to a pull.
 func (p *page) overtaken() bool { return !p.request.Pull && p.source.pullWaits.Load() }
+
+// batch is how many entries the page collects at a time.
+func (p *page) batch() int {
+	if p.source.isCopier {
+		return copyKeys
+	}
+	return collectKeys
+}
 
 // read runs a page. Cursors move only at its end, when all that it brought is synced.
 func (h *Handover) read(p *page) error {
@@ -45,7 +54,7 @@ func (h *Handover) read(p *page) error {
 	if reply.Scan == nil || len(reply.Scan.Routes) != len(p.links) {
 		return errMalformed
 	}
-	p.verdicts = append(p.verdicts, reply.Scan.Routes...)
+	p.verdicts, p.brought = append(p.verdicts, reply.Scan.Routes...), make([]int, len(p.links))
 	p.discardUncounted()
 	p.boot = reply.From.Boot
 	if err := h.catchUp(p, reply.Scan.Digests); err != nil {
@@ -126,6 +135,7 @@ func (h *Handover) conclude(p *page) {
 		v, a := p.verdicts[i], l.assignment
 		h.mu.Lock()
 		switch {
+		case a.state == ended && p.source.isCopier: // the route's next link may have moved the cursor further
 		case v.Status == wire.OK && l.diskFull:
 			l.readAhead, l.lookedBack, a.level.turnedAway = v.Cursor, true, true
 			if v.Done {
@@ -137,6 +147,9 @@ func (h *Handover) conclude(p *page) {
 		case a.state == ended || !v.Done:
 			l.lookedBack = true
 			p.source.setDue(l, h.Runtime.Elapsed())
+			if a.state != ended && !p.source.isCopier && (v.Cursor.Partial || p.brought[i] >= collectKeys) {
+				h.leaveToCopier(p.source, l)
+			}
 		case h.hear(a, config.Voter{Server: p.source.id, Since: v.Since}):
 			l.lookedBack, l.scanned, l.reached = true, v.Cursor.Log, v.Cursor.Log
 			p.source.setDue(l, env.Forever)

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
 )
 
@@ -46,6 +47,10 @@ type source struct {
 	pullWaits atomic.Bool
 	// unanswered says that its last question in turn got no answer.
 	unanswered atomic.Bool
+	// copier is a second task for the same server, with only awake links: those that have many pages to go.
+	// A copy can take hours, and the repair and the pulls of other routes must not wait for it. It is made on first use.
+	copier   *source
+	isCopier bool
 }
 
 // link is one assignment's interest in one source.
@@ -62,7 +67,7 @@ type link struct {
 	lookedBack bool
 	// diskFull is true while there is no room for the source's entries. The link keeps reading its log, so that deletes
 	// still arrive. It does so from readAhead, while the route's cursor stays before the first entry that was turned away.
-	// Only the source's task touches these three.
+	// Only the task that has the link awake touches these three.
 	diskFull  bool
 	readAhead wire.Cursor
 	// passedOver is set once a pull has done without an entry. The link then reads ahead too, so the route's next
@@ -111,6 +116,27 @@ func (h *Handover) source(id config.ServerID) *source {
 	return s
 }
 
+// leaveToCopier moves a link that is awake to the source's copier, until it sleeps. The caller holds the lock.
+func (h *Handover) leaveToCopier(s *source, l *link) {
+	if s.copier == nil {
+		copier := &source{id: s.id, wake: h.Tasks.NewSignal(), isCopier: true}
+		s.copier = copier
+		h.Tasks.Go(func() { h.follow(copier) })
+	}
+	_, wasAwake := s.awake.Delete(l.assignment.under.Route)
+	assert.That(wasAwake && !s.isCopier, "route %d goes to a copier from a task that does not have it", l.assignment.under.Route)
+	s.copier.begin(l, 0)
+}
+
+// begin gives a link to the source's task. The caller holds the lock.
+func (s *source) begin(l *link, due time.Duration) {
+	s.setDue(l, due)
+	if l.assignment.state == pulling {
+		s.pullWaits.Store(true)
+	}
+	s.wake.Notify()
+}
+
 // firstDue returns when a new assignment first scans a source. The caller holds the lock.
 func (h *Handover) firstDue(a *assignment, s *source) time.Duration {
 	if a.owners.Has(h.self) {
@@ -122,6 +148,9 @@ func (h *Handover) firstDue(a *assignment, s *source) time.Duration {
 // follow scans one source for every route that needs it, a page at a time.
 func (h *Handover) follow(s *source) {
 	var nextRepair, nextWarning time.Duration
+	if s.isCopier {
+		nextRepair = env.Forever
+	}
 	for !h.Tasks.Stopped() {
 		p, nextDue, idle := h.nextPage(s)
 		now := h.Runtime.Elapsed()
@@ -210,5 +239,5 @@ func (h *Handover) nextPage(s *source) (p *page, nextDue time.Duration, idle boo
 	if len(due) > 0 {
 		p = &page{source: s, links: due, request: wire.Scan{Pull: best != other, LookBack: best == newPull}}
 	}
-	return p, nextDue, s.links.Len() == 0
+	return p, nextDue, s.links.Len()+s.awake.Len() == 0
 }

@@ -86,6 +86,9 @@ func (h *Handover) advance(a *assignment, e event) {
 			s := h.source(server)
 			l, _ := s.links.Delete(route)
 			s.awake.Delete(route)
+			if s.copier != nil {
+				s.copier.awake.Delete(route)
+			}
 			h.moveCursor(s, l)
 		}
 		if e == heardEnough {

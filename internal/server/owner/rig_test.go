@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/feed"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/disk"
@@ -31,7 +32,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t, world: world.New(1), disk: disk.NewMem(rand.New(rand.NewPCG(1, 1))), config: &config.Config{}}
 	t.Cleanup(r.world.Close)
 	r.disk.SetSyncTime(time.Millisecond)
-	r.change(config.Delta{Boots: []config.Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}, {Name: "s4"}, {Name: "s5"}}})
+	r.change(config.Delta{Format: format.Newest, Boots: []config.Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}, {Name: "s4"}, {Name: "s5"}}})
 	r.open()
 	r.change(config.Delta{CreateBuckets: []config.NewBucket{{Name: "b", Owners: config.Owners{1, 2, 3}}}})
 	return r

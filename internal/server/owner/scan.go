@@ -6,9 +6,12 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/assert"
+	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
 )
 
@@ -27,6 +30,7 @@ type scan struct {
 	spans   []record.Span
 	reply   wire.ScanReply
 	places  map[record.Key]int // in reply.Digests
+	leftOut bool               // some entry has not changed after its route's cursor
 }
 
 // begin admits every route, and waits once for all their fences.
@@ -89,8 +93,12 @@ func (o *Owner) scan(req *wire.Scan, how access, page int) *wire.Reply {
 	if err := s.readLog(head); err != nil {
 		return Failure(err)
 	}
+	began := o.Runtime.Elapsed()
 	if err := s.readByName(head); err != nil {
 		return Failure(err)
+	}
+	if s.leftOut { // the reader paces itself only by what it is shown
+		env.Sleep(o.Runtime, o.Store.Pacer.Pause(s.urgency, o.Runtime.Elapsed()-began))
 	}
 	for i := range s.reply.Routes {
 		v := &s.reply.Routes[i]
@@ -100,7 +108,8 @@ func (o *Owner) scan(req *wire.Scan, how access, page int) *wire.Reply {
 }
 
 // placeCursors starts each route from its cursor or the look-back span, whichever is earlier.
-// A route whose cursor this log does not continue is read whole, and its log from here on.
+// A route whose cursor this log does not continue is read whole, and its log from here on. So is one whose part of the
+// log has been trimmed, but each row has the place of its last change, so only what the log would have shown is sent.
 func (s *scan) placeCursors(req *wire.Scan, head record.Position) {
 	st := s.owner.Store
 	trimmed, lookBack := st.Trimmed(), head.Seq
@@ -109,15 +118,22 @@ func (s *scan) placeCursors(req *wire.Scan, head record.Position) {
 	}
 	for i, r := range req.Routes {
 		c := r.Cursor
+		continues := st.Continues(c.Log)
+		switch {
 		// A whole read that has yet to begin has no use for the log so far.
-		if st.Continues(c.Log) && c.Log.Seq >= trimmed && (!c.Partial || c.Rest != "") {
+		case continues && c.Log.Seq >= trimmed && (!c.Partial || c.Rest != ""):
 			c.Log.Run = head.Run
 			if !c.Partial { // which would only bring it close to the trimmed end
 				c.Log.Seq = min(c.Log.Seq, lookBack)
 			}
-		} else {
+		case !continues || s.owner.Feed.Current().Format < format.Seven:
 			c = wire.Cursor{Log: head, Partial: true}
+		case c.Partial:
+			c = wire.Cursor{Log: head, Partial: true, After: c.After}
+		default:
+			c = wire.Cursor{Log: head, Partial: true, After: c.Log.Seq}
 		}
+		assert.That(c.After <= head.Seq, "a read leaves out the changes up to %d, in a log that ends at %d", c.After, head.Seq)
 		s.reply.Routes[i].Cursor = c
 	}
 }
@@ -171,14 +187,20 @@ func (s *scan) readBucket(bucket record.BucketID, routes []int, left *budget) er
 		from = min(from, rest(i))
 	}
 	var unread *string // the first name that is left for another page
-	err := s.owner.Store.Digests(record.Key{Bucket: bucket, Name: from}, func(d record.Digest) bool {
+	err := s.owner.Store.Digests(record.Key{Bucket: bucket, Name: from}, func(changed record.Seq, d record.Digest) bool {
 		if left.isSpent() {
 			unread = new(d.Key.Name)
 			return false
 		}
 		left.rows--
 		hash := record.Hash(d.Key.Name)
-		if slices.ContainsFunc(routes, func(i int) bool { return s.spans[i].HasHash(hash) && d.Key.Name >= rest(i) }) {
+		at := slices.IndexFunc(routes, func(i int) bool { return s.spans[i].HasHash(hash) && d.Key.Name >= rest(i) })
+		if at < 0 {
+			return true
+		}
+		if after := s.reply.Routes[routes[at]].Cursor.After; after > 0 && changed <= after {
+			s.leftOut = true
+		} else {
 			s.reply.Digests = append(s.reply.Digests, d) // the log has shown only names before the route's Rest
 			left.keys--
 		}

@@ -52,6 +52,31 @@ func TestAWholeReadOutlastsTheLogAndMissesNoChange(t *testing.T) {
 	}
 }
 
+func TestAReadOfWhatWasMissedOutlastsTheLogAgain(t *testing.T) {
+	r := newRig(t)
+	r.Store.SetEraseDeadline(4 * time.Second)
+	u := r.under("")
+	r.commit(u, "seen", 1)
+	_, cursor := r.scanAll(u, wire.Cursor{})
+	missed := []string{"a", "b", "c", "d", "e"}
+	for _, name := range missed {
+		r.commit(u, name, 1)
+	}
+	for range 2 {
+		for r.Store.Trimmed() <= cursor.Log.Seq {
+			r.commit(u, "z", uint64(r.Store.Head().Seq))
+			r.do(func() { env.Sleep(r.process, time.Second) })
+		}
+		r.do(func() {
+			cursor = r.Scan(&wire.Scan{Routes: []wire.ScanRoute{{Under: u, Cursor: cursor}}}).Scan.Routes[0].Cursor
+		})
+	}
+	names, _ := r.scanAll(u, cursor)
+	if !slices.Contains(names, "e") || slices.Contains(names, "seen") {
+		t.Errorf("the last change was not shown, or an old one was: %q", names)
+	}
+}
+
 // The routes join the read one at a time, so each is at another name.
 func TestTheRoutesOfABucketShareOneReadAndEachSeesItsKeysOnce(t *testing.T) {
 	const files = 200

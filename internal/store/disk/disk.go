@@ -112,6 +112,8 @@ type Txn interface {
 	Delete(key []byte)
 	// DeleteRange deletes the rows in [from, to).
 	DeleteRange(from, to []byte)
+	// DeleteRun deletes some keys, which are in order and have no other row between them, at about the cost of one.
+	DeleteRun(keys [][]byte)
 	// Commit or Abort ends the transaction.
 	Commit() error
 	Abort()

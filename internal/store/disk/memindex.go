@@ -144,6 +144,8 @@ func (t memTxn) DeleteRange(from, to []byte) {
 	})
 }
 
+func (t memTxn) DeleteRun(keys [][]byte) { t.DeleteRange(keys[0], keyAfter(keys[len(keys)-1])) }
+
 func (t memTxn) Commit() error {
 	return t.mount.do(func(m *Mem) error {
 		m.index.current = t.memRows

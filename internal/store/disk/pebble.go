@@ -153,16 +153,27 @@ func (r pebbleRows) Get(key []byte, use func([]byte)) error {
 	return closer.Close()
 }
 
-// GetSorted has each seek go on from the last. A limit just past its key keeps it from stepping through deleted rows.
+// GetSorted seeks with a limit just past each key, which keeps it from stepping through the deleted rows behind that.
+// Pebble begins such a seek afresh in every level unless the last key was absent. So after a key that is present,
+// it first tries the next row. A transaction does not: the deleted rows between two keys would hold up every write.
 func (r pebbleRows) GetSorted(keys [][]byte, use func(int, []byte)) error {
 	it, err := r.reader.NewIter(nil)
 	if err != nil {
 		return classify(err)
 	}
+	_, inTxn := r.reader.(*pebble.Batch)
 	var limit []byte
 	for i := 0; i < len(keys) && err == nil; i++ {
 		limit = append(append(limit[:0], keys[i]...), 0)
-		if it.SeekGEWithLimit(keys[i], limit) != pebble.IterValid || !bytes.Equal(it.Key(), keys[i]) {
+		before := func() bool { return it.Valid() && bytes.Compare(it.Key(), keys[i]) < 0 }
+		steps := !inTxn && before()
+		if steps {
+			it.NextWithLimit(limit)
+		}
+		if !steps || before() {
+			it.SeekGEWithLimit(keys[i], limit)
+		}
+		if !it.Valid() || !bytes.Equal(it.Key(), keys[i]) {
 			err = it.Error() // which the next seek would clear
 			continue
 		}
@@ -203,6 +214,8 @@ func (t *pebbleTxn) Delete(key []byte)     { t.err = errors.Join(t.err, t.batch.
 func (t *pebbleTxn) DeleteRange(from, to []byte) {
 	t.err = errors.Join(t.err, t.batch.DeleteRange(from, to, nil))
 }
+
+func (t *pebbleTxn) DeleteRun(keys [][]byte) { t.DeleteRange(keys[0], keyAfter(keys[len(keys)-1])) }
 
 func (t *pebbleTxn) Commit() error {
 	defer t.Abort()

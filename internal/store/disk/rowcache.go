@@ -30,7 +30,7 @@ type slot struct {
 	mu sync.Mutex
 	// turn grows whenever a write to the slot begins or ends, so that a reader does not fill it with what it read before.
 	turn     uint32
-	writing  bool // it is empty, and stays so until the transaction ends
+	writing  bool // no reader fills it until the transaction ends
 	found    bool
 	keyLen   uint16 // 0 if it is empty
 	valueLen uint16
@@ -67,7 +67,7 @@ func (s *slot) fill(key, value []byte, found bool) {
 
 func (c *rowCache) Get(key []byte, use func([]byte)) error { return c.get(c.Index, key, use) }
 
-// get serves a transaction's reads as well: a row that it has written has an empty slot.
+// get serves a transaction's reads as well: a row that it has written is not in its slot.
 func (c *rowCache) get(from Rows, key []byte, use func([]byte)) error {
 	s := c.slot(key)
 	if s == nil {
@@ -123,6 +123,13 @@ func (t cachedTxn) Delete(key []byte) {
 	t.Txn.Delete(key)
 }
 
+func (t cachedTxn) DeleteRun(keys [][]byte) {
+	for _, key := range keys {
+		t.cache.beginWrite(key, nil, false)
+	}
+	t.Txn.DeleteRun(keys)
+}
+
 func (t cachedTxn) Commit() error {
 	err := t.Txn.Commit()
 	t.cache.endWrites(err == nil)
@@ -134,25 +141,29 @@ func (t cachedTxn) Abort() {
 	t.cache.endWrites(false)
 }
 
+// beginWrite leaves another key's row in the slot, so that copying a route does not push out the rows that requests read.
 func (c *rowCache) beginWrite(key, value []byte, found bool) {
 	s := c.slot(key)
 	if s == nil {
 		return
 	}
 	s.mu.Lock()
-	s.turn, s.writing, s.keyLen = s.turn+1, true, 0
+	s.turn, s.writing = s.turn+1, true
+	if bytes.Equal(s.data[:s.keyLen], key) {
+		s.keyLen = 0
+	}
 	s.mu.Unlock()
 	at := len(c.arena)
 	c.arena = append(append(c.arena, key...), value...)
 	c.written = append(c.written, writtenRow{s, c.arena[at:][:len(key)], c.arena[at+len(key):], found})
 }
 
-// endWrites gives each slot the last row that was written to it.
+// endWrites gives each empty slot the last row that was written to it.
 func (c *rowCache) endWrites(committed bool) {
 	for _, w := range slices.Backward(c.written) {
 		s := w.slot
 		s.mu.Lock()
-		if s.writing && committed {
+		if s.writing && committed && s.keyLen == 0 {
 			s.fill(w.key, w.value, w.found)
 		}
 		s.turn, s.writing = s.turn+1, false

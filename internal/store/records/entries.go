@@ -73,13 +73,19 @@ func (s *Store) Entries(from record.Key, yield func(*record.Entry) bool) error {
 func (t *txn) entry(k record.Key) *entryRow {
 	r := new(entryRow)
 	if !t.absent[k] && t.get(entries.key(k), r) && t.view.hides(k, r.Seq) {
-		if t.view.bucketDeleted(k.Bucket) {
-			t.noteDisplaced(k, &r.Record, &record.Record{})
-		}
-		t.replace(k, r, &entryRow{}, t.s.state.Head)
+		t.delete(entries.key(k))
+		t.dropped(k, r)
 		*r = entryRow{}
 	}
 	return r
+}
+
+// dropped accounts for the deletion of a row that a range delete hides.
+func (t *txn) dropped(k record.Key, r *entryRow) {
+	if t.view.bucketDeleted(k.Bucket) {
+		t.noteDisplaced(k, &r.Record, &record.Record{})
+	}
+	t.replaced(k, r, &entryRow{}, t.s.state.Head)
 }
 
 func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq, floor record.WindowNum) {
@@ -107,8 +113,7 @@ func (t *txn) merge(old *entryRow, e *record.Entry, body place, seq record.Seq, 
 	t.replace(e.Key, old, &next, seq)
 }
 
-// replace is the only writer of entry rows. It keeps up everything that is derived from them.
-// now is the seq from which a key lacks its body.
+// replace writes an entry row. now is the seq from which a key lacks its body.
 func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	delete(t.absent, k)
 	if next.isZero() {
@@ -116,6 +121,11 @@ func (t *txn) replace(k record.Key, old, next *entryRow, now record.Seq) {
 	} else {
 		t.put(entries.key(k), next)
 	}
+	t.replaced(k, old, next, now)
+}
+
+// replaced follows every change of an entry row. It keeps up everything that is derived from them.
+func (t *txn) replaced(k record.Key, old, next *entryRow, now record.Seq) {
 	if next.isZero() || !old.Record.Ballot.IsZero() && old.Record.Ballot != next.Record.Ballot {
 		t.s.noteDrop()
 	}

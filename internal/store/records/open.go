@@ -250,5 +250,5 @@ func (s *Store) decodeFrame(id laneID, f seglog.Frame) (*write, error) {
 	return w, err
 }
 
-// isCached picks the rows of files, which are never deleted by range.
+// isCached picks the rows of files, which DeleteRange never meets.
 func isCached(key []byte) bool { return table(key[0]) == entries || table(key[0]) == missingRows }

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -9,8 +10,12 @@ import (
 	"baton.example/baton/internal/sys/pace"
 )
 
-// rangeDeletePause leaves the apply lock to the foreground between two pages of a range delete.
-const rangeDeletePause = time.Millisecond
+const (
+	// rangeDeletePause leaves the apply lock to the foreground between two pages of a range delete.
+	rangeDeletePause = time.Millisecond
+	// runsPerPage makes such a page 256 rows in production, which hold the lock for about 0.3 ms.
+	runsPerPage = 16
+)
 
 func (v *view) addRangeDelete(added rangeDelete) {
 	list, _ := v.rangeDeletes.Get(added.Span.Bucket)
@@ -48,29 +53,57 @@ func (s *Store) runRangeDeletes() {
 func (s *Store) carryOut(list []rangeDelete) {
 	bucket := list[0].Span.Bucket
 	for from := entries.number(uint64(bucket)); from != nil; {
-		v, began := s.view.Load(), s.rt.Elapsed()
-		var hidden []record.Key
-		var err error
-		from, err = scanPage(s.index, from, entries.bucketEnd(bucket), func(key []byte, r *entryRow) {
-			if k, _ := parseKey(key); v.hides(k, r.Seq) {
-				hidden = append(hidden, k)
+		began := s.rt.Elapsed()
+		// This finds the page's end, and brings it into memory so that commits do not wait for the disk under the lock.
+		var next []byte
+		left, to := runsPerPage*s.tuning.shortestRun(), entries.bucketEnd(bucket)
+		if s.checked(s.index.Range(from, to)(func(key, _ []byte) bool {
+			if left--; left < 0 {
+				next = bytes.Clone(key)
+				to = next
 			}
-		})
-		if s.checked(err) != nil {
+			return next == nil
+		})) != nil {
 			return
 		}
-		err = s.update(func(t *txn) {
-			for _, k := range hidden {
-				t.entry(k) // deletes it, if it is still hidden
-			}
-			if from == nil {
+		err := s.update(func(t *txn) {
+			t.deleteHidden(from, to)
+			if next == nil {
 				t.removeRangeDeletes(list)
 			}
 		})
 		if err != nil || !s.background.Sleep(rangeDeletePause+s.Pacer.Pause(pace.Chore, s.rt.Elapsed()-began)) {
 			return
 		}
+		from = next
 	}
+}
+
+// deleteHidden deletes the entry rows in [from, to) that range deletes hide. Neighbours go as one range of the index,
+// which spares its compactions a marker for each.
+func (t *txn) deleteHidden(from, to []byte) {
+	var run [][]byte
+	endRun := func() {
+		if len(run) >= t.s.tuning.shortestRun() {
+			t.rows.DeleteRun(run)
+			t.s.addUnflushed(unflushed{rows: int64(len(run))})
+		} else {
+			for _, key := range run {
+				t.delete(key)
+			}
+		}
+		run = run[:0]
+	}
+	t.check(scanRows(t.rows.Range(from, to), func(key []byte, r *entryRow) bool {
+		if k, _ := parseKey(key); t.view.hides(k, r.Seq) {
+			run = append(run, bytes.Clone(key))
+			t.dropped(k, r)
+		} else {
+			endRun()
+		}
+		return true
+	}))
+	endRun()
 }
 
 // removeRangeDeletes removes the oldest range deletes of a bucket.

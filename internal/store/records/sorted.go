@@ -89,11 +89,11 @@ func (s *Store) GetEach(keys []record.Key, yield func(record.Entry, error) bool)
 	})
 }
 
-// Digests is Entries for a caller that needs only the ballots.
-func (s *Store) Digests(from record.Key, yield func(record.Digest) bool) error {
+// Digests is Entries for a caller that needs only the ballots, and the place in the log of each entry's last change.
+func (s *Store) Digests(from record.Key, yield func(record.Seq, record.Digest) bool) error {
 	_, err := scan(s, entries.key(from), entries.bucketEnd(from.Bucket), func(v *view, key []byte, r *digestRow) bool {
 		k, _ := parseKey(key)
-		return v.hides(k, r.Seq) || yield(r.digest(k))
+		return v.hides(k, r.Seq) || yield(r.Seq, r.digest(k))
 	})
 	return err
 }
