@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -156,7 +155,7 @@ func TestARouteSplitsByWhatItsOwnersCanCarry(t *testing.T) {
 		{24, 2000, 50_000, 60, 1}, // large servers
 		{24, 2000, 4000, 60, 4},
 		{24, 2000, 4000, 4, 1}, // a burst
-		{24, 2000, 3000, 2, 3},
+		{24, 2000, 3000, 2, 4},
 		{24, 2000, 2100, 19, 8}, // one pause for all three halvings
 		{24, 150, 160, 60, 1},   // something else keeps them busy
 		{3, 2000, 2100, 60, 1},
@@ -181,6 +180,35 @@ func TestARouteSplitsByWhatItsOwnersCanCarry(t *testing.T) {
 	}
 }
 
+// largestShare returns the most that one server has of the routes' last windows, in which a lender counts for its stand-in.
+func largestShare(c *cluster) (largest float64) {
+	shares := map[config.ServerID]float64{}
+	for _, part := range c.routes() {
+		owners := part.Last().Owners
+		if part.Last().Loan {
+			owners = part.Home()
+		}
+		for _, owner := range owners {
+			shares[owner] += part.Span.Share()
+			largest = max(largest, shares[owner])
+		}
+	}
+	return largest
+}
+
+// The reading calls for eighths, and no window completes.
+func TestARouteThatSwampsItsOwnersSwampsNoOthersAsItSpreads(t *testing.T) {
+	withCluster(t, 24, Options{}, func(c *cluster) {
+		c.create(1)
+		r := c.routes()[0]
+		id := r.Last().Owners[0]
+		loads := []wire.RouteLoad{{Route: r.ID, Ops: 2000, Strain: 1}}
+		c.call(&wire.Request{From: wire.Sender{Server: id, Boot: c.config().Server(id).Boot}, Report: &wire.Report{Loads: loads}})
+		time.Sleep(4 * time.Second)
+		equal(c, "the largest share of any server after the first step", largestShare(c), 0.125)
+	})
+}
+
 func TestARouteThatSwampsItsOwnersMovesThoughTheySeemDown(t *testing.T) {
 	withCluster(t, 12, Options{}, func(c *cluster) {
 		c.create(1)
@@ -192,13 +220,7 @@ func TestARouteThatSwampsItsOwnersMovesThoughTheySeemDown(t *testing.T) {
 		loads := []wire.RouteLoad{{Route: r.ID, Ops: 1000, Strain: 0.9}}
 		c.call(&wire.Request{From: wire.Sender{Server: id, Boot: c.config().Server(id).Boot}, Report: &wire.Report{Loads: loads}})
 		time.Sleep(3 * time.Second)
-		var left float64
-		for _, half := range c.routes() {
-			if slices.ContainsFunc(r.Last().Owners[:], half.Last().Owners.Has) {
-				left += half.Span.Share()
-			}
-		}
-		equal(c, "the share that has no window with other owners", left, 0.125)
+		equal(c, "the largest share of any server, which is the even one", largestShare(c), 0.25)
 	})
 }
 

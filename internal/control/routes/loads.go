@@ -34,6 +34,9 @@ type Load struct {
 	Strain float64
 }
 
+// over returns the load of one of n equal parts.
+func (l Load) over(n float64) Load { return Load{l.Records / n, l.Bytes / n, l.Ops / n, l.Strain / n} }
+
 // reading is the last load that one server reported for a route.
 type reading struct {
 	server config.ServerID
@@ -127,20 +130,15 @@ func (l *loads) due(now time.Duration) []config.RouteID {
 	return due.Sorted()
 }
 
-// forget drops a route that has gone. If it was split, its halves share its readings until they have their own.
-// Those that would still strain an owner split again at once, since its requests may be failing.
-func (l *loads) forget(c *config.Config, id config.RouteID, halves []*config.Route) {
+// forget drops a route that has gone. If it was split, its parts share its readings until they have their own.
+func (l *loads) forget(old *config.Route, parts []*config.Route) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, half := range halves {
-		for _, r := range l.readings[id] {
-			l.readings[half.ID] = append(l.readings[half.ID], reading{r.server, Load{Records: r.Records / 2, Bytes: r.Bytes / 2, Ops: r.Ops / 2, Strain: r.Strain / 2}})
-		}
-		at, listed := l.outgrown[id]
-		if load := l.combine(half); listed && isStraining(c, load) && hasOutgrown(c, half, load) {
-			l.outgrown[half.ID] = at
+	for _, part := range parts {
+		for _, r := range l.readings[old.ID] {
+			l.readings[part.ID] = append(l.readings[part.ID], reading{r.server, r.over(old.Span.Share() / part.Span.Share())})
 		}
 	}
-	delete(l.readings, id)
-	delete(l.outgrown, id)
+	delete(l.readings, old.ID)
+	delete(l.outgrown, old.ID)
 }

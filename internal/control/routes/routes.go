@@ -67,7 +67,7 @@ func (t *Tracker) Observe(before, next *config.Config, changed []config.RouteID)
 			t.byClock.remove(id)
 			t.byElapsed.remove(id)
 			if old != nil {
-				t.loads.forget(next, id, next.RoutesIn(old.Span))
+				t.loads.forget(old, next.RoutesIn(old.Span))
 			}
 			continue
 		}

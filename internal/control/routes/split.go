@@ -69,19 +69,22 @@ func (d *Draft) splitOutgrown() {
 // swampsOwners reports whether a route's owners may only seem down because of its traffic.
 func (d *Draft) swampsOwners(r *config.Route) bool { return d.tracker.loads.of(r).Strain > hotStrain/2 }
 
-// halve splits those of the routes that are wide enough, plans to spread the upper halves, and notes both in the plan.
-// It must make the draft's only splits, as it foretells the halves' ids.
+// halve splits those of the routes that are wide enough, plans to spread all but the first part of each, and notes both
+// in the plan. It must make the draft's only splits, as it foretells the parts' ids.
 func (d *Draft) halve(plan *config.Plan, routes []*config.Route) {
 	plan.Splits, plan.Routes, plan.Bytes = 0, 0, 0
-	layout, last, start := d.routeLayout(), d.Config.LastRoute, d.Now+config.Time(core.FixAhead)
+	layout, start := d.routeLayout(), d.Now+config.Time(core.FixAhead)
 	shares := map[*config.Bucket][]float64{}
 	for _, r := range routes {
 		if !r.CanSplit() {
 			continue
 		}
-		d.Delta.Split, d.Claimed[r.ID] = append(d.Delta.Split, r.ID), struct{}{}
-		_, upper := r.Halves(last, d.Config.Version+1)
-		last, plan.Splits = upper.ID, plan.Splits+1
+		var load Load // an operator's split makes halves, whatever the load
+		if plan.Kind != config.Split {
+			load = d.tracker.loads.of(r)
+		}
+		parts := d.split(r, load)
+		d.Claimed[r.ID], plan.Splits = struct{}{}, plan.Splits+1
 		if r.HandBack().Loan || len(r.Planned) >= maxPlanned {
 			continue
 		}
@@ -89,17 +92,30 @@ func (d *Draft) halve(plan *config.Plan, routes []*config.Route) {
 		if shares[b] == nil {
 			shares[b] = d.sharesOf(b, start)
 		}
-		p := d.routeItem(r, start)
-		p.Route, p.Bytes, p.Ops = upper, p.Bytes/2, p.Ops/2
-		p.Need.Bytes /= 2
-		h := config.Handover{Span: upper.Span, From: p.Owners}
-		layout.Spread(p, shares[b])
-		h.To = place.KeepSlots(h.From, p.Owners)
-		if h.To != h.From {
-			note(plan, h, p.Bytes)
-			d.schedule(upper, &config.Plan{ID: plan.ID, Start: start}, h)
+		for _, part := range parts[1:] {
+			p, n := d.routeItem(r, start), float64(len(parts))
+			p.Route, p.Bytes, p.Ops = part, p.Bytes/n, p.Ops/n
+			p.Need.Bytes /= n
+			h := config.Handover{Span: part.Span, From: p.Owners}
+			layout.Spread(p, shares[b])
+			h.To = place.KeepSlots(h.From, p.Owners)
+			if h.To != h.From {
+				note(plan, h, p.Bytes)
+				d.schedule(part, &config.Plan{ID: plan.ID, Start: start}, h)
+			}
 		}
 	}
+}
+
+// split halves a route, and the halves again while they would strain their owners. It returns the parts, which are equal.
+// A half that moved whole would swamp its new owners, and could not split until they had completed its window.
+func (d *Draft) split(r *config.Route, load Load) []*config.Route {
+	lower, upper := r.Halves(d.Config.LastRoute+2*config.RouteID(len(d.Delta.Split)), d.Config.Version+1)
+	d.Delta.Split = append(d.Delta.Split, r.ID)
+	if half := load.over(2); isStraining(d.Config, half) && hasOutgrown(d.Config, lower, half) {
+		return append(d.split(lower, half), d.split(upper, half)...)
+	}
+	return []*config.Route{lower, upper}
 }
 
 // sharesOf returns, by server id, the part of a bucket's hashes that each will own at a time to come.
