@@ -15,7 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const leastMemTableBytes = 2 << 20
+const (
+	leastMemTableBytes, mostMemTableBytes = 2 << 20, 16 << 20
+	// filteredCaches is how many times its cache an index can be while its Bloom filters, at up to 2%, fit in half of that.
+	filteredCaches = 25
+)
 
 type pebbleIndex struct {
 	db      *pebble.DB
@@ -25,6 +29,8 @@ type pebbleIndex struct {
 	log     *slog.Logger
 	// manifest is the number of the manifest that a restart would read.
 	manifest *atomic.Uint64
+	// readsFilters says that Get asks the Bloom filters of the bottom level too.
+	readsFilters atomic.Bool
 	// open is read-locked by every call in progress, and locked for good by Close: Pebble panics on use after that.
 	open sync.RWMutex
 }
@@ -48,7 +54,7 @@ func OpenPebble(files vfs.FS, dir string, cacheBytes int64, log *slog.Logger, fa
 		DisableWAL:          true,
 		FormatMajorVersion:  pebble.FormatValueSeparation, // pinned, so that a library upgrade changes nothing on disk
 		CacheSize:           cacheBytes,
-		MemTableSize:        uint64(max(cacheBytes/16, leastMemTableBytes)),
+		MemTableSize:        uint64(min(max(cacheBytes/16, leastMemTableBytes), mostMemTableBytes)),
 		MaxManifestFileSize: 1, // a new one as soon as Pebble finds it worth the cost, which Purge relies on
 		// A stalled write stalls fences too, so let a burst pile up instead.
 		MemTableStopWritesThreshold: 4,
@@ -90,7 +96,28 @@ func (p *pebbleIndex) whileOpen(f func() error) error {
 }
 
 func (p *pebbleIndex) Get(key []byte, use func([]byte)) error {
-	return p.whileOpen(func() error { return pebbleRows{p.db}.Get(key, use) })
+	return p.whileOpen(func() error {
+		if !p.readsFilters.Load() {
+			return pebbleRows{p.db}.Get(key, use)
+		}
+		it, err := p.db.NewIter(&pebble.IterOptions{UseL6Filters: true}) // DB.Get has no such option
+		if err != nil {
+			return classify(err)
+		}
+		if it.SeekPrefixGE(key) {
+			if value, err := it.ValueAndErr(); err == nil { // Close reports it
+				use(value)
+			}
+		}
+		return classify(it.Close())
+	})
+}
+
+// weighFilters decides on the bottom level's filters, which spare an absent key a read from the disk. They gain nothing
+// while the cache holds every block, and each is far larger than a block, so they cost more once it cannot hold them all.
+func (p *pebbleIndex) weighFilters() {
+	size, cache := p.Size(), p.options.CacheSize
+	p.readsFilters.Store(cache < size && size < filteredCaches*cache)
 }
 
 func (p *pebbleIndex) GetSorted(keys [][]byte, use func(int, []byte)) error {
@@ -116,6 +143,7 @@ func (p *pebbleIndex) Accept() {
 
 func (p *pebbleIndex) Flush() error {
 	p.Accept()
+	defer p.weighFilters()
 	return p.whileOpen(p.db.Flush)
 }
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	// Ample is the limit from which every cache and buffer has its full size. Below it they shrink in proportion.
-	// Above it only the cache of files grows.
+	// Above it only the caches of files and of the indexes grow.
 	Ample = 8 << 30
 	// Least is the limit below which nothing shrinks further.
 	Least = 128 << 20
@@ -76,7 +76,7 @@ func PlanFor(limit int64) Plan {
 	return Plan{
 		ChunkCache:         limit / 8,
 		SpareCache:         spare / 3,
-		IndexCache:         max(limit/32, 8<<20),
+		IndexCache:         max(limit/32, 8<<20) + spare/32,
 		RowCache:           limit / 128,
 		LaneQueue:          max(limit/128, 8<<20),
 		Bodies:             limit / 16,
@@ -84,7 +84,7 @@ func PlanFor(limit int64) Plan {
 		PeerCalls:          max(limit/16, 32<<20),
 		PieceQueue:         max(limit/64, 8<<20),
 		Repair:             max(limit/128, 4<<20),
-		PieceIndexCache:    max(limit/64, 8<<20),
+		PieceIndexCache:    max(limit/64, 8<<20) + spare/64,
 		IdleBuffers:        max(limit/256, 8<<20),
 		GatewayBodies:      limit / 8,
 		GatewayConnections: min(limit/(256<<10), 8192),
