@@ -22,7 +22,7 @@
 // rest. So a restart's time follows the recent writes, and not the number of files.
 //
 // The change log keeps an hour of changes, and no more than there are files, or 262,144. A peer that is further behind
-// scans the route instead. The store remembers its last 16,384 starts, which tells a restarted disk from an old copy of
+// is shown the rows that have changed since. The store remembers its last 16,384 starts, which tells a restarted disk from an old copy of
 // it.
 //
 // Compaction runs while the segments hold over 1.32 times their live bytes, or the disk is nearly full. It picks the
