@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -18,7 +20,7 @@ const manyPages = 120
 // withManyPages starts a cluster whose first bucket, "large", takes so many pages to read, and whose logs are soon trimmed.
 func withManyPages(t *testing.T, level format.Level, servers int, others ...string) *script {
 	s := &script{t: t, sim: newSim(newWorld(t, 1), profile{servers: servers, zones: 7, controls: 1, syncTime: ms, scanPage: 1,
-		settings: config.Settings{LookBack: time.Second, RenewEvery: time.Hour, Grace: 2 * time.Second, ReplaceAfter: time.Hour},
+		settings: config.Settings{LookBack: time.Second, RenewEvery: time.Hour, Grace: 2 * time.Second, ReplaceAfter: time.Hour, SplitOps: 5000},
 		tuning:   records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10, Retention: 2 * time.Second, Checkpoint: time.Second}})}
 	s.startControlPlane()
 	if level < format.Newest {
@@ -114,5 +116,40 @@ func TestAnOwnerThatOutlastsTheLogIsShownOnlyWhatItMissed(t *testing.T) {
 				t.Errorf("the owner was shown %d keys, want %d", len(shown), want)
 			}
 		})
+	}
+}
+
+// The simulator has no cores, so the script puts the strain into one report. The parts are made by one change of the config.
+func TestARouteThatSplitsManyWaysAtOnceKeepsEveryFile(t *testing.T) {
+	s := withManyPages(t, format.Newest, 12)
+	route := s.chain()
+	s.net.Meddle = func(p *world.Packet) {
+		if r := p.Request.Report; r != nil && p.Reply == nil && p.Request.From.Server == route.Last().Owners[0] {
+			r.Loads = []wire.RouteLoad{{Route: route.ID, Ops: 2000, Strain: 1}}
+		}
+	}
+	s.until("the split", func() bool { return s.chain() == nil })
+	if parts := len(s.config.RoutesIn(route.Span)); parts != 8 {
+		t.Fatalf("the route has %d parts", parts)
+	}
+	readAll := func() {
+		for i := range manyPages {
+			s.do(t, s.nodes[i%len(s.nodes)], getOf("large", fmt.Sprint(i)))
+		}
+	}
+	readAll()
+	s.until("the moves", func() bool {
+		return !slices.ContainsFunc(s.config.RoutesIn(route.Span), func(r *config.Route) bool { return len(r.Planned)+len(r.Windows) > 1 })
+	})
+	readAll()
+	s.wait(aWhile)
+	var held int64
+	for _, n := range s.nodes {
+		s.until("erasing", func() bool { return !n.store.Erasing(route.Span.Bucket) })
+		files, _ := n.store.Size(route.Span.Bucket)
+		held += files
+	}
+	if held != config.Copies*manyPages {
+		t.Errorf("the servers hold %d records of %d files", held, manyPages)
 	}
 }

@@ -58,7 +58,8 @@ func (s *Store) carryOut(list []rangeDelete) {
 		var next []byte
 		left, to := runsPerPage*s.tuning.shortestRun(), entries.bucketEnd(bucket)
 		if s.checked(s.index.Range(from, to)(func(key, _ []byte) bool {
-			if left--; left < 0 {
+			left--
+			if left < 0 {
 				next = bytes.Clone(key)
 				to = next
 			}
