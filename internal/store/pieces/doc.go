@@ -19,7 +19,7 @@
 // Each batch of changes adds a one-page frame to the log. Log and pieces share a file, so one sync covers both. A start
 // replays the frames since the index's last flush, and checks the pieces of the last one, which a power loss may have
 // torn. A filter of the latest arrivals proves most pieces new, so a put needs no lookup. The drop of a piece that is
-// not held needs no frame.
+// not held needs no frame. While uploads keep coming, a few shards and drops wait up to 50 ms to share the next one's sync.
 //
 // A piece takes whole pages of 4 KiB, in one extent or two. Padding can exceed 15% below 27 KiB. A dropped piece's extents
 // are reused once the drop is durable and its readers have gone. The index has a bitmap of the used pages. Memory keeps

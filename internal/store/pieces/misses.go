@@ -59,5 +59,5 @@ func (v *volume) pathFor(r reading, row pieceRow) path {
 func (v *volume) hasPuts() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.queue.bytes > 0
+	return v.queue.bytes > 0 && v.rt.Elapsed() >= v.lingering.until
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"baton.example/baton/internal/proto/record"
 )
@@ -46,4 +47,55 @@ func TestADropThatSharesAFrameWithItsPutTakesEffect(t *testing.T) {
 		return errors.Join(r.Drop(p.ID).Wait(), stored.Wait())
 	})
 	r.getFails(ErrNotFound, p)
+}
+
+func TestShardsAndDropsShareTheSyncOfTheNextUpload(t *testing.T) {
+	r, n := started(t, 1), uint64(0)
+	next := func(size int, shard bool) Piece {
+		n++
+		p := piece(1, n, size)
+		p.FreesMore = shard
+		return p
+	}
+	// queue returns after a time, with the number of commits until then.
+	queue := func(wait time.Duration, all ...Piece) uint64 {
+		before := r.volumes[0].state.Applied
+		r.must(func() error {
+			for _, p := range all {
+				r.queuePut(p)
+			}
+			return nil
+		})
+		r.world.Run(wait)
+		return r.volumes[0].state.Applied - before
+	}
+	const moment = longestLinger / 2
+	old, shard := next(9, false), next(9, true)
+	r.put(old)
+	var dropped *Ticket
+	r.must(func() error { dropped = r.Drop(old.ID); return nil })
+	if queue(moment, shard) != 0 || dropped.done.IsOpen() {
+		t.Error("a shard and a drop have not waited for an upload")
+	}
+	if commits := queue(moment/2, next(9, false)); commits != 1 || !dropped.done.IsOpen() {
+		t.Errorf("with the upload they took %d commits", commits)
+	}
+	r.holds(shard)
+	if queue(longestLinger+moment, next(9, true)) != 1 {
+		t.Error("a shard still waits for an upload that has not come")
+	}
+	if queue(moment, next(lingeringBytes+1, true)) == 0 {
+		t.Error("a large shard waits")
+	}
+	var many []Piece
+	for range lingeringChanges + 1 {
+		many = append(many, next(9, true))
+	}
+	if queue(moment, many...) == 0 {
+		t.Error("many shards wait")
+	}
+	r.world.Run(busyFor)
+	if queue(moment, next(9, true)) != 1 {
+		t.Error("a shard waits on a disk that takes no uploads")
+	}
 }

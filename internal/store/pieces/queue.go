@@ -108,7 +108,7 @@ func (v *volume) enqueue(c *change) {
 	c.queued = v.rt.Elapsed()
 	v.queue.changes = append(v.queue.changes, c)
 	v.queue.count(c, 1)
-	v.wakeWriter.Notify()
+	v.schedule(c)
 }
 
 // refusal lets in the other kinds of op whatever the queue holds. Their number is bounded by that of groups, readers and tasks.

@@ -62,6 +62,8 @@ type volume struct {
 	queue   queue
 	space   space
 	calls   calls
+
+	lingering lingering
 	// damaged counts the pieces that were found damaged or cut off in this run, and scrubbed the bytes that the scrubber has read.
 	damaged, scrubbed int64
 	// plain is set once the folder is known to have no key.

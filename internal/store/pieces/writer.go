@@ -9,11 +9,7 @@ import (
 
 // runWriter writes the bytes of queued pieces, while the committer syncs those before them.
 func (v *volume) runWriter() error {
-	var batch []*change
-	for v.await(v.wakeWriter, func() bool {
-		batch = v.queue.changes[v.queue.written:]
-		return len(batch) > 0
-	}) {
+	for batch := v.awaitUnwritten(); batch != nil; batch = v.awaitUnwritten() {
 		if err := v.measure(); err != nil {
 			return err
 		}
