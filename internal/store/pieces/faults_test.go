@@ -262,6 +262,30 @@ func TestTheScrubberIsPacedAndGoesOnAfterARestart(t *testing.T) {
 	}
 }
 
+func TestBesideUploadsAPassOfTheScrubberTakesItsWholePeriod(t *testing.T) {
+	const count, period = 200, 100 * time.Second
+	r := started(t, 1, func(r *rig) { r.tuning.Scrub = period })
+	for n := range uint64(count) {
+		r.put(piece(1, n, 10))
+	}
+	read := func() int64 { return r.Disks()[0].Scrubbed / 10 }
+	var began time.Duration
+	for read() < count/2 {
+		r.put(piece(1, 0, 10))
+		r.world.Run(busyFor / 2)
+		if read() == 0 {
+			began = r.world.Elapsed()
+		}
+	}
+	if took := r.world.Elapsed() - began; took < period*4/10 || took > period*6/10 {
+		t.Errorf("half of a pass took %v", took)
+	}
+	r.world.Run(3 * busyFor)
+	if read() != count {
+		t.Errorf("once the uploads had ended, it came to %d pieces", read())
+	}
+}
+
 func TestTheLogWaitsForASlowIndex(t *testing.T) {
 	r := started(t, 1)
 	r.withFaults().flushTime = time.Second

@@ -36,7 +36,10 @@ func (v *volume) runScrubber() error {
 // scrubPage reports whether the pass goes on.
 func (v *volume) scrubPage() (bool, error) {
 	v.mu.Lock()
-	from := v.state.Scrubbed
+	from, held := v.state.Scrubbed, int64(1)
+	for _, g := range v.groups {
+		held += g.Pieces
+	}
 	v.mu.Unlock()
 	var ids []record.BlobID
 	var next []byte
@@ -59,8 +62,14 @@ func (v *volume) scrubPage() (bool, error) {
 		if err != nil && !isGone(err) && v.failure() == nil {
 			v.log.Warn("the scrubber cannot read", "error", err)
 		}
-		v.locked(func() { v.scrubbed += int64(p.Data.Len()) })
-		if !v.tasks.Sleep(time.Duration(p.Data.Len()+scrubReadCost) * time.Second / scrubRate) {
+		pause := time.Duration(p.Data.Len()+scrubReadCost) * time.Second / scrubRate
+		v.locked(func() {
+			v.scrubbed += int64(p.Data.Len())
+			if v.isBusy() { // a disk with few pieces has time to spare, and need not read them all beside the uploads
+				pause = max(pause, min(v.tuning.Scrub/time.Duration(held), tick))
+			}
+		})
+		if !v.tasks.Sleep(pause) {
 			return false, nil
 		}
 	}
