@@ -14,6 +14,8 @@ const (
 	// scrubReadCost is what a read counts for beyond its bytes, which limits small ones to 250 a second.
 	scrubReadCost = 64 << 10
 	scrubDelay    = time.Minute
+	// scrubNap is the least that it sleeps at a time, since waking costs about as much as reading a shard.
+	scrubNap = 50 * time.Millisecond
 )
 
 // runScrubber reads every piece, slowly, so that rot is found while others still have good copies.
@@ -56,22 +58,29 @@ func (v *volume) scrubPage() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	for _, id := range ids {
-		p, err := v.get(id)
+	var pause time.Duration
+	for i, id := range ids {
+		c, err := serveInPlace(v, func() (content, error) { return v.read(allOf(id)) })
+		p := c.piece()
 		p.Data.Release()
 		if err != nil && !isGone(err) && v.failure() == nil {
 			v.log.Warn("the scrubber cannot read", "error", err)
 		}
-		pause := time.Duration(p.Data.Len()+scrubReadCost) * time.Second / scrubRate
+		share := time.Duration(p.Data.Len()+scrubReadCost) * time.Second / scrubRate
 		v.locked(func() {
 			v.scrubbed += int64(p.Data.Len())
 			if v.isBusy() { // a disk with few pieces has time to spare, and need not read them all beside the uploads
-				pause = max(pause, min(v.tuning.Scrub/time.Duration(held), tick))
+				share = max(share, min(v.tuning.Scrub/time.Duration(held), tick))
 			}
 		})
+		pause += share
+		if pause < scrubNap && i < len(ids)-1 {
+			continue
+		}
 		if !v.tasks.Sleep(pause) {
 			return false, nil
 		}
+		pause = 0
 	}
 	if len(from) == 0 && next == nil {
 		return false, nil
