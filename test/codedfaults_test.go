@@ -35,7 +35,7 @@ func TestOneFaultWhileCoding(t *testing.T) {
 func whileCoding(t *testing.T, codeAfter string, run func(start func(*testing.T, local.Options) *cluster)) {
 	var c *cluster
 	run(func(t *testing.T, o local.Options) *cluster {
-		o.Settings = append(o.Settings, "code=auto", codeAfter)
+		o.Settings = append(o.Settings, "code=auto", "code-above=16KiB", codeAfter)
 		c = startCluster(t, o)
 		return c
 	})

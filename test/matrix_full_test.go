@@ -19,7 +19,7 @@ func TestHandoversAndACrashOnARaceBuildWithTheCache(t *testing.T) {
 	options.Servers, options.Adjust = 6, func(p *local.Process) {
 		p.Command = append([]string{"env", "-u", "BATON_CACHE", "GORACE=halt_on_error=1", raced}, p.Command[1:]...)
 	}
-	options.Settings = append(options.Settings, "code=auto", "code-after=1s")
+	options.Settings = append(options.Settings, "code=auto", "code-above=16KiB", "code-after=1s")
 	c := startCluster(t, options)
 	l := c.startLoad()
 	stopMoving := c.keepMoving(l.bench.Buckets())

@@ -5,6 +5,7 @@ import (
 
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/store/records"
 )
 
@@ -69,6 +70,7 @@ type profile struct {
 const (
 	pCached = 0.5
 	pCoded  = 0.08
+	pKept   = 0.1 // small blobs keep their copies
 	// cacheBytes is more than any run reads, since what a full cache evicts is not decided by the seed.
 	cacheBytes = 1 << 30
 )
@@ -90,6 +92,9 @@ func (p profile) varied(w *world.World) profile {
 	if w.Seed >= versionedSeeds {
 		p.settings.LifecycleDay = world.Pick(apart, 0, 0, 2*time.Minute)
 	}
+	if apart.Chance(pKept) {
+		p.settings.CodeAbove = record.InlineLimit + 50 // about half of the blobs
+	}
 	return p
 }
 
@@ -106,6 +111,7 @@ func drawPlainProfile(w *world.World) profile {
 		settings: config.Settings{
 			LookBack: span(0, 0, 0, 200*ms, 5*time.Second), RenewEvery: span(300*ms, time.Second, 3*time.Second),
 			Grace: span(0, 0, 0, 0, 1500*ms), ReplaceAfter: span(time.Second, time.Hour, time.Hour), ReplaceRoutes: world.Pick[int64](w, 1, 256),
+			CodeAbove: 1,
 		},
 		tuning: records.Tuning{
 			SegmentSize: world.Pick[int64](w, 8<<10, 16<<10, 64<<10), Reserve: 256 << 10,

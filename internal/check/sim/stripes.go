@@ -34,7 +34,7 @@ func (s *sim) weakStripe(c copies) (problem string) {
 
 // isCodable reports whether a blob must be coded in the end.
 func (s *sim) isCodable(g *config.Group, b record.Blob) bool {
-	return s.config.Codes(g) && s.codecs.For(g.Code).Gains(int(b.Size))
+	return s.config.Codes(g) && s.codecs.For(g.Code).Gains(int(b.Size)) && !s.config.Settings.KeepsCopies(b.Size)
 }
 
 // wholeStripe returns nil if each holder reads the right shard of a blob that starts at an offset in a put's content.

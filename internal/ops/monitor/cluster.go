@@ -63,7 +63,7 @@ func (status clusterCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("baton_cluster_file_bytes", "The size of all blobs and records.")(float64(s.Storage.FileBytes))
 	gauge("baton_cluster_coded_bytes", "The size of the blobs that are coded.")(float64(s.Storage.CodedBytes))
 	gauge("baton_cluster_stored_bytes", "The size of all their copies and shards.")(float64(s.Storage.StoredBytes))
-	gauge("baton_cluster_coding_backlog_bytes", "About how much is older than code-after and still in copies.")(float64(s.Storage.BacklogBytes))
+	gauge("baton_cluster_coding_backlog_bytes", "About how much is due for coding and still in copies.")(float64(s.Storage.BacklogBytes))
 	gauge("baton_cluster_coding_overdue_seconds", "For how long the oldest of that has been due, in the groups that have the servers to code.")(s.Storage.Overdue.Seconds())
 	gauge("baton_cluster_failures_tolerated", "How many more servers may fail without the loss of a file, or -1 while one cannot be read.")(float64(s.Storage.FailuresTolerated))
 	gauge("baton_cluster_repair_left_bytes", "What holders have yet to fetch or rebuild.")(float64(s.Storage.Repair.BytesLeft))

@@ -33,7 +33,7 @@ func (m *Monitor) WatchPieces(totals func() Pieces, disks func() []wire.DiskStat
 		send(counter, "baton_repair_rebuilt_shards_total", "The shards that it has computed, for itself or for others.",
 			t.RebuiltShards, nil)
 		send(gauge, "baton_shards_bytes", "The part of baton_pieces_bytes that is in shards.", t.ShardBytes, nil)
-		send(gauge, "baton_coding_due_bytes", "About how much it has in copies that are older than code-after.", t.DueBytes, nil)
+		send(gauge, "baton_coding_due_bytes", "About how much it has in copies that are due for coding.", t.DueBytes, nil)
 		send(counter, "baton_coded_blobs_total", "The blobs that it has turned into shards.", t.CodedBlobs, nil)
 		send(counter, "baton_coded_bytes_total", "Their size.", t.CodedBytes, nil)
 		for _, d := range disks() {

@@ -16,6 +16,8 @@ const (
 	MaxSlots = 18
 
 	defaultCodeAfter = time.Hour
+	// defaultCodeAbove is weighed in journal/decisions/small-blobs-keep-their-copies.md.
+	defaultCodeAbove = 64 << 10
 )
 
 // Codec names a way to make shards. All coders of a group must make the same ones, whatever their release.
@@ -139,3 +141,7 @@ func codes() unit {
 
 // CodingAge returns code-after: the age from which a blob of a wide group is coded.
 func (s Settings) CodingAge() time.Duration { return cmp.Or(s.CodeAfter, defaultCodeAfter) }
+
+// KeepsCopies reports whether coders pass over a blob of some size, whose shards would cost many requests and save few bytes.
+// Such a blob may have been coded under another setting or release, so only coders and guesses may go by this.
+func (s Settings) KeepsCopies(size int64) bool { return size <= cmp.Or(s.CodeAbove, defaultCodeAbove) }

@@ -45,6 +45,8 @@ type Settings struct {
 	StandInAfter time.Duration `msg:",omitempty"`
 	// LifecycleDay is zero for 24 hours, so read it through DayLength. A shorter one is for trying lifecycle rules out.
 	LifecycleDay time.Duration `msg:",omitempty"`
+	// CodeAbove is zero for the default, so read it through KeepsCopies.
+	CodeAbove int64 `msg:",omitempty"`
 }
 
 // DefaultSettings returns the settings of a new cluster.
@@ -118,6 +120,7 @@ func (s *Settings) fields() []setting {
 		{"erase-within", (*int64)(&s.EraseWithin), int64(time.Second), durations()},
 		{"code", (*int64)(&s.Code), 0, codes()},
 		{"code-after", (*int64)(&s.CodeAfter), int64(100 * time.Millisecond), durations()},
+		{"code-above", &s.CodeAbove, 1, sizes()},
 	}
 }
 
@@ -127,7 +130,7 @@ func (s Settings) check() error { return s.spelledOut().checkRanges() }
 // spelledOut puts the defaults where zero stands for them.
 func (s Settings) spelledOut() Settings {
 	s.EraseWithin, s.CodeAfter, s.StandInAfter = s.EraseDeadline(), s.CodingAge(), s.StandInWait()
-	s.LifecycleDay = s.DayLength()
+	s.LifecycleDay, s.CodeAbove = s.DayLength(), cmp.Or(s.CodeAbove, defaultCodeAbove)
 	return s
 }
 

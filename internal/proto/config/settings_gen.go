@@ -10,8 +10,8 @@ import (
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.ResumeAfter == 0 {
 		zb0001Len--
@@ -32,6 +32,10 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LifecycleDay == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.CodeAbove == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -89,6 +93,11 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "LifecycleDay"
 			o = append(o, 0xac, 0x4c, 0x69, 0x66, 0x65, 0x63, 0x79, 0x63, 0x6c, 0x65, 0x44, 0x61, 0x79)
 			o = msgp.AppendDuration(o, z.LifecycleDay)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "CodeAbove"
+			o = append(o, 0xa9, 0x43, 0x6f, 0x64, 0x65, 0x41, 0x62, 0x6f, 0x76, 0x65)
+			o = msgp.AppendInt64(o, z.CodeAbove)
 		}
 	}
 	return
@@ -204,6 +213,12 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LifecycleDay")
 				return
 			}
+		case "CodeAbove":
+			z.CodeAbove, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CodeAbove")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -218,6 +233,6 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize + 13 + msgp.DurationSize + 13 + msgp.DurationSize
+	s = 1 + 9 + msgp.DurationSize + 11 + msgp.DurationSize + 6 + msgp.DurationSize + 13 + msgp.DurationSize + 14 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + msgp.Int64Size + 13 + msgp.DurationSize + 12 + msgp.DurationSize + 12 + msgp.DurationSize + 5 + msgp.Int64Size + 10 + msgp.DurationSize + 13 + msgp.DurationSize + 13 + msgp.DurationSize + 10 + msgp.Int64Size
 	return
 }

@@ -47,7 +47,7 @@ var errCodersTurn = errors.New("the group's coder has yet to come to the copy")
 
 // coder is how far this server has come with a group's copies. Holder.mu guards it.
 type coder struct {
-	// cursor is a position among its own arrivals. The copies before it have gone, are too small to gain, or
+	// cursor is a position among its own arrivals. The copies before it have gone, are too small, or
 	// could not be read.
 	cursor record.Position
 	// passed is set while some of those could not be read.
@@ -187,7 +187,8 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 	g.unsaved = g.unsaved || cursor != page.Next
 	g.coder.cursor = page.Next
 	if !page.More {
-		g.coder.oldest = time.Time{}
+		info, _ := h.Pieces.Group(g.id) // a failed disk holds nothing
+		g.coder.oldest, g.coder.intake.kept = time.Time{}, info.Bytes-info.Shards.Bytes
 		return 0, nil
 	}
 	return min(2*limit, h.Page), nil
@@ -198,9 +199,9 @@ func (h *Holder) codePage(g *group, limit int) (next int, _ error) {
 func (h *Holder) readyJobs(g *group, c *config.Group, ids []record.BlobID) (jobs []job, ready int, _ error) {
 	copies := slices.DeleteFunc(slices.Clone(ids), record.BlobID.IsShard)
 	found, err := h.depot.lookUp(g.id, copies)
-	codec := h.codecs.For(c.Code)
+	codec, settings := h.codecs.For(c.Code), h.Peers.Feed.Current().Settings
 	for i, held := range found {
-		if held.Held() && codec.Gains(held.Size) {
+		if held.Held() && codec.Gains(held.Size) && !settings.KeepsCopies(int64(held.Size)) {
 			jobs = append(jobs, job{copies[i], held.Stored, held.Size, codec.PieceSize(held.Size)})
 		}
 	}

@@ -17,8 +17,8 @@
 // # Coding
 //
 // A wide group has a slot for each shard of a k+m Reed-Solomon code. A shard is a piece like any other, whose id is its
-// blob's with the shard's number in it. stripe has the format. A blob keeps its copies unless shards save a tenth of its
-// pages, so some of up to 24 KB do.
+// blob's with the shard's number in it. stripe has the format. A blob keeps its copies unless it is larger than
+// code-above, and shards save a tenth of its pages.
 //
 // One of a group's three holders of copies is its coder. It goes through its copies in their order of arrival, while the
 // group is complete and every holder answers. It takes them in batches of up to 1 MiB of shards for each holder:

@@ -6,6 +6,8 @@ import "time"
 type intake struct {
 	copies int64     // how many it had at the last look
 	newest time.Time // when that number last rose
+	// kept is the bytes of the copies that were left when the coder last had none to wait for. They are too small to be coded.
+	kept int64
 }
 
 // dueShare returns the share of a group's copies that is older than code-after, if they came at an even rate from the oldest to the newest.

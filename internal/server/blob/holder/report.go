@@ -57,7 +57,7 @@ func (h *Holder) progress(g *group) wire.GroupProgress {
 	if !g.coder.oldest.IsZero() {
 		p.OldestCopy = max(h.age(g.coder.oldest), 1)
 	}
-	p.DueBytes = int64(float64(p.Bytes-p.ShardBytes) * h.dueShare(&g.coder, p.Pieces-p.Shards))
+	p.DueBytes = int64(float64(max(p.Bytes-p.ShardBytes-g.coder.intake.kept, 0)) * h.dueShare(&g.coder, p.Pieces-p.Shards))
 	return p
 }
 

@@ -58,7 +58,7 @@ func seededWideRig(t *testing.T, seed uint64, k, m int, tune ...func(*rig)) wide
 
 func (r *rig) codeAfter(age time.Duration) {
 	settings := config.DefaultSettings()
-	settings.Code, settings.CodeAfter = config.AutoCode, age
+	settings.Code, settings.CodeAfter, settings.CodeAbove = config.AutoCode, age, 1
 	r.change(config.Delta{Settings: &settings})
 }
 
