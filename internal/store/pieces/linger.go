@@ -34,8 +34,9 @@ func (v *volume) schedule(c *change) {
 	if c.op.Kind == opPut && !c.isPatient() {
 		l.busyUntil = now + busyFor
 	}
+	short := v.space.room() < v.space.capacity/8 // uploads may soon be waiting for what coding and drops free
 	switch unwritten := len(q.changes) - q.written; {
-	case !c.isPatient() || !v.isBusy() || unwritten > lingeringChanges || q.bytes > lingeringBytes:
+	case !c.isPatient() || !v.isBusy() || short || unwritten > lingeringChanges || q.bytes > lingeringBytes:
 		l.until = 0
 	case unwritten == 1:
 		l.until = now + longestLinger
