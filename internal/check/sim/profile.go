@@ -111,7 +111,6 @@ func drawPlainProfile(w *world.World) profile {
 		settings: config.Settings{
 			LookBack: span(0, 0, 0, 200*ms, 5*time.Second), RenewEvery: span(300*ms, time.Second, 3*time.Second),
 			Grace: span(0, 0, 0, 0, 1500*ms), ReplaceAfter: span(time.Second, time.Hour, time.Hour), ReplaceRoutes: world.Pick[int64](w, 1, 256),
-			CodeAbove: 1,
 		},
 		tuning: records.Tuning{
 			SegmentSize: world.Pick[int64](w, 8<<10, 16<<10, 64<<10), Reserve: 256 << 10,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -85,6 +86,7 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func newSim(w *world.World, p profile) *sim {
+	p.settings.CodeAbove = cmp.Or(p.settings.CodeAbove, 1) // its blobs are small, and would never be coded
 	return &sim{
 		World: w, profile: p, net: world.NewNetwork(w), outside: w.NewProcess("operator"),
 		config: &config.Config{}, configs: map[config.Version]*config.Config{},

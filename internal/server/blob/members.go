@@ -11,11 +11,15 @@ import (
 	"baton.example/baton/internal/server/blob/reader"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/env"
 )
 
 // readOf takes an extent that has no date for a new one.
 func (c *Client) readOf(e Extent, cfg *config.Config, g *config.Group) reader.Read {
 	r := reader.Read{Blob: e.Blob, From: e.From, To: e.To, Group: g, CodingAge: cfg.Settings.CodingAge()}
+	if cfg.Settings.KeepsCopies(e.Blob.Size) {
+		r.CodingAge = env.Forever
+	}
 	if e.Written != 0 {
 		r.Age = time.Duration(max(c.Peers.Now()-e.Written, 0))
 	}

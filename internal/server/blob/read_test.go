@@ -185,6 +185,31 @@ func TestAWrongGuessCostsOneRoundTripOnce(t *testing.T) {
 	}
 }
 
+func TestASmallBlobIsGuessedToBeInCopiesUntilOneIsFoundCoded(t *testing.T) {
+	r := newWideRig(t)
+	codeAbove := func(size int64) {
+		settings := config.DefaultSettings()
+		settings.CodeAbove = size
+		r.change(config.Delta{Settings: &settings})
+	}
+	codeAbove(codedSize)
+	if asked := r.mustGet(0, codedSize, roundTrip); !slices.Equal(asked, []record.PieceKind{record.Copy}) {
+		t.Errorf("an old blob that keeps its copies asked for %v", asked)
+	}
+	codeAbove(codedSize - 1)
+	r.mustGet(0, codedSize, 2*roundTrip) // the large blobs of this age are in copies
+	codeAbove(codedSize)
+	r.code()
+	r.mustGet(0, codedSize, 2*roundTrip)
+	if asked := r.mustGet(0, codedSize, roundTrip); slices.Contains(asked, record.Copy) {
+		t.Errorf("a small blob that is coded asked for %v", asked)
+	}
+	codeAbove(codedSize - 1)
+	if asked := r.mustGet(0, codedSize, 2*roundTrip); !slices.Contains(asked, record.Copy) {
+		t.Errorf("what small blobs showed has changed the guess for large ones, which asked for %v", asked)
+	}
+}
+
 func TestTooFewShardsAreAbsent(t *testing.T) {
 	r := newCodedRig(t)
 	for slot := range 4 {

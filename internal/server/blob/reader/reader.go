@@ -318,7 +318,7 @@ func (r *Reading) take(c *call) (data buffer.List) {
 		data = r.takeShard(c)
 	}
 	if coded := c.kind != record.Copy; data != nil && coded != r.likelyCoded {
-		r.ages.learn(r.Group.ID, r.Age, coded)
+		r.ages.learn(r.Read, coded)
 	}
 	return data
 }
