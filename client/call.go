@@ -214,8 +214,8 @@ func (k *call) onFailure(a *attempt) bool {
 		return false // the caller or this call ended the attempt, so the server is not at fault
 	case a.err != nil:
 		a.server.penalize()
-	case a.response.StatusCode == http.StatusInsufficientStorage, a.final():
-		return false // any server would write to the same owners
+	case a.response.StatusCode == http.StatusInsufficientStorage, a.final(), wasLimited(a.response):
+		return false // any server would write to the same owners, or apply the same limit
 	}
 	if !k.repeatable && !a.unsent() || !k.mayLaunch() || !k.affordAfter(a) || !k.launch() {
 		return false
@@ -362,11 +362,20 @@ func (k *call) launch() bool {
 		ctx = context.WithValue(ctx, budgetKey{}, k.budget)
 	}
 	r := k.request.WithContext(ctx)
+	k.nameEarlier(r)
 	if k.tail != nil {
 		k.tail.follow(r, a.upload)
 	}
 	go a.send(r)
 	return true
+}
+
+// nameEarlier keeps the latest attempt from being charged beside one whose server may yet serve the call.
+func (k *call) nameEarlier(r *http.Request) {
+	if i := slices.IndexFunc(k.attempts, func(a *attempt) bool { return !a.collected || a.dropped }); i < len(k.attempts)-1 {
+		r.Header = r.Header.Clone()
+		r.Header.Set(extension.FollowsHeader, k.attempts[i].server.url.Host)
+	}
 }
 
 // renewSignature signs the request again if its signature is about to expire, as after a long upload. It leaves alone a request

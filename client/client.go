@@ -161,6 +161,7 @@ func (c *Client) newCall(r *http.Request, sender Sender) (*call, error) {
 	if r.Header == nil {
 		k.request.Header = http.Header{}
 	}
+	delete(k.request.Header, extension.FollowsHeader) // servers take a gateway's word for it
 	if sender == nil && r.Header.Get("Authorization") == "" && !query.Has("X-Amz-Signature") {
 		k.request.Host = c.servers.seed.Host // the cluster would refuse a host that it does not know
 		if err := c.sign(k.request, k.signed); err != nil {

@@ -19,6 +19,7 @@
 //     From the third on, the budget of hedges pays. It avoids the first for 0.1 to 3.2 s, and then until a probe succeeds.
 //   - 503 SlowDown: It sends the bucket 1.15 times what has lately been accepted, and answers other calls with SlowDown
 //     itself, until a second passes without one.
+//   - 503 SlowDown for a bucket's limit: It returns that, and tries no other server.
 //   - An answer is among the slowest 2%, and has taken 10 ms to 1 s: It hedges: it sends the request to a second server too. That may
 //     cost a tenth of what first attempts do. It never happens with NoHedges, or while the process is short of CPU.
 //     A slow upload, a Complete, and an upload or copy of over 1 MiB are not late by themselves.

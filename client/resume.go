@@ -154,12 +154,13 @@ func (d *download) onNoAnswer() {
 		from.cancel(errSilent)
 		return
 	}
+	late := idle > quietSpan+c.hedging.reads.hedgeDelay() && from.response.Header[extension.PacedHeader] == nil
 	switch {
 	case d.asking, d.replaced, d.spare != nil, d.spares == maxResumes:
 	case gone:
 		d.asking = true
 		go d.hedge(from, d.next)
-	case (from.server.doubted(idle) || idle > quietSpan+c.hedging.reads.hedgeDelay()) && d.spares == 0 && d.origin.afford(from.server.hedgeReason()):
+	case (from.server.doubted(idle) || late) && d.spares == 0 && d.origin.afford(from.server.hedgeReason()):
 		d.asking = true
 		c.hedges.Add(1)
 		go d.hedge(from, d.next)

@@ -98,13 +98,15 @@ func (k *call) throttled(run func() (*http.Response, error)) (*http.Response, er
 		return refusal, nil
 	}
 	response, err := run()
-	t.observeOf(k.bucket, c.servers.instant(), err == nil && wasShed(response))
+	t.observeOf(k.bucket, c.servers.instant(), err == nil && wasShed(response) && !wasLimited(response))
 	return response, err
 }
 
 func wasShed(r *http.Response) bool {
 	return r.StatusCode == http.StatusServiceUnavailable && r.Header[extension.OverloadHeader] != nil
 }
+
+func wasLimited(r *http.Response) bool { return r.Header[extension.LimitHeader] != nil }
 
 // ownAnswer returns an error as a server would have sent it.
 func ownAnswer(r *http.Request, status int, code, message string) *http.Response {

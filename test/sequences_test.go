@@ -19,6 +19,7 @@ import (
 
 	"baton.example/baton/client"
 	"baton.example/baton/internal/ops/local"
+	"baton.example/baton/internal/proto/api"
 )
 
 var sequences = flag.Int("sequences", 24, "how many seeds TestRandomSequencesFollowTheModel runs")
@@ -33,7 +34,15 @@ func TestRandomSequencesFollowTheModel(t *testing.T) {
 			s := newSequence(t, seed)
 			s.moveTo(c, doors)
 			must(t, s.doors["s1"].createBucket(s.bucket))
-			s.run(60)
+			if seed%2 == 1 { // a limit that is never reached changes no answer
+				ask[api.Limit](c, "limit", s.bucket, "--calls", "100000", "--bytes", "10GB")
+			}
+			s.run(30)
+			halfway := c.totals(s.bucket) // this stores their record, which no listing may show
+			s.run(30)
+			if end := c.totals(s.bucket); end.Calls < halfway.Calls+30 {
+				t.Errorf("the totals went from %+v to %+v", halfway, end)
+			}
 		})
 	}
 }

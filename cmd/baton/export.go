@@ -20,7 +20,7 @@ import (
 func exportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "export",
-		Short:   "Print the buckets' names, quotas and CORS rules, and the access keys",
+		Short:   "Print the buckets' names, quotas, limits and CORS rules, and the access keys",
 		Long:    "The output holds no secret. Its keys work in any cluster that has this one's secret file.",
 		Example: "  baton export --to teams.json",
 		Args:    cobra.NoArgs,
@@ -115,7 +115,7 @@ func showImported(w io.Writer, n *api.Imported) {
 func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Create the buckets, keys, quotas and CORS rules of an export that the cluster lacks",
+		Short: "Create the buckets, keys, quotas, limits and CORS rules of an export that the cluster lacks",
 		Long: `It needs the cluster's secret. It deletes and replaces nothing, and is safe to run again.
 It brings back nothing that was removed here, and no key that FILE or a dated export beside it lists as revoked.`,
 		Example: "  baton import teams.json",

@@ -67,7 +67,7 @@ func rootCommand() *cobra.Command {
 	group("Watch it:", statusCommand(), topCommand(), traceCommand(), consoleCommand(), routesCommand(), locateCommand(), auditCommand(), changesCommand())
 	group("Hand routes over:", moveCommand(), cancelCommand(), waitCommand(), redeployCommand(),
 		drainCommand(), rebalanceCommand(), splitCommand(), resumeCommand(), salvageCommand())
-	group("Share it between teams:", keyCommand(), quotaCommand(), usageCommand(), exportCommand(), importCommand())
+	group("Share it between teams:", keyCommand(), quotaCommand(), limitCommand(), usageCommand(), exportCommand(), importCommand())
 	group("Move in, back up and restore:", backupCommand(), mirrorCommand(), rewindCommand())
 	group("Follow its changes:", eventsCommand(), standbyCommand())
 	root.AddCommand(versionCommand())

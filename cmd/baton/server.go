@@ -292,6 +292,7 @@ func (f *serverFlags) serveS3(
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		Activity: node.Activity, WaitedFor: blame(node.Objects().Records.Peers, node.Activity.Meter),
+		Limits: node.Limits(), Meters: node.Meters(),
 		AccessLog: f.accessLog.add, Proxies: f.proxies.trusted,
 		Unfit: func() bool { return starting.Load() || f.watchdog.Stalled() || node.Deposed() != nil },
 		Aside: node.Objects().Records.Peers.Aside,

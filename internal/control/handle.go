@@ -117,6 +117,8 @@ func (m *Member) command(t *controller, from *wire.Admin, payload []byte) *wire.
 		return order(t, from, payload, atPrimary((*orders.Draft).RevokeExpired))
 	case api.CommandQuota:
 		return order(t, from, payload, atPrimary((*orders.Draft).SetQuota))
+	case api.CommandLimit:
+		return order(t, from, payload, atPrimary((*orders.Draft).SetLimit))
 	case api.CommandImportKey:
 		return order(t, from, payload, atPrimary((*orders.Draft).ImportKey))
 	case api.CommandImportBucket:

@@ -71,16 +71,13 @@ func (q *request) logAccess() {
 		Time:      q.answerDate().Truncate(time.Millisecond).Format(time.RFC3339Nano),
 		AccessKey: q.loggedKey(), Session: q.sessionName(), Client: q.claim.Sender.Client.String(), Gateway: q.claim.Sender.Gateway,
 		Operation: q.loggedOperation(), Bucket: cut(q.Bucket, maxBucketName), Key: q.loggedFile(),
-		Status: t.Status, Bytes: q.Sent, RequestID: t.id(), Error: t.code,
+		Status: t.Status, Bytes: q.bytesIn() + q.bytesOut(), RequestID: t.id(), Error: t.code,
 		Wait: api.Milliseconds(t.Wait), Duration: api.Milliseconds(q.Watch.Elapsed()), TraceParent: q.traceParent(),
 		Prefix: cut(q.Query.Get("prefix"), spec.MaxKeyBytes), Deleted: t.deleted, Versions: t.versions, Failed: t.undeleted,
 	}
 	line.Unverified = q.access == nil && line.AccessKey != ""
 	if q.resumes != nil {
 		line.AccessKey, line.Resumed = q.resumes.AccessKey, true
-	}
-	if q.R.Method == http.MethodPut || q.R.Method == http.MethodPost {
-		line.Bytes = q.Received
 	}
 	if !q.made.IsZero() || q.Query.Has(spec.VersionParam) {
 		asked, _ := q.versionAsked() // what is no version's id is left out
@@ -92,6 +89,26 @@ func (q *request) logAccess() {
 		}
 	}
 	q.AccessLog(line)
+}
+
+// The access log and the meters count the body of a PUT or a POST, and the answer of any other call.
+
+func (q *request) uploads() bool {
+	return q.R.Method == http.MethodPut || q.R.Method == http.MethodPost
+}
+
+func (q *request) bytesIn() int64 {
+	if q.uploads() {
+		return q.Received
+	}
+	return 0
+}
+
+func (q *request) bytesOut() int64 {
+	if q.uploads() {
+		return 0
+	}
+	return q.Sent
 }
 
 func cut(text string, most int) string { return text[:min(len(text), most)] }

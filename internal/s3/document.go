@@ -104,6 +104,7 @@ func (q *request) serveListing(op *operation) error {
 	ofFiles, tags := op.need == access.List && op.selector != spec.UploadsParam, q.wantsTags()
 	unshown := func(h record.Header) bool { return ofFiles && !checksum.Is(h) && (!tags || !h.IsOfTags()) }
 	q.caller.Listing = func(f *coord.Listed) error {
+		q.bill.listed++
 		r := &f.Record
 		if slices.ContainsFunc(r.Meta.Headers, unshown) {
 			r.Meta.Headers = slices.DeleteFunc(slices.Clone(r.Meta.Headers), unshown)

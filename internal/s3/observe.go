@@ -48,6 +48,7 @@ type Answer struct {
 	Wait           time.Duration // from the call's arrival, at a gateway if it came through one, to the response's header
 	Queued         time.Duration // the part of that spent waiting for a turn
 	Received, Sent int64         // bytes of the bodies
+	Limited        bool          // it was refused for its bucket's limit, which is no failure of the cluster's
 }
 
 // trace is what is noted of a request on its way.
@@ -139,6 +140,7 @@ func (q *request) end() {
 		t.Queued = q.Watch.Spent(transport.StepQueue)
 		q.Observe(t.Answer)
 	}
+	q.settleBill()
 	q.record()
 	q.logAccess()
 	q.logTrouble()

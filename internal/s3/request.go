@@ -34,6 +34,7 @@ type request struct {
 	host    host
 	source  *source // of a copy, once authorize has passed it
 	trace   trace
+	bill    bill
 	date    time.Time // the answer's, once something has needed it
 
 	// caller is what the backends are told of the request. Like access, it is set once the request is authenticated.
@@ -139,6 +140,9 @@ func (q *request) serve() (err error) {
 		return err
 	}
 	if err := q.authorize(q.op); err != nil {
+		return err
+	}
+	if err := q.openBill(); err != nil {
 		return err
 	}
 	q.setStamp()

@@ -64,6 +64,8 @@ func newRequestLog() requestLog {
 func (l requestLog) lineFor(t *trace, forClient time.Duration) *logLine {
 	allowed := slowAfter + time.Duration(t.Received>>20)*slowPerMiB + forClient
 	switch {
+	case t.Limited:
+		return l.refused
 	case t.code == "SlowDown":
 		return l.shed
 	case t.Status >= http.StatusInternalServerError && t.Status != http.StatusNotImplemented,

@@ -22,6 +22,9 @@ func (s *Server) Leave() {
 		s.Log.Warn("cannot save the inventory of pieces", "error", err)
 	}
 	s.Stop()
+	if err := s.saveMeters(r); err != nil {
+		s.Log.Warn("cannot save the last counts of the meters", "error", err)
+	}
 	if !r.peers.HearsController() {
 		return
 	}

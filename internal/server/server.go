@@ -21,6 +21,8 @@ import (
 	"baton.example/baton/internal/server/format1"
 	"baton.example/baton/internal/server/handover"
 	"baton.example/baton/internal/server/lifecycle"
+	"baton.example/baton/internal/server/limit"
+	"baton.example/baton/internal/server/meter"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/owner"
 	"baton.example/baton/internal/server/peers"
@@ -121,6 +123,8 @@ type running struct {
 	reclaim  *reclaim.Reclaimer
 	audit    *audit.Auditor
 	changed  *handover.Changes
+	limits   *limit.Service
+	meters   *meter.Service
 	mux      wire.Mux
 
 	registered record.Position // where the log stood at this boot
@@ -203,6 +207,9 @@ func (s *Server) Boot() error {
 		Expired: r.uploads.Expired, Tidy: r.uploads.Tidy,
 	})
 	r.audit = audit.New(audit.Options{Runtime: s.Runtime, Tasks: s.tasks, Feed: feed, Store: s.Store, Objects: r.objects, Stranded: r.holder.Stranded})
+	if err := s.startLimits(r); err != nil {
+		return err
+	}
 	r.register()
 	// From here on every config change reaches configChanged. What came before is looked at once, whole.
 	s.running.Store(r)

@@ -241,3 +241,4 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [Seeing why a call is slow](seeing-why-a-call-is-slow.md)
 - [Messages that serve no call](messages-that-serve-no-call.md)
 - [Sessions that are stored nowhere](sessions.md)
+- [Limits and meters](limits-and-meters.md)

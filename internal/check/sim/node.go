@@ -51,6 +51,7 @@ type node struct {
 	pieces     *pieces.Store
 	coord      *session
 	changes    *changes.Service
+	server     *server.Server
 	leave      func()
 	awaitReady func()
 	// seen is the furthest that each other server is known to have come, from the messages that reached this one.
@@ -150,7 +151,7 @@ func (s *sim) boot(n *node) {
 		if err := srv.Boot(); err != nil {
 			s.exit(n, err)
 		}
-		n.changes = srv.Changes()
+		n.changes, n.server = srv.Changes(), srv
 		n.coord, n.leave = &session{Service: srv.Objects(), Multipart: srv.Uploads()}, srv.Leave
 		n.expired = &srv.Expired
 		n.awaitReady = srv.AwaitReady

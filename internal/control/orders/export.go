@@ -63,12 +63,16 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 		return false
 	}
 	quota := b.Quota != config.Quota{Bytes: order.MaxBytes, Files: order.MaxFiles} && takes(config.ItsQuota, "quota", b.Quota != config.Quota{})
+	limit := b.Limit != config.Limit(order.Limit) && takes(config.ItsLimit, "limit", b.Limit != config.Limit{})
 	cors := len(b.CORS)+len(order.CORS) > 0 && !reflect.DeepEqual(b.CORS, order.Rules()) && takes(config.ItsCORS, "CORS rules", len(b.CORS) > 0)
 	lifecycle := !slices.Equal(b.Lifecycle, order.Lifecycle) &&
 		takes(config.ItsLifecycle, "lifecycle rules", len(b.Lifecycle) > 0)
 	versioning := b.Versioning != order.Versioning &&
 		takes(config.WholeBucket, "versioning", b.Versioning != record.Unversioned)
-	if quota || cors || lifecycle {
+	if err := config.Limit(order.Limit).Check(d.Config.Format); err != nil {
+		return nil, fmt.Errorf("bucket %s: %w", b.Name, err)
+	}
+	if quota || limit || cors || lifecycle {
 		if err := d.checkKnowsRemovals(order.Term, "a setting of "+b.Name, b.Name); err != nil {
 			return nil, err
 		}
@@ -98,6 +102,9 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 		if _, err := d.SetQuota(&api.SetQuota{Bucket: b.Name, Bytes: &order.MaxBytes, Files: &order.MaxFiles}); err != nil {
 			return nil, err
 		}
+	}
+	if limit {
+		d.Delta.ChangeOptions(b, config.ItsLimit, func(o *config.Options) { o.Limit = config.Limit(order.Limit) })
 	}
 	if cors {
 		d.Delta.ChangeOptions(b, config.ItsCORS, func(o *config.Options) { o.CORS = order.Rules() })

@@ -169,3 +169,24 @@ func (d *Draft) SetQuota(order *api.SetQuota) (*api.QuotaSet, error) {
 	}
 	return &api.QuotaSet{Quota: api.Quota{Bucket: b.Name, MaxBytes: quota.Bytes, MaxFiles: quota.Files}, Version: version}, nil
 }
+
+// SetLimit changes what a bucket may use each second.
+func (d *Draft) SetLimit(order *api.SetLimit) (*api.LimitSet, error) {
+	b, err := core.BucketNamed(d.Config, order.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	old := d.Delta.OptionsOf(b).Limit
+	limit := config.Limit{Calls: *cmp.Or(order.Calls, &old.Calls), Bytes: *cmp.Or(order.Bytes, &old.Bytes)}
+	if err := limit.Check(d.Config.Format); err != nil {
+		return nil, err
+	}
+	version := d.Config.Version
+	if limit != old {
+		d.Delta.ChangeOptions(b, config.ItsLimit, func(o *config.Options) { o.Limit = limit })
+	}
+	if limit != old || limit != b.Limit {
+		version++
+	}
+	return &api.LimitSet{Limit: api.Limit(limit), Version: version}, nil
+}

@@ -49,7 +49,7 @@ func (d *Draft) CarryBucket(from api.CarriedBucket) error {
 	if _, err := options.UnmarshalMsg(from.Options); err != nil {
 		return err
 	}
-	if err := d.Config.CheckBulk(&d.Delta, options.Bulk()-b.Bulk()); err != nil {
+	if err := errors.Join(d.Config.CheckBulk(&d.Delta, options.Bulk()-b.Bulk()), options.Limit.Check(d.Config.Format)); err != nil {
 		return err
 	}
 	if b.Restoring && !options.Restoring { // the mode may change only once the restore has ended

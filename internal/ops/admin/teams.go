@@ -158,8 +158,8 @@ func (t Teams) check(export *api.Export) error {
 		if _, err := b.TagsAndAccess(); err != nil {
 			return err
 		}
-		if b.MaxBytes < 0 || b.MaxFiles < 0 || named[b.Bucket] {
-			return fmt.Errorf("bucket %s: it is there twice, or its quota is negative", b.Bucket)
+		if b.MaxBytes < 0 || b.MaxFiles < 0 || min(b.Limit.Calls, b.Limit.Bytes) < 0 || named[b.Bucket] {
+			return fmt.Errorf("bucket %s: it is there twice, or its quota or limit is negative", b.Bucket)
 		}
 		named[b.Bucket] = true
 	}

@@ -60,6 +60,8 @@ func screen(r *wire.Request) (*wire.Request, config.Role, error) {
 		return &wire.Request{To: r.To, Activity: r.Activity}, config.Watch, nil
 	case r.Tally != nil:
 		return &wire.Request{To: r.To, Tally: r.Tally}, config.Watch, nil
+	case r.Meter != nil:
+		return &wire.Request{To: r.To, Meter: &wire.Meter{Show: r.Meter.Show}}, config.Watch, nil
 	case r.Locate != nil, r.HasPieces != nil, r.Audit != nil, r.Cover != nil, r.Retire != nil:
 		return &wire.Request{To: r.To, Locate: r.Locate, HasPieces: r.HasPieces, Audit: r.Audit, Cover: r.Cover, Retire: r.Retire}, config.Operate, nil
 	}
@@ -73,6 +75,12 @@ func roleFor(command string, payload []byte) (config.Role, error) {
 	case api.CommandQuota:
 		var order api.SetQuota
 		if json.Unmarshal(payload, &order) == nil && order.Bytes == nil && order.Files == nil {
+			return config.Watch, nil
+		}
+		return config.ManageTeams, nil
+	case api.CommandLimit:
+		var order api.SetLimit
+		if json.Unmarshal(payload, &order) == nil && order.OnlyShows() {
 			return config.Watch, nil
 		}
 		return config.ManageTeams, nil

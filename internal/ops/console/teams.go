@@ -19,6 +19,10 @@ func (c *Console) serveTeams(mux *http.ServeMux) {
 	mux.Handle("PUT /api/v1/quotas/{bucket}", c.allow(config.ManageTeams, taking(func(r *http.Request, v visitor, limits quotaForm) (*api.Quota, error) {
 		return v.SetQuota(api.SetQuota{Bucket: r.PathValue("bucket"), Bytes: limits.MaxBytes, Files: limits.MaxFiles})
 	})))
+	setLimit := taking(func(r *http.Request, v visitor, form limitForm) (*api.Limit, error) {
+		return v.SetLimit(api.SetLimit{Bucket: r.PathValue("bucket"), Calls: form.Calls, Bytes: form.Bytes})
+	})
+	mux.Handle("PUT /api/v1/limits/{bucket}", c.allow(config.ManageTeams, setLimit))
 	mux.Handle("GET /api/v1/keys", c.allow(config.ManageTeams, func(w http.ResponseWriter, r *http.Request, v visitor) {
 		keys, err := v.Keys(api.KeysQuery{Name: r.URL.Query().Get("name"), Bucket: r.URL.Query().Get("bucket")})
 		relay(w, keys, err)
@@ -53,6 +57,11 @@ func (c *Console) serveTeams(mux *http.ServeMux) {
 type quotaForm struct {
 	MaxBytes *int64 `json:"max_bytes"`
 	MaxFiles *int64 `json:"max_files"`
+}
+
+type limitForm struct {
+	Calls *int64 `json:"calls"`
+	Bytes *int64 `json:"bytes"`
 }
 
 // taking serves a call whose body is a Form.

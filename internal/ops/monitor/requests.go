@@ -84,6 +84,9 @@ func (r *Requests) counter(kind s3.Kind, status int) prometheus.Counter {
 
 // Observe is the front end's s3.Options.Observe.
 func (r *Requests) Observe(a s3.Answer) {
+	if a.Limited {
+		a.Status = http.StatusTooManyRequests // or one team at its limit would set off the alert on failures
+	}
 	r.counter(a.Kind, a.Status).Inc()
 	r.waits[a.Kind].Observe(a.Wait.Seconds())
 	r.queued.Add(int64(a.Queued))

@@ -184,7 +184,8 @@ func (s *Store) attempt(ctx context.Context, to *endpoint, c Call, take func(*ht
 	if s.Worker {
 		request.Header.Set(extension.WorkerHeader, "true")
 	}
-	signed := []string{"Content-Md5", extension.TagsHeader, extension.WorkerHeader}
+	request.Header.Set(extension.UpkeepHeader, "true")
+	signed := []string{"Content-Md5", extension.TagsHeader, extension.WorkerHeader, extension.UpkeepHeader}
 	if err := s.keys.SignIn(s.region, request, time.Now(), signed...); err != nil {
 		return err
 	}

@@ -148,6 +148,7 @@ type Bucket struct {
 	Tags        record.Tags         `json:"tags,omitempty"`
 	Policy      string              `json:"policy,omitempty"`
 	PublicBlock *config.PublicBlock `json:"public_access_block,omitempty"`
+	Limit       Limit               `json:"limit,omitzero"`
 
 	// Term is only in an order to import, and is the export's.
 	Term config.Term `json:"term,omitempty"`
@@ -157,7 +158,7 @@ type Bucket struct {
 func BucketOf(b *config.Bucket) Bucket {
 	described := Bucket{Quota: Quota{Bucket: b.Name, MaxBytes: b.Quota.Bytes, MaxFiles: b.Quota.Files}}
 	described.Versioning, described.Lifecycle = b.Versioning, b.Lifecycle
-	described.Tags, described.PublicBlock = b.Tags, b.PublicBlock
+	described.Tags, described.PublicBlock, described.Limit = b.Tags, b.PublicBlock, Limit(b.Limit)
 	if b.Policy != nil {
 		described.Policy = b.Policy.Text
 	}

@@ -18,16 +18,17 @@ type SetQuota struct {
 
 // Arguments implements Logged.
 func (s SetQuota) Arguments() (string, bool) {
-	text := func(name string, limit *int64) string {
-		switch {
-		case limit == nil:
-			return ""
-		case *limit == 0:
-			return flagText(name, "none")
-		}
-		return flagText(name, *limit)
+	return s.Bucket + limitText("bytes", s.Bytes) + limitText("files", s.Files), true
+}
+
+func limitText(name string, limit *int64) string {
+	switch {
+	case limit == nil:
+		return ""
+	case *limit == 0:
+		return flagText(name, "none")
 	}
-	return s.Bucket + text("bytes", s.Bytes) + text("files", s.Files), true
+	return flagText(name, *limit)
 }
 
 // Quota is a bucket's limits. Zero is no limit.
@@ -52,10 +53,13 @@ type Usage struct {
 	// In a bucket with Versioning, Bytes and Files count every version and delete marker.
 	Versioning record.Versioning `json:"versioning,omitempty"`
 	Rules      int               `json:"lifecycle_rules,omitempty"`
+	Limit      Limit             `json:"limit,omitzero"`
+	// Totals is nil while the bucket's meters cannot be read, and in S3's answer.
+	*Totals
 }
 
 // UsageOf converts a server's answer.
 func UsageOf(u wire.BucketUsage) Usage {
 	quota := Quota{u.Name, u.Quota.Bytes, u.Quota.Files}
-	return Usage{quota, u.Bytes, u.Files, u.Certainty.String(), u.Versioning, u.Rules}
+	return Usage{quota, u.Bytes, u.Files, u.Certainty.String(), u.Versioning, u.Rules, Limit(u.Limit), nil}
 }

@@ -10,8 +10,8 @@ import (
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -56,6 +56,10 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PublicBlock == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Limit == (Limit{}) {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -184,6 +188,14 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Limit"
+			o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendInt64(o, z.Limit.Calls)
+			o = msgp.AppendInt64(o, z.Limit.Bytes)
 		}
 	}
 	return
@@ -495,6 +507,38 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Limit":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
+			for zb0014 > 0 {
+				z.Limit.Calls, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Limit", "Calls")
+					return
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				z.Limit.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Limit", "Bytes")
+					return
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				for ; zb0014 > 0; zb0014-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -532,6 +576,7 @@ func (z *Bucket) Msgsize() (s int) {
 	} else {
 		s += z.PublicBlock.Msgsize()
 	}
+	s += 6 + 1 + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -40,7 +40,7 @@ func (c *Config) CheckBulk(d *Delta, more int) error {
 		more += BulkOf(change.Rules)
 	}
 	for i := range d.Options {
-		if change := &d.Options[i]; change.Of != NotExported && change.Of != ItsQuota {
+		if change := &d.Options[i]; change.Of != NotExported && change.Of != ItsQuota && change.Of != ItsLimit {
 			more += change.Options.Bulk()
 		}
 	}

@@ -65,7 +65,7 @@ func (c *Config) checkBucket(b *Bucket) error {
 			return errors.New("its routes do not cover its hashes")
 		}
 	}
-	return b.Quota.check()
+	return errors.Join(b.Quota.check(), b.Limit.Check(c.Format))
 }
 
 func (c *Config) checkRoute(r *Route) error {

@@ -2,13 +2,14 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Quota CORSRule
+//msgp:vartuple Quota Limit CORSRule
 
 // Options are all that can be set on a bucket. A new setting is one more field here.
 type Options struct {
@@ -28,10 +29,24 @@ type Options struct {
 	Tags        record.Tags  `msg:",omitzero"`
 	Policy      *Policy      `msg:",omitempty"`
 	PublicBlock *PublicBlock `msg:",omitempty"`
+
+	// Limit is from format 7.
+	Limit Limit `msg:",omitempty"`
 }
 
 // Quota limits what a bucket holds. Zero is no limit.
 type Quota struct{ Bytes, Files int64 }
+
+// Limit is what a bucket may use each second, in the whole cluster. Zero is no limit.
+type Limit struct{ Calls, Bytes int64 }
+
+// Check returns why a cluster of some format cannot have the limit.
+func (l Limit) Check(level format.Level) error {
+	if l != (Limit{}) && level < format.Seven {
+		return fmt.Errorf("limits need format 7, and the cluster has format %d: finish its upgrade first", level)
+	}
+	return require(l.Calls >= 0 && l.Bytes >= 0, "a limit cannot be negative")
+}
 
 // CORSRule lets pages from other origins use a bucket. The fields are S3's.
 type CORSRule struct {
@@ -56,7 +71,8 @@ func (o *Options) Bulk() int {
 func (o *Options) lacks(what Removable) bool {
 	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0 ||
 		what == ItsLifecycle && len(o.Lifecycle) == 0 || what == ItsTags && o.Tags == "" ||
-		what == ItsPolicy && o.Policy == nil || what == ItsPublicBlock && o.PublicBlock == nil
+		what == ItsPolicy && o.Policy == nil || what == ItsPublicBlock && o.PublicBlock == nil ||
+		what == ItsLimit && o.Limit == (Limit{})
 }
 
 // OptionsChange replaces a bucket's options.
@@ -87,7 +103,7 @@ func (d *Delta) ChangeOptions(b *Bucket, of Removable, set func(*Options)) {
 // ReplaceOptions adds a change of all of a bucket's options. Those that it loses count as removed.
 func (d *Delta) ReplaceOptions(b *Bucket, o Options) {
 	d.Options = append(d.Options, OptionsChange{Bucket: b.ID, Options: o, Of: WholeBucket})
-	for _, what := range []Removable{ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock} {
+	for _, what := range []Removable{ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock, ItsLimit} {
 		if o.lacks(what) && !b.lacks(what) {
 			d.Options = append(d.Options, OptionsChange{Bucket: b.ID, Options: o, Of: what})
 		}
@@ -115,5 +131,5 @@ func (e *editor) editOptions(id record.BucketID, of Removable, set func(*Options
 	if b.lacks(of) {
 		e.rememberRemoved(of, b.Name)
 	}
-	return b.Quota.check()
+	return errors.Join(b.Quota.check(), b.Limit.Check(e.Format))
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 
 	"baton.example/baton/internal/proto/format"
@@ -38,5 +39,18 @@ func TestAChangeOfAllOptionsWaitsForFormat5(t *testing.T) {
 	c := apply(t, apply(t, new(Config), Delta{Format: format.Five - 1}), history()...)
 	if _, _, err := c.Apply((&Delta{Options: []OptionsChange{{Bucket: 1}}}).Encode()); err == nil {
 		t.Error("a change is accepted that 0.4.0 would skip")
+	}
+}
+
+func TestALimitNeedsFormat7(t *testing.T) {
+	c := apply(t, new(Config), Delta{Format: format.Six, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}}})
+	c = apply(t, c, Delta{CreateBuckets: []NewBucket{{Name: "ink", Owners: Owners{1, 2, 3}}}})
+	var d Delta
+	d.ChangeOptions(c.Bucket(1), ItsLimit, func(o *Options) { o.Limit.Calls = 5 })
+	if _, _, err := c.Apply(d.Encode()); err == nil || !strings.Contains(err.Error(), "limits need format 7") {
+		t.Errorf("in format 6: %v", err)
+	}
+	if got := apply(t, c, Delta{Format: format.Seven}, d).Bucket(1).Limit; got.Calls != 5 {
+		t.Errorf("in format 7 the limit is %+v", got)
 	}
 }

@@ -24,11 +24,16 @@ const (
 	ItsTags        Removable = "tags"
 	ItsPolicy      Removable = "policy"
 	ItsPublicBlock Removable = "public access block"
+	ItsLimit       Removable = "limit"
 )
 
-// everyRemovable returns all but NotExported.
-func everyRemovable() []Removable {
-	return []Removable{WholeBucket, ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock}
+// everyRemovable returns all that the config's format knows, but NotExported.
+func (c *Config) everyRemovable() []Removable {
+	all := []Removable{WholeBucket, ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock}
+	if c.Format >= format.Seven {
+		all = append(all, ItsLimit)
+	}
+	return all
 }
 
 // Removals is all that has been removed under one bucket's name.
@@ -39,13 +44,13 @@ type Removals struct {
 
 // RemovalsOf returns what an import must not give a bucket. That is every setting if the cluster has lost count.
 func (c *Config) RemovalsOf(bucket string) []Removable {
-	return slices.DeleteFunc(everyRemovable(), func(what Removable) bool {
+	return slices.DeleteFunc(c.everyRemovable(), func(what Removable) bool {
 		return !c.HasRemoved(what, bucket) && (c.RecordsRemovals() || what == WholeBucket)
 	})
 }
 
 func (e *editor) takeRemovals(r Removals) error {
-	for _, what := range everyRemovable() {
+	for _, what := range e.everyRemovable() {
 		if slices.Contains(r.What, what) {
 			e.rememberRemoved(what, r.Bucket)
 		} else if e.RecordsRemovals() { // a full set must stay full
@@ -94,7 +99,7 @@ func (e *editor) forgetOverruled(b *Bucket) {
 	if e.Format < format.Six || !e.RecordsRemovals() {
 		return
 	}
-	for _, what := range []Removable{ItsQuota, ItsCORS, ItsTags, ItsPublicBlock} {
+	for _, what := range []Removable{ItsQuota, ItsCORS, ItsTags, ItsPublicBlock, ItsLimit} {
 		if !b.lacks(what) {
 			e.removed.edit(e.Config).Delete(removal(what, b.Name))
 		}

@@ -15,6 +15,8 @@ func WeightOf(name string, r *Record) Weight {
 	switch {
 	case !r.HasVersion(), r.History != nil && !r.History.Restored.IsZero(): // its row counts
 		return Weight{}
+	case name == metersMark:
+		return Weight{}
 	case IsPart(name):
 		return Weight{Bytes: r.Size, Records: 1}
 	case r.Manifest != nil:

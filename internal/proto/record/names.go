@@ -15,6 +15,7 @@ import (
 //	row:      0xFF 'r'  FILE  0x00 0x01  the id of a version
 //	verdict:  0xFF 'v'  the version of the config that closed the bucket, in decimal
 //	holds:    0xFF 'h'  0x00 0x01  writer
+//	meters:   0xFF 'm'
 //
 // FILE is the file's name with each 0x00 written as 0x00 0xFF, so that internal names sort as their files' do.
 const (
@@ -26,6 +27,7 @@ const (
 	rowMark     = FirstInternal + "r"
 	verdictMark = FirstInternal + "v"
 	holdsMark   = FirstInternal + "h"
+	metersMark  = FirstInternal + "m"
 	markBytes   = len(uploadMark)
 	escapedZero = "\x00\xff"
 	endOfFile   = "\x00\x01"
@@ -47,6 +49,7 @@ const (
 	VerdictName
 	HoldsName
 	RowName
+	MetersName
 	UnknownName // internal, and of no kind that this program writes
 )
 
@@ -66,6 +69,8 @@ func KindOf(name string) NameKind {
 		return HoldsName
 	case rowMark:
 		return RowName
+	case metersMark:
+		return MetersName
 	}
 	return UnknownName
 }
@@ -104,7 +109,7 @@ func ParseName(name string) Name {
 	case RowName:
 		file, id, _ := strings.Cut(name[markBytes:], endOfFile)
 		n.File, n.rowID = strings.ReplaceAll(file, escapedZero, "\x00"), id
-	case VerdictName, HoldsName, UnknownName:
+	case VerdictName, HoldsName, MetersName, UnknownName:
 	}
 	return n
 }
@@ -128,6 +133,9 @@ func VerdictOn(closedAt uint64) string { return verdictMark + strconv.FormatUint
 func HoldsBy(writer uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(HoldsPrefix), writer))
 }
+
+// MetersKey returns the key of a bucket's Meters.
+func MetersKey(b BucketID) Key { return Key{Bucket: b, Name: metersMark} }
 
 // Upload names a multipart upload within its bucket.
 type Upload struct {

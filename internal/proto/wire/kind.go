@@ -30,6 +30,8 @@ const (
 	KindAudit
 	KindHints
 	KindActivity
+	KindLimit
+	KindMeter
 	KindInspect
 	KindDownloads
 	KindNotes
@@ -103,6 +105,8 @@ var kinds = [kindCount]traits{
 	KindAudit:      {name: "Audit", bulk: true},
 	KindHints:      {name: "Hints", bulk: true},
 	KindActivity:   {name: "Activity", bulk: true},
+	KindLimit:      {name: "Limit"},
+	KindMeter:      {name: "Meter", bulk: true},
 	KindInspect:    {name: "Inspect", bulk: true, errand: Reclaiming},
 	KindDownloads:  {name: "Downloads"},
 	KindNotes:      {name: "Notes", bulk: true},
@@ -201,6 +205,10 @@ func (r *Request) Kind() Kind {
 		return KindHints
 	case r.Activity != nil:
 		return KindActivity
+	case r.Limit != nil:
+		return KindLimit
+	case r.Meter != nil:
+		return KindMeter
 	case r.Inspect != nil:
 		return KindInspect
 	case r.Downloads != nil:

@@ -62,6 +62,7 @@ type BucketUsage struct {
 	Versioning   record.Versioning
 	// Rules counts its lifecycle rules that are enabled.
 	Rules int
+	Limit config.Limit
 }
 
 // Certainty says how far a BucketUsage can be trusted.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendInt64(o, z.Files)
 	o = msgp.AppendInt64(o, z.Bytes)
@@ -26,6 +26,11 @@ func (z *BucketUsage) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Rules)
+	o, err = z.Limit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Limit")
+		return
+	}
 	return
 }
 
@@ -98,6 +103,14 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Limit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -112,7 +125,7 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketUsage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + z.Quota.Msgsize() + msgp.Uint8Size + z.Versioning.Msgsize() + msgp.IntSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.Int64Size + z.Quota.Msgsize() + msgp.Uint8Size + z.Versioning.Msgsize() + msgp.IntSize + z.Limit.Msgsize()
 	return
 }
 

@@ -100,6 +100,8 @@ type Request struct {
 	Audit    *Audit    `msg:",omitempty"`
 	Hints    *Hints    `msg:",omitempty"`
 	Activity *Activity `msg:",omitempty"`
+	Limit    *Limit    `msg:",omitempty"`
+	Meter    *Meter    `msg:",omitempty"`
 
 	// To an owner, about what may be garbage.
 	Inspect   *Inspect   `msg:",omitempty"`
@@ -202,6 +204,7 @@ type Reply struct {
 	Counts  []RouteCount  `msg:",omitempty"`
 
 	Activity *ActivityReply `msg:",omitempty"`
+	Meter    *MeterReply    `msg:",omitempty"`
 
 	Inspect *InspectReply    `msg:",omitempty"`
 	Cover   *CoverReply      `msg:",omitempty"`

@@ -47,8 +47,8 @@ func (z Lag) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(45)
-	var zb0001Mask uint64 /* 45 bits */
+	zb0001Len := uint32(46)
+	var zb0001Mask uint64 /* 46 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -138,73 +138,77 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Inspect == nil {
+	if z.Meter == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Cover == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Time == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Cluster.IsZero() {
+	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Arrivals == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Key == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Has == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Codes == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Shown == nil {
+	if z.Codes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Sizes == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.CaughtUp == false {
+	if z.Sizes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Pieces == nil {
+	if z.CaughtUp == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Stored == nil {
+	if z.Pieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Lags == nil {
+	if z.Stored == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Presence == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Audit == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Disk == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -462,6 +466,19 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Meter"
+			o = append(o, 0xa5, 0x4d, 0x65, 0x74, 0x65, 0x72)
+			if z.Meter == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Meter.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Meter")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -474,7 +491,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -489,7 +506,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -508,7 +525,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -517,7 +534,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -530,7 +547,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -543,7 +560,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
@@ -551,7 +568,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Has[za0006])
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
@@ -573,7 +590,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Shown"
 			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
@@ -585,7 +602,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Sizes"
 			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
@@ -593,12 +610,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Sizes[za0009])
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "CaughtUp"
 			o = append(o, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 			o = msgp.AppendBool(o, z.CaughtUp)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Pieces"
 			o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
@@ -610,7 +627,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Stored"
 			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
@@ -618,7 +635,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Stored[za0011]))
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Lags"
 			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
@@ -630,7 +647,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "Presence"
 			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
@@ -638,7 +655,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Presence[za0013]))
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -651,7 +668,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -1091,6 +1108,23 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Activity.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Activity")
+					return
+				}
+			}
+		case "Meter":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Meter = nil
+			} else {
+				if z.Meter == nil {
+					z.Meter = new(MeterReply)
+				}
+				bts, err = z.Meter.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Meter")
 					return
 				}
 			}
@@ -1615,6 +1649,12 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Activity.Msgsize()
 	}
+	s += 6
+	if z.Meter == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Meter.Msgsize()
+	}
 	s += 8
 	if z.Inspect == nil {
 		s += msgp.NilSize
@@ -1680,8 +1720,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(50)
-	var zb0001Mask uint64 /* 50 bits */
+	zb0001Len := uint32(52)
+	var zb0001Mask uint64 /* 52 bits */
 	_ = zb0001Mask
 	if z.Query == nil {
 		zb0001Len--
@@ -1763,117 +1803,125 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Inspect == nil {
+	if z.Limit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Downloads == nil {
+	if z.Meter == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Notes == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Compare == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.FetchPiece == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Arrived == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.HasPieces == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.CatchUp == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Census == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Mend == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Retire == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Show == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.PutShard == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Coded == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.ShardRoom == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.PutShards == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.FetchPieces == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.MakeShards == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.FetchOld == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.DropOld == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Watch == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Witness == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Register == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Report == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Bucket == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Latest == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Admin == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.PassOnFor == 0 {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2227,6 +2275,32 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "Limit"
+			o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+			if z.Limit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Limit.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Limit")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Meter"
+			o = append(o, 0xa5, 0x4d, 0x65, 0x74, 0x65, 0x72)
+			if z.Meter == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Meter.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Meter")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -2239,7 +2313,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -2252,7 +2326,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -2271,7 +2345,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -2301,7 +2375,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -2324,7 +2398,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -2337,7 +2411,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -2356,7 +2430,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2369,7 +2443,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2382,7 +2456,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2401,7 +2475,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2419,7 +2493,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2432,7 +2506,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2445,7 +2519,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2458,7 +2532,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2477,7 +2551,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "PutShards"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.PutShards == nil {
@@ -2490,7 +2564,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "FetchPieces"
 			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.FetchPieces == nil {
@@ -2503,7 +2577,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "MakeShards"
 			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.MakeShards == nil {
@@ -2516,7 +2590,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2529,7 +2603,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2545,7 +2619,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2558,7 +2632,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2592,7 +2666,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2633,7 +2707,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2646,7 +2720,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2659,7 +2733,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2670,7 +2744,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2685,7 +2759,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -3412,6 +3486,40 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Activity.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Activity")
+					return
+				}
+			}
+		case "Limit":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Limit = nil
+			} else {
+				if z.Limit == nil {
+					z.Limit = new(Limit)
+				}
+				bts, err = z.Limit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Limit")
+					return
+				}
+			}
+		case "Meter":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Meter = nil
+			} else {
+				if z.Meter == nil {
+					z.Meter = new(Meter)
+				}
+				bts, err = z.Meter.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Meter")
 					return
 				}
 			}
@@ -4459,6 +4567,18 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Activity.Msgsize()
+	}
+	s += 6
+	if z.Limit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Limit.Msgsize()
+	}
+	s += 6
+	if z.Meter == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Meter.Msgsize()
 	}
 	s += 8
 	if z.Inspect == nil {

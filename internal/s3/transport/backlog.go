@@ -46,6 +46,8 @@ type backlog struct {
 
 	// needed, if set, reports whether others wait for memory that the writer holds. It then gets only yieldAfter for a write.
 	needed func() bool
+	// paced is nil unless the bytes must wait for its Pacer.
+	paced *Exchange
 }
 
 func (x *Exchange) newBacklog(socket *cork.Conn) backlog {
@@ -79,7 +81,7 @@ func (b *backlog) Write(p []byte) (int, error) {
 
 // TryWriteParts implements cork.PartsWriter.
 func (b *backlog) TryWriteParts(parts [][]byte) int {
-	if b.spooled.Len() > 0 {
+	if b.spooled.Len() > 0 || b.paced != nil {
 		return 0
 	}
 	return cork.TryWriteParts(b.socket, parts)
@@ -88,6 +90,13 @@ func (b *backlog) TryWriteParts(parts [][]byte) int {
 // sendBy writes to the socket until the deadline. It always allows a short wait, since the deadline may have passed while this
 // goroutine was not scheduled.
 func (b *backlog) sendBy(deadline time.Time, p []byte) (int, error) {
+	if b.paced != nil {
+		return b.sendPaced(deadline, p)
+	}
+	return b.send(deadline, p)
+}
+
+func (b *backlog) send(deadline time.Time, p []byte) (int, error) {
 	if soon := time.Now().Add(holdContended); deadline.Before(soon) {
 		deadline = soon
 	}

@@ -22,6 +22,13 @@ func (x *Exchange) allowWrite() { _ = x.conn.SetWriteDeadline(time.Now().Add(x.p
 
 // Read reads the raw request body. It fails if the client sends nothing for the idle timeout.
 func (x *Exchange) Read(p []byte) (int, error) {
+	if x.Pace != nil {
+		return x.readPaced(p)
+	}
+	return x.read(p)
+}
+
+func (x *Exchange) read(p []byte) (int, error) {
 	began := time.Now()
 	_ = x.conn.SetReadDeadline(began.Add(x.port.limits.Idle))
 	x.turn.awaitClient(unix.POLLIN)

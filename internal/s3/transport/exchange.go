@@ -29,6 +29,7 @@ type Exchange struct {
 	Seat           admission.Seat // filled in before TakeTurn
 	Watch          Stopwatch
 	Received, Sent int64 // bytes of the bodies
+	Pace           Pacer // may be nil
 
 	port    *Port
 	w       http.ResponseWriter

@@ -59,6 +59,9 @@ func (x *Exchange) SendBody(body blob.Stream, length int64, memory *budget.Share
 	}
 	o := &outflow{x: x, socket: socket, memory: memory, left: length}
 	o.backlog = x.newBacklog(socket)
+	if x.Pace != nil && length > x.Pace.Room() {
+		o.backlog.paced = x
+	}
 	defer o.backlog.spooled.Reset()
 	socket.CorkInto(&o.backlog)
 	n, err := body.SendTo(o)
@@ -124,6 +127,7 @@ func (o *outflow) CatchUp() error {
 
 // Pass counts the blob as sent, since the gateway can read it from now on.
 func (o *outflow) Pass(p *wire.Pass, only bool) {
+	o.backlog.pacePass(p.Blob.Size)
 	o.socket.Conn.(mux.PassStream).Pass(p, only)
 	o.passed = append(o.passed, p.Blob.Size)
 	o.x.Sent += p.Blob.Size

@@ -57,7 +57,7 @@ type sealerKey struct{}
 // Sealer returns nil unless the request is a download on a shared connection, whose gateway takes passes.
 // No header can say that: an old gateway would forward a client's, and then serve the pass as the file.
 func (x *Exchange) Sealer() blob.Sealer {
-	if socket, ok := x.socket().(*cork.Conn); ok {
+	if socket, ok := x.socket().(*cork.Conn); ok && x.mayMoveWholeBlobs() {
 		if stream, ok := socket.Conn.(mux.PassStream); ok && stream.TakesPasses() {
 			return x.R.Context().Value(sealerKey{}).(blob.Sealer)
 		}

@@ -43,7 +43,7 @@ func (s *Service) usage(buckets []*config.Bucket) []wire.BucketUsage {
 }
 
 func usageOf(b *config.Bucket, c count) wire.BucketUsage {
-	u := wire.BucketUsage{Name: b.Name, Quota: b.Quota, Versioning: b.Versioning}
+	u := wire.BucketUsage{Name: b.Name, Quota: b.Quota, Versioning: b.Versioning, Limit: b.Limit}
 	for i := range b.Lifecycle {
 		if !b.Lifecycle[i].Disabled {
 			u.Rules++

@@ -100,7 +100,7 @@ func (w *uploadWalk) walk(bucket record.BucketID) (err error) {
 				from.Name, seen = record.PastFolder(record.RowsPrefix("")), pageKeys
 				return false
 			}
-			if e.Record.Live && cfg.InCharge(e.Key) == w.Self {
+			if e.Record.Live && record.KindOf(e.Key.Name) != record.MetersName && cfg.InCharge(e.Key) == w.Self {
 				keys = append(keys, e.Key)
 			}
 			from, seen = e.Key.Next(), seen+1

@@ -34,6 +34,12 @@ function usageText({bytes: size, files, max_bytes: mostBytes, max_files: mostFil
   return `${certainty === 'unknown' ? 'Its size is not known, since its owners do not answer' : held}. ${quota ? `Quota: ${quota}.` : 'No quota.'}`;
 }
 
+function trafficText({limit = {}, calls, bytes_in: received, bytes_out: sent}) {
+  const most = [limit.calls && plural(limit.calls, 'call'), limit.bytes && bytes(limit.bytes)].filter(Boolean).join(' and ');
+  const served = calls === undefined ? '' : ` It has had ${plural(calls, 'call')}, with ${bytes(received)} in and ${bytes(sent)} out.`;
+  return `${most ? `Limit: ${most} a second.` : 'No limit.'}${served}`;
+}
+
 function versionsText({versioning, lifecycle_rules: rules}) {
   const mode = versioning
     ? `Versioning is ${versioning.toLowerCase()}, and each version or delete marker counts as a file.`
@@ -85,7 +91,7 @@ export class Bucket {
     if (name === this.#measured.name && Date.now() < this.#measured.until) return;
     const mine = this.#measured = {name, until: Infinity};
     const words = name && await call(`usage?bucket=${encodeURIComponent(name)}`)
-      .then(([usage]) => `${usageText(usage)} ${versionsText(usage)}`, () => '');
+      .then(([usage]) => `${usageText(usage)} ${versionsText(usage)} ${trafficText(usage)}`, () => '');
     mine.until = Date.now() + measureEvery;
     if (mine === this.#measured) fill($('#usage'), ...words ? [words] : []);
   }

@@ -1,0 +1,48 @@
+package limit
+
+import (
+	"math"
+
+	"baton.example/baton/internal/proto/record"
+)
+
+// A transfer moves one part in piecesPerSecond of its limit each time that it passes the gate, and at least leastPiece bytes.
+const piecesPerSecond, leastPiece = 50, 1 << 10
+
+// Flow paces the bytes of one call that has passed its gate. Were a large file only charged, it would go at full speed,
+// and its bucket would then be shut for minutes.
+type Flow struct {
+	service *Service
+	bucket  record.BucketID
+	room    int64
+	// Charged is how many bytes have moved.
+	Charged int64
+}
+
+// Flow returns one that has room for its first piece.
+func (s *Service) Flow(bucket record.BucketID) Flow {
+	f := Flow{service: s, bucket: bucket}
+	f.room = f.piece()
+	return f
+}
+
+func (f *Flow) piece() int64 {
+	if rate := Bytes.rateIn(f.service.Config().Bucket(f.bucket)); rate > 0 {
+		return max(rate/piecesPerSecond, leastPiece)
+	}
+	return math.MaxInt32 // the limit has been lifted
+}
+
+// Room returns how many bytes may move now. After a zero, the caller waits about 20 ms before it asks again.
+func (f *Flow) Room() int64 {
+	if f.room <= 0 && f.service.Ask(f.service.Config().Bucket(f.bucket), Bytes) == nil {
+		f.room = f.piece()
+	}
+	return max(f.room, 0)
+}
+
+// Moved charges for some bytes.
+func (f *Flow) Moved(n int64) {
+	f.room, f.Charged = f.room-n, f.Charged+n
+	f.service.Charge(f.service.Config().Bucket(f.bucket), Bytes, n)
+}
