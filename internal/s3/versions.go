@@ -177,8 +177,7 @@ func (q *request) listVersions() error {
 			l.Files = q.versionForm(v).appendFile(l.Files, l.encode(v.Name), &v.Record)
 		}
 		if page.More {
-			place := record.VersionRef{ID: v.Record.ShownID()} // null may name another version by the next page, or none
-			result.NextKeyMarker, result.NextVersionIDMarker = l.encode(cmp.Or(folder, v.Name)), place.String()
+			result.NextKeyMarker, result.NextVersionIDMarker = l.encode(cmp.Or(folder, v.Name)), v.Place.String()
 		}
 	}
 	return q.respondXML(http.StatusOK, result)

@@ -32,7 +32,7 @@ func (b *Backend) ListVersions(c access.Caller, bucket string, s object.VersionS
 	page := object.VersionPage{More: len(files.Files) > limit}
 	for _, f := range files.Files[:min(limit, len(files.Files))] {
 		page.Versions = append(page.Versions,
-			object.Version{Listed: f, Ref: record.VersionRef{Null: true}, Latest: true})
+			object.Version{Listed: f, Ref: record.VersionRef{Null: true}, Latest: true, Place: record.VersionRef{ID: f.Record.VersionID()}})
 	}
 	return page, err
 }

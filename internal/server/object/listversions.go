@@ -21,6 +21,18 @@ type Version struct {
 	coord.Listed
 	Ref    record.VersionRef
 	Latest bool
+	// Place is the Below of the page that follows it. Ref would not do: null may name another version by then, or none.
+	Place record.VersionRef
+}
+
+// listedVersion gives a version the Place that markerIn expects under its head. A standby's copy of a file from before
+// versioning shows its source's id, though its head does not say that it HasCopies.
+func listedVersion(name string, history record.History, r *record.Record, latest bool) Version {
+	place := r.VersionID()
+	if history.HasCopies {
+		place = r.ShownID()
+	}
+	return Version{coord.Listed{Name: name, Record: *r}, history.RefOf(r), latest, record.VersionRef{ID: place}}
 }
 
 // VersionPage has versions in order of key, and then newest first. If there are more, it has at least one.
@@ -104,7 +116,7 @@ func (l *versionLister) addKey(head coord.Listed) error {
 	if !marker.IsZero() && !marker.Above(below) {
 		below = marker
 	} else {
-		l.add(Version{head, history.RefOf(&head.Record), true})
+		l.add(listedVersion(head.Name, history, &head.Record, true))
 	}
 	if head.Record.History == nil || l.page.More || record.Folder(head.Name, l.Prefix, l.Delimiter) != "" {
 		return nil
@@ -117,7 +129,7 @@ func (l *versionLister) addKey(head coord.Listed) error {
 			return err
 		}
 		if id := row.Record.Origin; history.Covers(id) {
-			l.add(Version{coord.Listed{Name: head.Name, Record: row.Record}, history.RefOf(&row.Record), false})
+			l.add(listedVersion(head.Name, history, &row.Record, false))
 		}
 		from.Name = row.Name
 	}
