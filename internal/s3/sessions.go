@@ -174,7 +174,7 @@ func (q *request) usesOperatorsExtension(op *operation) bool {
 	}
 	_, listed := policyNeeds[op.name]
 	return !listed && strings.HasPrefix(op.name, "Baton") || slices.ContainsFunc(q.Query, isOperators) ||
-		q.R.Header[extension.WorkerHeader] != nil || q.R.Header[extension.TagsHeader] != nil
+		q.R.Header[extension.WorkerHeader] != nil || q.R.Header[extension.TagsHeader] != nil || q.R.Header[extension.UpkeepHeader] != nil
 }
 
 // sessionName is empty unless the caller's session has been verified.

@@ -116,6 +116,11 @@ func TestNoOperationGetsPastASessionsPolicyOrItsParent(t *testing.T) {
 	if whole.do(http.MethodPut, "/more", "").status != http.StatusForbidden || unnarrowed.do(http.MethodPut, "/more", "").status != http.StatusOK {
 		t.Error("only a session with no policy may create a bucket")
 	}
+	for _, header := range []string{extension.WorkerHeader, extension.TagsHeader, extension.UpkeepHeader} {
+		if r := whole.do(http.MethodGet, "/files/secret", "", header+": true"); r.code != "AccessDenied" {
+			t.Errorf("%s: %d %s", header, r.status, r.body)
+		}
+	}
 	for _, target := range []string{"/files/a?x-baton-restore=fill", "/again?x-baton-restore=begin"} {
 		if r := unnarrowed.do(http.MethodPut, target, ""); r.code != "AccessDenied" {
 			t.Errorf("%s: %d %s", target, r.status, r.body)
