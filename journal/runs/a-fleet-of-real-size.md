@@ -1,6 +1,6 @@
 # The main job among millions of records
 
-Every earlier run of the main job had under ten records on each route. These have 50,000, made by [`baton-lab large`](../../docs/reference/large.md), at `5d5cfa71`. No fix was chosen yet.
+Every earlier run of the main job had under ten records on each route. These have 50,000, made by [`baton-lab large`](../../docs/reference/large.md), at `5d5cfa71`. [The fixes](../decisions/moving-millions-of-records.md) came later.
 
 **A call, a boot, a short outage and a redeploy cost about the same among tens of millions of records as among one million. Moving routes is what breaks.**
 Under load a server gains 6,000 to 18,000 records a second, where the goal is 100,000, and no large move under load had settled when it was broken off. In one run 515 calls failed. Every answer was right.
