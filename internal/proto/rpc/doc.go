@@ -3,7 +3,8 @@
 // # Connections
 //
 // A client dials an address when it first calls it, and all its calls share that connection. Small calls get a second
-// one while bulk calls crowd the first (peer.go). A connection closes when it is idle, and never while a call waits.
+// one while bulk calls crowd the first (peer.go), and its packets leave the machine first.
+// A connection closes when it is idle, and never while a call waits.
 // Calls to a silent peer fail after silentTicks, but the connection stays while the peer's machine acknowledges.
 // So an overload causes no handshakes.
 //

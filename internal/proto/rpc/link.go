@@ -19,6 +19,8 @@ type link struct {
 	listening         atomic.Bool // the reading goroutine is waiting for bytes, and not busy with those that came
 	// beforeRead, if set, is called by the reading goroutine whenever it is about to ask the kernel, and may wait.
 	beforeRead func()
+	// express says that its packets go first. Only the reading goroutine uses it.
+	express bool
 
 	// The handshake sets these.
 	frames   frameReader

@@ -13,3 +13,15 @@ func (l *link) unacknowledged() bool {
 	})
 	return waiting
 }
+
+// setExpress has the machine send the connection's packets before others, or no longer. On a full link, small calls
+// would otherwise wait behind the files' bytes of all the other connections.
+func (l *link) setExpress(on bool) {
+	const interactive = 6 // the highest that needs no privilege
+	priority := 0
+	if l.express = on; on {
+		priority = interactive
+	}
+	raw, _ := l.socket.SyscallConn()
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, priority) }) // it is only a hint
+}

@@ -91,7 +91,11 @@ func (s *session) run(ctx context.Context) error {
 	s.peer.mu.Lock()
 	s.link = l
 	s.heard()
+	express := s.peer.express.current == s
 	s.peer.mu.Unlock()
+	if express {
+		l.setExpress(true)
+	}
 	s.outbox.open(l)
 	defer l.frames.release()
 	for {
