@@ -226,7 +226,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 		Busy: new(cores.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
-		LogCrowded: f.logQueue.Crowded, Activity: recorder,
+		LogCrowded: f.logQueue.Crowded, Activity: recorder, Cores: cores.Count(),
 		Unsupported: exitWith(log), BesideSecret: f.isBesideSecret(held), KeepsPlainStore: keepsPlainStore(f.dirs[0]),
 	})
 	erasure.Follow(node)

@@ -6,6 +6,7 @@ import (
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/server/peers"
 )
 
 const locateTimeout = 5 * time.Second
@@ -47,13 +48,16 @@ func (s *Server) dispatch(req *wire.Request) *wire.Reply {
 	reply := s.unlessDeposed(func() *wire.Reply {
 		return unlessOlder(r.peers, req.From, func() *wire.Reply { return r.mux.Handle(req) })
 	})
+	if reply.Status == wire.Overloaded && req.Left == 0 {
+		reply.Status = wire.NotReady // format 6 would take any other status for a useful answer
+	}
 	reply.From = r.peers.Sender()
 	return reply
 }
 
 // ReadPiece answers a gateway that has shown a pass, by the handler that a peer would reach.
-func (s *Server) ReadPiece(_ record.BucketID, get *wire.GetCopy) *wire.Reply {
-	return s.Handle(&wire.Request{GetCopy: get})
+func (s *Server) ReadPiece(bucket record.BucketID, get *wire.GetCopy) *wire.Reply {
+	return s.Handle(&wire.Request{GetCopy: get, For: bucket, Left: peers.FetchTimeout})
 }
 
 // Examine is as in a blob.Client. It may be called once Boot has succeeded.

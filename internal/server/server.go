@@ -75,6 +75,8 @@ type Options struct {
 	// Spare, if set, lets background work use idle cores. See pace.Pacer.Adapt.
 	Spare func() float64
 
+	// Cores is how many the process may use. Zero is one.
+	Cores int
 	// ScanPage is how many keys one page of a scan holds. Zero is the default.
 	ScanPage int
 	// CacheBytes bounds the cache of blobs.
@@ -160,7 +162,7 @@ func (s *Server) Boot() error {
 	s.succeedInterim(r.peers)
 	s.noteCeiling(0) // this boot takes no proposal under an earlier window
 	r.owner, err = owner.Open(owner.Options{
-		Runtime: s.Runtime, Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage,
+		Runtime: s.Runtime, Store: s.Store, Feed: feed, Self: self.ID, Boot: self.Boot, Page: s.ScanPage, Cores: s.Cores,
 		Fenced: r.changed.Fenced, Progressed: reporter.Notify, HasShownUp: r.peers.HasShownUp,
 		BorrowBodies: func(entries []record.Entry) bool { return r.handover.BorrowBodies(entries) },
 		RaiseCeiling: s.noteCeiling,

@@ -15,6 +15,6 @@ func pieceStoreMutants() []scriptedMutant {
 		{"drop-overlooks-its-frame", dir, "TestADropThatSharesAFrameWithItsPutTakesEffect", "want no such piece",
 			in("commit.go", "o.ID == id", "false")},
 		{"hung-disk-keeps-every-reader", dir, "TestADiskThatHangsKeepsOnlyAFewReaders", "have left the disk",
-			in("calls.go", "len(v.calls.running) >= maxInPlace", "false")},
+			in("turns.go", "if r.forClient {\n\t\tt.Work +=", "if r.forClient {\n\t\tt.Work = 1; _ =")},
 	}
 }

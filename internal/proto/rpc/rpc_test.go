@@ -200,7 +200,7 @@ func (r *rig) rawLink() *link {
 func TestHandlersAreBounded(t *testing.T) {
 	release := make(chan struct{})
 	r := newRig(t, func(req *wire.Request) *wire.Reply {
-		if !req.Kind().Prompt() {
+		if !req.Urgent() {
 			<-release
 		}
 		return &wire.Reply{}
@@ -208,7 +208,7 @@ func TestHandlersAreBounded(t *testing.T) {
 	const extra = 10
 	outcomes := make(chan outcome, maxHandlers+extra)
 	for range maxHandlers + extra {
-		r.send(ping(), patience, outcomes)
+		r.send(&wire.Request{Query: &wire.Query{}}, patience, outcomes)
 	}
 	expect := func(n int, status wire.Status) {
 		for range n {
@@ -218,8 +218,10 @@ func TestHandlersAreBounded(t *testing.T) {
 		}
 	}
 	expect(extra, wire.NotReady)
-	if reply := must(r.call(&wire.Request{AskTime: &wire.AskTime{}}, patience)); reply.Status != wire.OK {
-		t.Errorf("a prompt request needs no worker, and got status %d", reply.Status)
+	for _, urgent := range []*wire.Request{{AskTime: &wire.AskTime{}}, {Commit: &wire.Commit{}}, {Scan: &wire.Scan{Pull: true}}} {
+		if reply := must(r.call(urgent, patience)); reply.Status != wire.OK {
+			t.Errorf("an urgent %v got status %d", urgent.Kind(), reply.Status)
+		}
 	}
 	close(release)
 	expect(maxHandlers, wire.OK)

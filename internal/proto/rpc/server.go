@@ -15,6 +15,8 @@ import (
 const (
 	// maxHandlers and Limits.HandledBytes bound the requests in progress. Past either, the answer is NotReady.
 	maxHandlers = 8192
+	// Urgent requests may take one part in urgentShare more, so that no flood of others shuts them out.
+	urgentShare = 4
 	// acceptPause follows a failed accept, which means that descriptors or memory have run out.
 	acceptPause = 50 * time.Millisecond
 )
@@ -36,7 +38,7 @@ func Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Ser
 // Serve starts a server that keeps to the limits.
 func (l Limits) Serve(listener net.Listener, config *tls.Config, handler wire.Handler) *Server {
 	s := &Server{endpoint: newEndpoint(config, l), listener: listener, handler: handler}
-	s.workers = workers.New(maxHandlers, s.answer)
+	s.workers = workers.New(2*maxHandlers, s.answer)
 	go s.accept()
 	go everyTick(s.open.Done(), s.watchlist.check)
 	return s
@@ -84,6 +86,7 @@ func (s *Server) serve(l *link) {
 	}
 	l.beforeRead = func() { s.watchlist.add(&c.watch) }
 	c.greeted.Store(true)
+	l.setExpress(true) // until its first bulk call shows that it is a main connection
 	c.outbox.open(l)
 	defer l.frames.release()
 	for {
@@ -105,10 +108,13 @@ func (s *Server) begin(c *caller, f frame) {
 		s.finish(j, wire.Fail(err))
 		return
 	}
-	j.bytes = int64(len(f.message)+f.payload.Len()) + j.request.FetchedBytes()
+	j.bytes = max(int64(len(f.message)+f.payload.Len())+j.request.FetchedBytes(), s.limits.HandledBytes/maxHandlers)
+	if c.link.express && j.request.Kind().Bulk() {
+		c.link.setExpress(false)
+	}
 	j.request.SetCargo(f.payload)
 	switch {
-	case !s.charge(j.bytes):
+	case !s.charge(j):
 		s.finish(j, tooBusy())
 	case j.request.Kind().Prompt():
 		s.answer(j)
@@ -117,8 +123,11 @@ func (s *Server) begin(c *caller, f frame) {
 	}
 }
 
-// charge counts bytes as in progress, and reports whether they are within the limit. Either way the caller takes them off again.
-func (s *Server) charge(bytes int64) bool { return s.handledBytes.Add(bytes) <= s.limits.HandledBytes }
+// charge counts a job as in progress, and reports whether it is within the limit. Either way the caller takes it off again.
+func (s *Server) charge(j job) bool {
+	excess := s.handledBytes.Add(j.bytes) - s.limits.HandledBytes
+	return excess <= 0 || excess <= s.limits.HandledBytes/urgentShare && j.request.Urgent()
+}
 
 func tooBusy() *wire.Reply {
 	return &wire.Reply{Status: wire.NotReady, Problem: "too many requests are in progress"}

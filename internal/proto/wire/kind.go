@@ -68,10 +68,12 @@ type traits struct {
 	// bulk means that the request or its answer can be large, so that it must not queue in front of small calls.
 	bulk bool
 	// prompt means that the handler never waits for a disk, a peer or a config. The simulator checks that.
-	prompt  bool
+	prompt bool
+	// urgent is as for Request.Urgent.
+	urgent  bool
 	errand  Errand
 	payload payloadPlace
-	// fetches, if set, returns the most file bytes that a server reads for the answer.
+	// fetches, if set, returns the most file bytes that a server reads for the answer, or about how large a page is.
 	fetches func(*Request) int64
 }
 
@@ -86,21 +88,21 @@ const (
 var kinds = [kindCount]traits{
 	KindUnknown:    {name: "unknown"},
 	KindQuery:      {name: "Query", errand: ReadingRecords},
-	KindCommit:     {name: "Commit", errand: WritingRecords},
-	KindList:       {name: "List"},
-	KindWithdraw:   {name: "Withdraw", prompt: true},
+	KindCommit:     {name: "Commit", urgent: true, errand: WritingRecords},
+	KindList:       {name: "List", bulk: true, fetches: pageOfList},
+	KindWithdraw:   {name: "Withdraw", urgent: true, prompt: true},
 	KindPutCopy:    {name: "PutCopy", bulk: true, errand: WritingBytes, payload: inRequest},
 	KindGetCopy:    {name: "GetCopy", bulk: true, errand: ReadingBytes, payload: inReply, fetches: rangeOfBlob},
 	KindDrop:       {name: "Drop", errand: Reclaiming},
-	KindScan:       {name: "Scan", bulk: true},
-	KindCollect:    {name: "Collect", bulk: true},
-	KindPing:       {name: "Ping"},
+	KindScan:       {name: "Scan", urgent: true, bulk: true},
+	KindCollect:    {name: "Collect", urgent: true, bulk: true},
+	KindPing:       {name: "Ping", urgent: true},
 	KindLocate:     {name: "Locate"},
 	KindTally:      {name: "Tally"},
 	KindCount:      {name: "Count"},
 	KindChanges:    {name: "Changes"},
 	KindCover:      {name: "Cover", bulk: true},
-	KindAskTime:    {name: "AskTime", prompt: true},
+	KindAskTime:    {name: "AskTime", urgent: true, prompt: true},
 	KindPingFor:    {name: "PingFor"},
 	KindAudit:      {name: "Audit", bulk: true},
 	KindHints:      {name: "Hints", bulk: true},
@@ -124,12 +126,12 @@ var kinds = [kindCount]traits{
 	KindShardRoom:  {name: "ShardRoom", errand: Coding},
 	KindFetchOld:   {name: "FetchOld", bulk: true, fetches: wholeBlob},
 	KindDropOld:    {name: "DropOld"},
-	KindWatch:      {name: "Watch", bulk: true},
-	KindWitness:    {name: "Witness"},
-	KindRegister:   {name: "Register"},
-	KindReport:     {name: "Report"},
+	KindWatch:      {name: "Watch", urgent: true, bulk: true},
+	KindWitness:    {name: "Witness", urgent: true},
+	KindRegister:   {name: "Register", urgent: true},
+	KindReport:     {name: "Report", urgent: true},
 	KindBucket:     {name: "Bucket"},
-	KindLatest:     {name: "Latest"},
+	KindLatest:     {name: "Latest", urgent: true},
 	KindAdmin:      {name: "Admin", bulk: true},
 
 	KindPutShards:   {name: "PutShards", bulk: true, errand: Coding, payload: inRequest},
@@ -138,6 +140,9 @@ var kinds = [kindCount]traits{
 }
 
 func wholeBlob(*Request) int64 { return record.MaxBlobSize }
+
+// pageOfList goes by a usual entry.
+func pageOfList(r *Request) int64 { return min(int64(max(r.List.Files, 0))*256, ListBytes) }
 
 func rangeOfBlob(r *Request) int64 {
 	return min(max(r.GetCopy.To-r.GetCopy.From, 0), record.MaxBlobSize) + record.BlockSize

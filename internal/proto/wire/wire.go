@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/pace"
+	"baton.example/baton/internal/sys/turns"
 )
 
 //go:generate go tool codecgen -file . -d "limit arrays:134217728 maps:64"
@@ -78,6 +79,11 @@ func (l Lag) Duration() time.Duration { return time.Duration(l) * time.Milliseco
 type Request struct {
 	From Sender          `msg:"f"`
 	To   config.ServerID `msg:"t"` // a server refuses what was meant for another; 0 for any
+	// For names the bucket of a List or a GetCopy. See Team.
+	For record.BucketID `msg:"u,omitempty"`
+	// Left is how much longer the caller waits, as of the sending. A request that has queued for so long is dropped.
+	// Zero is unknown. It is a span, since clocks differ.
+	Left time.Duration `msg:"d,omitempty"`
 
 	// To a server.
 	Query    *Query    `msg:"q,omitempty"`
@@ -168,6 +174,7 @@ const (
 	Conflict            // the config has changed in a way that voids the request
 	Failed              // see Problem
 	Crowded             // the key's line takes no more writes for now
+	Overloaded          // a queue has refused it; only for a request that has Left
 )
 
 // Reply answers a Request. Only the fields that the request names are set.
@@ -231,4 +238,13 @@ type Reply struct {
 }
 
 // Fail returns the reply that reports err.
-func Fail(err error) *Reply { return &Reply{Status: Failed, Problem: err.Error()} }
+func Fail(err error) *Reply {
+	status := Failed
+	switch {
+	case errors.Is(err, turns.ErrRefused):
+		status = Overloaded
+	case errors.Is(err, turns.ErrExpired):
+		status = NotReady
+	}
+	return &Reply{Status: status, Problem: err.Error()}
+}

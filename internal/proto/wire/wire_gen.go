@@ -1720,208 +1720,212 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(52)
-	var zb0001Mask uint64 /* 52 bits */
+	zb0001Len := uint32(54)
+	var zb0001Mask uint64 /* 54 bits */
 	_ = zb0001Mask
-	if z.Query == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	if z.Commit == nil {
+	if z.Left == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.List == nil {
+	if z.Query == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Withdraw == nil {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.PutCopy == nil {
+	if z.List == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.GetCopy == nil {
+	if z.Withdraw == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Drop == nil {
+	if z.PutCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Scan == nil {
+	if z.GetCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Collect == nil {
+	if z.Drop == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Ping == nil {
+	if z.Scan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Locate == nil {
+	if z.Collect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Tally == nil {
+	if z.Ping == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Count == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Changes == nil {
+	if z.Tally == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Cover == nil {
+	if z.Count == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.AskTime == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.PingFor == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Audit == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Hints == nil {
+	if z.PingFor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Activity == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Limit == nil {
+	if z.Hints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Meter == nil {
+	if z.Activity == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Inspect == nil {
+	if z.Limit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Downloads == nil {
+	if z.Meter == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Notes == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Compare == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.FetchPiece == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Arrived == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.HasPieces == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.CatchUp == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Census == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Mend == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Retire == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Show == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.PutShard == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Coded == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.ShardRoom == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.PutShards == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.FetchPieces == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.MakeShards == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.FetchOld == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.DropOld == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Watch == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Witness == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Register == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Report == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Bucket == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.Latest == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.Admin == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.PassOnFor == 0 {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
+	}
+	if z.Admin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1942,7 +1946,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "To")
 			return
 		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
+		// string "u"
+		o = append(o, 0xa1, 0x75)
+		o, err = z.For.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			o = msgp.AppendDuration(o, z.Left)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "q"
 			o = append(o, 0xa1, 0x71)
 			if z.Query == nil {
@@ -1955,7 +1971,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			if z.Commit == nil {
@@ -1968,7 +1984,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			if z.List == nil {
@@ -1981,7 +1997,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "Withdraw"
 			o = append(o, 0xa8, 0x57, 0x69, 0x74, 0x68, 0x64, 0x72, 0x61, 0x77)
 			if z.Withdraw == nil {
@@ -2004,7 +2020,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			if z.PutCopy == nil {
@@ -2017,7 +2033,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			if z.GetCopy == nil {
@@ -2034,7 +2050,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.GetCopy.To)
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Drop"
 			o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
 			if z.Drop == nil {
@@ -2053,7 +2069,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -2066,7 +2082,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Collect"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74)
 			if z.Collect == nil {
@@ -2079,7 +2095,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Ping"
 			o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x67)
 			if z.Ping == nil {
@@ -2123,7 +2139,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -2136,7 +2152,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Tally"
 			o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
 			if z.Tally == nil {
@@ -2151,7 +2167,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Tally.Limit)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			if z.Count == nil {
@@ -2179,7 +2195,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Changes"
 			o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			if z.Changes == nil {
@@ -2192,7 +2208,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -2205,7 +2221,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "AskTime"
 			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
 			if z.AskTime == nil {
@@ -2216,7 +2232,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "PingFor"
 			o = append(o, 0xa7, 0x50, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
 			if z.PingFor == nil {
@@ -2235,7 +2251,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -2248,7 +2264,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Hints"
 			o = append(o, 0xa5, 0x48, 0x69, 0x6e, 0x74, 0x73)
 			if z.Hints == nil {
@@ -2261,7 +2277,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Activity"
 			o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
 			if z.Activity == nil {
@@ -2274,7 +2290,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Limit"
 			o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 			if z.Limit == nil {
@@ -2287,7 +2303,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Meter"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x74, 0x65, 0x72)
 			if z.Meter == nil {
@@ -2300,7 +2316,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -2313,7 +2329,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -2326,7 +2342,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -2345,7 +2361,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -2375,7 +2391,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -2398,7 +2414,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -2411,7 +2427,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -2430,7 +2446,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2443,7 +2459,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2456,7 +2472,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2475,7 +2491,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2493,7 +2509,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2506,7 +2522,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2519,7 +2535,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2532,7 +2548,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2551,7 +2567,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "PutShards"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.PutShards == nil {
@@ -2564,7 +2580,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "FetchPieces"
 			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.FetchPieces == nil {
@@ -2577,7 +2593,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "MakeShards"
 			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.MakeShards == nil {
@@ -2590,7 +2606,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2603,7 +2619,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2619,7 +2635,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2632,7 +2648,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2666,7 +2682,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2707,7 +2723,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2720,7 +2736,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2733,7 +2749,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2744,7 +2760,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2759,7 +2775,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -2800,6 +2816,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.To.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "To")
+				return
+			}
+		case "u":
+			bts, err = z.For.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "For")
+				return
+			}
+		case "d":
+			z.Left, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Left")
 				return
 			}
 		case "q":
@@ -4431,7 +4459,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 3 + 2 + z.From.Msgsize() + 2 + z.To.Msgsize() + 2
+	s = 3 + 2 + z.From.Msgsize() + 2 + z.To.Msgsize() + 2 + z.For.Msgsize() + 2 + msgp.DurationSize + 2
 	if z.Query == nil {
 		s += msgp.NilSize
 	} else {

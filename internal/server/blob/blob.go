@@ -11,6 +11,7 @@ import (
 	"baton.example/baton/internal/server/blob/reader"
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/turns"
 )
 
 // patience is how long one blob may take to store or to fetch.
@@ -37,6 +38,7 @@ type Client struct {
 	cache   *cache
 	reader  reader.Reader
 	room    roomWatch
+	window  *turns.Queue
 	choices atomic.Pointer[choices]
 	// usualWait is a moving average of the nanoseconds until a blob is durable. One slow holder does not move it.
 	usualWait atomic.Int64
@@ -50,7 +52,10 @@ type Client struct {
 
 // NewClient returns a Client.
 func NewClient(o Options) *Client {
-	return &Client{Options: o, reader: reader.Reader{Runtime: o.Runtime}, cache: newCache(o.CacheBytes), eras: map[record.Era]int{}}
+	return &Client{
+		Options: o, reader: reader.Reader{Runtime: o.Runtime}, cache: newCache(o.CacheBytes), window: newWindow(o.Runtime),
+		eras: map[record.Era]int{},
+	}
 }
 
 // OldestEra returns the era that the controller should keep open for this server's uploads, or zero.

@@ -38,7 +38,7 @@ func (m *members) Rank(members, preferred []config.ServerID) {
 }
 
 func (m *members) Fetch(member config.ServerID, get *wire.GetCopy, done func(peers.Answer)) {
-	m.Peers.Fetch(member, wire.Request{GetCopy: get}, done)
+	m.Peers.Fetch(member, wire.Request{GetCopy: get, For: m.extent.Place.File.Bucket}, done)
 }
 
 func (m *members) Hedge() time.Duration                            { return m.Peers.FetchHedge() }

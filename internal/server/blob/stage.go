@@ -39,6 +39,7 @@ type staging struct {
 	key       record.Key
 	data      buffer.Buffer
 	preferOwn bool
+	follows   bool // other blobs of its upload have been sent
 
 	// These belong to the attempt under one epoch of one group. group is nil before the first.
 	id      record.BlobID
@@ -49,6 +50,10 @@ type staging struct {
 
 	// named says that await has returned the blob, so a record may name it, and it must stay where it is.
 	named bool
+
+	// flight is set while the first attempt is being sent. refusal is why the blob got no turn.
+	flight  *flight
+	refusal error
 
 	rounds    int
 	restUntil time.Duration
@@ -84,13 +89,20 @@ func (s *staging) durable() bool { return s.count(acknowledged) >= config.Quorum
 
 // send starts the first attempt, if there is a group for it.
 func (s *staging) send() {
-	if s.group != nil {
+	if s.group != nil || s.refusal != nil {
+		return
+	}
+	if s.flight, s.refusal = s.takeOff(); s.refusal != nil {
 		return
 	}
 	cfg := s.Feed.Current()
 	if g, _ := s.choose(cfg, s.preferOwn, s.data.Len()); g != nil {
 		s.restart(cfg, g)
 	}
+	for range config.Copies - s.count(underWay) {
+		s.flight.answered()
+	}
+	s.flight = nil
 }
 
 // restart makes a new blob in a group, and gives up any earlier one.
@@ -133,7 +145,7 @@ func (s *staging) sendMissing() {
 	answers, timeout := s.answers, copyTimeout<<min(s.rounds, 3)
 	s.restUntil = s.Runtime.Elapsed() + firstRest<<min(s.rounds, 3)
 	s.rounds++
-	client, began, acks := s.Client, s.Runtime.Elapsed(), new(atomic.Int32)
+	client, flight, began, acks := s.Client, s.flight, s.Runtime.Elapsed(), new(atomic.Int32)
 	for slot, id := range s.group.Holders[:config.Copies] {
 		if s.copies[slot] == unsent {
 			s.copies[slot] = underWay
@@ -141,6 +153,7 @@ func (s *staging) sendMissing() {
 				if err == nil && reply.Status == wire.OK && acks.Add(1) == config.Quorum {
 					client.usualWait.Add((int64(client.Runtime.Elapsed()-began) - client.usualWait.Load()) / 16)
 				}
+				flight.answered()
 				answers.Put(peers.Answer{From: id, Reply: reply, Err: err})
 			})
 		}
@@ -151,7 +164,9 @@ func (s *staging) sendMissing() {
 func (s *staging) await() error {
 	began := s.Runtime.Elapsed()
 	defer s.endWaitForRoom()
-	s.send()
+	if s.send(); s.refusal != nil {
+		return s.refusal
+	}
 	for s.group == nil || !s.collect() {
 		if s.Runtime.Elapsed()-began >= patience {
 			if s.fullSince != 0 {

@@ -91,7 +91,7 @@ func (u *Upload) share() int {
 
 // stage leaves a large file's blobs to any group, so that the file spreads over many disks.
 func (u *Upload) stage(data buffer.Buffer) staging {
-	return staging{Client: u.Client, key: u.key, data: data, preferOwn: !u.several}
+	return staging{Client: u.Client, key: u.key, data: data, preferOwn: !u.several, follows: len(u.durable)+len(u.held) > 0}
 }
 
 // add takes over the next blob, and has it digested once the one before has been.
@@ -139,7 +139,7 @@ func (u *Upload) letGo(keep int) error {
 	return nil
 }
 
-// Send starts the last blob on its way.
+// Send starts the last blob on its way, once it has its turn.
 func (u *Upload) Send() { u.held[0].send() }
 
 // Await returns the blobs once they are durable, belong to the key, and are of no era below open.

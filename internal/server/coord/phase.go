@@ -1,6 +1,7 @@
 package coord
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/turns"
 )
 
 const (
@@ -158,6 +160,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 		c.waiting, c.status = false, wire.Failed
 		if a.Err == nil {
 			c.status = a.Reply.Status
+		} else if errors.Is(a.Err, turns.ErrRefused) {
+			c.status = wire.Overloaded
 		}
 		v := useless
 		if err := a.Problem(); err == nil {
@@ -180,6 +184,8 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 		switch {
 		case v == enough, satisfied && p.waiting() == 0:
 			return nil
+		case !o.sent && c.status == wire.Overloaded && !satisfied && slices.ContainsFunc(p.needs, p.isRefusedIn):
+			return errOverloaded // asking again would only add to the load
 		case p.answered(wire.Full) >= config.Quorum:
 			return ErrFull
 		case p.answered(wire.Crowded) >= config.Quorum:
@@ -195,7 +201,13 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 var (
 	errOwnersDown = fmt.Errorf("%w: too many of the route's owners are down", ErrUnavailable)
 	errCutOff     = fmt.Errorf("%w: this server reaches too few of the route's owners", ErrUnavailable)
+	errOverloaded = fmt.Errorf("%w: the route's owners are overloaded: %w", ErrUnavailable, turns.ErrRefused)
 )
+
+// isRefusedIn reports whether the queues of so many of a window's owners have refused that the rest are no quorum.
+func (p *phase) isRefusedIn(w config.Window) bool {
+	return p.count(func(c call) bool { return c.status == wire.Overloaded && w.Owners.Has(c.server) }) > len(w.Owners)-w.Quorum()
+}
 
 func (p *phase) outOfReach(held time.Duration) bool {
 	return slices.ContainsFunc(p.needs, func(w config.Window) bool {

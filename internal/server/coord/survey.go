@@ -155,7 +155,7 @@ func (s *survey) request(id config.ServerID) wire.Request {
 	if share < s.share {
 		list.Bytes = max(int(wire.ListBytes*share/s.share), wire.ListBytes/16)
 	}
-	return wire.Request{List: &list}
+	return wire.Request{List: &list, For: s.routes[0].key.Bucket}
 }
 
 // take notes an answer in place of the server's last. It reports whether the answer counts for every window

@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/internal/server/peers"
 	"baton.example/baton/internal/sys/assert"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/turns"
 )
 
 // opener reads a File's record, and opens its bytes.
@@ -80,6 +81,8 @@ func (r *opener) Open(offset, length int64, oneBlob bool) (blob.Stream, error) {
 	switch err = r.verdict(found, err); {
 	case !errors.Is(err, peers.ErrNoHolder) && !errors.Is(err, ErrPartGone):
 		return nil, err
+	case errors.Is(err, turns.ErrRefused): // asking again would only add to the load
+		return nil, fmt.Errorf("%w: %w", coord.ErrUnavailable, turns.ErrRefused)
 	case r.rt.Elapsed() >= r.giveUp:
 		return nil, fmt.Errorf("%w: %s", coord.ErrUnavailable, err.Error())
 	}

@@ -37,7 +37,7 @@ func (o *Owner) promise(q *wire.Query, look *wire.Reply) *wire.Reply {
 	}
 	promise := *q
 	promise.Intent, promise.Bid = wire.Promise, nil
-	reply := o.query(&promise)
+	reply := o.query(&promise, turnFor(&wire.Request{Query: &promise}))
 	if reply.Status != wire.OK {
 		return reply
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -22,14 +23,14 @@ const (
 )
 
 // List answers with a run of the routes' synced entries. It reads the bucket once, however many routes are asked for.
-func (o *Owner) List(l *wire.List) *wire.Reply {
+func (o *Owner) List(l *wire.List, left time.Duration) *wire.Reply {
 	verdicts, spans, err := o.enterAll(l.Routes)
 	if err != nil {
 		return Failure(err)
 	}
 	run := listing{List: l, spans: spans, from: max(l.From, l.Prefix), reply: &wire.Reply{List: &wire.ListReply{Routes: verdicts}}}
 	if len(spans) > 0 {
-		if err := run.read(o.Store); err != nil {
+		if err := o.readInTurn(&run, left); err != nil {
 			return Failure(err)
 		}
 	}
@@ -79,18 +80,19 @@ type listing struct {
 	seek  bool   // the scan has stopped only to start again at from
 }
 
-func (l *listing) read(s *records.Store) error {
+// read returns how many rows that took.
+func (l *listing) read(s *records.Store) (rows int, _ error) {
 	skim := records.Skim{Bucket: l.spans[0].Bucket, End: pastPrefix(l.Prefix), Rows: maxRead, Hide: !l.Tombstones}
 	for {
 		l.seek = false
 		next, err := s.Skim(&skim, l.from, l.take)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if !l.seek {
 			next = max(next, l.from)
 			l.reply.More, l.reply.List.Next, l.reply.List.Hid = next < skim.End, next, skim.Hid
-			return nil
+			return maxRead - skim.Rows, nil
 		}
 	}
 }

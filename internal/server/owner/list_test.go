@@ -27,7 +27,7 @@ func TestAListShowsAFolderUpToItsFirstLiveFile(t *testing.T) {
 	for limit := 1; limit < len(all); limit++ { // the tombstone does not count
 		var reply *wire.Reply
 		r.do(func() {
-			reply = r.List(&wire.List{Routes: []wire.Under{u}, Prefix: "p/", Delimiter: "/", Limit: limit, Files: limit + 1})
+			reply = r.List(&wire.List{Routes: []wire.Under{u}, Prefix: "p/", Delimiter: "/", Limit: limit, Files: limit + 1}, 0)
 		})
 		var names []string
 		for _, e := range r.want(reply, wire.OK).Entries {

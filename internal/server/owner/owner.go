@@ -29,6 +29,8 @@ type Options struct {
 	Boot    config.Version
 	// Page is how many keys one page of a scan holds. It bounds how long a pull can wait behind a pre-copy.
 	Page int
+	// Cores is how many the process may use.
+	Cores int
 	// Fenced is told when a route's fence rises, and Progressed when there is something to report. Neither may block.
 	Fenced     func(config.RouteID)
 	Progressed func()
@@ -53,6 +55,7 @@ type Owner struct {
 	unreported btree.Set[config.RouteID]
 	ceiling    uint64 // as last told to RaiseCeiling
 
+	queues    queues
 	holds     holds
 	rivalries rivalries
 	// mayHaveBackups is cleared for good once no route has records from before a lost disk.
@@ -72,7 +75,7 @@ func Open(opts Options) (*Owner, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Owner{Options: opts, ceiling: opts.Forgotten, buckets: map[record.BucketID][]*holding{}}
+	o := &Owner{Options: opts, queues: newQueues(opts), ceiling: opts.Forgotten, buckets: map[record.BucketID][]*holding{}}
 	loaded := opts.Store.Submit(records.Batch{})
 	for _, s := range states {
 		o.add(&holding{state: s, saved: loaded, loaded: true})

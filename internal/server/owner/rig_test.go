@@ -26,6 +26,8 @@ type rig struct {
 	disk    *disk.Mem
 	process *world.Process
 	config  *config.Config
+	// readTime is how long each read of the index takes.
+	readTime time.Duration
 }
 
 func newRig(t *testing.T) *rig {
@@ -42,7 +44,7 @@ func (r *rig) open() {
 	r.process = r.world.NewProcess("s1")
 	r.do(func() {
 		files, index := r.disk.Mount(r.process)
-		st, err := records.Open(records.Options{Runtime: r.process, Disk: files, Index: index, Log: slog.New(slog.DiscardHandler), Fatal: r.world.Fail})
+		st, err := records.Open(records.Options{Runtime: r.process, Disk: files, Index: slowIndex{index, r}, Log: slog.New(slog.DiscardHandler), Fatal: r.world.Fail})
 		if err == nil {
 			r.Owner, err = Open(Options{
 				Runtime: r.process, Store: st, Feed: feed.New(r.process, r.config), Self: self, Boot: r.config.Server(self).Boot, Page: 2,

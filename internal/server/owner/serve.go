@@ -6,18 +6,23 @@ import (
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/records"
+	"baton.example/baton/internal/sys/turns"
 )
 
 // Query answers with a key's synced entry, after noting the proposal or making the promise that it carries.
 func (o *Owner) Query(q *wire.Query) *wire.Reply {
-	reply := o.query(q)
+	return o.queryInTurn(q, turnFor(&wire.Request{Query: q}))
+}
+
+func (o *Owner) queryInTurn(q *wire.Query, turn turns.Turn) *wire.Reply {
+	reply := o.query(q, turn)
 	if q.Bid != nil && reply.Status == wire.OK {
 		return o.answerBid(q, reply)
 	}
 	return reply
 }
 
-func (o *Owner) query(q *wire.Query) *wire.Reply {
+func (o *Owner) query(q *wire.Query, turn turns.Turn) *wire.Reply {
 	var proposed uint64
 	var a admission
 	var err error
@@ -32,7 +37,7 @@ func (o *Owner) query(q *wire.Query) *wire.Reply {
 	}
 	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
 		reply.Proposed, reply.Rival = proposed, o.rival(q)
-		e, err := o.Store.Get(q.Key, q.Inline)
+		e, err := o.lookUp(q, turn)
 		reply.Entries, reply.NoRoom, reply.Age = []record.Entry{e}, o.Store.Full(), o.age(&e, q.Under.Floor, &a)
 		if q.Intent != wire.Look && e.Record.Ballot.Write == q.Ballot.Write {
 			o.committed(q.Under.Route, q.Key, e.Record.Ballot, e.Record.Stamp) // the commit has overtaken this query

@@ -50,11 +50,11 @@ func outcomeOf(kind wire.Kind, e wire.Errand, reply *wire.Reply) outcome {
 		return failed
 	case e == wire.Anything:
 		return useful
-	case e == wire.WritingBytes && (reply.Status == wire.Failed || reply.Status == wire.NotReady):
+	case e == wire.WritingBytes && (reply.Status == wire.Failed || reply.Status == wire.NotReady || reply.Status == wire.Overloaded):
 		return failed
 	case e != kind.Errand():
 		return alive
-	case e <= wire.WritingBytes && slices.Contains([]wire.Status{wire.Failed, wire.NotReady, wire.Absent}, reply.Status):
+	case e <= wire.WritingBytes && slices.Contains([]wire.Status{wire.Failed, wire.NotReady, wire.Overloaded, wire.Absent}, reply.Status):
 		return refused
 	}
 	return useful
@@ -122,7 +122,8 @@ func (p *Peers) answered(id config.ServerID, kind wire.Kind, e wire.Errand, bega
 type Health struct {
 	// Wait is how long the next call is likely to take.
 	Wait time.Duration
-	// Failing says that the last call failed, or that none has been answered for a second. For wire.WritingBytes a full server fails too.
+	// Failing says that the last call failed, that none has been answered for a second, or that its window is full.
+	// For wire.WritingBytes a full server fails too.
 	Failing bool
 	// Unanswered says that the last call failed. It is false of a server that is only slow.
 	Unanswered bool
@@ -143,6 +144,7 @@ func (p *Peers) Health(id config.ServerID, e wire.Errand) Health {
 		Wait: c.Wait(now), Failing: c.failed || c.SilentFor(now) > hungAfter || e == wire.WritingBytes && k.full,
 		Named: slices.Contains(p.named, id), Room: k.room, Unanswered: c.failed,
 	}
+	h.Failing = h.Failing || k.windows.isFull(e)
 	probe := h.Failing && c.Waiting == 0 && now-c.probed >= probeEvery
 	if probe {
 		c.probed = now
@@ -156,7 +158,7 @@ func (p *Peers) Health(id config.ServerID, e wire.Errand) Health {
 
 // probe sends a Drop of nothing, which changes nothing. Its answer tells the room.
 func (p *Peers) probe(id config.ServerID, e wire.Errand) {
-	p.send(id, e, wire.Request{Drop: &wire.Drop{}}, probeTimeout, func(*wire.Reply, error) {})
+	p.send(id, e, &wire.Request{Drop: &wire.Drop{}}, probeTimeout, place{}, func(*wire.Reply, error) {})
 }
 
 // Fits reports whether the server had room for a piece when it last said that it had any.
@@ -218,6 +220,10 @@ func (p *Peers) rank(e wire.Errand, ids, preferred, last []config.ServerID) {
 		c := max(k.calls[e].Wait(now), k.calls[wire.Anything].SilentFor(now))
 		if k.justFailed(now) {
 			c += time.Minute
+		}
+		// An owner that is behind with its commits would hold up a write, and show a read an old record.
+		if k.windows.isFull(e) || e == wire.ReadingRecords && k.windows.isFull(wire.WritingRecords) {
+			c += hungAfter
 		}
 		switch {
 		case slices.Contains(last, id):

@@ -24,9 +24,11 @@ type links struct {
 	cut, unheard []config.ServerID
 	// refusals come at once, and other answers after a millisecond.
 	refusals map[config.ServerID]wire.Status
+	left     time.Duration // of the last request
 }
 
 func (l *links) Send(_ string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+	l.left = req.Left
 	l.process.Go(func() {
 		if slices.Contains(l.cut, req.To) {
 			env.Sleep(l.process, timeout)
@@ -38,7 +40,7 @@ func (l *links) Send(_ string, req *wire.Request, timeout time.Duration, done fu
 			env.Sleep(l.process, time.Millisecond)
 		}
 		from := wire.Sender{Server: req.To, Unheard: slices.Contains(l.unheard, req.To)}
-		done(&wire.Reply{Status: status, From: from}, nil)
+		done(&wire.Reply{Status: status, From: from, Room: 1 << 30}, nil)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"baton.example/baton/internal/sys/env"
 	"baton.example/baton/internal/sys/latency"
 	"baton.example/baton/internal/sys/pace"
+	"baton.example/baton/internal/sys/turns"
 )
 
 const (
@@ -70,6 +71,7 @@ type peer struct {
 	furthest wire.Sender
 	lag      wire.Lag
 	calls    [wire.ErrandCount]calls
+	windows  windows
 	// unansweredSince is when the first call since its last answer was sent, or zero.
 	unansweredSince time.Duration
 	// silence is how much of the time since then this server has run. pinged is when watch last called it.
@@ -148,11 +150,6 @@ func (p *Peers) Furthest(id config.ServerID) wire.Sender {
 	return wire.Sender{}
 }
 
-// Send is wire.Network's Send, by server id. A call to this server skips the network and has no timeout.
-func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
-	p.send(to, errandOf(&req), req, timeout, done)
-}
-
 // errandOf keeps a wait for a turn apart from other queries. Its time tells how busy its key is, and nothing
 // of the owner. Counted as a query, it would put off every hedge, and so the way round an owner that has paused.
 func errandOf(req *wire.Request) wire.Errand {
@@ -162,16 +159,20 @@ func errandOf(req *wire.Request) wire.Errand {
 	return req.Kind().Errand()
 }
 
-func (p *Peers) send(to config.ServerID, errand wire.Errand, req wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
+func (p *Peers) send(
+	to config.ServerID, errand wire.Errand, req *wire.Request, timeout time.Duration, at place, done func(*wire.Reply, error),
+) {
 	req.To = to
 	server := p.Newest.Current().Server(to)
 	if server == nil {
+		at.leave()
 		done(nil, fmt.Errorf("server %d is unknown", to))
 		return
 	}
 	began, waiting := p.asked(to, errand)
 	kind := req.Kind()
 	answered := func(reply *wire.Reply, err error) {
+		at.leave()
 		p.answered(to, kind, errand, began, reply)
 		if err == nil {
 			p.Observe(reply.From)
@@ -184,13 +185,13 @@ func (p *Peers) send(to config.ServerID, errand wire.Errand, req wire.Request, t
 	switch {
 	case to != p.Self:
 		req.From = p.Sender()
-		p.Network.Send(server.Address, &req, timeout, answered)
+		p.Network.Send(server.Address, req, timeout, answered)
 	case waiting > maxLocalCalls:
 		answered(nil, errors.New("too many calls are waiting for this server's disk"))
 	default:
 		req.Payload = req.Payload.Share()
 		p.Runtime.Go(func() {
-			reply := p.Local(&req)
+			reply := p.Local(req)
 			req.Payload.Release()
 			answered(reply, nil)
 		})
@@ -224,6 +225,8 @@ func (a Answer) Problem() error {
 	switch {
 	case a.Err != nil:
 		return fmt.Errorf("server %d: %w", a.From, a.Err)
+	case a.Reply.Status == wire.Overloaded:
+		return fmt.Errorf("server %d: %w", a.From, turns.ErrRefused)
 	case a.Reply.Status != wire.OK:
 		return fmt.Errorf("server %d: %v %s", a.From, a.Reply.Status, a.Reply.Problem)
 	}

@@ -19,8 +19,6 @@ const (
 	hungTicks    = 60
 	// maxCalls bounds the threads that a disk can block before it is found stalled.
 	maxCalls = 1024
-	// maxInPlace bounds the callers that a disk can keep for as long as it hangs.
-	maxInPlace = 16
 )
 
 // calls tracks the calls to a disk that are under way, to find one that hangs, and to keep extents from their next
@@ -122,14 +120,9 @@ func serve[T any](v *volume, read func() (T, error)) (none T, _ error) {
 	return none, fmt.Errorf("%w: a read of %s has not ended", ErrBusy, v.disk.name())
 }
 
-// serveInPlace is serve in the caller's own task, which saves two wake-ups. A disk that hangs keeps such a caller,
-// so once maxInPlace calls are under way the others are served as usual.
+// serveInPlace is serve in the caller's own task.
 func serveInPlace[T any](v *volume, read func() (T, error)) (none T, _ error) {
 	v.mu.Lock()
-	if len(v.calls.running) >= maxInPlace {
-		v.mu.Unlock()
-		return serve(v, read)
-	}
 	number, err := v.beginRead()
 	v.mu.Unlock()
 	if err != nil {

@@ -29,12 +29,16 @@ func (v *volume) runCommitter() error {
 		if err != nil {
 			return err
 		}
+		began := v.rt.Elapsed()
 		if err := v.commit(ops); disk.IsFull(err) {
 			v.shedPuts()
 			v.awaitRoom()
 			continue
 		} else if err != nil {
 			return err
+		}
+		if len(ops) > 0 {
+			v.turns.noteSync(batch[:taken], v.rt.Elapsed()-began)
 		}
 		v.finish(taken)
 	}

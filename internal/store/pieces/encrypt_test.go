@@ -29,7 +29,7 @@ func TestOnlyAPlainFolderShowsNamesAndBytes(t *testing.T) {
 		must(t, r.boot())
 		r.holds(p)
 		r.must(func() error {
-			got, err := r.Read(p.ID, record.BlockSize, record.MaxBlobSize)
+			got, err := r.Read(p.ID, record.BlockSize, record.MaxBlobSize, Asker{})
 			defer got.Buffer.Release()
 			if err == nil && !bytes.Equal(got.Data, p.Data.Bytes()[record.BlockSize:]) {
 				err = errors.New("a range has the wrong bytes")

@@ -17,7 +17,7 @@ const allSamples = 32 * sampleEvery
 func readOften(s *Store, p Piece, before func()) error {
 	for range allSamples {
 		before()
-		blocks, err := s.Read(p.ID, p.Data.Len()-1, 1)
+		blocks, err := s.Read(p.ID, p.Data.Len()-1, 1, Asker{})
 		if err != nil {
 			return err
 		}

@@ -1,10 +1,6 @@
 package pieces
 
-import (
-	"time"
-
-	"baton.example/baton/internal/proto/record"
-)
+import "baton.example/baton/internal/proto/record"
 
 // maxQueued is the most changes that wait for one disk.
 const maxQueued = 1 << 16
@@ -17,9 +13,8 @@ type change struct {
 	// settled is set by the writer if a put needs no op: it has failed with err, or the piece is held already.
 	settled bool
 	// own marks a change of the store's own making, which a busy disk does not refuse.
-	own    bool
-	err    error
-	queued time.Duration // when
+	own bool
+	err error
 }
 
 // answer ends the change for its caller, unless that has been done. The caller holds the volume's mu.
@@ -69,13 +64,6 @@ func (q *queue) count(c *change, n int) {
 	}
 }
 
-// lags reports whether the disk is so far behind that a writer should hear "busy" and go elsewhere.
-// It would otherwise time out and send its copy again. A disk that is slow but has little to do does not lag.
-func (q *queue) lags(now time.Duration) bool {
-	const longWait, manyBytes = time.Second, 8 << 20
-	return q.bytes >= manyBytes && now-q.changes[0].queued >= longWait
-}
-
 // drops returns the ids of a group that are being dropped.
 func (q *queue) drops(g record.GroupID) map[record.BlobID]int {
 	if queued := q.groups[g]; queued != nil {
@@ -105,7 +93,6 @@ func (v *volume) enqueue(c *change) {
 		c.ticket.finish(err)
 		return
 	}
-	c.queued = v.rt.Elapsed()
 	v.queue.changes = append(v.queue.changes, c)
 	v.queue.count(c, 1)
 	v.schedule(c)
@@ -122,9 +109,7 @@ func (v *volume) refusal(c *change) error {
 	var busy bool
 	full := len(v.queue.changes) >= maxQueued
 	switch c.op.Kind {
-	case opPut:
-		busy = full || v.calls.stalled() || v.queue.bytes >= v.tuning.QueueBytes || v.queue.lags(v.rt.Elapsed())
-	case opSetValue:
+	case opPut, opSetValue:
 		busy = full || v.calls.stalled()
 	case opDrop:
 		busy = full

@@ -18,11 +18,11 @@ type Blocks struct {
 
 // Read returns the blocks that hold a range of a blob, checked. A range that runs past the blob's end is cut short.
 // Unlike other reads, it may not return while the disk hangs: it is for a handler whose caller has a timeout.
-func (s *Store) Read(id record.BlobID, offset, length int) (Blocks, error) {
+func (s *Store) Read(id record.BlobID, offset, length int, a Asker) (Blocks, error) {
 	if offset < 0 || length <= 0 {
 		return Blocks{}, fmt.Errorf("%w: %d bytes from %d", ErrInvalid, length, offset)
 	}
-	c, err := s.read(reading{id: id, offset: offset, length: length, forClient: true})
+	c, err := s.read(reading{id: id, offset: offset, length: length, forClient: true, asker: a})
 	return c.blocks, err
 }
 
@@ -44,6 +44,7 @@ type reading struct {
 	id             record.BlobID
 	offset, length int
 	forClient      bool // and not for background work
+	asker          Asker
 }
 
 func allOf(id record.BlobID) reading { return reading{id: id, length: record.MaxBlobSize} }
@@ -53,14 +54,6 @@ func (s *Store) read(r reading) (content, error) {
 	return steadily(s, r.id.Group(), func(all parts, lost error) (content, error) {
 		return search(all, lost, func(v *volume) (content, error) { return v.serveRead(r) })
 	})
-}
-
-func (v *volume) serveRead(r reading) (content, error) {
-	read := func() (content, error) { return v.read(r) }
-	if r.forClient {
-		return serveInPlace(v, read)
-	}
-	return serve(v, read)
 }
 
 // Has reports whether a piece is held. It reads only the index.

@@ -9,7 +9,7 @@ import (
 )
 
 func TestADiskThatHangsKeepsOnlyAFewReaders(t *testing.T) {
-	const readers = 100
+	const readers, kept = 300, busyBytes / pieceWork
 	r, p := started(t, 1), piece(1, 1, 9000)
 	f := r.withFaults()
 	r.put(p)
@@ -17,7 +17,7 @@ func TestADiskThatHangsKeepsOnlyAFewReaders(t *testing.T) {
 	var served, refused int
 	for range readers {
 		r.process.Go(func() {
-			blocks, err := r.Read(p.ID, 0, 1)
+			blocks, err := r.Read(p.ID, 0, 1, Asker{})
 			blocks.Buffer.Release()
 			if err == nil {
 				served++
@@ -27,11 +27,11 @@ func TestADiskThatHangsKeepsOnlyAFewReaders(t *testing.T) {
 		})
 	}
 	r.world.Run((stalledTicks + 1) * tick)
-	if refused != readers-maxInPlace {
+	if refused != readers-kept {
 		t.Errorf("%d of %d readers have left the disk", refused, readers)
 	}
 	r.world.Run(f.readTime)
-	if served != maxInPlace {
+	if served != kept {
 		t.Errorf("%d readers were served in place", served)
 	}
 	must(t, r.process.Buffers().Leaks())

@@ -21,7 +21,7 @@ func TestARangeComesAsWholeBlocksWithTheirSums(t *testing.T) {
 		{0, 1, 1}, {record.BlockSize - 1, 2, 2}, {record.BlockSize, record.BlockSize, 1}, {p.Data.Len() - 1, 9, 1}, {5, math.MaxInt, 32},
 	} {
 		r.must(func() error {
-			b, err := r.Read(p.ID, c.offset, c.length)
+			b, err := r.Read(p.ID, c.offset, c.length, Asker{})
 			length := min(c.length, p.Data.Len()-c.offset)
 			if got, _ := b.Slice(c.offset, length); len(b.Sums) != c.blocks || !bytes.Equal(got, p.Data.Bytes()[c.offset:][:length]) {
 				t.Errorf("%+v: got %d blocks from %d", c, len(b.Sums), b.First)
@@ -48,7 +48,7 @@ func TestBadInputIsRefused(t *testing.T) {
 	r.must(func() error { return r.SetValue(1, make([]byte, MaxValueSize)) })
 	for _, bad := range [][2]int{{-1, 1}, {0, 0}, {100, 1}} {
 		r.fails(ErrInvalid, func() error {
-			_, err := r.Read(p.ID, bad[0], bad[1])
+			_, err := r.Read(p.ID, bad[0], bad[1], Asker{})
 			return err
 		})
 	}
@@ -91,12 +91,12 @@ func TestAPutShowsOnlyOnceSyncedAndADropAtOnce(t *testing.T) {
 }
 
 func TestPutsShareSyncsAndTheQueueIsBounded(t *testing.T) {
-	r := started(t, 1, func(r *rig) { r.tuning.QueueBytes = 50 * 1000 })
+	r := started(t, 1, func(r *rig) { r.tuning.QueueBytes = 20 * (pieceWork + 1000) })
 	var syncs, stored, refused int
 	r.mems[0].OnSync(func() { syncs++ })
 	for n := range uint64(80) {
 		r.process.Go(func() {
-			if err := r.Put(piece(1, n, 1000)); errors.Is(err, ErrBusy) {
+			if err := r.putInTurn(piece(1, n, 1000), Asker{}); errors.Is(err, ErrBusy) {
 				refused++
 			} else if err == nil {
 				stored++
@@ -104,7 +104,7 @@ func TestPutsShareSyncsAndTheQueueIsBounded(t *testing.T) {
 		})
 	}
 	r.world.Run(time.Second)
-	if stored != 50 || refused != 30 || syncs > 3 {
+	if stored != 60 || refused != 20 || syncs > 3*3 {
 		t.Fatalf("%d stored and %d refused, with %d syncs", stored, refused, syncs)
 	}
 }

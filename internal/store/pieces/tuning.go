@@ -25,7 +25,7 @@ type Tuning struct {
 	Extents int
 	// Newcomers is how many of its latest pieces a disk remembers, to spare new ones a lookup: 524,288, which take 1 MiB.
 	Newcomers int
-	// QueueBytes bounds the pieces that wait for one disk: 64 MiB.
+	// QueueBytes bounds the pieces that are under way to one disk: 64 MiB. Twice as much may wait for a turn.
 	QueueBytes int64
 	// Scrub is the least time between the starts of two passes of the scrubber: a day.
 	Scrub time.Duration

@@ -39,6 +39,7 @@ type volume struct {
 
 	hasBallast atomic.Bool
 	misses     missRates
+	turns      diskTurns
 
 	// mapping is held while the index's used pages change, and while they are read into space. So the two agree. It comes before mu.
 	mapping sync.Mutex
@@ -77,6 +78,7 @@ func startVolume(o Options, d Disk, onFailure func(*volume)) *volume {
 		tasks: env.NewGroup(o.Runtime), space: newSpace(), unreadable: map[record.BlobID]struct{}{},
 		queue: queue{groups: map[record.GroupID]*queuedGroup{}}, recents: recents{},
 	}
+	v.turns.init(o.Runtime, o.Tuning.withDefaults(0).QueueBytes)
 	if o.TipOf != nil {
 		v.tip = o.TipOf(d.name())
 	}

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/sys/buffer"
+	"baton.example/baton/internal/sys/turns"
 )
 
 // configWait is how long a request waits for a config that its sender has.
@@ -35,6 +36,8 @@ func replyTo(err error) *wire.Reply {
 		return &wire.Reply{}
 	case errors.Is(err, errOldEpoch):
 		status = wire.Redirect
+	case errors.Is(err, turns.ErrRefused):
+		status = wire.Overloaded
 	case errors.Is(err, errBehind), errors.Is(err, errExcused), errors.Is(err, errSilent),
 		errors.Is(err, pieces.ErrBusy), errors.Is(err, pieces.ErrUnreadable), errors.Is(err, pieces.ErrDiskFailed), errors.Is(err, pieces.ErrClosed):
 		status = wire.NotReady
@@ -89,7 +92,7 @@ func (h *Holder) within(id record.GroupID, epoch config.Epoch, step func(*config
 }
 
 // putCopy is the holder's half of rule B1.
-func (h *Holder) putCopy(put *wire.PutCopy, data buffer.Buffer) *wire.Reply {
+func (h *Holder) putCopy(put *wire.PutCopy, data buffer.Buffer, left time.Duration) *wire.Reply {
 	reply := replyTo(h.within(put.Blob.Group(), put.Epoch, func(g *config.Group) error {
 		if g.Sealed {
 			return errSealed
@@ -101,7 +104,7 @@ func (h *Holder) putCopy(put *wire.PutCopy, data buffer.Buffer) *wire.Reply {
 		if slices.Contains(h.Peers.Feed.Current().Excused(), h.Peers.Self) {
 			return errExcused
 		}
-		return h.store([]pieces.Piece{{ID: put.Blob, Key: put.Key, Sums: put.Sums, Data: data}})[0]
+		return h.storeWithin([]pieces.Piece{{ID: put.Blob, Key: put.Key, Sums: put.Sums, Data: data}}, left)[0]
 	}))
 	reply.Room = h.Pieces.Room()
 	return reply
@@ -109,12 +112,20 @@ func (h *Holder) putCopy(put *wire.PutCopy, data buffer.Buffer) *wire.Reply {
 
 // store returns nil for each piece that is synced. The pieces are of one group, and there is at least one.
 // Attempts at one blob take turns, so that a piece is written once.
-func (h *Holder) store(batch []pieces.Piece) []error {
+func (h *Holder) store(batch []pieces.Piece) []error { return h.storeWithin(batch, 0) }
+
+// storeWithin waits for the disk before it locks anything, so a blob that is dropped meanwhile is never written.
+func (h *Holder) storeWithin(batch []pieces.Piece, patience time.Duration) []error {
+	turn, err := h.Pieces.AwaitTurn(batch, pieces.Asker{Bucket: batch[0].Key.Bucket, Patience: patience})
+	if err != nil {
+		return slices.Repeat([]error{err}, len(batch))
+	}
 	id := batch[0].ID.Group()
 	defer h.depot.lock(idsOf(batch)...)()
 	var g *group
 	h.locked(func() { g = h.group(id) })
 	outcomes := h.depot.put(batch)
+	turn.Leave()
 	if !slices.Contains(outcomes, nil) {
 		return outcomes
 	}
@@ -160,12 +171,16 @@ func (h *Holder) drop(d *wire.Drop) *wire.Reply {
 	return reply
 }
 
+func askerOf(req *wire.Request) pieces.Asker {
+	return pieces.Asker{Bucket: req.Team(), Patience: req.Left}
+}
+
 // getCopy needs no epoch, since a piece never changes and a missing one proves nothing (rule B3).
-func (h *Holder) getCopy(get *wire.GetCopy) *wire.Reply {
+func (h *Holder) getCopy(get *wire.GetCopy, a pieces.Asker) *wire.Reply {
 	if get.From < 0 || get.From >= min(get.To, record.MaxBlobSize) {
 		return wire.Fail(fmt.Errorf("bytes %d to %d are no part of a blob", get.From, get.To))
 	}
-	blocks, err := h.Pieces.Read(get.Blob, int(get.From), int(min(get.To, record.MaxBlobSize)-get.From))
+	blocks, err := h.Pieces.Read(get.Blob, int(get.From), int(min(get.To, record.MaxBlobSize)-get.From), a)
 	if err != nil {
 		return replyTo(err)
 	}

@@ -4,8 +4,8 @@ import "baton.example/baton/internal/proto/wire"
 
 // Register adds the handlers of the requests about pieces.
 func (h *Holder) Register(m *wire.Mux) {
-	m.On(wire.KindPutCopy, func(req *wire.Request) *wire.Reply { return h.putCopy(req.PutCopy, req.Payload) })
-	m.On(wire.KindGetCopy, func(req *wire.Request) *wire.Reply { return h.getCopy(req.GetCopy) })
+	m.On(wire.KindPutCopy, func(req *wire.Request) *wire.Reply { return h.putCopy(req.PutCopy, req.Payload, req.Left) })
+	m.On(wire.KindGetCopy, func(req *wire.Request) *wire.Reply { return h.getCopy(req.GetCopy, askerOf(req)) })
 	m.On(wire.KindDrop, func(req *wire.Request) *wire.Reply { return h.drop(req.Drop) })
 	m.On(wire.KindCompare, func(req *wire.Request) *wire.Reply { return h.compare(req.From.Server, req.Compare) })
 	m.On(wire.KindFetchPiece, func(req *wire.Request) *wire.Reply { return h.fetchPiece(req.FetchPiece) })
