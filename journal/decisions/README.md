@@ -162,6 +162,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 
 ## Speed and overload
 
+- [Queues behind the front door](queues-behind-the-front-door.md)
 - [Framed TLS between processes](rpc-transport.md)
 - [Connections that follow use, and outlast an overload](connections-that-follow-use.md)
 - [An overload must not feed itself](an-overload-must-not-feed-itself.md)

@@ -4,8 +4,7 @@
 // # Slow servers
 //
 // A server keeps one record of how each other server has answered each kind of call. Queries, reads, writes and reclaiming
-// all choose by it. A holder answers "busy" once 8 MiB are queued for a disk that is a second behind, and the writer tries
-// another group.
+// all choose by it. A server whose window is full is unfit (window.go): a query asks the third owner, and a blob takes another group.
 //
 // A query goes to the quickest owners that make up a quorum, and to the rest once an answer is later than usual, by 5 ms at least. A
 // connection that owes an answer and is silent for 1.6 s is dialled again. At most 64 MiB wait on a connection, and a

@@ -40,12 +40,12 @@
 // All writes go through the page cache, and so do reads while they mostly hit it. Each disk samples that, for copies,
 // shards and background work apart. A kind of read that mostly misses goes straight to the device, unless a put is queued.
 //
-// A client's read runs in its caller's task, and a disk that hangs keeps up to 16 of those. Every other read has a task
-// of its own, and its caller leaves after 5 s. Each group's last 64 arrivals are listed from memory.
+// A client's read runs in its caller's task, and a disk that hangs keeps those that have turns (turns.go). Every other read
+// has a task of its own, and its caller leaves after 5 s. Each group's last 64 arrivals are listed from memory.
 //
 // # Faults
 //
-//   - More than 64 MiB is queued for a disk, or a call to it takes over 5 s: New calls fail as busy.
+//   - Too much waits for a turn at a disk, or a call to it takes over 5 s: New calls fail as busy.
 //   - A failed write or sync, a call that takes a minute, or a damaged index: The disk is out of use until the next start.
 //     Its groups get new epochs.
 //   - A data file is gone, shorter than it was, or shows neither its label nor its last frame: The same. A probe looks
