@@ -66,7 +66,8 @@ func TestSlowHoldersRefuseWholeBlobsOfTheBucketThatFloodsThem(t *testing.T) {
 	s.delayAnswers(took, stages())
 	copies, delay := 0, s.net.Meddle
 	s.net.Meddle = func(p *world.Packet) {
-		if delay(p); p.Reply == nil && stages()(p) && p.Request.Team() == s.config.BucketNamed("heavy").ID {
+		delay(p)
+		if p.Reply == nil && stages()(p) && p.Request.Team() == s.config.BucketNamed("heavy").ID {
 			copies++
 		}
 	}

@@ -19,7 +19,8 @@ func (l *link) unacknowledged() bool {
 func (l *link) setExpress(on bool) {
 	const interactive = 6 // the highest that needs no privilege
 	priority := 0
-	if l.express = on; on {
+	l.express = on
+	if on {
 		priority = interactive
 	}
 	raw, _ := l.socket.SyscallConn()

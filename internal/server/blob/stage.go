@@ -92,7 +92,8 @@ func (s *staging) send() {
 	if s.group != nil || s.refusal != nil {
 		return
 	}
-	if s.flight, s.refusal = s.takeOff(); s.refusal != nil {
+	s.flight, s.refusal = s.takeOff()
+	if s.refusal != nil {
 		return
 	}
 	cfg := s.Feed.Current()
@@ -164,7 +165,8 @@ func (s *staging) sendMissing() {
 func (s *staging) await() error {
 	began := s.Runtime.Elapsed()
 	defer s.endWaitForRoom()
-	if s.send(); s.refusal != nil {
+	s.send()
+	if s.refusal != nil {
 		return s.refusal
 	}
 	for s.group == nil || !s.collect() {

@@ -35,10 +35,12 @@ func TestAFullWindowMakesItsServerUnfit(t *testing.T) {
 				l.Rank(owners)
 				return l.Health(2, errand).Failing && (errand == wire.WritingBytes || slices.Index(owners, 2) == 2)
 			}
-			if l.fill(1, req); !isUnfit() {
+			l.fill(1, req)
+			if !isUnfit() {
 				t.Errorf("%v: a server with a full window is fit", errand)
 			}
-			if env.Sleep(l.process, 2*time.Millisecond); isUnfit() {
+			env.Sleep(l.process, 2*time.Millisecond)
+			if isUnfit() {
 				t.Errorf("%v: it stays unfit once it has answered", errand)
 			}
 		})

@@ -82,12 +82,14 @@ func TestADiskWithSlowSyncsIsGivenMoreForEach(t *testing.T) {
 	for n := range uint64(flood) {
 		r.process.Go(func() {
 			r.failOn(r.putInTurn(piece(1, n, record.MaxBlobSize), Asker{}))
-			if ended++; ended == flood && syncs > 3 {
+			ended++
+			if ended == flood && syncs > 3 {
 				t.Errorf("%d blobs took %d syncs", flood, syncs)
 			}
 		})
 	}
-	if r.world.Run(20 * time.Second); ended != flood {
+	r.world.Run(20 * time.Second)
+	if ended != flood {
 		t.Errorf("%d puts have ended", ended)
 	}
 }
