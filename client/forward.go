@@ -90,7 +90,7 @@ func (c *Client) mayGetAnyBucket(ctx context.Context, query string) (bool, error
 	return response.StatusCode != http.StatusForbidden, nil
 }
 
-// placeForwarded gives a forwarded write its place among its sender's writes (rule L7). That is a reservation which
+// placeForwarded gives a forwarded write its place among its sender's writes (rule P1). That is a reservation which
 // came in time, or else the date of the write's arrival. It returns a response only if that ends the write.
 func (k *call) placeForwarded(state *writeState) (*http.Response, error) {
 	if !state.unreserved && !k.placedBySender() {

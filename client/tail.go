@@ -168,7 +168,7 @@ func (r reserving) newerToken(ctx context.Context) string {
 	}
 	_ = response.Body.Close()
 	if r.senderMayHaveLeft() {
-		return "" // and perhaps before this reservation was made (rule L7)
+		return "" // and perhaps before this reservation was made (rule P1)
 	}
 	return response.Header.Get(extension.ReservationHeader)
 }

@@ -110,7 +110,7 @@ func TestEverySaveIsAVersionAndNoRemovedOneReturns(t *testing.T) {
 	}
 }
 
-// No SDK retries here, so each doubt fails the test. So does each refusal, but for that of a late write (rule L3).
+// No SDK retries here, so each doubt fails the test. So does each refusal, but for that of a late write (rule P2).
 // TestNoCallOnABusyVersionedKeyStalls shows in fake time that no handover makes one late.
 func TestSixteenWritersOfAVersionedKeyNoticeNoHandover(t *testing.T) {
 	share(t)

@@ -1,7 +1,7 @@
 // Package gateway serves S3 to stock clients, and hides failed servers from them.
 //
 // Routing, hedging, resuming and reserving are the Go client's. This package adds what a proxy needs. It keeps bodies
-// within a budget of memory, so that they can be sent again. It knows how long each write has waited, for rule L7.
+// within a budget of memory, so that they can be sent again. It knows how long each write has waited, for rule P1.
 // And it turns the client's errors into S3's answers. It verifies no signature.
 package gateway
 

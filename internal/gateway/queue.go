@@ -18,7 +18,7 @@ const (
 	// One counts for readLease at most, so that the calls to a route which hangs shut no others out.
 	readsPerTurn = 8
 	readLease    = 500 * time.Millisecond
-	// reserveWithin leaves a write the rest of rule L7's second for its reservation.
+	// reserveWithin leaves a write the rest of rule P1's second for its reservation.
 	reserveWithin = 700 * time.Millisecond
 )
 
@@ -29,7 +29,7 @@ type lane int
 
 const (
 	readLane lane = iota
-	// A write must get its reservation within a second (rule L7), or it costs twice as much and may be refused.
+	// A write must get its reservation within a second (rule P1), or it costs twice as much and may be refused.
 	// So it waits twice: briefly for that, and then for as long as the backlog takes, to be sent.
 	reserveLane
 	sendLane
@@ -71,7 +71,7 @@ func newQueue(perPass int, pass func()) *queue {
 	return &queue{perPass: perPass, pass: pass, left: perPass}
 }
 
-// await returns when it is a call's turn, or with errLeft if its client has left by then. waited is as for rule L7.
+// await returns when it is a call's turn, or with errLeft if its client has left by then. waited is as for rule P1.
 func (q *queue) await(l lane, waited time.Duration, hasLeft func() bool) error {
 	q.mu.Lock()
 	if q.left > 0 && q.hasRoom(l) {

@@ -70,7 +70,7 @@ func (q *request) deleteListed(write object.Write, version record.VersionRef) (d
 		return done, err
 	}
 	reserved := write.Reserved.Ballot
-	write.Reserved, write.If = nil, ifLost(reserved)
+	write.Reserved, write.If = nil, ifLost(reserved, !version.IsZero() && !write.Unversioned)
 	write.Call = coord.Call{Name: fmt.Sprint("after ", reserved.Counter, reserved.Write), Whole: true}
 	done, failure := q.delete(write, version)
 	if errors.Is(failure, coord.ErrLate) {
@@ -81,14 +81,15 @@ func (q *request) deleteListed(write object.Write, version record.VersionRef) (d
 
 // ifLost accepts a value that has passed a reserved ballot, and whose lineage shows every value since, none of them that write's.
 // It also accepts an older value whose change of tags has passed that ballot. No value comes back, so no attempt has replaced it.
-func ifLost(reserved record.Ballot) func(*record.Record) error {
+// A removal takes no later version: another attempt may have put it just before that, and left no trace.
+func ifLost(reserved record.Ballot, isRemoval bool) func(*record.Record) error {
 	return func(present *record.Record) error {
 		if reserved.Above(present.Origin) && present.Meta.RetaggedAt() >= reserved.Counter {
 			return nil
 		}
 		line := append([]record.Ballot{present.Origin}, present.Lineage...)
 		won := slices.ContainsFunc(line, func(b record.Ballot) bool { return b.Write == reserved.Write })
-		if won || !line[0].Above(reserved) || line[len(line)-1].Above(reserved) {
+		if isRemoval || won || !line[0].Above(reserved) || line[len(line)-1].Above(reserved) {
 			return coord.ErrReservationExpired
 		}
 		return nil

@@ -125,7 +125,7 @@ func (q *request) reserveWrite() (none coord.Reservation, _ error) {
 const autosaveEvery = time.Minute
 
 // wouldStarve reports whether a gateway's write is large, and its key is being saved with conditions. Each such save
-// would end the reservation. With none, the write has a pulse, and outlasts them (rule L5). A reservation from after the last
+// would end the reservation. With none, the write holds its turn, and outlasts them. A reservation from after the last
 // byte has nothing to outlast.
 func (q *request) wouldStarve(size int64) bool {
 	if q.R.Header[extension.PlacedHeader] != nil {

@@ -269,7 +269,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ## Late and conditional writes
 
-- [A removal of null and a conditional save both win (open)](a-removal-of-null-and-a-swap-both-won.md)
+- [A removal of null and a conditional save both win](a-removal-of-null-and-a-swap-both-won.md)
 - [A write that was held up undid a later one (K33)](a-write-that-was-held-up.md)
 - [Forked workers both won a lock (K35)](forked-workers.md)
 - [A long copy onto a busy key never succeeded](a-copy-onto-a-busy-key.md)

@@ -10,6 +10,6 @@
 
 A tester (a model) found that it lost saves. One attempt at a DeleteObjects was delayed by up to 0.6 s. Its hedge found no null version, and answered. The client then saved with `If-None-Match`, and the delayed attempt removed that save, 6 times of 6. A DeleteObjects starts again on the server, under its date, and a removal that finds nothing leaves no trace in the lineage. Beside paused servers, 7 of 2,807 single removals failed too, against none before.
 
-**What to try next.** Let only the client start again, and never the server: a single DELETE lost no save. A DeleteObjects would then have to refuse that key.
+**The fix** lets only the client start again. [One place for each write](../decisions/one-place-for-each-write.md) has it.
 
-**Test.** `TestAReservedRemovalOfNullComesBeforeNoSaveThatSawIt` is expected to fail.
+**Test.** `TestAReservedRemovalOfNullComesBeforeNoSaveThatSawIt`.

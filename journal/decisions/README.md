@@ -7,6 +7,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [Why the look-back pull alone is not enough](why-the-pull-is-not-enough.md)
 - [Two protocol choices, measured: consulting both windows, and renewing at every restart](waiting-and-renewing.md)
 - [No file's order rests on a date](late-writes-without-dates.md)
+- [One place for each write](one-place-for-each-write.md)
 - [A trail that proved too much](a-trail-that-proved-too-much.md)
 - [A conditional write in two round trips](a-conditional-write-in-two-trips.md)
 - [Versions](versions.md)

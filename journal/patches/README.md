@@ -19,6 +19,7 @@ The code of designs that were tried and not kept. Each applies to the commit of 
 - [carriers-benchmark.patch](carriers-benchmark.patch): [A gateway's reads share connections](../decisions/shared-connections.md)
 - [threads-in-turns.patch](threads-in-turns.patch): [Threads that follow the load](../decisions/threads-that-follow-the-load.md)
 - [count-messages.patch](count-messages.patch): [Messages that serve no call](../decisions/messages-that-serve-no-call.md)
+- [places-by-announcements.patch](places-by-announcements.patch): [One place for each write](../decisions/one-place-for-each-write.md). It needs `go generate`.
 - [relay-on-shared-connections.patch](relay-on-shared-connections.patch), which is for the bug scripts and still needed: [A second reading of the changed tests](../runs/a-second-reading-of-changed-tests.md)
 - [cost-of-sessions.patch](cost-of-sessions.patch): [Sessions that are stored nowhere](../decisions/sessions.md)
 - [choice-by-reported-load.patch](choice-by-reported-load.patch): [Queues behind the front door](../decisions/queues-behind-the-front-door.md)

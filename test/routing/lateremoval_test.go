@@ -12,7 +12,7 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
-// A write whose reservation comes late goes to one server only (rule L7). A removal by id may go to any number.
+// A write whose reservation comes late goes to one server only (rule P1). A removal by id may go to any number.
 func TestARemovalWithALateReservationOutlastsItsServer(t *testing.T) {
 	c := startWithoutHedges(t)
 	_, url := c.stock(gateway.MaxKept)

@@ -90,9 +90,9 @@ func (s *Session) Stage(req object.Write) (object.Staged, error) {
 	return s.Service.Stage(s.caller, req)
 }
 
-// Look is as in package object.
-func (s *Session) Look(bucket, key string) (*coord.Sight, error) {
-	return s.Service.Look(s.caller, bucket, key)
+// TakePlace is as in package object.
+func (s *Session) TakePlace(bucket, key string) (*coord.Place, error) {
+	return s.Service.TakePlace(s.caller, bucket, key, coord.WatchRivals)
 }
 
 // Reserve is as in package object.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 )
@@ -34,5 +34,22 @@ func TestAnAbandonedSaveLandsAfterNoRemovalOfTheNullVersion(t *testing.T) {
 	plain, ofNull := saving("k", "", -1, nil), removing(record.VersionRef{Null: true})
 	succeeds(t, saveLandsAfter(t, plain))
 	succeeds(t, saveLandsAfter(t, plain, ofNull))
-	known.Bug(t, saveLandsAfter(t, ofNull))
+	succeeds(t, saveLandsAfter(t, ofNull))
+	succeeds(t, saveLandsAfter(t, func(c *session) error {
+		r, err := c.Reserve("b", "k")
+		if err == nil {
+			_, err = c.RemoveVersion(access.Caller{}, object.Removal{Bucket: "b", Key: "k", Version: record.VersionRef{Null: true}, Reserved: &r})
+		}
+		return err
+	}))
+}
+
+func TestARemovalThatFindsNoNullVersionChangesNoOther(t *testing.T) {
+	for _, mode := range []record.Versioning{record.Enabled, record.Suspended} {
+		s := newVersionScene(t)
+		s.save("1", "2")
+		s.setMode(mode)
+		s.do(t, s.n, removing(record.VersionRef{Null: true}))
+		s.expect("2 1")
+	}
 }

@@ -68,7 +68,8 @@ func TestALateDeleteReplacesOnlyTheSaveThatWasUnderWayAtItsLook(t *testing.T) {
 		looked := s.begin(func(c *session) (err error) {
 			records := *c.Records
 			records.Now = func() time.Time { return s.Now().Add(time.Minute) }
-			w.Sight, err = records.LookPast(coord.Named("b", "k"), caller.Waited)
+			w.Place = coord.NewPlace("k", caller.Waited)
+			err = records.TakePlace(coord.Named("b", "k"), w.Place, coord.PassRivals)
 			return err
 		})
 		s.Run(coord.Prompt)

@@ -14,7 +14,7 @@ import (
 	"baton.example/baton/internal/server/object"
 )
 
-// throughAGateway lets a write of "k" reach a gateway, which follows rule L7. Either the gateway or the server that it
+// throughAGateway lets a write of "k" reach a gateway, which follows rule P1. Either the gateway or the server that it
 // asks is paused, and the key is saved meanwhile if later is set. It returns the write's outcome.
 func (s slowWriter) throughAGateway(serverPauses bool, later string) error {
 	caller := s.arrive(s.n, nil)

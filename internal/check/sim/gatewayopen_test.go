@@ -35,7 +35,7 @@ func TestASlowDeleteObjectsDeletesAKeyThatIsSavedMeanwhile(t *testing.T) {
 	caller.Dated = true // as through a gateway
 	w := object.Write{Bucket: "b", Key: "k"}
 	s.do(t, s.n, func(c *session) (err error) {
-		w.Sight, err = c.LookPast(caller, "b", "k")
+		w.Place, err = c.Service.TakePlace(caller, "b", "k", coord.PassRivals)
 		return err
 	})
 	deleteAfter := func(wait time.Duration) error {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
@@ -59,7 +58,10 @@ func TestALateRemovalThatHasLookedInTimeTakesOldTags(t *testing.T) {
 	v := s.save("1", "2", "3")
 	s.do(t, s.other, tagging(v[0], "old=tags"))
 	caller, removal := s.arrive(s.n, nil), object.Removal{Bucket: "b", Key: "k", Version: v[0]}
-	s.do(t, s.n, func(c *session) (err error) { removal.Sight, err = c.LookPast(caller, "b", "k"); return err })
+	s.do(t, s.n, func(c *session) (err error) {
+		removal.Place, err = c.Service.TakePlace(caller, "b", "k", coord.PassRivals)
+		return err
+	})
 	s.Run(2 * coord.Prompt)
 	s.do(t, s.other, removing(v[1]))
 	s.do(t, s.n, func(c *session) error { _, err := c.RemoveVersion(caller, removal); return err })
@@ -85,18 +87,35 @@ func TestAReservedRemovalDestroysOnlyTagsFromBeforeItsReservation(t *testing.T) 
 	s.expect("2")
 }
 
-// The removal counts as having come just before the save, though the save's condition saw the file.
+// Some saves follow the reservation, and then an attempt comes. A conditional save has seen the file, so the removal has not come before it.
 func TestAReservedRemovalOfNullComesBeforeNoSaveThatSawIt(t *testing.T) {
-	s := newVersionScene(t)
-	s.setMode(record.Suspended)
-	s.save("first")
-	removal := object.Removal{Bucket: "b", Key: "k", Version: record.VersionRef{Null: true}, Reserved: new(coord.Reservation)}
-	s.do(t, s.n, func(c *session) (err error) { *removal.Reserved, err = c.Reserve("b", "k"); return err })
-	s.do(t, s.other, saveK("later", ifAnything))
-	var broken error
-	if s.try(s.n, func(c *session) error { _, err := c.RemoveVersion(access.Caller{}, removal); return err }) == nil {
+	for name, test := range map[string]struct {
+		removed   bool // by an earlier attempt
+		condition func(*record.Record) error
+		saves     int
+		want      error
+		noAttempt bool
+	}{
+		"a conditional save":           {condition: ifAnything, saves: 1, want: coord.ErrReservationExpired, noAttempt: true},
+		"a plain save":                 {saves: 1},
+		"one after an earlier attempt": {removed: true, condition: ifAbsent, saves: 1},
+		"more than a lineage holds":    {removed: true, condition: ifAnything, saves: 20, want: coord.ErrReservationExpired},
+	} {
+		s := newVersionScene(t)
+		s.setMode(record.Suspended)
+		s.save("first")
+		removal := object.Removal{Bucket: "b", Key: "k", Version: record.VersionRef{Null: true}, Reserved: new(coord.Reservation)}
+		attempt := func(c *session) error { _, err := c.RemoveVersion(access.Caller{}, removal); return err }
+		s.do(t, s.n, func(c *session) (err error) { *removal.Reserved, err = c.Reserve("b", "k"); return err })
+		if test.removed {
+			s.do(t, s.n, attempt)
+		}
+		for range test.saves {
+			s.do(t, s.other, saveK("later", test.condition))
+		}
+		if err := s.try(s.n, attempt); !errors.Is(err, test.want) || errors.Is(err, coord.ErrNoAttempt) != test.noAttempt {
+			t.Errorf("after %s, the removal ends with %v", name, err)
+		}
 		s.expect("later")
-		broken = errors.New("the removal succeeds, and the file stays")
 	}
-	known.Bug(t, broken)
 }

@@ -69,7 +69,7 @@ func (g *modelGateway) send(request func(*session) error) error {
 	}
 }
 
-// write follows rule L7. After two reservations have expired, or one has come late, the write goes with its date.
+// write follows rule P1. After two reservations have expired, or one has come late, the write goes with its date.
 func (g *modelGateway) write(call func(*coord.Reservation) func(*session) error) error {
 	caller := g.arrive(g.other, nil)
 	for range 2 {
@@ -195,7 +195,7 @@ func TestAPlaceInLineThatIsTakenLateUndoesNothing(t *testing.T) {
 		records.Now = func() time.Time { // it jumps after the first bid, so that the next ballot is above the later save's
 			return c.Records.Now().Add(min(1e6*(s.Elapsed()-asked), time.Minute))
 		}
-		_, err := records.Put(coord.Named("b", "k"), coord.Write{Waited: func() time.Duration { return s.Elapsed() - asked }})
+		_, err := records.Put(coord.Named("b", "k"), coord.Write{Place: coord.NewPlace("k", func() time.Duration { return s.Elapsed() - asked })})
 		return err
 	})
 	s.Run(2 * coord.Prompt)

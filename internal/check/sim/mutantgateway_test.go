@@ -2,7 +2,7 @@
 
 package sim_test
 
-// gatewayMutants break rule L7, and the bounds of what a gateway may do.
+// gatewayMutants break rule P1, and the bounds of what a gateway may do.
 func gatewayMutants() []scriptedMutant {
 	const (
 		routing, forward = "../test/routing", "../client/forward.go"

@@ -2,7 +2,7 @@
 
 package sim_test
 
-// keyMutants break the rules of tags, T1 to T4, and the limits on keys and on public files.
+// keyMutants break the rules of tags, T1 to T3, and the limits on keys and on public files.
 func keyMutants() []scriptedMutant {
 	const (
 		sim, s3 = "check/sim", "s3"
@@ -23,11 +23,11 @@ func keyMutants() []scriptedMutant {
 		{"policy-outlasts-no-anchor", sim, unpublish, "with 2 servers cut off, one serves",
 			one(outlast, "now+anchoredFor+rateMargin", "now+recentFor+rateMargin")},
 		{"t1-tag-any-winner", sim, "TestASaveThatOvertakesARetagKeepsItsOwnTags", wrong,
-			one(call, "t.sight.Precedes(v)", "false")},
+			one(call, "t.place.FitsBefore(t.Key, v)", "false")},
 		{"t1-hide-beneath-an-earlier-save", sim, "TestARetagHidesBeneathNoAbandonedSave", wrong,
-			one(call, " && t.sight.Precedes(v)", "")},
+			one("server/coord/place.go", " && p.of(k).precedes(v)", "")},
 		{"t1-hide-beneath-a-late-save", sim, "TestARetagHidesBeneathNoAbandonedSave", wrong,
-			one(call, " && t.sight.FitsBefore(v)", "")},
+			one("server/coord/place.go", "v.Origin == v.VersionID() && !isSwap(v) && ", "")},
 		{"t1-late-version-unmarked", sim, "TestARetagHidesBeneathNoAbandonedSave", wrong,
 			one("server/coord/pass.go", "w.markLate()", "")},
 		{"t1-follow-late", sim, undoes, wrong, one(call, "isNamed && t.mayReplace(v)", "isNamed")},
@@ -43,12 +43,14 @@ func keyMutants() []scriptedMutant {
 			one("server/object/versions.go", "Heir; heir != nil {", "Heir; heir != nil && present.Ballot != head.Ballot {")},
 		{"t3-carry-no-row", sim, removal, wrong, one("server/coord/versions.go", "r.Retag != nil", "false")},
 		{"t3-trust-any-win", sim, "TestAHeadThatHasLostUndoesNoTagsByItsRow", wrong, one(call, "!t.RowStands", "false")},
-		{"t5-remove-later-tags", sim, "TestAnAbandonedRemovalDestroysNoLaterTags", "overlooked",
-			one("server/object/lateremoval.go", "if !a.isLate() {\n\t\treturn nil", "if true {\n\t\treturn nil")},
-		{"t4-overlook-tags", sim, "TestAnAbandonedWriteUndoesNoLaterRetag", wrong,
-			one("server/coord/decide.go", "s.retagged && s.late", "false")},
-		{"t4-reservation-overlooks-tags", sim, "TestARetagOutlivesAnEarlierReservationAndFreesNoBytes", "reserved write ends",
-			one("server/coord/decide.go", "s.retagged && s.shared != nil", "false")},
+		{"p2-remove-later-tags", sim, "TestAnAbandonedRemovalDestroysNoLaterTags", "overlooked",
+			one("server/object/versions.go", "case !place.IsLate():", "case true:")},
+		{"p2-overlook-tags", sim, "TestAnAbandonedWriteUndoesNoLaterRetag", wrong,
+			one("server/coord/standing.go", " && s.followsTags(v)", "")},
+		{"p2-tags-by-counter-alone", sim, "TestARetagAfterAHandoverOutlivesAPlaceFromAClockThatWasAhead", "reserved write ends",
+			one("server/coord/standing.go", "!v.Meta.RetaggedBy().Above(s.ballot.Max(s.tags))", "v.Meta.RetaggedAt() <= s.ballot.Counter")},
+		{"p2-reservation-overlooks-tags", sim, "TestARetagOutlivesAnEarlierReservationAndFreesNoBytes", "reserved write ends",
+			one("server/coord/decide.go", "s.shared != nil && !s.isCopy", "false")},
 		{"key-without-prefix", s3, narrow, "outside the prefix",
 			one(decide, "case named && ", "case false && named && ")},
 		{"key-without-expiry", s3, narrow, "an expired key", one(decide, "key.HasExpired(now)", "false")},

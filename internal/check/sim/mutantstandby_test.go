@@ -30,7 +30,7 @@ func standbyMutants() []scriptedMutant {
 			one(role, "return o.forClient && o.window.Standby", "return false")},
 		{"s1-send-again", sim, "TestAWriteInDoubtIsNotSentAgainAfterADemotion", "has outlasted a demotion",
 			one(role, "return o.forClient && o.window.Standby", "return o.forClient && o.window.Standby && !o.sent")},
-		{"t6-no-head-for-lone-tags", sim, "TestTagsWhoseHeadHasLostReachTheStandby", differ,
+		{"t4-no-head-for-lone-tags", sim, "TestTagsWhoseHeadHasLostReachTheStandby", differ,
 			one("store/records/lonetags.go", "return isNew &&", "return false && isNew &&")},
 		{"s2-count-by-own-clock", sim, "TestAWriteAfterAPromotionIsDatedAfterTheCopyThatItReplaces", "is dated before",
 			one("server/coord/write.go", "w.countPastSource()", "")},

@@ -10,7 +10,7 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// The PUT's first bid is held up until its Pulse would have taken the key's turn.
+// The PUT's first bid is held up until its keeper would have taken the key's turn.
 func TestALongPutWaitsForNoTurnOfItsOwn(t *testing.T) {
 	s := newVersionScene(t)
 	s.do(t, s.other, saveK("swap", ifAnything))
@@ -24,7 +24,7 @@ func TestALongPutWaitsForNoTurnOfItsOwn(t *testing.T) {
 	}
 }
 
-// A rival gets in line behind the PUT, and passes it. The PUT's next ballot is then above any that its Pulse could hold.
+// A rival gets in line behind the PUT, and passes it. The PUT's next ballot is then above any that its keeper could hold.
 func TestALongPutThatLosesItsPlaceWaitsForNoTurnOfItsOwn(t *testing.T) {
 	loseAPlaceTo(t, saveK("rival", ifAnything))
 	loseAPlaceTo(t, saveK("rival", nil))

@@ -82,9 +82,9 @@ func TestALookAndAReservationRankKeysByTheirLastSave(t *testing.T) {
 	s := newSlowWriter(t)
 	rank := func() (both [2]uint64) {
 		s.do(t, s.n, func(c *session) error {
-			sight, err := c.LookPast(access.Caller{}, "b", "k")
+			place, err := c.Service.TakePlace(access.Caller{}, "b", "k", coord.PassRivals)
 			r, reserveErr := c.Reserve("b", "k")
-			both = [2]uint64{coord.SavedLately(&r, nil), coord.SavedLately(nil, sight)}
+			both = [2]uint64{coord.SavedLately(&r, nil), coord.SavedLately(nil, place)}
 			return errors.Join(err, reserveErr)
 		})
 		return both

@@ -160,6 +160,27 @@ func TestALateRetagSucceedsOnlyIfItHasNoRival(t *testing.T) {
 	}
 }
 
+// The floor makes the owners forget the reservation's announcement, so the change of tags has a lower counter.
+func TestARetagAfterAHandoverOutlivesAPlaceFromAClockThatWasAhead(t *testing.T) {
+	var current record.VersionRef
+	for _, s := range []*versionScene{newUnversionedScene(t), newVersionScene(t)} {
+		s.do(t, s.other, saveK("first", nil))
+		w := object.Write{Since: new(coord.Reservation)}
+		s.do(t, s.n, func(c *session) (err error) {
+			ahead := *c.Records
+			ahead.Now = func() time.Time { return s.Now().Add(time.Hour) }
+			*w.Since, err = ahead.Reserve("b", "k", "")
+			return err
+		})
+		s.handOverAndForget()
+		s.do(t, s.other, tagging(current, "a=1"))
+		if err := s.try(s.n, writeK(w)); !errors.Is(err, coord.ErrReservationExpired) {
+			t.Errorf("the reserved write ends with %v", err)
+		}
+		s.expectTags(current, "first", "a=1")
+	}
+}
+
 func TestARetagOutlivesAnEarlierReservationAndFreesNoBytes(t *testing.T) {
 	var current record.VersionRef
 	for _, s := range []*versionScene{newUnversionedScene(t), newVersionScene(t)} {

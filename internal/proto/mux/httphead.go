@@ -17,7 +17,7 @@ import (
 var errMalformedHead = errors.New("malformed head")
 
 // Carries reports whether a request may go over a shared connection. A write may not: a server learns its age and its
-// client's hang-up from its socket (rules L1 to L7), and on a shared one an abandoned write could undo a later one.
+// client's hang-up from its socket (rule P1), and on a shared one an abandoned write could undo a later one.
 func Carries(r *http.Request) bool {
 	switch {
 	case r.ContentLength != 0:

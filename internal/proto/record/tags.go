@@ -137,10 +137,13 @@ func (m *Meta) RetaggedSince(earlier *Meta) bool {
 	return m.header(retaggedHeader) > earlier.header(retaggedHeader)
 }
 
-// RetaggedAt returns the counter of the ballot that Retag has noted, or zero.
-func (m *Meta) RetaggedAt() (counter uint64) {
-	if _, rest, found := strings.Cut(m.header(retaggedHeader), "."); found {
-		_, _ = fmt.Sscanf(rest, "%x", &counter) // no user can write it
+// RetaggedBy returns the window and the counter of the ballot that Retag has noted, or zero.
+func (m *Meta) RetaggedBy() (by Ballot) {
+	if note := m.header(retaggedHeader); note != "" {
+		_, _ = fmt.Sscanf(note, "%x.%x", &by.Window, &by.Counter) // no user can write it
 	}
-	return counter
+	return by
 }
+
+// RetaggedAt returns the counter of RetaggedBy.
+func (m *Meta) RetaggedAt() uint64 { return m.RetaggedBy().Counter }

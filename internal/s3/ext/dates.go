@@ -54,7 +54,7 @@ func (s *Service) localTime(date string) (_ time.Time, ok bool) {
 	return time.Now().Add(time.Unix(0, nanoseconds).Sub(s.Now())), err == nil
 }
 
-// awaitsClient is nil for a request that is too small to have a pulse.
+// awaitsClient is nil for a request that is too small to hold its key's turn.
 func awaitsClient(x *transport.Exchange) func() bool {
 	if 0 <= x.R.ContentLength && x.R.ContentLength <= record.MaxBlobSize {
 		return nil

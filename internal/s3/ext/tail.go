@@ -117,7 +117,7 @@ func (p *placer) place(reserved *coord.Reservation) error {
 }
 
 // reserveAnew gives an upload that is sent once a ballot from after its last byte. Its token shows when its client was
-// still sending, as a date would. So the new ballot counts only if it is announced in time after that (rule L7).
+// still sending, as a date would. So the new ballot counts only if it is announced in time after that (rule P1).
 func (p *placer) reserveAnew(reserved *coord.Reservation) (renewed bool, _ error) {
 	late := func() bool { return coord.Overdue(p.Now().Sub(reserved.At.Std())) }
 	if reserved.Swap || p.Query.Has(spec.UploadIDParam) || late() {

@@ -212,7 +212,7 @@ func requireVersions(mode record.Versioning) error {
 	return nil
 }
 
-// Allowance is how much longer than others the call is in time. A date's sender has a gateway's bound (rule L7).
+// Allowance is how much longer than others the call is in time. A date's sender has a gateway's bound (rule P1).
 func (p *Pass) Allowance() time.Duration {
 	if p.Caller.Dated {
 		return coord.Lenient - coord.Prompt

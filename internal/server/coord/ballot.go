@@ -46,13 +46,13 @@ func nextCounter(seen, now uint64) uint64 {
 //
 // The first query proposes a guess. If the owners know of nothing as high, that is the only round trip.
 func (o *op) announce(id record.WriteID, attempt uint32, q question) (record.Ballot, *findings, error) {
-	q.intent, q.ballot = wire.Propose, o.choose(id, attempt)
+	q.intent, q.ballot, q.guess = wire.Propose, o.choose(id, attempt), true
 	t, err := o.query(q)
 	if err != nil || q.ballot.Counter > t.counter() {
 		return q.ballot, t, err
 	}
 	// What the second query finds above the new ballot began after this call did, and may win.
-	q.ballot = o.choose(id, attempt)
+	q.ballot, q.guess = o.choose(id, attempt), false
 	t, err = o.query(q)
 	return q.ballot, t, err
 }

@@ -53,17 +53,6 @@ const (
 	bidding                // which turns out to have been one of the last two
 )
 
-// place says which values a late write may replace: those from before its client can have left (rule L3).
-// Their origins are no higher than value, or from before window. With no window there are none.
-type place struct {
-	value  record.Ballot
-	window record.WindowNum
-}
-
-func (p place) follows(origin record.Ballot) bool {
-	return p.window != 0 && (!origin.Above(p.value) || origin.Window < p.window)
-}
-
 // situation is all that the rules know of one attempt at a write, just after a query.
 type situation struct {
 	id      record.WriteID
@@ -84,11 +73,9 @@ type situation struct {
 
 	// late means that a ballot which is chosen now could pass that of a write which began after the client left.
 	late  bool
-	place place
-	sight Sight
-	// retagged says that the winner's tags may have been changed after the client left (rule T4).
-	retagged bool
-	trail    trail
+	place standing
+	// isCopy says that it is a standby's, whose tags change only by other copies.
+	isCopy bool
 
 	// versionedFrom is the route's first versioned window, or zero unless the write is under such a one.
 	versionedFrom record.WindowNum
@@ -138,8 +125,8 @@ const (
 type decision struct {
 	// askCondition has the write's condition accept the winner.
 	askCondition bool
-	// deletesFrom, unless it is zero, has the owners confirm that they have forgotten no delete from that window on.
-	deletesFrom record.WindowNum
+	// askDeletes has the owners confirm that they have forgotten no delete from after the write's place.
+	askDeletes bool
 
 	move    move
 	outcome error
@@ -246,7 +233,7 @@ func (s *situation) afterAnnouncement() decision {
 		next = startRound
 	}
 	if s.step == keeping {
-		return decision{move: next} // under that ballot it loses to every write that has begun since (rule L2)
+		return decision{move: next} // under that ballot it loses to every write that has begun since (rule P1)
 	}
 	return s.replace().or(next)
 }
@@ -321,23 +308,17 @@ func (s *situation) judge() decision {
 	return decision{outcome: errOvertaken}
 }
 
-// replace is judge for a write that has had no effect so far.
+// replace is judge for a write that has had no effect so far (rule P2).
 func (s *situation) replace() decision {
 	d := decision{askCondition: s.conditional, move: propose}
 	switch {
-	case s.retagged && s.shared != nil:
+	case s.shared != nil && !s.isCopy && !s.place.followsTags(s.winner):
 		return s.expire(false)
-	case s.retagged && s.late:
-		d.move, d.outcome = end, ErrLate
 	case !s.late, s.shared != nil: // judge has held the winner to a shared reservation
-	case s.trail.follows(s.winner.Origin): // rule L5
-		if !s.winner.Live && s.floor > s.trail.asked {
-			d.deletesFrom = s.trail.asked
-		}
-	case !s.place.follows(s.winner.Origin):
+	case !s.place.follows(s.winner):
 		d.move, d.outcome = end, ErrLate
-	case s.live && !s.winner.Live && s.floor > s.place.window:
-		d.deletesFrom = s.place.window
+	default:
+		d.askDeletes = s.live && !s.winner.Live && s.floor > s.place.floor
 	}
 	return d
 }

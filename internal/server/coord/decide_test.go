@@ -16,6 +16,12 @@ func file(origin record.Ballot, lineage ...record.Ballot) *record.Record {
 	return &record.Record{Live: true, Ballot: origin, Origin: origin, Lineage: lineage}
 }
 
+func tagged(r *record.Record, counter uint64) *record.Record {
+	r.Ballot = rival(counter)
+	r.Meta.Retag("", r.Ballot)
+	return r
+}
+
 // A trait sets one side of a situation. The write has announced own(), and has seen rival(10) in time.
 type trait func(*situation)
 
@@ -25,9 +31,8 @@ func withBlobs(s *situation)     { s.hasBlobs = true }
 func aDelete(s *situation)       { s.live = false }
 func noRetry(s *situation)       { s.noRetry = true }
 func late(s *situation)          { s.late = true }
-func sawNothing(s *situation)    { s.place = place{} }
-func steady(s *situation)        { s.trail = trail{place: s.place, asked: 2} }
-func highCeiling(s *situation)   { s.sight.ceiling = rival(99) }
+func placeless(s *situation)     { s.place = standing{} }
+func placeKept(s *situation)     { s.place.floor = 3 }
 func floorRisen(s *situation)    { s.floor = 3 }
 func sent(s *situation)          { s.exposure, s.first, s.doubted = inDoubt, s.ballot, s.ballot }
 func kept(s *situation)          { s.step = keeping }
@@ -69,8 +74,7 @@ func TestAWritesDecisions(t *testing.T) {
 	absent, seen, newer := new(record.Record), file(rival(10)), file(rival(15))
 	plain, swapped := file(rival(30)), file(rival(30), rival(10))
 	endless := file(rival(40), slices.Repeat([]record.Ballot{rival(30)}, keptLineage)...)
-	assembled := *swapped
-	assembled.Blind = true
+	retagged := tagged(file(rival(10)), 15)
 	earlierAttempt := record.Ballot{Window: 2, Counter: 12, Write: 1, Attempt: 7}
 	expired := func(b basis, noAttempt bool) decision {
 		return decision{askCondition: true, outcome: ErrReservationExpired, basis: b, noAttempt: noAttempt}
@@ -85,23 +89,18 @@ func TestAWritesDecisions(t *testing.T) {
 		{"unsent, it passes a promise by a new ballot", is{promised}, seen, decision{move: chooseAgain}},
 		{"sent, it needs a round for that", is{sent, kept, promised}, seen, decision{move: startRound}},
 
-		{"L1: late, with no look in time", is{late, sawNothing}, absent, decision{outcome: ErrLate}},
-		{"L2: it keeps its ballot", is{late, kept}, plain, decision{move: commitValue}},
-		{"L3: it replaces what it saw by a round", is{late}, seen, decision{move: startRound}},
-		{"L3: and nothing newer", is{late}, newer, decision{outcome: ErrLate}},
-		{"L3: nor in its round", is{late, inRound}, newer, decision{outcome: ErrLate, basis: inR}},
-		{"L3: a delete may be forgotten", is{late, floorRisen}, absent, decision{move: startRound, deletesFrom: 2}},
-		{"L3: but not under the same floor", is{late}, absent, decision{move: startRound}},
-		{"L3: and a delete undoes none", is{late, floorRisen, aDelete}, absent, decision{move: startRound}},
-		{"L5: it goes on top of no swap", is{late, steady}, swapped, decision{outcome: ErrLate}},
-		{"L5: a delete may be forgotten since its last pulse", is{late, steady, floorRisen}, absent,
-			decision{move: startRound, deletesFrom: 2}},
-		{"L5: nor of a plain write", is{late, steady}, plain, decision{outcome: ErrLate}},
-		{"L5: even one that L4 cannot use", is{late, steady, highCeiling}, plain, decision{outcome: ErrLate}},
-		{"L5: or one in parts", is{late, steady, highCeiling}, &assembled, decision{outcome: ErrLate}},
-		{"L5: nor of a lineage that is cut", is{late, steady}, endless, decision{outcome: ErrLate}},
-		{"L5: nor with a condition", is{late, steady, looked}, swapped,
-			decision{askCondition: true, outcome: ErrLate, basis: onLook}},
+		{"P1: it keeps a ballot that is its place", is{late, kept}, plain, decision{move: commitValue}},
+		{"P2: late, with no place", is{late, placeless}, absent, decision{outcome: ErrLate}},
+		{"P2: it replaces what came before its place by a round", is{late}, seen, decision{move: startRound}},
+		{"P2: and nothing newer", is{late}, newer, decision{outcome: ErrLate}},
+		{"P2: nor in its round", is{late, inRound}, newer, decision{outcome: ErrLate, basis: inR}},
+		{"P2: nor with a condition", is{late, looked}, swapped, decision{askCondition: true, outcome: ErrLate, basis: onLook}},
+		{"P2: nor newer tags", is{late}, retagged, decision{outcome: ErrLate}},
+		{"P2: which end a reservation", is{reservedSwap, inRound}, retagged, expired(inR, false)},
+		{"P2: a delete may be forgotten", is{late, floorRisen}, absent, decision{move: startRound, askDeletes: true}},
+		{"P2: but not under the same floor", is{late}, absent, decision{move: startRound}},
+		{"P2: nor if the place has been kept", is{late, floorRisen, placeKept}, absent, decision{move: startRound}},
+		{"P2: and a delete undoes none", is{late, floorRisen, aDelete}, absent, decision{move: startRound}},
 
 		{"a look asks the condition", is{looked}, seen, decision{askCondition: true, move: startRound, basis: onLook}},
 		{"but not of an unconfirmed winner", is{looked, unconfirmed}, seen, decision{move: startRound}},
@@ -164,8 +163,8 @@ func TestAWritesDecisions(t *testing.T) {
 			expired(onLook, false)},
 	} {
 		s := situation{
-			id: 1, attempt: 1, live: true, ballot: own(), place: place{rival(10), 2},
-			sight: Sight{ceiling: rival(10)}, winner: test.winner, floor: 2, confirmed: true,
+			id: 1, attempt: 1, live: true, ballot: own(), place: standing{ballot: rival(10), floor: 2},
+			winner: test.winner, floor: 2, confirmed: true,
 		}
 		for _, set := range test.traits {
 			set(&s)

@@ -1,7 +1,6 @@
 package coord
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -12,65 +11,53 @@ import (
 	"baton.example/baton/internal/sys/assert"
 )
 
-// mayTakeTicket reports whether a place in line would still be in time, and of use.
+// mayTakeTicket reports whether a ballot that is announced for a turn in line would still be the write's place, and of use.
 func (w *writer) mayTakeTicket() bool {
-	return (w.If == nil || w.Blind) && w.Waited != nil && !Late(w.waited())
+	return (w.If == nil || w.Blind) && w.Place != nil && !w.Place.IsLate()
 }
 
-// passInLine is pass, before which a plain save of a versioned key takes its ticket. A bid's answer waits for a sync,
-// which may leave no time for that.
-func (w *writer) passInLine() error {
-	if !w.versioned() || w.heard || w.If != nil || !w.mayTakeTicket() {
-		return w.pass()
+// joinLine announces a plain save of a versioned key. A bid's answer waits for a sync, which may leave no time for that.
+func (w *writer) joinLine() error {
+	if !w.versioned() || w.isHeard() || w.If != nil || !w.mayTakeTicket() {
+		return nil
 	}
 	w.asksAll = true
 	w.attempt |= blindMark
-	ballot, t, err := w.announce(w.id, w.markedAttempt(), question{joins: true})
+	ballot, _, err := w.announce(w.id, w.markedAttempt(), question{joins: true})
 	if err != nil {
 		w.withdraw(ballot)
 		return err
 	}
-	w.Sight.note(w.op, t, w.waited(), true)
-	w.heard, w.placeKept = true, ballot
-	w.noteTicket(ballot)
-	return w.pass()
-}
-
-// takeTicket announces the ballot of a bid that may have to wait in line (rule V17). If that ends in time, every write
-// that begins after the client has left counts past the ballot, so the write may follow any lower one, however late.
-func (w *writer) takeTicket(ballot record.Ballot) error {
-	if !w.mayTakeTicket() || ballot == w.Sight.ticket {
-		return nil
-	}
-	w.asksAll = true
-	if _, err := w.query(question{intent: wire.Propose, ballot: ballot}); err != nil {
-		w.withdraw(ballot)
-		return err
-	}
-	w.noteTicket(ballot)
+	w.heardIn, w.turnKept = w.key.Bucket, ballot
 	return nil
 }
 
-func (w *writer) noteTicket(announced record.Ballot) {
-	if !Late(w.waited()) && w.Sight.key == w.key {
-		w.Sight.ticket, w.Sight.window = announced, cmp.Or(w.Sight.window, announced.Window)
+// takeTicket announces the ballot of a bid that may have to wait in line (rule V17), so that it is the write's place.
+func (w *writer) takeTicket(ballot record.Ballot) error {
+	if !w.mayTakeTicket() || ballot == w.Place.standing().own {
+		return nil
 	}
+	w.asksAll = true
+	_, err := w.query(question{intent: wire.Propose, ballot: ballot})
+	if err != nil {
+		w.withdraw(ballot)
+	}
+	return err
 }
 
 // bidInLine gives a write's place up once its client has gone. Other attempts under its reservation keep theirs.
 // A place outlasts its window if the call has announced itself there.
 func (w *writer) bidInLine(q question) (t *findings, won bool, err error) {
-	r := cmp.Or(w.Reserved, w.Since)
 	if q.bid.Insists {
 		w.leavesLine = w.hasLeftLine
 		defer func() { w.leavesLine = nil }()
 	}
 	assert.True(q.ballot.Window >= w.floor, "no round begins under a ballot whose promises may be forgotten (rule V17)")
 	t, won, err = w.bid(q)
-	announced := q.ballot.Window == w.Sight.ticket.Window || r != nil && !r.Swap && q.ballot.Window == r.Ballot.Window
+	announced := q.ballot.Window == w.Place.standing().own.Window
 	switch {
 	case errors.Is(err, errAgain) && q.bid.Insists && announced:
-		w.placeKept = q.ballot
+		w.turnKept = q.ballot
 	case !won && len(t.promisers)+t.unheard > 0: // an owner that turns a bid down ends its turn
 		w.withdraw(q.ballot)
 	}
@@ -103,20 +90,20 @@ func (w *writer) mayBidUnder(ballot record.Ballot) bool {
 	return announcedIn != nil && announcedIn.Owners == w.window.Owners
 }
 
-// leavePlace gives up a turn that a write has kept, unless its pass ends with another.
-func (w *writer) leavePlace(end error) {
-	if !w.placeKept.IsZero() && !errors.Is(end, errAgain) && !errors.Is(end, errBelowPromise) {
-		w.withdraw(w.placeKept)
-		w.placeKept = record.Ballot{}
+// leaveTurn gives up a turn that a write has kept, unless its pass ends with another.
+func (w *writer) leaveTurn(end error) {
+	if !w.turnKept.IsZero() && !errors.Is(end, errAgain) && !errors.Is(end, errBelowPromise) {
+		w.withdraw(w.turnKept)
+		w.turnKept = record.Ballot{}
 	}
 }
 
-// takePlace returns the ballot that has been kept for this bid, or zero if that is of no use any more.
-func (w *writer) takePlace() (none record.Ballot) {
-	kept := w.placeKept
-	w.placeKept = none
+// takeTurn returns the ballot that has been kept for this bid, or zero if that is of no use any more.
+func (w *writer) takeTurn() (none record.Ballot) {
+	kept := w.turnKept
+	w.turnKept = none
 	switch {
-	case kept.IsZero(), w.Reserved == nil && w.Sight.key != w.key:
+	case kept.IsZero(), w.Reserved == nil && !w.isHeard():
 		return none
 	case !w.mayBidUnder(kept) || kept.Attempt&nullMark != w.markedAttempt()&nullMark:
 		w.withdraw(kept)
@@ -137,13 +124,13 @@ func (w *writer) goBeforeTwins(r *Reservation) {
 func (w *writer) stayBehindTwin(lost record.Ballot, t *findings) {
 	top := lost.Max(t.promise).Max(t.winner.Ballot)
 	if w.versioned() && w.Reserved != nil && w.If == nil && top.Write == w.id {
-		w.placeKept = lost
-		w.placeKept.Counter = max(top.Counter, t.winner.Ballot.Counter) + 1
+		w.turnKept = lost
+		w.turnKept.Counter = max(top.Counter, t.winner.Ballot.Counter) + 1
 	}
 }
 
-// decideInPlace is decideWinner for a write that goes on. Its next round keeps its place in line.
-func (w *writer) decideInPlace(ballot record.Ballot, winner record.Record) error {
+// decideInTurn is decideWinner for a write that goes on. Its next round keeps its place in line.
+func (w *writer) decideInTurn(ballot record.Ballot, winner record.Record) error {
 	next := ballot
 	next.Counter++
 	_, err := w.query(question{intent: wire.Propose, ballot: next})
@@ -151,7 +138,7 @@ func (w *writer) decideInPlace(ballot record.Ballot, winner record.Record) error
 		err = w.decideWinner(ballot, winner)
 	}
 	if w.next == promising {
-		w.placeKept = next
+		w.turnKept = next
 	} else {
 		w.withdraw(next)
 	}
@@ -160,12 +147,7 @@ func (w *writer) decideInPlace(ballot record.Ballot, winner record.Record) error
 
 // Release gives up the turn of a reservation, which may be nil, under which this attempt will send nothing.
 func (c *Coordinator) Release(name string, r *Reservation) {
-	if r == nil || r.Swap {
-		return
-	}
-	o := c.newOp(ByID(record.Key{Bucket: r.Bucket, Name: name}))
-	o.closing = true // it changes no record
-	if o.route() == nil {
-		o.withdraw(r.Ballot)
+	if r != nil && !r.Swap {
+		c.withdrawFrom(record.Key{Bucket: r.Bucket, Name: name}, r.Ballot)
 	}
 }

@@ -3,15 +3,18 @@ package coord
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/sys/assert"
 )
 
 // pass makes one query, and does what decide makes of the answer.
 func (w *writer) pass() (err error) {
-	defer func() { w.leavePlace(err) }()
+	if err := w.joinLine(); err != nil {
+		return err
+	}
+	defer func() { w.leaveTurn(err) }()
 	if w.outlived() || w.leftItsWindow() {
 		return ErrReservationExpired
 	}
@@ -26,14 +29,12 @@ func (w *writer) pass() (err error) {
 	if err != nil && !outbid {
 		return err
 	}
-	waited := w.waited()
-	w.Sight.note(w.op, t, waited, w.If != nil || w.versioned())
 	w.noteDecided(t)
-	w.heard = true
+	w.heardIn = w.key.Bucket
 	if !inRound { // a round may find the write's own value
 		w.replaced = t.winner.Manifest
 	}
-	s := w.situation(&t.winner, waited)
+	s := w.situation(&t.winner)
 	s.step, s.promise, s.confirmed, s.outbid = asked, t.promise, w.mayShow(t), outbid
 
 	d := decide(&s)
@@ -55,9 +56,10 @@ func (w *writer) pass() (err error) {
 		}
 		return w.commitPlain()
 	case propose:
+		assert.True(!s.late || s.shared != nil || s.place.follows(&t.winner), "a late write replaces nothing from after its place (rule P2)")
 		return w.propose(ballot, &t.winner, s.late)
 	case decideWinner:
-		return w.decideInPlace(ballot, t.winner)
+		return w.decideInTurn(ballot, t.winner)
 	case backOff:
 		return errBelowPromise
 	case lookBack:
@@ -106,14 +108,12 @@ func (w *writer) nextStep() step {
 func (w *writer) ask(s step) (_ step, ballot record.Ballot, t *findings, err error) {
 	q := question{intent: wire.Propose, room: w.needsRoom()}
 	if s == promising || s == bidding {
-		w.Pulse.makeWay()
+		w.Place.makeWay()
 	}
 	switch s {
 	case announcing:
 		w.placedIn = 0
-		if ballot, t, err = w.announce(w.id, w.attempt, q); err == nil {
-			w.Rank.raise(ballot)
-		}
+		ballot, t, err = w.announce(w.id, w.attempt, q)
 		w.originate(ballot)
 	case keeping:
 		ballot, q.ballot = w.Value.Ballot, w.Value.Ballot
@@ -123,7 +123,10 @@ func (w *writer) ask(s step) (_ step, ballot record.Ballot, t *findings, err err
 		t, err = w.query(q)
 	case promising:
 		w.needRound() // in case this one is lost
-		if ballot = w.takeHeldTurn(); ballot.IsZero() {
+		if w.hasHeldTurn() {
+			ballot = w.takeTurn()
+		}
+		if ballot.IsZero() {
 			ballot = w.choose(w.id, w.markedAttempt())
 		}
 		t, err = w.prepare(ballot, w.seen, fromAll)
@@ -166,13 +169,12 @@ func (w *writer) askBid(q question) (step, record.Ballot, *findings, error) {
 }
 
 // situation leaves out what only a query's findings say.
-func (w *writer) situation(winner *record.Record, waited time.Duration) situation {
+func (w *writer) situation(winner *record.Record) situation {
 	return situation{
 		id: w.id, attempt: w.attempt, noRetry: w.Call.First, shared: w.Reserved,
 		conditional: w.If != nil, live: w.Value.Live, hasBlobs: w.Bytes != nil,
 		exposure: w.exposure, ballot: w.Value.Ballot, first: w.first, doubted: w.doubted, stray: w.stray,
-		late: Late(waited), place: w.place(), sight: *w.Sight, retagged: w.missedTags(winner),
-		trail:  w.Pulse.trailOf(w.key),
+		late: w.isLate(), place: *w.Place.of(w.key), isCopy: w.Copy,
 		winner: winner, floor: w.floor,
 		versionedFrom: w.versionedFrom(), decided: w.decided != nil && *w.decided == winner.Origin,
 		removal: w.Removal != nil, allLost: w.allLost,
@@ -187,8 +189,8 @@ func (w *writer) check(d decision, winner *record.Record) error {
 			return err
 		}
 	}
-	if d.deletesFrom != 0 {
-		return w.ruleOutDelete(winner, d.deletesFrom)
+	if d.askDeletes {
+		return w.ruleOutDelete()
 	}
 	return nil
 }

@@ -157,6 +157,8 @@ type question struct {
 	room bool
 	// joins fails it with ErrKeyBusy if the key's line is closed.
 	joins bool
+	// guess says that the ballot will be given up unless it is above all that the owners show.
+	guess bool
 }
 
 func (o *op) query(q question) (*findings, error) {
@@ -197,6 +199,9 @@ func (o *op) query(q question) (*findings, error) {
 	})
 	if err == nil && q.room && room.lacking() {
 		err = ErrFull
+	}
+	if err == nil && o.place != nil {
+		o.hear(&q, t)
 	}
 	o.counter = max(o.counter, t.counter())
 	return t, err

@@ -103,30 +103,8 @@ func (w *writer) markLate() {
 	if w.Copy || w.Removal != nil {
 		return
 	}
-	w.Value.Began = max(1, w.Sight.ticket.Counter)
-	if r := cmp.Or(w.Reserved, w.Since); r != nil {
-		w.Value.Began = r.Ballot.Counter
-	}
-}
-
-// Precedes reports whether a version was made current by a write that took its place after the call's first query.
-func (s *Sight) Precedes(v *record.Record) bool {
-	if v.History != nil && v.History.Restored.IsZero() && v.Began != 0 {
-		return v.Began > s.ceiling.Counter
-	}
-	return v.CurrentSince().Above(s.ceiling)
-}
-
-// FollowsTags reports whether a version of a key had its tags before the call's client can have left.
-// A change that began later has counted past all that the call has seen.
-func (s *Sight) FollowsTags(k record.Key, version *record.Record) bool {
-	return s.key == k && version.Meta.RetaggedAt() <= max(s.tagged, s.value.Counter)
-}
-
-// FitsBefore reports whether a change of tags can be put just before a head that it Precedes (rule T1). That must be
-// from a plain save. One with a condition may have copied the old tags, and a late one may have been abandoned.
-func (s *Sight) FitsBefore(head *record.Record) bool {
-	return head.Origin == head.VersionID() && !isSwap(head) && (head.History != nil || head.Began == 0)
+	s := w.Place.standing()
+	w.Value.Began = max(1, s.ballot.Max(s.tags).Counter)
 }
 
 // RetagHead commits a key's winner again, with the tags if it is still what was seen (rule T1), and returns it.

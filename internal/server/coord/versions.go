@@ -43,7 +43,7 @@ func (w *writer) nextVersionedStep() step {
 	return bidding
 }
 
-// blindMark is a bit of a ballot's Attempt. It shows programs of format 5 which values in a lineage may have been Blind.
+// blindMark is a bit of a ballot's Attempt. It says that the write's client gave no condition, which a version's id then shows.
 const blindMark = 1
 
 // nullMark is a bit of a ballot's Attempt, which under a versioned window says that the version is null.
@@ -79,7 +79,7 @@ const choosyBids = 3
 
 // versionBid fills in a bid under a versioned window.
 func (w *writer) versionBid(q *question) {
-	q.inline, q.bid.Insists = fromAll, w.heard
+	q.inline, q.bid.Insists = fromAll, w.isHeard()
 	if w.If == nil {
 		w.attempt |= blindMark
 	}
@@ -93,8 +93,8 @@ func (w *writer) versionBid(q *question) {
 			q.ballot.Attempt = w.markedAttempt()
 		}
 	}
-	w.bidReserved, q.ballot = true, cmp.Or(w.takePlace(), q.ballot)
-	if w.heard && (w.lostBids >= choosyBids || w.exposure == inDoubt || !w.stray.IsZero()) {
+	w.bidReserved, q.ballot = true, cmp.Or(w.takeTurn(), q.ballot)
+	if w.isHeard() && (w.lostBids >= choosyBids || w.exposure == inDoubt || !w.stray.IsZero()) {
 		q.bid = &wire.Bid{NeedsRoom: q.room, Insists: true}
 	}
 }

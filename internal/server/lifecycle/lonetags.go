@@ -5,7 +5,7 @@ import "baton.example/baton/internal/proto/record"
 // mostLoneTags bounds the rows of one pass.
 const mostLoneTags = 16384
 
-// announceLoneTags is rule T6. It goes on after a route has left, since the new owners may not have noted the row.
+// announceLoneTags is rule T4. It goes on after a route has left, since the new owners may not have noted the row.
 func (o Options) announceLoneTags() error {
 	rows, err := o.Owner.Store.LoneTags(mostLoneTags)
 	writeEach(o, rows, func(row record.Digest) {

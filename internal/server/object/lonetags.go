@@ -8,7 +8,7 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
-// AnnounceTags confirms a row, and then commits a head that says that the key's versions have been edited (rule T6).
+// AnnounceTags confirms a row, and then commits a head that says that the key's versions have been edited (rule T4).
 // That is needless if the head which carried the row has won.
 func (s *Service) AnnounceTags(k record.Key) error {
 	row, err := s.Records.Get(coord.ByID(k), false)

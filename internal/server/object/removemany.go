@@ -18,9 +18,9 @@ type Removals struct {
 	Bucket, Key string
 	// IDs has at most record.MostGone.
 	IDs []record.Ballot
-	// Reserved and Sight are as in a Removal.
+	// Reserved and Place are as in a Removal.
 	Reserved *coord.Reservation
-	Sight    *coord.Sight
+	Place    *coord.Place
 }
 
 // Removed says of each version that a round has removed whether it was a delete marker.
@@ -32,13 +32,12 @@ func (s *Service) RemoveNoncurrent(c access.Caller, req Removals) (removed Remov
 	if !p.MayDestroy() {
 		return nil, access.ErrNoDestroy
 	}
-	age := ageOfRemoval(p, req.Reserved, req.Sight)
+	place := placeOf(p, req.Key, req.Reserved, req.Place)
 	err := untilRemoved(p.Records, func() error {
-		head, err := p.Records.Get(coord.Named(req.Bucket, req.Key), false)
+		head, err := p.Records.At(place).Get(coord.Named(req.Bucket, req.Key), false)
 		if err != nil {
 			return err
 		}
-		age.note(&head)
 		rows, err := rowsAmong(p.Records, &head, req.IDs)
 		removed = Removed{}
 		if len(rows) == 0 {
@@ -52,7 +51,7 @@ func (s *Service) RemoveNoncurrent(c access.Caller, req Removals) (removed Remov
 			if !present.VersionID().Above(rows[0].Origin) {
 				return errHistoryChanged
 			}
-			return age.spareAsOf(present, &head, rows...)
+			return spareTags(p.Records, place, present, &head, rows...)
 		}
 		return s.removeAll(p.Records, head.Key, w, rows)
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
@@ -18,9 +17,9 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 	if !p.MayDestroy() {
 		return none, access.ErrNoDestroy
 	}
-	t := &tagging{pass: p, file: file, waited: p.Waited()}
+	t := &tagging{pass: p, file: file, place: coord.NewPlace(file.Key, p.Waited())}
 	t.Tags, t.Follows = tags, t.follows
-	t.InTime = func() bool { return !coord.Late(t.waited()) }
+	t.InTime = func() bool { return !t.place.IsLate() }
 	t.Allowed = func() error { return p.AllowsWaiting(t.Key.Bucket, access.Write) }
 	err := untilSteady(p.Records, t.try)
 	switch {
@@ -36,13 +35,11 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 // tagging is one call of SetTags.
 type tagging struct {
 	coord.Retag
-	pass   *access.Pass
-	file   Read
-	waited func() time.Duration
+	pass  *access.Pass
+	file  Read
+	place *coord.Place
 	// named is Seen, as the head under which it was read names it. A later head's null version may be another.
 	named record.VersionRef
-	// sight is from the call's arrival.
-	sight *coord.Sight
 	// overtaken says that the call has its place just before a save that has been stored.
 	overtaken bool
 }
@@ -55,7 +52,7 @@ var (
 // isOvertakenBy reports whether a plain save from after the call's arrival has put another version in place of the call's.
 // The call then keeps to the one that it has read (rule T1).
 func (t *tagging) isOvertakenBy(v *record.Record) bool {
-	return t.Seen != nil && v.VersionID() != t.Seen.VersionID() && t.sight.Precedes(v) && t.sight.FitsBefore(v)
+	return t.Seen != nil && v.VersionID() != t.Seen.VersionID() && t.place.FitsBefore(t.Key, v)
 }
 
 // follows reports whether the call may go on with a version that has changed since it was read.
@@ -66,8 +63,8 @@ func (t *tagging) follows(v *record.Record) bool {
 
 // mayReplace reports whether a version and its tags are from before the call's client can have left.
 func (t *tagging) mayReplace(v *record.Record) bool {
-	wasNamed := !t.file.Version.ID.IsZero() || t.sight.Follows(t.Key, v.CurrentSince())
-	return !coord.Late(t.waited()) || wasNamed && t.sight.FollowsTags(t.Key, v)
+	wasNamed := !t.file.Version.ID.IsZero() || t.place.Follows(t.Key, v.CurrentSince())
+	return wasNamed && t.place.Spare(t.Key, v) == nil
 }
 
 // see takes a confirmed record of the version (rule T2).
@@ -88,8 +85,8 @@ func (t *tagging) see(v *record.Record) error {
 func (t *tagging) try() (err error) {
 	records, key := t.pass.Records, coord.Named(t.file.Bucket, t.file.Key)
 	if t.Seen == nil {
-		// A late look leaves a call by id the versions whose tags have never changed.
-		if t.sight, err = records.LookPast(key, t.waited); err != nil && !errors.Is(err, coord.ErrLate) {
+		// With no place, a call by id still has the versions whose tags have never changed.
+		if err = records.TakePlace(key, t.place, coord.PassRivals); err != nil && !errors.Is(err, coord.ErrLate) {
 			return err
 		}
 	}

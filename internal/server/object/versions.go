@@ -114,8 +114,8 @@ type Removal struct {
 	If func(*record.Record) error
 	// Reserved, when set, is that of the call's attempts. None of them removes a null version from after it.
 	Reserved *coord.Reservation
-	// Sight and Call are as in a Write.
-	Sight *coord.Sight
+	// Place and Call are as in a Write.
+	Place *coord.Place
 	Call  coord.Call
 }
 
@@ -125,26 +125,31 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 	if !p.MayDestroy() {
 		return false, access.ErrNoDestroy
 	}
-	waited, nullInDoubt, asked := p.Waited(), false, req
-	w, age := removalBy(p, req.Reserved), ageOfRemoval(p, req.Reserved, req.Sight)
+	w, nullInDoubt, asked, signed := removalBy(p, req.Reserved), false, req, req.Reserved
 	if c.Dated && !req.Version.Null {
-		age.reserved = nil // it has come late (rule L7)
+		signed = nil // a gateway takes a late reservation too, beside the date, since such a removal undoes no save
 	}
+	place := placeOf(p, req.Key, signed, req.Place)
 	w.ID = cmp.Or(req.writeID(), w.ID)
 	err := untilRemoved(p.Records, func() error {
-		v, err := findVersion(p.Records, coord.Named(req.Bucket, req.Key), req.Version, false)
+		v, err := findVersion(p.Records.At(place), coord.Named(req.Bucket, req.Key), req.Version, false)
 		id := v.Record.VersionID()
 		// A bucket that has been made again numbers its windows afresh.
-		later := err == nil && req.Reserved != nil && (v.head.Key.Bucket != req.Reserved.Bucket || id.Above(req.Reserved.Ballot))
+		remade := req.Reserved != nil && v.head.Key.Bucket != req.Reserved.Bucket
 		switch {
 		case errors.Is(err, ErrNoSuchVersion) && nullInDoubt:
 			return err // a save may have replaced it first
-		case errors.Is(err, ErrNoSuchVersion), later:
+		case errors.Is(err, ErrNoSuchVersion) && req.Version.Null && !remade && savesAreNull(p.Records, v.head.Key):
+			return removeNoNull(p.Records, v.head.Key, w)
+		case errors.Is(err, ErrNoSuchVersion), err == nil && remade:
 			p.Records.Release(req.Key, req.Reserved)
 			return nil
 		case err != nil:
 			return err
-		case req.Version.Null && req.Reserved == nil && coord.Late(waited()) && !req.Sight.Follows(v.head.Key, id):
+		case req.Version.Null && req.Reserved != nil && id.Above(req.Reserved.Ballot):
+			p.Records.Release(req.Key, req.Reserved)
+			return place.PassedByNull(&v.head, &v.Record, w.ID, req.If == nil)
+		case req.Version.Null && req.Reserved == nil && !place.Follows(v.head.Key, id):
 			return coord.ErrLate // its client may have left, and written this null version
 		case req.If != nil:
 			if made, err := asked.wasMade(p.Records); made || err != nil {
@@ -155,7 +160,7 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 			}
 		}
 		marker = v.Record.IsMarker()
-		if err = s.remove(age, &v, w); errors.Is(err, coord.ErrIndeterminate) {
+		if err = s.remove(p.Records, place, &v, w); errors.Is(err, coord.ErrIndeterminate) {
 			// From here on it is about one id, so that it can be repeated.
 			nullInDoubt = nullInDoubt || req.Version.Null && req.If != nil
 			req.Version = record.VersionRef{ID: id}
@@ -163,6 +168,50 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 		return err
 	})
 	return marker, err
+}
+
+// placeOf returns a removal's place. reserved and taken may be nil.
+func placeOf(p *access.Pass, key string, reserved *coord.Reservation, taken *coord.Place) *coord.Place {
+	if reserved != nil {
+		return reserved.Place(key)
+	}
+	return cmp.Or(taken, coord.NewPlace(key, p.Waited()))
+}
+
+// savesAreNull follows a read of the key, which has brought this server's config up to the key's mode (rule V1).
+func savesAreNull(records *coord.Coordinator, k record.Key) bool {
+	b := records.Config().Bucket(k.Bucket)
+	return b != nil && b.Versioning != record.Enabled
+}
+
+// removeNoNull commits a head that changes nothing (rule P3). A save that was given up before could otherwise become the null version.
+func removeNoNull(records *coord.Coordinator, k record.Key, w coord.Write) error {
+	w.Removal = new(coord.Removal)
+	w.If = func(present *record.Record) error {
+		if !present.Head().Null.IsZero() {
+			return errHistoryChanged
+		}
+		return nil
+	}
+	_, err := records.Put(coord.ByID(k), w)
+	return err
+}
+
+// spareTags is rule P2 in the round that removes some versions, which were read under a head. The round has found present.
+func spareTags(records *coord.Coordinator, place *coord.Place, present *record.Record, head *record.Entry, versions ...*record.Record) (err error) {
+	switch newest := versions[0].VersionID(); {
+	case !place.IsLate():
+		return nil
+	case newest == present.VersionID():
+		versions = []*record.Record{present}
+	case newest == head.Record.VersionID() || present.Head().Edited != head.Record.Head().Edited:
+		var ids []record.Ballot
+		for _, v := range versions {
+			ids = append(ids, v.VersionID())
+		}
+		versions, err = rowsAmong(records, &record.Entry{Key: head.Key, Record: *present}, ids)
+	}
+	return cmp.Or(err, place.Spare(head.Key, versions...))
 }
 
 func removalBy(p *access.Pass, reserved *coord.Reservation) coord.Write {
@@ -190,9 +239,8 @@ func untilRemoved(records *coord.Coordinator, remove func() error) error {
 }
 
 // remove is rule V6.
-func (s *Service) remove(age *removalAge, v *version, w coord.Write) (err error) {
-	age.note(&v.head)
-	records, id, head := age.records, v.Record.VersionID(), &v.head.Record
+func (s *Service) remove(records *coord.Coordinator, place *coord.Place, v *version, w coord.Write) (err error) {
+	id, head := v.Record.VersionID(), &v.head.Record
 	w.Removal = &coord.Removal{IDs: []record.Ballot{id}}
 	if id == head.VersionID() {
 		if w.Removal.Heir, err = heirOf(records, &v.head); err != nil {
@@ -214,7 +262,7 @@ func (s *Service) remove(age *removalAge, v *version, w coord.Write) (err error)
 				return cmp.Or(err, errHistoryChanged)
 			}
 		}
-		return age.spareAsOf(present, &v.head, &v.Record)
+		return spareTags(records, place, present, &v.head, &v.Record)
 	}
 	return s.commitRemoval(records, v.head.Key, w, v.Record.Manifest)
 }

@@ -44,7 +44,7 @@ type proposal struct {
 	over *env.Latch
 	// joined is when it came. heard is when its coordinator last asked about it, or when it last moved up in the line.
 	joined, heard time.Duration
-	// announced is when it was last announced. A long call does that to keep its turn (rule L5).
+	// announced is when it was last announced. A long call does that to keep its turn.
 	announced time.Duration
 	// inLine says that its key is versioned. held, if it is set, opens once its query has waited for the lower ones.
 	inLine bool

@@ -34,7 +34,12 @@ type Completion struct {
 	Copy      *record.Source
 	Placing   record.Placing
 
-	pulse *coord.Pulse
+	place *coord.Place
+}
+
+// holdsTurn reports whether the call may have other writes of its key wait for it.
+func (c *Completion) holdsTurn() bool {
+	return cmp.Or(c.Reserved, c.Since) == nil && c.If == nil && c.Copy == nil
 }
 
 var (
@@ -54,27 +59,25 @@ func (s *Service) Complete(c access.Caller, req Completion) (file record.Record,
 	if err == nil {
 		err = m.checkComplete(&found)
 	}
-	var sight *coord.Sight
 	reserved, seen := cmp.Or(req.Reserved, req.Since) != nil, 0
-	if err == nil {
-		sight, err = m.Records.Look(m.ref(m.File), func() time.Duration {
-			if reserved {
-				return 0 // its reservation gives it its place
-			}
-			return waited()
-		})
+	req.place = coord.NewPlace(req.File, waited)
+	if reserved { // that gives it its place, and this one only says what it can go beneath
+		req.place = coord.NewPlace(req.File, func() time.Duration { return 0 })
 	}
-	if err == nil && !reserved && req.If == nil && req.Copy == nil {
-		req.pulse = m.Records.PulseInLine(sight, waited, m.writeID(req.ETag)) // the claim takes two syncs
-		defer req.pulse.Stop()
-		m = m.beside(req.pulse)
+	if err == nil {
+		err = m.Records.TakePlace(m.ref(m.File), req.place, coord.WatchRivals)
+	}
+	if err == nil && req.holdsTurn() {
+		m.Records.Keep(req.place, m.writeID(req.ETag), func() bool { return true }) // the claim takes two syncs
+		defer req.place.Stop()
+		m = m.with(m.Records.At(req.place))
 	}
 	if err == nil && !reserved {
 		seen, err = m.countInTime(m.PartsPrefix(), waited)
 	}
 	if err == nil {
 		err = m.untilSteady(func() (err error) {
-			file, err = m.complete(&req, sight, seen, waited)
+			file, err = m.complete(&req, seen, waited)
 			return err
 		})
 	}
@@ -92,7 +95,7 @@ func (s *Service) Complete(c access.Caller, req Completion) (file record.Record,
 	case !work.Origin.IsZero():
 		history := historyOf(work.Origin, work.Version)
 		return record.Record{Origin: work.Origin, Meta: record.Meta{ETag: req.ETag}, History: history}, nil
-	case m.wasReplaced(&req, sight):
+	case m.wasReplaced(&req):
 		return record.Record{Meta: record.Meta{ETag: req.ETag}}, nil
 	case errors.Is(err, errPassed):
 		return record.Record{}, fmt.Errorf("%w: %s", coord.ErrIndeterminate, err.Error())
@@ -114,13 +117,13 @@ func historyOf(origin record.Ballot, version record.VersionRef) *record.History 
 
 // wasReplaced reports whether an upload that has ended during a call was spent on the call's file, and a concurrent write has
 // replaced that. It does not matter then whether any attempt wrote the file.
-func (m *multipart) wasReplaced(req *Completion, sight *coord.Sight) bool {
-	if req.If != nil || sight == nil {
+func (m *multipart) wasReplaced(req *Completion) bool {
+	if req.If != nil {
 		return false
 	}
 	found, err := m.read(m.Name())
 	state := record.UploadStateOf(&found)
-	return err == nil && state.Ended && state.ETag == req.ETag && m.Records.Replaced(sight)
+	return err == nil && state.Ended && state.ETag == req.ETag && m.Records.Replaced(req.place)
 }
 
 // untilSteady repeats a step for as long as it fails because the upload's record has changed.
@@ -134,7 +137,7 @@ func (m *multipart) untilSteady(step func() error) error {
 }
 
 // complete is one try under one claim. errPassed means that the upload has ended, since a rival attempt may have made the file.
-func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, waited func() time.Duration) (record.Record, error) {
+func (m *multipart) complete(req *Completion, seen int, waited func() time.Duration) (record.Record, error) {
 	file, held, err := m.prepare(req)
 	if err != nil {
 		return record.Record{}, err
@@ -145,8 +148,8 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 		}
 		return record.Record{}, err
 	}
-	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.First, Waited: waited, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
-	w.Sight, w.Pulse, w.Blind = sight, req.pulse, req.If == nil
+	w := coord.Write{Value: file, ID: m.writeID(req.ETag), Above: held.First, Abandoned: req.Abandoned, Reserved: req.Reserved, Since: req.Since}
+	w.Place, w.Blind = req.place, req.If == nil
 	w.Value.From, w.Copy, w.Placing = req.Copy, req.Copy != nil, req.Placing
 	w.Call.First = true // whether another attempt has made the file is for the condition to say
 	w.If = func(present *record.Record) error {
@@ -154,8 +157,8 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 			return err
 		}
 		// Where every write since the claim has kept a lineage, that can show that none of them has made the file.
-		// Without versions a new claim will do as well, unless the call would lose the turn that its pulse holds.
-		claimsAnew := present.History == nil && req.pulse == nil
+		// Without versions a new claim will do as well, unless the call would lose the turn that it holds.
+		claimsAnew := present.History == nil && !req.holdsTurn()
 		if present.Origin.Above(held.First) && (claimsAnew || m.mayBeMade(present, &held)) {
 			return errPassed
 		}
@@ -173,7 +176,7 @@ func (m *multipart) complete(req *Completion, sight *coord.Sight, seen int, wait
 		return record.Record{}, err
 	}
 	// While the claim is this call's alone, no other attempt has made the file, and none can once the upload has ended.
-	if w.Blind && held.alone && lostToRival(err) && m.Records.Replaced(sight) {
+	if w.Blind && held.alone && lostToRival(err) && m.Records.Replaced(req.place) {
 		switch _, err := m.swap(held.origin, m.Gated(m.become(held.spent()))); {
 		case err == nil:
 			m.tidySoon()
@@ -261,23 +264,15 @@ func (m *multipart) prepare(req *Completion) (file record.Record, held claim, er
 	if err := m.checkParts(&file); err != nil {
 		return file, held, err
 	}
-	held, err = m.below(req.pulse).takeClaim(held, req, present.Ballot)
+	// The claim must leave the file free to take the turn that the call holds.
+	held, err = m.with(m.Records.Below(req.place)).takeClaim(held, req, present.Ballot)
 	return file, held, err
 }
 
-// beside returns a handle whose reads do not wait for the turn that a Pulse holds.
-func (m *multipart) beside(p *coord.Pulse) *multipart {
+// with returns a handle that uses another Coordinator.
+func (m *multipart) with(records *coord.Coordinator) *multipart {
 	handle, pass := *m, *m.Pass
-	pass.Records = pass.Records.Beside(p)
-	handle.Pass = &pass
-	return &handle
-}
-
-// below returns a handle whose claim leaves the file free to take the turn that a Pulse holds.
-func (m *multipart) below(p *coord.Pulse) *multipart {
-	handle, pass := *m, *m.Pass
-	pass.Records = pass.Records.Below(p)
-	handle.Pass = &pass
+	pass.Records, handle.Pass = records, &pass
 	return &handle
 }
 
@@ -286,13 +281,11 @@ func (m *multipart) metered(listed func(int) error) *multipart {
 	if listed == nil {
 		return m
 	}
-	handle, pass, n := *m, *m.Pass, 0
-	pass.Records = pass.Records.Metered(func(*coord.Listed) error {
+	n := 0
+	return m.with(m.Records.Metered(func(*coord.Listed) error {
 		n++
 		return listed(n)
-	})
-	handle.Pass = &pass
-	return &handle
+	}))
 }
 
 // expire ends an attempt whose reservation a write has passed. Its client will start again, and forget every attempt so far.

@@ -6,7 +6,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-// This file notes the rows whose tags have come without a head, which may have lost (rule T6).
+// This file notes the rows whose tags have come without a head, which may have lost (rule T4).
 
 const loneTagsPrefix = "lonetags/"
 

@@ -63,7 +63,7 @@ func TestAnAbandonedLongCopyUndoesNoDeleteBelowAStrayBallot(t *testing.T) {
 	succeeds(t, s.undoneBy(s.deleteBelowAStrayBallot()))
 }
 
-// saveBeneathSwaps has a save and some swaps follow an abandoned long copy, between two queries of its pulse.
+// saveBeneathSwaps has a save and some swaps follow an abandoned long copy, between two queries of its keeper.
 // It returns an error if the copy undoes them.
 func (s slowWriter) saveBeneathSwaps(save func(*session) error, swaps int) error {
 	end := s.copyK()
@@ -96,7 +96,7 @@ func TestAnAbandonedLongCopyUndoesNoSaveInPartsBeneathOneSwap(t *testing.T) {
 	succeeds(t, newSlowWriter(t).saveBeneathSwaps(saveKInParts("plain"), 1))
 }
 
-// The pulse has seen the delete, and could not use it. The key then looks as it did at the copy's look.
+// The keeper has seen the delete, and could not use it. The key then looks as it did at the copy's look.
 func TestAnAbandonedLongCopyUndoesNoForgottenDeleteBelowAStrayBallot(t *testing.T) {
 	s := newSlowWriter(t)
 	end := s.deleteBelowAStrayBallot()
@@ -209,7 +209,7 @@ func TestAPutThatWaitsForItsClientHoldsNoSwapBack(t *testing.T) {
 }
 
 // stageK stages a long PUT whose client seems to be sending still. The result makes it late at once, and ends it.
-func (s slowWriter) stageK() (end func() error) {
+func (s slowWriter) stageK() (end func(late time.Duration) error) {
 	var waited time.Duration
 	var staged object.Staged
 	s.do(s.t, s.n, func(c *session) (err error) {
@@ -218,8 +218,8 @@ func (s slowWriter) stageK() (end func() error) {
 		staged, err = c.For(access.Caller{Waited: func() time.Duration { return waited }}).Stage(w)
 		return err
 	})
-	return func() error {
-		waited = coord.Prompt
+	return func(late time.Duration) error {
+		waited = late
 		return s.try(s.n, func(*session) error {
 			defer staged.Close()
 			_, err := staged.Commit(record.Meta{ETag: "copy"})
@@ -241,18 +241,20 @@ func TestALongPutThatTurnsLateAtOnceOutlastsSwapsWithoutPause(t *testing.T) {
 	s.runBusily(coord.Prompt/4, &swaps)
 	end := s.stageK()
 	s.runBusily(2*coord.Prompt, &swaps)
-	known.Bug(t, only(t, coord.ErrLate, end()))
+	known.Bug(t, only(t, coord.ErrLate, end(coord.Prompt)))
 }
 
 func TestALongPutThatTurnsLateAtOnceOutlastsAHandover(t *testing.T) {
-	s := newSlowWriter(t)
-	end := s.stageK()
-	s.do(t, s.nodes[0], putOf("b", "other", -1))
-	s.handOverAndForget()
-	succeeds(t, end())
+	for _, late := range []time.Duration{coord.Prompt, time.Hour} { // the second is longer than the owners have had their floor
+		s := newSlowWriter(t)
+		end := s.stageK()
+		s.do(t, s.nodes[0], putOf("b", "other", -1))
+		s.handOverAndForget()
+		succeeds(t, end(late))
+	}
 }
 
-// The pulse sees a swap on one owner. That swap then loses to a plain save with a lower ballot.
+// The keeper sees a swap on one owner. That swap then loses to a plain save with a lower ballot.
 func TestAnAbandonedLongCopyUndoesNoSaveBelowASwapThatLost(t *testing.T) {
 	s := newSlowWriter(t)
 	owners := s.config.Route(1).Last().Owners
@@ -291,7 +293,7 @@ func TestAnAbandonedLongCopyUndoesNoSaveBelowASwapThatLost(t *testing.T) {
 	succeeds(t, saved)
 }
 
-// The floor passes a delete, and the owners forget it, between two answers to the pulse.
+// The floor passes a delete, and the owners forget it, between two answers to the keeper.
 // How soon they forget depends on where in their round of work the window opens.
 func TestAnAbandonedLongCopyUndoesNoDeleteThatIsForgottenAtOnce(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += time.Second / 8 {
