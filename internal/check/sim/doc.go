@@ -13,6 +13,7 @@
 //     the stand-ins are in place. No request may then take over 5 s. TestTraceStandIns.
 //   - TestErasing: An erase-within of seconds, and long loans. TestTraceErasing.
 //   - TestDownloads: Slow downloads of files that are replaced. TestTraceDownloads.
+//   - TestPasses: A gateway that reads by passes, and pauses, dies, repeats itself and lies. TestTracePasses.
 //   - TestDisks: Disks that are late, missing, emptied, cut short or rolled back, and salvages while they are late.
 //     TestTraceDisks.
 //   - TestCoding: A code-after of seconds, coders that are raced, and in the end m holders that lose all their pieces.
@@ -64,7 +65,7 @@
 //   - identity: A server that is given a wrong name or a stranger's disk refuses before it opens any.
 //   - restart: An intact disk opens with all that it showed, and a lost one fails the disk check.
 //   - drained, stopped: Nothing needs a server that a drain or a redeploy has cleared.
-//   - access, usage, quota: Rights and quotas hold.
+//   - access, usage, quota: Rights, passes and quotas hold.
 //   - verdict: No read, and none of the audits that run during the storm, calls a file lost.
 //   - stuck, untidy: The limits of the phases hold.
 //   - leaked: Every buffer has been released in the end. One that is used after its release causes a panic.

@@ -38,3 +38,20 @@ func gatewayMutants() []scriptedMutant {
 		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ext/ticket.go", "!own && !signer.ReadsRoutes", "!own && false")},
 	}
 }
+
+// passMutants break rules G2, G3 and G6.
+func passMutants() []mutant {
+	const holder, server, gateway = "s3/ext/pass.go", "server/blob/passes.go", "gateway/direct/download.go"
+	return []mutant{
+		{"pass-g2-any-blob", "access", 100, one(holder, "call.Get.Blob.Blob() != g.blob.ID", "false")},
+		{"pass-g2-any-gateway", "access", 100, one(holder, ", Key: p.Gateway", "")},
+		{"pass-g2-never-expires", "access", 100, one(holder, " p.Now().After(g.until),", "")},
+		{"pass-g2-for-a-cut-blob", "access,history", 100, one(server, "!extents[p.end-1].isWhole()", "false")},
+		{"pass-g3-all-at-once", "access", 100, one(server, "min(got+wire.PassesAhead, p.end)", "p.end")},
+		{"pass-g3-ends-at-the-last-pass", liveness, 100, one(server, "\tfor got < p.end {\n", "for got < p.end {\nif given == len(p.extents) { return written, nil }\n")},
+		{"pass-g3-holds-nothing", liveness, 100, one("server/object/held.go", "\trelease := b.holds.Hold(b.file)\n", "release := func() {}\n")},
+		{"pass-g6-never-repeats", liveness, 100, one(gateway, "case pass.Offset == 0:", "case pass.Offset < 0:")},
+		{"pass-g6-gives-up-a-later-blob", liveness, 100, one(gateway, "case errors.Is(err, reader.ErrInterrupted):", "case pass.Offset > 0:")},
+		{"pass-g6-skips-a-blob", safety, 100, one(server, "left: p.extents[got:]", "left: p.extents[min(got+1, len(p.extents)-1):]")},
+	}
+}

@@ -32,6 +32,8 @@ type mutant struct {
 // hunter returns the simulation that must catch the mutant, and the test that runs it.
 func (m mutant) hunter() (test string, run simulation) {
 	switch {
+	case strings.HasPrefix(m.name, "pass-"):
+		return "^TestPasses$", sim.RunPasses
 	case m.checks == teams:
 		return "^TestTeams$", sim.RunTeams
 	case strings.HasPrefix(m.name, "redeploy-"):

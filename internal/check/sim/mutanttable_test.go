@@ -16,7 +16,7 @@ const (
 
 func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
-		redeployMutants(), standInSeedMutants(), downloadMutants(), diskMutants(), codingSeedMutants(), quotaSeedMutants())
+		redeployMutants(), standInSeedMutants(), downloadMutants(), passMutants(), diskMutants(), codingSeedMutants(), quotaSeedMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }

@@ -141,10 +141,14 @@ func (s *sim) boot(n *node) {
 		}
 		erasure := &server.Erasure{}
 		s.openPieces(n, erasure)
+		var endpoint string
+		if s.hasGateway {
+			endpoint = n.name
+		}
 		srv := server.New(server.Options{
 			Pieces: n.pieces, Tip: n.tip, Diskless: func(err error) { s.exit(n, err) },
 			Runtime: p, Network: s.lineOf(n, p), Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage, CacheBytes: s.cacheBytes,
-			Name: n.name, Zone: fmt.Sprint("z", int(n.id)%s.zones), Address: n.name, Controls: s.memberNames(),
+			Name: n.name, Zone: fmt.Sprint("z", int(n.id)%s.zones), Address: n.name, Endpoint: endpoint, Controls: s.memberNames(),
 		})
 		erasure.Follow(srv)
 		s.net.Listen(p, func(req *wire.Request) *wire.Reply { return s.guardFences(n, req, whileInPlace(n, p, srv.Handle)) })

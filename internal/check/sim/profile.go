@@ -17,6 +17,7 @@ const (
 // profile is what a seed stresses. Most faults are off in most seeds: a run with few kinds of trouble gets much
 // further into each of them, and does not hide one stale value behind the next write.
 type profile struct {
+	hasGateway bool
 	// isDrill replaces the storm by a single fault, under which the time limits are strict.
 	isDrill bool
 

@@ -129,6 +129,10 @@ func TestRedeploys(t *testing.T) {
 	runSeeds(t, sim.RunRedeploy, seedsOr(redeploySeeds), sim.ExpectedOfRedeploys(), "TestTraceRedeploy")
 }
 
+func TestPasses(t *testing.T) {
+	runSeeds(t, sim.RunPasses, seedsOr(downloadSeeds), sim.ExpectedOfPasses(), "TestTracePasses")
+}
+
 func TestDownloads(t *testing.T) {
 	runSeeds(t, sim.RunDownloads, seedsOr(downloadSeeds), sim.ExpectedOfDownloads(), "TestTraceDownloads")
 }
@@ -198,9 +202,11 @@ func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, r
 	}
 }
 
-func TestReplay(t *testing.T)         { trace(t, sim.Run) }
-func TestTraceTeams(t *testing.T)     { trace(t, sim.RunTeams) }
-func TestTraceRedeploy(t *testing.T)  { trace(t, sim.RunRedeploy) }
+func TestReplay(t *testing.T)        { trace(t, sim.Run) }
+func TestTraceTeams(t *testing.T)    { trace(t, sim.RunTeams) }
+func TestTraceRedeploy(t *testing.T) { trace(t, sim.RunRedeploy) }
+func TestTracePasses(t *testing.T)   { trace(t, sim.RunPasses) }
+
 func TestTraceDownloads(t *testing.T) { trace(t, sim.RunDownloads) }
 func TestTraceDisks(t *testing.T)     { trace(t, sim.RunDisks) }
 
@@ -234,6 +240,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 				run = sim.RunCoding
 			case seed%11 == 0:
 				run = sim.RunDownloads
+			case seed%17 == 0:
+				run = sim.RunPasses
 			}
 			var first, second strings.Builder
 			traced, _, plain := run(seed, &first), run(seed, &second), run(seed, nil)
