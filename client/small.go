@@ -111,6 +111,11 @@ func (b *heldBody) WriteTo(w io.Writer) (int64, error) {
 	if b.closed {
 		return 0, http.ErrBodyReadAfterClose
 	}
+	if parts, ok := w.(interface{ WriteParts([][]byte) (int64, error) }); ok { // which saves system calls
+		rest := b.rest
+		b.rest = nil
+		return parts.WriteParts(rest)
+	}
 	return b.rest.WriteTo(w)
 }
 

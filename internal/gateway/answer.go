@@ -5,8 +5,8 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
+	"net"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -24,19 +24,34 @@ const (
 )
 
 // Write writes the answer's body. It fails if the client stops taking it.
-func (x *exchange) Write(p []byte) (written int, _ error) {
+func (x *exchange) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		var n int64
+		n, err = x.writeStep([][]byte{p[written:min(written+writeStep, len(p))]})
+		written += int(n)
+	}
+	return written, err
+}
+
+// WriteParts is for a body that is in memory. The shards of a small file leave in one system call.
+func (x *exchange) WriteParts(parts [][]byte) (int64, error) {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size <= writeStep {
+		return x.writeStep(parts)
+	}
+	return (*net.Buffers)(&parts).WriteTo(x)
+}
+
+func (x *exchange) writeStep(parts [][]byte) (int64, error) {
 	socket := arrival.Socket(x.conn).(*cork.Conn)
 	socket.Cork()
-	for step := range slices.Chunk(p, writeStep) {
-		x.allowWrite()
-		n, err := socket.WriteThrough(x.w, [][]byte{step})
-		written += int(n)
-		x.sent.Add(float64(n))
-		if err != nil {
-			return written, errors.Join(err, socket.Uncork())
-		}
-	}
-	return written, socket.Uncork()
+	x.allowWrite()
+	n, err := socket.WriteThrough(x.w, parts)
+	x.sent.Add(float64(n))
+	return n, errors.Join(err, socket.Uncork())
 }
 
 // allowWrite is short with a stranger, whose answers are small. It could otherwise hold its connection by not reading.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/buffer"
 	"baton.example/baton/internal/sys/cork"
 )
@@ -68,11 +69,20 @@ func serve(t testing.TB, secure bool, h http.HandlerFunc) *pair {
 		Admit: func(ctx context.Context, conn net.Conn) (context.Context, func(), bool) {
 			return context.WithValue(ctx, connKey{}, conn), func() {}, true
 		},
+		Holder: func(ctx context.Context, call *wire.HolderCall, send func(*wire.Reply)) {
+			if call.Seal == silentSeal {
+				<-ctx.Done()
+			}
+			send(&wire.Reply{Problem: call.Seal, Payload: buffer.Of(bytes.Repeat([]byte{'x'}, int(call.Bytes())))})
+		},
 	}
 	go func() { p.served <- p.server.Serve(context.Background(), far, host) }()
 	t.Cleanup(p.server.Close)
 	return p
 }
+
+// silentSeal has the holder wait until its call is given up.
+const silentSeal = "silent"
 
 const meantPanic = "the test means this panic"
 
