@@ -161,31 +161,69 @@ func TestServersSendEachByteOfAColdReadThroughAGatewayOnce(t *testing.T) {
 	must(t, a.Resume("s2"))
 }
 
-// The client stalls until its file would have been freed, and the passes that the gateway has have expired.
-func TestADirectDownloadOutlastsItsFile(t *testing.T) {
+// startWithALargeFile returns a gateway, and the content of ink/large. That is coded, and more than sockets hold.
+func startWithALargeFile(t *testing.T, versioned bool) (_ *cluster, gateway string, large []byte) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 6, TLS: true, AccessLog: true, Settings: []string{"code=auto", "code-after=1s", "grace=1s"}})
-	gateway, large := c.addGateway(), content(1, 40<<20)
-	u := c.user(gateway)
-	must(t, u.createBucket("ink"))
-	must(t, u.put("ink", "large", large))
+	gateway, large = c.addGateway(), content(1, 40<<20)
+	must(t, c.user(gateway).createBucket("ink"))
+	if versioned {
+		must(t, c.user(gateway).enableVersioning("ink"))
+	}
+	must(t, c.user(gateway).put("ink", "large", large))
 	c.awaitShardsOf("ink", "large", config.NewCode(3, 3))
+	return c, gateway, large
+}
+
+// beginDirect returns once a download of ink/large has had a blob from its holders. finish reads the rest.
+func (c *cluster) beginDirect(gateway string, want []byte) (finish func()) {
+	u := c.user(gateway)
 	var out *s3.GetObjectOutput
 	c.awaitDirect(gateway, 1, func() {
 		if out != nil {
-			must(t, out.Body.Close())
+			must(c.t, out.Body.Close())
 		}
 		var err error
 		out, err = u.sdk.GetObject(u.ctx, &s3.GetObjectInput{Bucket: new("ink"), Key: new("large")})
-		must(t, err)
+		must(c.t, err)
 	})
-	must(t, u.put("ink", "large", nil))
-	time.Sleep(11 * time.Second)
-	got, err := io.ReadAll(out.Body)
-	must(t, errors.Join(err, out.Body.Close()))
-	if !bytes.Equal(got, large) {
-		t.Error("the download has other bytes")
+	return func() {
+		got, err := io.ReadAll(out.Body)
+		must(c.t, errors.Join(err, out.Body.Close()))
+		if !bytes.Equal(got, want) {
+			c.t.Error("the download has other bytes")
+		}
 	}
+}
+
+// Servers die in turn until one was the download's. The file has a newer version by then.
+func TestADirectDownloadOutlastsItsServer(t *testing.T) {
+	c, gateway, large := startWithALargeFile(t, true)
+	u, turn := c.user(gateway), 0
+	c.eventually(func() error {
+		finish, resumes := c.beginDirect(gateway, large), c.gatewayMetric(gateway, "resumes_total")
+		newer, err := u.putVersion("ink", "large", []byte("newer"))
+		must(t, err)
+		turn++
+		victim := c.owners("ink")[turn%3]
+		c.kill(victim)
+		finish()
+		c.restart(victim)
+		must(t, u.removeVersion("ink", "large", newer))
+		if c.gatewayMetric(gateway, "resumes_total") == resumes {
+			return errors.New("the download had another server")
+		}
+		return nil
+	})
+}
+
+// The client stalls until its file would have been freed, and the passes that the gateway has have expired.
+func TestADirectDownloadOutlastsItsFile(t *testing.T) {
+	c, gateway, large := startWithALargeFile(t, false)
+	finish := c.beginDirect(gateway, large)
+	must(t, c.user(gateway).put("ink", "large", nil))
+	time.Sleep(11 * time.Second)
+	finish()
 	c.eventually(func() error {
 		if !slices.ContainsFunc(c.accessLog(), func(l frontend.Access) bool { return l.Operation == "GetObject" && l.Bytes == int64(len(large)) }) {
 			return errors.New("no line of the access log counts each byte once")

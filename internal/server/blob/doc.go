@@ -20,7 +20,8 @@
 // the next for that group. A range comes straight from the data shards that it lies in. For a whole blob, or if one of
 // those holders is slow, the reader takes any k whole shards, and holds what it decodes against the uploader's checksums.
 // A holder that has not answered after 10 ms, or longer if that is usual, is joined by another. The third recent read
-// of a range of one coded blob takes all of it, for the cache.
+// of a range of one coded blob takes all of it, for the cache. Package reader does all that, also for a gateway, which
+// gets passes in place of whole blobs (passes.go).
 //
 // The cache has one entry for each place in a file, so a new version replaces the old. A holder also keeps there each copy
 // under 1 MiB that it has just stored.
