@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -212,6 +214,39 @@ func TestADirectDownloadOutlastsItsServer(t *testing.T) {
 		must(t, u.removeVersion("ink", "large", newer))
 		if c.gatewayMetric(gateway, "resumes_total") == resumes {
 			return errors.New("the download had another server")
+		}
+		return nil
+	})
+}
+
+// Each pause may make a download ask a second server for its rest, and skip what the first has sent meanwhile.
+func TestDirectDownloadsThatMoveBetweenServersHaveTheRightBytes(t *testing.T) {
+	c, gateway, large := startWithALargeFile(t, false)
+	var done atomic.Bool
+	var downloads sync.WaitGroup
+	defer downloads.Wait()
+	defer done.Store(true)
+	for i := range 4 {
+		u := c.user(gateway)
+		downloads.Go(func() {
+			for !done.Load() {
+				if err := u.expectRange("ink", "large", large, i/2*12_345, len(large)); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	owners, turn := c.owners("ink"), 0
+	c.eventually(func() error {
+		for _, victim := range owners {
+			turn++
+			must(t, c.Pause(victim))
+			time.Sleep(time.Duration(50+turn*7%100) * time.Millisecond)
+			must(t, c.Resume(victim))
+		}
+		if n := c.gatewayMetric(gateway, "resumes_total"); n < 20 {
+			return fmt.Errorf("only %d downloads have moved", n)
 		}
 		return nil
 	})

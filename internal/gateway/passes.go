@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"sync"
@@ -56,12 +57,9 @@ type passedBody struct {
 
 	mu    sync.Mutex // a body may be closed while it is read
 	blobs *direct.Download
-	// left is how much of the body has yet to be lent. The first head bytes of that come from the server.
+	// left is how much of the body has yet to be taken. The first head bytes of that come from the server.
 	left, head int64
 	inHand     buffer.List
-	// unread is what Read has left of a loan, which release ends.
-	unread  []byte
-	release func()
 }
 
 // open returns once the first bytes are in hand, here or at the server.
@@ -71,66 +69,74 @@ func (b *passedBody) open(ctx context.Context) error {
 		return err
 	}
 	b.head = first.Offset
-	b.blobs, err = b.shared.holders.Open(b, first)
+	b.blobs = b.shared.holders.Open(b, first)
 	b.unwatch = context.AfterFunc(ctx, b.blobs.Interrupt)
-	if err == nil && b.head == 0 {
+	if b.head == 0 {
 		b.inHand, err = b.blobs.Next()
 	}
 	return err
 }
 
-func (b *passedBody) Lend(room int) ([]byte, func(), error) {
+func (b *passedBody) Lend(room int) (bytes []byte, release func(), err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if unread, release := b.unread, b.release; len(unread) > 0 { // a download that moves reads up to its place first
-		b.unread, b.release = nil, nil
-		return unread, release, nil
+	part, err := b.take(math.MaxInt)
+	if err != nil {
+		return nil, nil, err
+	} else if part.Len() > 0 {
+		return part.Bytes(), func() { b.giveBack(part) }, nil
 	}
-	return b.lend(room)
+	bytes, release, err = b.Passes.Lend(room)
+	return bytes, release, b.relayed(len(bytes), err)
 }
 
-func (b *passedBody) lend(room int) (bytes []byte, release func(), err error) {
+func (b *passedBody) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	part, err := b.take(len(p))
+	if err != nil || len(p) == 0 {
+		return 0, err
+	} else if part.Len() > 0 {
+		defer b.giveBack(part)
+		return copy(p, part.Bytes()), nil
+	}
+	n, err := b.Passes.Read(p)
+	return n, b.relayed(n, err)
+}
+
+// take returns up to so many of the next bytes, or none if they come from the server.
+func (b *passedBody) take(most int) (part buffer.Buffer, err error) {
 	if b.left == 0 {
-		return nil, nil, io.EOF
+		return part, io.EOF
 	}
 	if b.head <= 0 && len(b.inHand) == 0 {
-		if b.inHand, err = b.blobs.Next(); err != nil {
-			return nil, nil, err
-		}
+		b.inHand, err = b.blobs.Next()
 	}
-	if len(b.inHand) == 0 {
-		if bytes, release, err = b.Passes.Lend(room); errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
-		}
-		b.head, b.left = b.head-int64(len(bytes)), b.left-int64(len(bytes))
-		return bytes, release, err
+	if len(b.inHand) == 0 || most == 0 {
+		return part, err
 	}
-	part, size := b.inHand[0], int64(b.inHand[0].Len())
-	b.inHand, b.left = b.inHand[1:], b.left-size
-	b.shared.direct.Add(size)
-	return part.Bytes(), func() {
-		part.Release()
-		b.Repay(size)
-	}, nil
+	if part = b.inHand[0]; most < part.Len() {
+		part, b.inHand[0] = part.Slice(0, most).Share(), part.Slice(most, part.Len())
+	} else {
+		b.inHand = b.inHand[1:]
+	}
+	b.left -= int64(part.Len())
+	b.shared.direct.Add(int64(part.Len()))
+	return part, nil
 }
 
-func (b *passedBody) Read(p []byte) (_ int, err error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.unread) == 0 {
-		b.endLoan()
-		b.unread, b.release, err = b.lend(len(p))
-	}
-	n := copy(p, b.unread)
-	b.unread = b.unread[n:]
-	return n, err
+func (b *passedBody) giveBack(part buffer.Buffer) {
+	part.Release()
+	b.Repay(int64(part.Len()))
 }
 
-func (b *passedBody) endLoan() {
-	if b.release != nil {
-		b.release()
+// relayed follows each read from the server.
+func (b *passedBody) relayed(n int, err error) error {
+	b.head, b.left = b.head-int64(n), b.left-int64(n)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
 	}
-	b.unread, b.release = nil, nil
+	return err
 }
 
 func (b *passedBody) Close() error {
@@ -143,7 +149,6 @@ func (b *passedBody) Close() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.blobs.Close()
-	b.endLoan()
 	b.Repay(int64(b.inHand.Len()))
 	b.inHand.Release()
 	b.inHand = nil

@@ -7,7 +7,7 @@ import (
 )
 
 func TestAPassedBodyLendsWhatAReadHasLeft(t *testing.T) {
-	body := &passedBody{shared: new(Shared), left: 10}
+	body := &passedBody{shared: NewShared(nil, "", "", 0), left: 10}
 	for _, blob := range []string{"first", "later"} {
 		body.inHand = append(body.inHand, buffer.Of([]byte(blob)))
 	}

@@ -177,11 +177,9 @@ func (d *passedDownload) attempt(n *node, takesPasses bool) (err error) {
 }
 
 func (d *passedDownload) readByPasses(c nearEnd, first *wire.Pass) error {
-	blobs, err := d.holders.Open(c, first)
+	blobs := d.holders.Open(c, first)
 	defer blobs.Close()
-	if err == nil {
-		err = d.relay(c, first.Offset)
-	}
+	err := d.relay(c, first.Offset)
 	for err == nil {
 		data, err := blobs.Next()
 		if data == nil {

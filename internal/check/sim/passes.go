@@ -70,7 +70,9 @@ func (g *gateway) start() {
 func (g *gateway) storm() {
 	g.start()
 	g.pStingy = world.Pick(g.World, 0, 0.2)
-	anySize := func() int64 { return world.Pick[int64](g.World, 100_000, record.MaxBlobSize, longFile, hugeFile, hugeFile) }
+	anySize := func() int64 {
+		return world.Pick[int64](g.World, 100_000, record.MaxBlobSize, longFile, hugeFile, hugeFile)
+	}
 	g.putFile(anySize())
 	g.during(g.Between(0, g.length), func() {
 		if n := g.coordinator(nil); n != nil {

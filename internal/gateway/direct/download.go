@@ -39,6 +39,8 @@ type Download struct {
 	// end is the offset at which the next pass must begin. None follows once sawLast is set.
 	end     int64
 	sawLast bool
+	// failure ends it for good, or the next blob could take the place of the one that has failed.
+	failure error
 
 	mu          sync.Mutex
 	awaited     *reader.Reading
@@ -46,12 +48,13 @@ type Download struct {
 }
 
 // Open begins to read. The caller must Close the download.
-func (h *Holders) Open(call Call, first *wire.Pass) (*Download, error) {
+func (h *Holders) Open(call Call, first *wire.Pass) *Download {
 	d := &Download{holders: h, call: call, end: first.Offset}
-	if err := d.add(first); err != nil {
-		return d, err
+	d.failure = d.add(first)
+	if d.failure == nil {
+		d.failure = d.readAhead()
 	}
-	return d, d.readAhead()
+	return d
 }
 
 func (d *Download) add(p *wire.Pass) error {
@@ -86,7 +89,14 @@ func (d *Download) readAhead() error {
 }
 
 // Next returns the next blob, whose memory the caller repays. It returns nil if the rest of the body comes from the server.
-func (d *Download) Next() (buffer.List, error) {
+func (d *Download) Next() (data buffer.List, _ error) {
+	if d.failure == nil {
+		data, d.failure = d.next()
+	}
+	return data, d.failure
+}
+
+func (d *Download) next() (buffer.List, error) {
 	if err := d.readAhead(); err != nil || len(d.ahead) == 0 {
 		return nil, err
 	}
