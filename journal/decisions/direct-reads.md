@@ -4,6 +4,38 @@
 [At full size](../runs/where-the-time-goes-in-format-6.md) the servers' links were full, and servers sent 2.2 bytes for each of the clients'. A byte that was read crossed a link twice: from its holders to the server of the GET, and from there to the gateway.
 [A rough model](a-diskless-coordinator-and-receipts.md) served 1.4 times the calls once reads went direct. [Rules G2, G3 and G6](../../docs/internals/gateway.md#direct-reads) are the safe form of that.
 
+## What it gains and costs
+On one machine links are free, so these runs show the bytes and the price, and not the gain in rate. **It has not been run on separate machines.**
+
+**Bytes.** Six servers read coded files with no cache. They sent 1.668 bytes for each through a server, and 1.001 through a gateway (`TestServersSendEachByteOfAColdReadThroughAGatewayOnce`).
+Under `baton-lab fleet local --rate 200 --buckets 500`, once each and side by side, twelve servers sent each other 59 MB/s before and 43 after, and the gateway 48 and 51. Uploads' copies and coding are most of the 43.
+
+**The old fleet.** A quiet AMD EPYC VM of 32 vCPUs ran a5f3ba7a and direct reads in turns. Each cell is the median and range of three runs. No call failed.
+
+    baton-lab fleet local PROGRAM --rate 2500 --buckets 2000 --duration 10s
+
+| | Before | Direct |
+|---|---|---|
+| All bytes on loopback, with the clients', MB/s | 2,244 (2,212 to 2,246) | 2,037 (2,031 to 2,095) |
+| Downloaded bytes that came from their holders | | 53% |
+| The servers' CPU for each call, µs | 3,933 (3,874 to 4,256) | 3,885 (3,782 to 3,906) |
+| The gateway's, µs | 547 (530 to 585) | **658** (649 to 669) |
+| Median; p99, ms | 4.2 (4.2 to 4.7); 32 (28 to 83) | 4.3 (4.2 to 4.4); 33 (33 to 33) |
+| p99.9, ms | 70 (65 to 176) | 54 (48 to 62) |
+
+I expected the servers to save what the gateway spends. At this load they did not, beyond the noise.
+
+**Large downloads.** The two gateways took turns before one cluster of six servers, on five busy cores. These are ms of CPU for each GET of 32 MiB, in three runs.
+
+    journal/runs/gateway-cells.py [--tls] --rounds 3 --seconds 3 --scale 0.4 --cells 32m-get NEW OLD NEW
+
+| | The gateway, before | Direct | The servers, before | Direct |
+|---|---|---|---|---|
+| Plain | 14.2 (13.0 to 14.8) | **17.6** (17.6 to 17.9) | 61.5 (59.4 to 64.8) | 38.8 (36.7 to 39.7) |
+| TLS to the servers | 30.6 (29.7 to 31.5) | **34.5** (32.7 to 35.8) | 80.6 (73.9 to 82.1) | 53.3 (48.8 to 53.3) |
+
+So the sum falls by a fifth to a quarter. But [the gateway's own cost of a large download](shared-connections.md#why-a-large-download-costs-the-gateway-more) is not mended: one goroutine still reads and another writes, and it now checks the checksums too.
+
 ## Choices
 
 | Question | Chosen | Not chosen, and why |
