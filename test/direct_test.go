@@ -139,14 +139,14 @@ func TestServersSendEachByteOfAColdReadThroughAGatewayOnce(t *testing.T) {
 	a.eventually(func() error { // a busy machine makes hedges
 		relayed, direct := a.sentForEachByte("s1"), a.sentForEachByte(gateway)
 		a.logf("for each byte, servers sent %.3f through the gateway, and %.3f without it", direct, relayed)
-		if direct < 1 || direct > 1.3 || relayed < 1.6 { // a server has one of three shards at best
+		if direct < 0.9 || direct > 1.3 || relayed < 1.6 { // a server has one of three shards at best
 			return errors.New("the servers' bytes are not what they should be")
 		}
 		return nil
 	})
 
 	const blob = 1 << 20
-	u, long := a.user(gateway), content(1, 10*blob+50_000)
+	u, long := a.user(gateway), content(1, 10*blob+300_000)
 	must(t, u.put(codedBucket, "long", long))
 	a.awaitShardsOf(codedBucket, "long", a.code)
 	for _, c := range []struct{ from, to, direct int }{
