@@ -49,3 +49,25 @@ Twelve servers shared six cores of an AMD EPYC VM, at half of capacity with file
 
 Neither is better, so the old choice stays. Likely reasons: a stalled server reports nothing until it is well again; probes and hedges already go round it; and leaving a key's favourite owner misses its cache.
 Prequal chooses among many replicas by fresh probes, and Baton among three by old answers. Machines that are steadily slower were not tried.
+
+## What the queues cost, and whether they can deadlock
+
+Both builds ran `baton-lab fleet local --servers 6 --buckets 2000` at once on the same four cores of a crowded machine, at 200 to 250 calls a second.
+Servers took 4,981, 4,916 and 4,868 µs for each call without the queues, and 5,189, 4,960 and 4,845 with them. The p99.9 was 126, 161 and 313 ms against 112, 166 and 455. That machine was too noisy to judge the tail.
+
+Random seeds never fill a window. So 60 seeds of `TestSeeds` and of `TestCoding` ran once with the windows and the disks' queues one call wide. None deadlocked. One read was late: a lost query held the only place until its timeout.
+
+## What follows a zone's return (open)
+
+The cause is repair. Six servers shared two cores, at about three quarters of capacity, and one zone paused for 5 s. It then fetched 230 MB in 3 s, at up to 90 MB/s, while the cores had a sixth to spare. The clients' calls that were served fell by a third.
+A busy server's floor of 2 MiB under way bounds repair's concurrency, and not its share of the cores. Stand-ins matter little: without them the worst second's p99 was still 1,055 ms.
+
+These are the 8 s after the return, at 950 calls a second, with an early version of the new front door. The machine was crowded, and the calm p99 ranged from 45 to 351 ms.
+
+| | p99 of three runs, ms | Failed |
+|---|---|---|
+| As it is | 339, 450, 1,218 | 0, 0, 11% |
+| Each fetch of repair takes a turn at its supplier's front door | 271, 608, 1,190 | 0, 0, 1.8% |
+| Each is held for a second, which isolates the cause and is no fix | 100, 121, 163 | none |
+
+Nothing was changed. The likely fix lets the floor fall while no core is idle, except for last copies. It trades the time for which a blob has two copies against waits, so it needs runs on a quiet machine, and the fault tests.
