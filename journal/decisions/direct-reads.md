@@ -24,6 +24,7 @@ Under `baton-lab fleet local --rate 200 --buckets 500`, once each and side by si
 | p99.9, ms | 70 (65 to 176) | 54 (48 to 62) |
 
 I expected the servers to save what the gateway spends. At this load they did not, beyond the noise.
+The tail beside a paused holder was not timed. In fake time a silent holder costs one hedge of 10 ms, once (`TestASilentHolderCostsAGatewayOneHedgeOnce`).
 
 **Large downloads.** The two gateways took turns before one cluster of six servers, on five busy cores. These are ms of CPU for each GET of 32 MiB, in three runs.
 
