@@ -11,6 +11,9 @@ import (
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/blob"
+	"baton.example/baton/internal/server/coord"
+	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/quota"
 )
 
@@ -99,6 +102,23 @@ func TestASlowWriteKeepsItsRoom(t *testing.T) {
 	})
 	if s.race([]*node{s.outsider()}, ownName) != 0 {
 		t.Error("another write took it")
+	}
+}
+
+// Otherwise clients that give up and try again fill the line for the last room, and none of them ever gets it.
+func TestAWriteWhoseClientHasLeftWaitsForNoRoom(t *testing.T) {
+	s := withQuota(t, 1000)
+	s.holdUp(s.outsider())
+	leaves := s.Elapsed() + time.Second
+	err := s.try(s.outsider(), func(c *session) error {
+		_, err := c.Write(object.Write{
+			Bucket: filesBucket, Key: "left", Body: blob.From(strings.NewReader("x")), Size: 1,
+			Abandoned: func() bool { return s.Elapsed() > leaves },
+		})
+		return err
+	})
+	if after := s.Elapsed() - leaves; !errors.Is(err, coord.ErrAbandoned) || after > 2*time.Second {
+		t.Errorf("it ended %v after its client had left: %v", after, err)
 	}
 }
 
