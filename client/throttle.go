@@ -94,7 +94,7 @@ func (k *call) throttled(run func() (*http.Response, error)) (*http.Response, er
 		c.throttled.Add(1)
 		closeBody(k.request)
 		refusal := ownAnswer(k.request, http.StatusServiceUnavailable, "SlowDown", "The servers are overloaded, so the client did not send this request.")
-		refusal.Header.Set(extension.OverloadHeader, "1")
+		extension.SayOverloaded(refusal.Header.Set)
 		return refusal, nil
 	}
 	response, err := run()

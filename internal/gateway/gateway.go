@@ -66,12 +66,8 @@ type Gateway struct {
 
 // New returns a gateway. It contacts no server.
 func New(o Options) (*Gateway, error) {
-	pass, err := newPass()
-	if err != nil {
-		return nil, err
-	}
 	return &Gateway{
-		queue:   newQueue(callsPerPass*cores.Count(), pass),
+		queue:   newQueue(callsPerPass*cores.Count(), cores.NewPass()),
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
 		answers: newAnswers(), streamed: newStreamed(), sent: newSent(),
 		voucher: o.Client.Voucher(), clock: rand.Uint32(), started: time.Now(),

@@ -3,10 +3,8 @@ package gateway
 import (
 	"container/list"
 	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -190,28 +188,4 @@ func (q *queue) length() (n int) {
 		n += q.lines[l].Len()
 	}
 	return n
-}
-
-// newPass returns a queue's pass. That sends itself a byte through a pipe, and waits to hear of it from Go's poller,
-// which reports descriptors in the order in which they became ready. On an idle core it takes microseconds.
-// A count of runnable goroutines would miss the answers that lie unpolled, and large transfers could keep it high for good.
-func newPass() (func(), error) {
-	out, in, err := os.Pipe()
-	if err != nil {
-		return nil, err
-	}
-	raw, err := out.SyscallConn()
-	return func() {
-		var token [1]byte
-		sent := false
-		_ = raw.Read(func(fd uintptr) (done bool) { // nothing closes the pipe, and it never holds more than this byte
-			if sent {
-				_, _ = syscall.Read(int(fd), token[:])
-				return true
-			}
-			_, _ = in.Write(token[:])
-			sent = true
-			return false
-		})
-	}, err
 }

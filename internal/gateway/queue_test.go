@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"baton.example/baton/internal/sys/cores"
 )
 
 // backlog is a queue that is full, and whose passes the test ends one by one.
@@ -105,11 +107,7 @@ func TestForEachClientThatHasLeftTheNewestCallGoesFirst(t *testing.T) {
 }
 
 func TestEveryCallOfACrowdGetsItsTurn(t *testing.T) {
-	pass, err := newPass()
-	if err != nil {
-		t.Fatal(err)
-	}
-	q := newQueue(8, pass)
+	q := newQueue(8, cores.NewPass())
 	var calls sync.WaitGroup
 	for i := range 10000 {
 		calls.Go(func() {

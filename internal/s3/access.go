@@ -167,7 +167,6 @@ func (q *request) identify(key *config.Key) {
 	c := access.Caller{Key: key}
 	if q.R.Method != http.MethodGet && q.R.Method != http.MethodHead {
 		c.Bucket, c.Abandoned, c.Call = q.Bucket, q.Abandoned, q.Header(extension.CallHeader)
-		c.InLine = q.YieldTurn // or the writes of one busy key would take every seat
 		c.Keeps = q.keeping()
 		if q.R.Header[extension.ReservationHeader] != nil {
 			c.Outlasted = func() bool { return q.source != nil || q.dates.HeldUp() }

@@ -13,14 +13,14 @@ import (
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/s3/transport"
+	"baton.example/baton/internal/sys/turns"
 )
 
 // leavingGate admits everything, and tells of each operation that has ended.
 type leavingGate chan struct{}
 
-func (leavingGate) Enter(context.Context, *admission.Seat, string) bool { return true }
-func (leavingGate) Yield(*admission.Seat)                               {}
-func (g leavingGate) Leave(*admission.Seat)                             { g <- struct{}{} }
+func (leavingGate) Enter(context.Context, admission.Call) bool { return true }
+func (g leavingGate) Charge(uint64, turns.Work)                { g <- struct{}{} }
 
 // An operation holds its body's share of the budget, and its answer, until it ends.
 func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {

@@ -13,14 +13,12 @@ import (
 	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/auth"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/limit"
 )
-
-// listedPerCall is how many entries of a listing count as one more call.
-const listedPerCall = 32
 
 // bill is what a request costs its bucket, under its limits and on its meters.
 type bill struct {
@@ -112,7 +110,7 @@ func (q *request) work() int64 {
 	if q.resumes != nil {
 		return 0
 	}
-	return int64(max(q.bill.deleted, 1) + q.bill.listed/listedPerCall)
+	return int64(max(q.bill.deleted, 1) + q.bill.listed/admission.RecordsPerRead)
 }
 
 // chargeCalls brings the request's charge to a total.

@@ -5,7 +5,9 @@ import (
 	"io"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/budget"
+	"baton.example/baton/internal/sys/turns"
 )
 
 // sourceSink passes a copy's source on to its write. It is a blob.Sink.
@@ -15,6 +17,7 @@ import (
 type sourceSink struct {
 	to     io.Writer
 	ctx    context.Context
+	spend  func(turns.Work)
 	bucket string
 	budget *budget.Budget
 	memory budget.Share // zero if the source is too small to count
@@ -23,7 +26,7 @@ type sourceSink struct {
 
 // admitSource waits for the memory of a source's first blob.
 func (q *request) admitSource(length int64) (_ *sourceSink, err error) {
-	s := &sourceSink{ctx: q.R.Context(), bucket: q.Bucket, budget: q.sources, left: length}
+	s := &sourceSink{ctx: q.R.Context(), spend: q.Spend, bucket: q.Bucket, budget: q.sources, left: length}
 	if length > budget.FreeBytes {
 		s.memory, err = q.AwaitShare(s.budget, s.bucket, min(length, record.MaxBlobSize), q.limits.Admission)
 	}
@@ -33,6 +36,7 @@ func (q *request) admitSource(length int64) (_ *sourceSink, err error) {
 func (s *sourceSink) Write(p []byte) (int, error) {
 	n, err := s.to.Write(p)
 	s.left -= int64(n)
+	s.spend(admission.OfBytes(int64(n)))
 	return n, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/s3/checksum"
 	"baton.example/baton/internal/s3/spec"
@@ -12,8 +13,7 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
-// Admission control counts a call with no body as a small one, but a listing, an export, a pass of the change feed
-// and the parts of a Complete are held in memory.
+// A listing, an export, a pass of the change feed and the parts of a Complete are held in memory, which no body's budget counts.
 
 const (
 	// A document of up to lightText bytes of names and headers takes about lightBytes, with all that it is made from.
@@ -35,10 +35,10 @@ func newDocumentBudgets(l transport.Limits) documentBudgets {
 
 // document is an answer that is being built. Its maker must release it.
 type document struct {
-	q            *request
-	group        string // which gets half of each budget
-	text         int
-	light, heavy budget.Share
+	q             *request
+	group         string // which gets half of each budget
+	text, records int
+	light, heavy  budget.Share
 }
 
 // grow waits for the memory for more text. It fails with SlowDown.
@@ -56,6 +56,9 @@ func (d *document) grow(text int) (err error) {
 
 // add charges for a record that is kept.
 func (d *document) add(f *coord.Listed) error {
+	if d.records++; d.records%admission.RecordsPerRead == 0 {
+		d.q.Spend(admission.Read)
+	}
 	r := &f.Record
 	text := len(f.Name) + entryBytes*len(r.Blobs)
 	if r.Manifest != nil {

@@ -17,12 +17,12 @@ const (
 	parallelLooks, parallelDeletes = 128, 32
 	// pooledKeys is how many keys a keyPool has in flight. A bucket gets half.
 	pooledKeys = 256
-	// fewKeys is the size up to which a call is left to admission control, and never queues behind large ones.
+	// fewKeys is the size up to which a call never queues behind large ones.
 	fewKeys = 4
 )
 
-// keyPool bounds the keys that all DeleteObjects together have in flight. Admission control counts requests, and
-// in the peers' queues buckets take no turns.
+// keyPool bounds the keys that all DeleteObjects together have in flight. Each is a task and a round that no budget counts,
+// and calls that all ran at once would all turn late.
 type keyPool struct {
 	keys    *budget.Budget
 	perCall int

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"context"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/s3/transport"
 )
@@ -72,28 +70,5 @@ func TestStalledDownloadsShutNobodyOut(t *testing.T) {
 				}
 			}
 		})
-	}
-}
-
-// yieldingGate admits everything, and tells of each turn that is given up.
-type yieldingGate chan struct{}
-
-func (yieldingGate) Enter(context.Context, *admission.Seat, string) bool { return true }
-func (yieldingGate) Leave(*admission.Seat)                               {}
-func (g yieldingGate) Yield(*admission.Seat)                             { g <- struct{}{} }
-
-func TestARequestThatWaitsForItsClientGivesUpItsTurn(t *testing.T) {
-	yields := make(yieldingGate, 1)
-	f := start(t, func(f *fixture) { f.limits.Gate = yields }, serving(func(w io.Writer) (int64, error) {
-		n, err := w.Write(make([]byte, 12<<20))
-		return int64(n), err
-	}))
-	for method, body := range map[string]string{http.MethodPut: "small", http.MethodGet: ""} {
-		f.open(f.signed(method, "/files/k", body), len(body))
-		select {
-		case <-yields:
-		case <-time.After(30 * time.Second):
-			t.Errorf("a stalled %s still has its turn", method)
-		}
 	}
 }

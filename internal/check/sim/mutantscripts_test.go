@@ -19,7 +19,7 @@ type scriptedMutant struct {
 }
 
 func scriptedMutants() []scriptedMutant {
-	return slices.Concat(limitMutants(), backupMutants(), lagMutants(), queueMutants(), roleMutants(), standInMutants(), lateMutants(), dateMutants(), piecesMutants(), passOverMutants(), identityMutants(), resumeMutants(), asideMutants(), planeMutants(), repairMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), quotaMutants(), []scriptedMutant{
+	return slices.Concat(limitMutants(), backupMutants(), lagMutants(), queueMutants(), doorMutants(), roleMutants(), standInMutants(), lateMutants(), dateMutants(), piecesMutants(), passOverMutants(), identityMutants(), resumeMutants(), asideMutants(), planeMutants(), repairMutants(), auditMutants(), readMutants(), holderMutants(), reclaimMutants(), format1Mutants(), quotaMutants(), []scriptedMutant{
 		{"confirmed-by-any-window", "check/sim", "TestOnlyTheRequestsOwnWindowConfirmsARecord", "(value|history): ",
 			one("server/coord/read.go", "t.confirmed(r.window)\n",
 				"false\nfor _, w := range r.chain.Consulted(r.window.Num) { confirmed = confirmed || t.confirmed(&w) }\n")},

@@ -101,8 +101,8 @@ func (s *stream) write(parts [][]byte, patient bool) (written int, err error) {
 
 // send makes a frame of n bytes from an offset in parts.
 //
-// The first baseCredit of an answer never waits. A small file is written while its call has a turn in admission
-// control, so a gateway that has stopped reading would otherwise keep those turns from everybody else.
+// The first baseCredit of an answer never waits. A small file is charged to no budget while it is written,
+// so a gateway that has stopped reading would otherwise keep its memory and its task.
 func (s *stream) send(parts [][]byte, offset, n int, patient bool) error {
 	out, small := s.session.out, s.sent+int64(n) <= baseCredit
 	if !small && !out.tryTurn() {

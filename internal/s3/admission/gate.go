@@ -1,88 +1,158 @@
-// Package admission decides when a server starts a client's request, and which requests it refuses under overload.
+// Package admission decides when a server starts a client's call, and which calls it refuses under overload.
 //
-// A server runs a bounded weight of reads and of writes, and takes the rest from their buckets in turn (lane.go).
-// It refuses only under too much load: a stall, and the backlog that follows one, are waited out (overload.go).
-// Buckets that flood it run only as much as the others do not feel (flood.go).
+// A server that started every call at once would share its cores by the number of calls, and under overload finish none in time.
+// One that bounded its calls in progress would refuse beside idle cores whenever peers or clients are slow.
+// So it starts a little work each time that it has caught up with its sockets, and a call that has started holds nothing here.
+// The others wait in a turns.Queue, which serves buckets in turn and refuses an overload's excess.
+// Buckets that suddenly become most of the work (surge.go) first wait for spare cores (spare.go).
 package admission
 
 import (
 	"context"
-	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/turns"
 )
 
-// wakeEvery is how often the queues move if no request comes or goes.
-const wakeEvery = 5 * time.Millisecond
+const (
+	// workPerPass is what each core starts in one pass over the sockets. More makes larger batches, and longer waits at each step.
+	workPerPass = 8
+	// fewWaiters are never too many. mostWaiters and patience bound the queue of a server that is stalled.
+	fewWaiters, mostWaiters = 32, 16384
+	patience                = 20 * time.Second
+	// A refusal costs a third of a small call, so clients that retry at once could leave time for nothing else.
+	// Past refusalsPerCore a second, refusals come up to refusalDelay late, which holds back whoever has a bounded number of calls.
+	refusalsPerCore = 500
+	refusalDelay    = 2 * time.Second
+)
+
+// Call is a call, or a further step of one.
+type Call struct {
+	// Line stands for whose turn it takes.
+	Line uint64
+	Work turns.Work
+	// Reserves says that it only reserves a write, which follows as a call that has Begun.
+	Reserves bool
+	// Begun says that the call has had a turn, so that an overload does not refuse it.
+	Begun bool
+	// Rerouted says that its route is changing hands. Clients then bring a bucket's whole load to its new owners at once,
+	// and that is no surge.
+	Rerouted bool
+}
+
+// Machine is what a gate knows of the cores.
+type Machine struct {
+	Cores int
+	// Pass is as from cores.NewPass, and Spare as in pace.Cores.
+	Pass  func()
+	Spare func() float64
+}
 
 // Gate is safe for concurrent use.
 type Gate struct {
-	epoch time.Time
-	seed  maphash.Seed
+	rt      env.Runtime
+	perPass turns.Work
+	pass    func()
+	passing atomic.Bool
+	// A write that has its reservation may wait for any time, but one that gets it late may have to be refused.
+	// So reservations do not wait behind other calls.
+	calls, reservations lane
+	surges              surges
+	spare               spare
 
-	mu      sync.Mutex
-	door    door
-	ticking bool // a timer is set, as one must be while any request waits
+	refusalGap time.Duration
+	mu         sync.Mutex
+	refusedTo  time.Duration // when the last refusal is due
 }
 
-// New returns a gate for a server with so many cores.
-func New(cores int) *Gate {
-	g := &Gate{epoch: time.Now(), seed: maphash.MakeSeed()}
-	g.door.init(cores, func(t *Seat) { close(t.admitted) })
+type lane struct {
+	*turns.Queue
+	left atomic.Int64 // of this pass's work
+}
+
+// New returns an idle gate.
+func New(rt env.Runtime, m Machine) *Gate {
+	cores := m.Cores
+	g := &Gate{rt: rt, perPass: turns.Work(workPerPass * cores), pass: m.Pass, refusalGap: time.Second / time.Duration(refusalsPerCore*cores)}
+	g.surges.least = leastRate * float64(cores) * tick.Seconds()
+	g.spare.init(rt, m, &g.surges.yielded)
+	for _, l := range g.lanes() {
+		l.left.Store(int64(g.perPass))
+		fits := func(_, next turns.Work) bool { return g.take(l, next) }
+		l.Queue = turns.New(rt, turns.Options{Fits: fits, FewWaiters: fewWaiters * cores, MostWaiters: mostWaiters})
+	}
 	return g
 }
 
-// Enter waits for a request's turn, and reports whether it may run. If so, the caller must Leave. The seat must be new.
-func (g *Gate) Enter(ctx context.Context, t *Seat, bucket string) bool {
-	id, now := maphash.String(g.seed, bucket), time.Since(g.epoch)
-	g.mu.Lock()
-	g.door.arrive(t, id, now)
-	if t.state != waiting {
-		admitted := t.state == running
-		g.mu.Unlock()
-		time.Sleep(t.delay)
-		return admitted
+func (g *Gate) lanes() [2]*lane { return [...]*lane{&g.reservations, &g.calls} }
+
+// take reports whether the pass has room for more work. The work that fills it begins the wait for the next.
+func (g *Gate) take(l *lane, work turns.Work) bool {
+	if l.left.Load() <= 0 {
+		return false
 	}
-	t.admitted = make(chan struct{})
-	g.keepTicking()
-	g.mu.Unlock()
-
-	select {
-	case <-t.admitted:
-		return true
-	case <-ctx.Done():
-	case <-time.After(maxWait):
+	if l.left.Add(-int64(work)) <= 0 && g.passing.CompareAndSwap(false, true) {
+		g.rt.Go(g.awaitPass)
 	}
-	g.Leave(t)
-	return false
+	return true
 }
 
-// Yield gives a request's turn to another, because it is waiting for its client. It runs on, and must still Leave.
-func (g *Gate) Yield(t *Seat) {
-	now := time.Since(g.epoch)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.door.yield(t, now)
+func (g *Gate) awaitPass() {
+	g.pass()
+	g.passing.Store(false)
+	for _, l := range g.lanes() {
+		l.left.Store(int64(g.perPass))
+		l.Recheck()
+	}
 }
 
-// Leave ends a request.
-func (g *Gate) Leave(t *Seat) {
-	now := time.Since(g.epoch)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.door.leave(t, now)
+// Enter waits for a call's turn, and reports whether it may run.
+func (g *Gate) Enter(ctx context.Context, c Call) bool {
+	l := &g.calls
+	if c.Reserves {
+		l = &g.reservations
+	} else if g.surges.count(c, g.rt.Elapsed()) {
+		g.spare.await(ctx, c)
+	}
+	if c.Reserves && g.calls.Refuses(c.Line) || !await(ctx, l.Queue, c, patience) { // a write that is refused by its reservation sends no body
+		env.Sleep(g.rt, g.delayRefusal())
+		return false
+	}
+	return true
 }
 
-func (g *Gate) keepTicking() {
-	if g.ticking || g.door.waiting() == 0 {
+// await ends a turn as soon as it has begun.
+func await(ctx context.Context, q *turns.Queue, c Call, patience time.Duration) bool {
+	turn := turns.Turn{Bucket: c.Line, Work: c.Work, Begun: c.Begun, Patience: patience}
+	if !q.TryEnter(&turn) {
+		waiting := new(turn)
+		defer context.AfterFunc(ctx, func() { q.Cancel(waiting) })()
+		if q.Enter(waiting) != nil {
+			return false
+		}
+	}
+	q.Leave(&turn)
+	return true
+}
+
+// Charge counts the work that a call has done since its last turn.
+func (g *Gate) Charge(line uint64, more turns.Work) {
+	if more == 0 {
 		return
 	}
-	g.ticking = true
-	time.AfterFunc(wakeEvery, func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.ticking = false
-		g.door.wake(time.Since(g.epoch))
-		g.keepTicking()
-	})
+	g.calls.Charge(line, more)
+	if g.surges.add(line, more) {
+		g.spare.charge(more)
+	}
+}
+
+func (g *Gate) delayRefusal() time.Duration {
+	now := g.rt.Elapsed()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.refusedTo = min(max(g.refusedTo, now-turns.LongWait)+g.refusalGap, now+refusalDelay)
+	return g.refusedTo - now
 }

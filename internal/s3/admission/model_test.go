@@ -1,160 +1,137 @@
-package admission
+package admission_test
 
 import (
-	"cmp"
-	"flag"
-	"math/rand/v2"
+	"context"
+	"math"
 	"slices"
+	"testing"
 	"time"
+
+	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/s3/admission"
+	"baton.example/baton/internal/sys/assert"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/turns"
 )
 
 const (
-	capacity = 10_000 // requests a second
-	transit  = time.Millisecond
-	step     = 100 * time.Microsecond
-
-	// longQueue is the largest closed loop that is promised no refusal.
-	longQueue = 512
+	// The model's core does capacity units of work in a second. A call does its work in steps, and waits for peers in between.
+	capacity = 2000
+	unit     = time.Second / capacity
+	steps    = 4
 )
 
-var seed = flag.Uint64("seed", 1, "the seed of the model's arrivals")
+// server is a gate in the simulator's world, before one core that runs steps in order of arrival.
+type server struct {
+	*world.Process
+	t    *testing.T
+	w    *world.World
+	gate *admission.Gate
 
-// model is a door in front of a server that takes its requests in turn, on a clock of its own.
-type model struct {
-	door
-	clock   time.Duration
-	rng     *rand.Rand
-	speed   float64 // the share of capacity that the server has
-	credit  float64
-	drag    time.Duration // what each request at work adds to the transit of the others
-	paused  bool          // requests pile up outside
-	outside []*job        // those that have
-	working []*job
-	delayed []*job // refusals
-	away    []*job // those that wait for other servers, and use no core meanwhile
-	jobs    map[*Seat]*job
-	teams   []*team
-
-	longestQueue int
+	freeAt, worked, lookedAt time.Duration
+	peers                    func() time.Duration
 }
 
-// team is an open loop, a closed loop, or both.
+func newServer(t *testing.T) *server {
+	w := world.New(1)
+	t.Cleanup(w.Close)
+	s := &server{Process: w.NewProcess("s1"), t: t, w: w, peers: func() time.Duration { return time.Millisecond }}
+	s.gate = admission.New(s, admission.Machine{Cores: 1, Pass: func() { s.compute(unit / 100) }, Spare: s.spare})
+	return s
+}
+
+func (s *server) compute(d time.Duration) {
+	s.freeAt, s.worked = max(s.freeAt, s.Elapsed())+d, s.worked+d
+	env.Sleep(s, s.freeAt-s.Elapsed())
+}
+
+// spare asks for half of the core to be idle.
+func (s *server) spare() float64 {
+	busy := float64(s.worked) / float64(s.Elapsed()-s.lookedAt+1)
+	s.worked, s.lookedAt = 0, s.Elapsed()
+	return 0.5 - busy
+}
+
+func (s *server) run(d time.Duration) {
+	s.t.Helper()
+	s.w.Run(d)
+	if err := s.w.Err(); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// team sends calls like one, in the lines from that call's on.
 type team struct {
-	first, buckets uint64
-	rate           float64
-	clients, busy  int
-	pool           int     // if not 0, the open loop sends nothing while so many are in flight
-	hangs          float64 // the share of its requests that never end
-	writes         int64   // if not 0, its requests are writes of so many bytes
-	rerouted       bool
-	peers          func() time.Duration // if set, how long a request first waits for other servers
-	due            time.Duration
-
-	refused, delayed int
-	waits            []time.Duration
+	admission.Call
+	more    turns.Work // is learnt only as a call runs, like the size of a download
+	lines   int
+	refused int
+	waits   []time.Duration
 }
 
-type job struct {
-	Seat
-	team *team
-	due  time.Duration
-	back time.Duration // when its peers have answered
+func (m *team) work() turns.Work { return m.Work + m.more }
+
+func reads(first uint64, lines int) *team {
+	return &team{Call: admission.Call{Line: first, Work: admission.Read}, lines: lines}
 }
 
-func arrivals(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 2)) }
+func (s *server) call(by *team) {
+	c, began := by.Call, s.Elapsed()
+	c.Line += s.w.Uint64N(uint64(by.lines))
+	if !s.gate.Enter(context.Background(), c) {
+		assert.True(!c.Begun, "an overload refuses no call that has begun")
+		by.refused++
+		return
+	}
+	for range steps {
+		s.compute(time.Duration(by.work()) * unit / steps)
+		env.Sleep(s, s.peers())
+	}
+	s.gate.Charge(c.Line, by.more)
+	by.waits = append(by.waits, s.Elapsed()-began)
+}
 
-func newModel(teams ...*team) *model {
-	m := &model{rng: arrivals(*seed), speed: 1, jobs: map[*Seat]*job{}, teams: teams}
-	m.init(4, func(t *Seat) {
-		m.decide(m.jobs[t])
-		delete(m.jobs, t)
+// offer sends a share of the capacity, at random times and whatever the answers.
+func (s *server) offer(by *team, share float64) {
+	s.Go(func() {
+		for {
+			env.Sleep(s, time.Duration(s.w.ExpFloat64()*float64(unit)*float64(by.work())/share))
+			s.Go(func() { s.call(by) })
+		}
 	})
-	return m
 }
 
-func (m *model) decide(j *job) {
-	switch {
-	case j.state != running:
-		j.team.refused++
-		if j.delay > 0 {
-			j.team.delayed++
-			m.delayed = append(m.delayed, j)
-		} else {
-			j.team.busy--
-		}
-	case j.team.peers != nil:
-		j.back = m.clock + j.team.peers()
-		at, _ := slices.BinarySearchFunc(m.away, j, func(a, b *job) int { return cmp.Compare(a.back, b.back) })
-		m.away = slices.Insert(m.away, at, j)
-	case m.rng.Float64() >= j.team.hangs:
-		m.working = append(m.working, j)
-	}
-}
-
-// run forgets the teams' figures, and then lets time pass.
-func (m *model) run(d time.Duration) {
-	for _, t := range m.teams {
-		t.refused, t.delayed, t.waits, t.due = 0, 0, nil, m.clock
-	}
-	m.longestQueue = 0
-	for end := m.clock + d; m.clock < end; m.clock += step {
-		for _, t := range m.teams {
-			for ; t.rate > 0 && t.due <= m.clock; t.due += time.Duration(m.rng.ExpFloat64() / t.rate * float64(time.Second)) {
-				if t.pool == 0 || t.busy < t.pool {
-					m.send(t)
-				}
+// crowd starts clients that each call again as soon as they have their answer.
+func (s *server) crowd(by *team, clients int) {
+	for range clients {
+		s.Go(func() {
+			for {
+				s.call(by)
 			}
-			for t.busy < t.clients {
-				m.send(t)
-			}
-		}
-		if !m.paused {
-			m.serve()
-		}
+		})
 	}
 }
 
-func (m *model) send(t *team) {
-	t.busy++
-	seat := Seat{Write: t.writes > 0, Bytes: t.writes, Rerouted: t.rerouted}
-	m.outside = append(m.outside, &job{Seat: seat, team: t, due: m.clock})
+// measure runs the world, and keeps only what the teams got meanwhile.
+func (s *server) measure(d time.Duration, teams ...*team) {
+	s.t.Helper()
+	for _, each := range teams {
+		each.refused, each.waits = 0, nil
+	}
+	s.run(d)
 }
 
-func (m *model) serve() {
-	// Reading a request is five times as quick as serving it.
-	for n := 0; n < 5*int(capacity*step/time.Second) && len(m.outside) > 0; n++ {
-		j := m.outside[0]
-		m.outside = m.outside[1:]
-		m.arrive(&j.Seat, j.team.first+uint64(m.rng.IntN(int(j.team.buckets))), m.clock)
-		if j.state == waiting {
-			m.jobs[&j.Seat] = j
-		} else {
-			m.decide(j)
-		}
+func (m *team) wait(quantile float64) time.Duration {
+	if len(m.waits) == 0 {
+		return math.MaxInt64
 	}
-	for ; len(m.delayed) > 0 && m.clock-m.delayed[0].arrived >= m.delayed[0].delay; m.delayed = m.delayed[1:] {
-		m.delayed[0].team.busy--
-	}
-	for ; len(m.away) > 0 && m.away[0].back <= m.clock; m.away = m.away[1:] {
-		m.working = append(m.working, m.away[0])
-	}
-	m.credit = min(m.credit, 1) + m.speed*capacity*step.Seconds()
-	for ; m.credit >= 1 && len(m.working) > 0 && m.clock-m.working[0].started >= transit+m.drag*time.Duration(len(m.working)-1); m.credit-- {
-		j := m.working[0]
-		m.working = m.working[1:]
-		j.team.busy--
-		j.team.waits = append(j.team.waits, m.clock-j.due)
-		m.leave(&j.Seat, m.clock)
-	}
-	if m.waiting() > 0 && m.clock%wakeEvery == 0 {
-		m.wake(m.clock)
-	}
-	m.longestQueue = max(m.longestQueue, m.waiting())
+	slices.Sort(m.waits)
+	return m.waits[int(quantile*float64(len(m.waits)-1))]
 }
 
-func (m *model) floods(id uint64) bool { return m.buckets[id] != nil && m.buckets[id].floods }
-
-func (t *team) p99() time.Duration {
-	slices.Sort(t.waits)
-	return t.waits[len(t.waits)*99/100]
+// share returns how much of the capacity the team has had over a span.
+func (m *team) share(span time.Duration) float64 {
+	return float64(turns.Work(len(m.waits))*m.work()) / span.Seconds() / capacity
 }
+
+func (m *team) refusedShare() float64 { return float64(m.refused) / float64(m.refused+len(m.waits)) }

@@ -37,7 +37,7 @@ func (x *Exchange) SendSpooledAnswer() {
 		return
 	}
 	defer x.answer.spooled.Reset()
-	x.answer.turn, x.answer.needed = new(turn), nil
+	x.answer.needed = nil
 	if x.answer.drain() != nil {
 		x.HangUp()
 	}

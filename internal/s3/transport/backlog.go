@@ -34,7 +34,6 @@ const yieldAfter = time.Second
 // backlog writes to a socket until a deadline, and to the spool after it. It sits under net/http and TLS, since
 // neither can go on after a write has timed out.
 type backlog struct {
-	turn     *turn
 	idle     time.Duration
 	socket   net.Conn
 	deadline time.Time
@@ -55,7 +54,7 @@ func (x *Exchange) newBacklog(socket *cork.Conn) backlog {
 	if x.R.Header[ForwardedProtoHeader] != nil {
 		idle *= proxiedSpans
 	}
-	return backlog{turn: &x.turn, idle: idle, socket: socket.Conn, spooled: x.port.spool.Queue()}
+	return backlog{idle: idle, socket: socket.Conn, spooled: x.port.spool.Queue()}
 }
 
 func (b *backlog) Write(p []byte) (int, error) {
@@ -101,8 +100,6 @@ func (b *backlog) send(deadline time.Time, p []byte) (int, error) {
 		deadline = soon
 	}
 	_ = b.socket.SetWriteDeadline(deadline)
-	b.turn.awaitClient(unix.POLLOUT)
-	defer b.turn.resume()
 	return b.socket.Write(p)
 }
 

@@ -39,7 +39,7 @@ func TestAClientIsJudgedByWhatItHasTaken(t *testing.T) {
 		if err := peer.(*net.TCPConn).SetReadBuffer(64 << 10); err != nil {
 			t.Fatal(err)
 		}
-		b := backlog{turn: new(turn), idle: 200 * time.Millisecond, socket: lateWaker{socket.(*net.TCPConn), peer, step}}
+		b := backlog{idle: 200 * time.Millisecond, socket: lateWaker{socket.(*net.TCPConn), peer, step}}
 		if n, err := b.sendPatiently(make([]byte, 8<<20)); (err == nil) != keepsUp {
 			t.Errorf("with %d bytes taken in each span, %d were sent, and the error is %v", step, n, err)
 		}

@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/sys/arrival"
 )
 
@@ -31,9 +28,7 @@ func (x *Exchange) Read(p []byte) (int, error) {
 func (x *Exchange) read(p []byte) (int, error) {
 	began := time.Now()
 	_ = x.conn.SetReadDeadline(began.Add(x.port.limits.Idle))
-	x.turn.awaitClient(unix.POLLIN)
 	n, err := x.arrival.ReadBody(x.R.Body, p)
-	x.turn.resume()
 	x.Watch.add(StepClient, time.Since(began))
 	x.Received += int64(n)
 	return n, err
@@ -41,10 +36,6 @@ func (x *Exchange) read(p []byte) (int, error) {
 
 // Write writes the response body. It fails if the client stops taking it.
 func (x *Exchange) Write(p []byte) (int, error) {
-	if len(p) > budget.FreeBytes {
-		x.turn.awaitClient(unix.POLLOUT)
-		defer x.turn.resume()
-	}
 	written := 0
 	for step := range slices.Chunk(p, writeStep) {
 		x.allowWrite()
@@ -65,9 +56,6 @@ func (x *Exchange) socket() net.Conn { return arrival.Socket(x.conn) }
 func (x *Exchange) Abandoned() bool {
 	return arrival.HungUp(x.conn) || arrival.SaidGoodbye(x.R.Context(), x.conn)
 }
-
-// polls reports whether the request's socket has an event, or is broken.
-func (x *Exchange) polls(event int16) bool { return arrival.Polls(x.conn, event) }
 
 // HangUp breaks the connection, which is the only way left to tell a client that an answer has failed once its status is sent.
 //

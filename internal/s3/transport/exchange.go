@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"baton.example/baton/client/shared/sigv4"
@@ -26,7 +27,6 @@ type Exchange struct {
 	Bucket, Key string
 	Query       sigv4.Query
 
-	Seat           admission.Seat // filled in before TakeTurn
 	Watch          Stopwatch
 	Received, Sent int64 // bytes of the bodies
 	Pace           Pacer // may be nil
@@ -34,7 +34,8 @@ type Exchange struct {
 	port    *Port
 	w       http.ResponseWriter
 	conn    net.Conn
-	turn    turn
+	call    admission.Call         // as it came to the gate
+	owed    atomic.Int64           // the work that it has done since its last turn
 	arrival *arrival.Request       // nil unless the request is a write
 	tail    func() ([]byte, error) // reads the tail that follows the body, if one does
 	answer  *backlog               // what the client has yet to take of a large document, or nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton.example/baton/client/shared/sigv4"
+	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spool"
@@ -22,6 +23,7 @@ import (
 // Intake long, the chunk goes to the spool as it arrives, and gets memory from the slow budget once it is whole.
 // So an upload that waits for memory waits only for owners, and never for another client.
 type Intake struct {
+	x       *Exchange
 	from    io.Reader
 	buffer  *bufio.Reader // nil until awaitStart, which makes from read through it
 	readers *sync.Pool    // lends buffer
@@ -30,6 +32,7 @@ type Intake struct {
 	budgets budgets
 	prompt  time.Duration // a quick client sends a chunk within this
 
+	paid    int64 // the bytes that the gate has been told of
 	memory  budget.Share
 	spooled spool.Queue // the start of the next chunk
 	slow    bool        // the previous chunk, or the current one so far, took longer than prompt
@@ -38,13 +41,17 @@ type Intake struct {
 // NewIntake reads from the body, or from what decodes it. The caller must Close it.
 func (x *Exchange) NewIntake(from io.Reader) Intake {
 	return Intake{
-		from: from, readers: &x.port.bodyReaders, ctx: x.R.Context(), bucket: x.Bucket,
+		x: x, from: from, readers: &x.port.bodyReaders, ctx: x.R.Context(), bucket: x.Bucket,
 		budgets: x.port.uploads, prompt: x.port.limits.Prompt, spooled: x.port.spool.Queue(),
 	}
 }
 
 // TryNext reads a chunk straight into memory, unless the client is slow or the quick budget is used up.
 func (in *Intake) TryNext(pool *buffer.Pool, size int64) (buffer.Buffer, error) {
+	if in.x.Received > in.paid {
+		in.x.Spend(admission.OfBytes(in.x.Received - in.paid))
+		in.paid = in.x.Received
+	}
 	if in.memory.Budget() == nil {
 		in.memory = in.budgets.quick.EmptyShare(in.bucket)
 	}

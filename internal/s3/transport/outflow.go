@@ -9,6 +9,7 @@ import (
 	"baton.example/baton/internal/proto/mux"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
+	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/budget"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/sys/cork"
@@ -42,7 +43,6 @@ type outflow struct {
 
 // AdmitDownload waits for the memory of the first blob of so many bytes, which goes to SendBody.
 func (x *Exchange) AdmitDownload(length int64) (budget.Share, error) {
-	x.Seat.Bytes = length
 	return x.port.downloads.quick.Admit(x.R.Context(), x.Bucket, min(length, record.MaxBlobSize))
 }
 
@@ -87,6 +87,10 @@ func (o *outflow) WriteParts(parts [][]byte) (int64, error) {
 	n, err := o.socket.WriteThrough(o.x.w, parts)
 	o.x.Sent += n
 	o.left -= n
+	o.x.owe(admission.OfBytes(n))
+	if o.left > 0 {
+		o.x.Spend(0)
+	}
 	return n, err
 }
 
@@ -132,11 +136,11 @@ func (o *outflow) Pass(p *wire.Pass, only bool) {
 	o.passed = append(o.passed, p.Blob.Size)
 	o.x.Sent += p.Blob.Size
 	o.left -= p.Blob.Size
+	o.x.owe(admission.OfBytes(p.Blob.Size))
 }
 
-// Receipt waits for the gateway's client, and so holds neither memory nor a turn.
+// Receipt waits for the gateway's client, and so holds no memory.
 func (o *outflow) Receipt() (got bool, err error) {
-	o.x.YieldTurn()
 	o.trial = 1 // so that CatchUp takes memory again
 	defer o.socket.CorkInto(&o.backlog)
 	err = errors.Join(http.NewResponseController(o.x.w).Flush(), o.socket.Uncork())
@@ -144,6 +148,7 @@ func (o *outflow) Receipt() (got bool, err error) {
 	if err := cmp.Or(err, o.backlog.drain()); err != nil {
 		return false, err
 	}
+	o.x.Spend(0)
 	if got, err = o.socket.Conn.(mux.PassStream).Receipt(o.backlog.idle * record.MaxBlobSize / writeStep); got || err != nil {
 		o.passed = o.passed[1:]
 		return got, err

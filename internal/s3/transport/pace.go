@@ -24,7 +24,6 @@ func (x *Exchange) awaitRoom(bytes int, deadline time.Time) (int, error) {
 		if room := x.Pace.Room(); room > 0 {
 			return int(min(room, int64(bytes))), nil
 		}
-		x.YieldTurn()
 		if !deadline.IsZero() && time.Until(deadline) < paceEvery {
 			return 0, os.ErrDeadlineExceeded
 		}

@@ -15,6 +15,9 @@ import (
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/sys/cores"
+	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
+	"baton.example/baton/internal/sys/turns"
 )
 
 // Limits are the bounds on what all clients together may hold, and for how long.
@@ -31,18 +34,18 @@ type Limits struct {
 
 // DefaultLimits has a new Gate.
 func DefaultLimits() Limits {
+	machine := admission.Machine{Cores: cores.Count(), Pass: cores.NewPass(), Spare: new(pace.Cores).Spare}
 	return Limits{
 		Header: 20 * time.Second, Idle: time.Minute, KeepAlive: 2 * time.Minute,
 		BodyBytes: 512 << 20, Admission: 20 * time.Second, Prompt: 200 * time.Millisecond,
-		Silence: 20 * time.Second, Gate: admission.New(cores.Count()),
+		Silence: 20 * time.Second, Gate: admission.New(env.Real(0), machine),
 	}
 }
 
 // Gate is an admission.Gate.
 type Gate interface {
-	Enter(ctx context.Context, t *admission.Seat, bucket string) bool
-	Yield(*admission.Seat)
-	Leave(*admission.Seat)
+	Enter(context.Context, admission.Call) bool
+	Charge(line uint64, more turns.Work)
 }
 
 // budgets bound the memory of bodies in one direction, uploads or downloads. Slow clients have a separate budget, so that quick

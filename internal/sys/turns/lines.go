@@ -13,7 +13,7 @@ const fewTurns, clearlyLonger = 3, 16
 
 // A line may be this fraction of all waiting work ahead of the others. Or a bucket that sends two large requests by chance
 // would wait until every bucket had had as much.
-const lead = 8
+const lead = 4
 
 // line is one bucket's waiters, oldest first.
 type line struct {
@@ -132,6 +132,7 @@ func (s *lines) charge(bucket uint64, more Work, mostLines int) {
 	}
 	l := s.lineOf(bucket)
 	l.done += float64(more)
+	s.clock += float64(more) / float64(len(s.of))
 	heap.Fix(&s.byStart, l.index)
 }
 

@@ -179,7 +179,7 @@ func (q *Queue) refuses(bucket uint64) bool {
 	if q.lines.waiters < q.o.FewWaiters || !q.overload.hasExcess(q.lines.waiting) || q.lines.hasLongerThan(bucket) {
 		return false
 	}
-	q.overload.refused = true
+	q.overload.refusedAt = q.rt.Elapsed()
 	return true
 }
 

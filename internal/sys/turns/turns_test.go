@@ -23,8 +23,8 @@ func TestTheOrderOfTurns(t *testing.T) {
 		most                    int
 		chargeA                 Work
 	}{
-		"buckets alternate":                      {arrive: "aaaabb", served: "ababaa", most: 9},
-		"by work":                                {arrive: "AAbbbbbb", served: "AbbbAbbb", most: 9},
+		"buckets alternate":                      {arrive: "aaabb", served: "ababa", most: 9},
+		"by work":                                {arrive: "bbbAA", served: "bAbbA", most: 9},
 		"work that is charged afterwards counts": {arrive: "aabbbb", served: "bbabab", most: 9, chargeA: 2},
 		"urgent work goes first":                 {arrive: "aab!", served: "!aba", most: 9},
 		"a full queue refuses the longest line":  {arrive: "aaaab", served: "abaa", refused: "a", most: 4},
