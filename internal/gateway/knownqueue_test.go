@@ -18,7 +18,8 @@ func TestAnOverloadOfReadsIsRefusedThoughItWaitsInTheGateway(t *testing.T) {
 		var all sync.WaitGroup
 		for i := range reads {
 			all.Go(func() {
-				if began := time.Now(); q.await(readLane, 0, func() bool { return false }) == nil {
+				began := time.Now()
+				if q.await(readLane, 0, func() bool { return false }) == nil {
 					defer q.lease()()
 					waits[i] = time.Since(began)
 					time.Sleep(2 * window * time.Millisecond)

@@ -56,7 +56,8 @@ func (d *document) grow(text int) (err error) {
 
 // add charges for a record that is kept.
 func (d *document) add(f *coord.Listed) error {
-	if d.records++; d.records%admission.RecordsPerRead == 0 {
+	d.records++
+	if d.records%admission.RecordsPerRead == 0 {
 		d.q.Spend(admission.Read)
 	}
 	r := &f.Record

@@ -139,7 +139,8 @@ func TestALoadThatSuddenlyComesAndFitsIsServedInFull(t *testing.T) {
 		if sudden.refused > 0 || rerouted && sudden.wait(1) > 50*time.Millisecond {
 			t.Errorf("with its route (%v), it had %d refused, and waited %v", rerouted, sudden.refused, sudden.wait(1))
 		}
-		if s.measure(second, sudden); sudden.wait(1) > 50*time.Millisecond {
+		s.measure(second, sudden)
+		if sudden.wait(1) > 50*time.Millisecond {
 			t.Errorf("with its route (%v), it still waited %v", rerouted, sudden.wait(1))
 		}
 	}

@@ -97,7 +97,8 @@ func (s *surges) endTick(due, now time.Duration) {
 
 // fade moves a mean towards a value. It ends at zero, since arithmetic on ever smaller numbers becomes slow.
 func fade(mean, value, by float64) float64 {
-	if mean += (value - mean) * by; mean < negligible {
+	mean += (value - mean) * by
+	if mean < negligible {
 		return 0
 	}
 	return mean
