@@ -26,6 +26,8 @@ func standbyMutants() []scriptedMutant {
 		differ, gone = "standby: .*the sites differ", "standby: .*the only copy is gone"
 	)
 	return []scriptedMutant{
+		{"page-by-the-sources-id", sim, "TestAListingOfVersionsGoesOnPastACopyFromBeforeVersioning", "the next page repeats",
+			one("server/object/listversions.go", "if history.HasCopies {", "if true {")},
 		{"s1-serve-clients", sim, "TestAStandbyServesNoClient", "has served a client",
 			one(role, "return o.forClient && o.window.Standby", "return false")},
 		{"s1-send-again", sim, "TestAWriteInDoubtIsNotSentAgainAfterADemotion", "has outlasted a demotion",

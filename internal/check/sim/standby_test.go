@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/store/records"
 )
@@ -301,6 +302,40 @@ func TestACopyIsLocatedByItsSourcesID(t *testing.T) {
 		s.must(s.copyNow())
 		for _, v := range versions {
 			_, err := s.to.operator().LocateVersion(v.Bucket, v.Key, v.Version)
+			s.must(err)
+		}
+	})
+}
+
+// The copy shows its source's id. That is from a later window than any at the standby, so it is above the site's own ids.
+func TestAListingOfVersionsGoesOnPastACopyFromBeforeVersioning(t *testing.T) {
+	scriptTwoSites(t, false, func(s twoSites) {
+		source, site := s.from, s.to
+		for range 3 {
+			s.setRole(source, site)
+			s.setRole(source, nil)
+		}
+		s.put()
+		s.must(s.copyNow())
+		s.setRole(site, nil)
+		s.insist(func() error { return setMode(site, record.Enabled) })
+		for versions := 1; versions <= 2; versions++ { // the copy is the head, and then a row
+			q := object.VersionSelection{Selection: coord.Selection{From: copiedKey, Limit: versions}}
+			list := func(n *node) (object.VersionPage, error) { return n.coord.ListVersions(asWorker(), filesBucket, q) }
+			page, err := at(site, list)
+			if err != nil || len(page.Versions) != versions {
+				t.Errorf("the first page has %d versions of %d (error %v)", len(page.Versions), versions, err)
+				return
+			}
+			last := page.Versions[versions-1]
+			if !last.Record.ShownID().Above(page.Versions[0].Record.VersionID()) {
+				t.Error("the source's id is not above the site's own")
+			}
+			q.Below = last.Place
+			if page, err = at(site, list); err != nil || len(page.Versions) > 0 {
+				site.failf(Standby, "the next page repeats %d versions (error %v)", len(page.Versions), err)
+			}
+			_, err = s.save(site, copiedKey, 100)
 			s.must(err)
 		}
 	})

@@ -154,7 +154,7 @@ func versionsOf(on *session, key string, limit int) (versions []object.Version, 
 		if err != nil || !page.More {
 			return versions, err
 		}
-		q.Below = versions[len(versions)-1].Ref
+		q.Below = versions[len(versions)-1].Place
 	}
 }
 
