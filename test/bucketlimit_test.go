@@ -13,6 +13,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
@@ -110,6 +111,38 @@ func TestALargeFileMovesAtItsBucketsLimit(t *testing.T) {
 				return err
 			})
 		}
+	}
+}
+
+// Ten clients keep the gate busy, as the AWS CLI's threads do. None of them retries.
+func TestPartsAndRangesWaitForTheLimit(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	const pieces, size = 10, 50_000 // all of it together is no debt at which those that wait are refused
+	file := content(1, pieces*size)
+	must(t, errors.Join(c.user("s1").createBucket("ink"), c.user("s1").put("ink", "file", file)))
+	ask[api.Limit](c, "limit", "ink", "--bytes", "1MB")
+	for _, door := range []string{"s1", c.addGateway()} {
+		u := c.user(door)
+		var clients errgroup.Group
+		for i := range pieces {
+			up, err := u.createUpload("ink", fmt.Sprint(i), "", "")
+			must(t, err)
+			clients.Go(func() error {
+				return errors.Join(u.sendPart(up, file[:size]), u.expectRange("ink", "file", file, i*size, (i+1)*size))
+			})
+		}
+		must(t, clients.Wait())
+	}
+	// A range that is too small to be slowed waits too. A slow machine only makes these longer.
+	const small, ranges = 10_000, 20
+	ask[api.Limit](c, "limit", "ink", "--bytes", "100KB")
+	began := time.Now()
+	for range ranges {
+		c.eventually(func() error { return c.user("s1").expectRange("ink", "file", file, 0, small) })
+	}
+	if took := time.Since(began); took < 900*time.Millisecond {
+		t.Errorf("two seconds' worth of small ranges took %v", took)
 	}
 }
 

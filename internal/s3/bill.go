@@ -16,6 +16,7 @@ import (
 	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/s3/auth"
 	"baton.example/baton/internal/s3/s3err"
+	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/limit"
 )
@@ -43,7 +44,9 @@ func (q *request) openBill() error {
 			return q.refuseForLimit(err)
 		}
 		if q.found.Limit.Bytes > 0 && q.movesFile() && !q.reserves() {
-			q.bill.flow = q.Limits.Flow(q.found.ID)
+			if q.bill.flow == (limit.Flow{}) { // unless it has joined
+				q.bill.flow = q.Limits.Flow(q.found.ID)
+			}
 			q.Pace = &q.bill.flow
 			q.Set(extension.PacedHeader, "true")
 		}
@@ -71,6 +74,11 @@ func (q *request) movesFile() bool {
 	return q.reserves() && (q.claim.Form != nil || q.Key != "" && auth.ClientsMethod(&q.Exchange) == http.MethodPut)
 }
 
+// movesPiece reports whether a call that movesFile is of a part or a range. A copy is not paced, so it cannot wait.
+func (q *request) movesPiece() bool {
+	return q.R.Header[spec.CopySourceHeader] == nil && (q.Query.Has(spec.PartNumberParam) || q.op.name == "GetObject" && q.R.Header["Range"] != nil)
+}
+
 // passLimits has each call ask once at each gate, or a write of several requests would have less of a chance than a read.
 func (q *request) passLimits() error {
 	h := q.R.Header
@@ -88,6 +96,12 @@ func (q *request) passLimits() error {
 	}
 	if h[extension.FollowsHeader] != nil && !q.reserves() {
 		return q.Limits.AskSpare(q.found, limit.Bytes) // a paced transfer looks late, and its hedge would only slow it further
+	}
+	if q.found.Limit.Bytes > 0 && q.movesPiece() {
+		if flow, joined := q.Limits.Join(q.found); joined {
+			q.bill.flow = flow
+			return nil
+		}
 	}
 	return pass(limit.Bytes, again || reserved && q.claim.Sender.Gateway != "")
 }
@@ -145,6 +159,7 @@ func (q *request) isBilled() bool {
 
 // settleBill is for a request that has ended.
 func (q *request) settleBill() {
+	q.bill.flow.End()
 	if !q.bill.open {
 		return
 	}

@@ -41,6 +41,19 @@ Six servers and a gateway on three busy cores, with closed-loop clients for 10 s
 Those moves also showed that a gateway lost part of a blob when a download with passes moved, and served a wrong file of the right length. That is fixed.
 With each owner paused in turn for 0.3 s, the meters had exactly the 3,507 downloads and 2,649 uploads that the clients had made through the gateway.
 
+### Two faults that a user met first
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `aws s3 cp` of one file of 100 MB failed in 3 of 4 tries under a limit of 10 MB, with no other client | Its ten parts kept the gate busy, so each further part had about one chance in ten, and three tries | Parts and ranges join, and wait. The file takes 11 to 13 s, and is metered exactly. |
+| Lowering a busy bucket's limit fiftyfold shut it for over 13 s | A balance of 0.6 s became one of 30 s | The balance shrinks with the limit |
+
+Letting every transfer wait was not built: a flood of small files would hold connections, and nobody would hear `SlowDown`.
+The first try passed 1.26 of the limit in small ranges, since a small body was never slowed. It now waits before it is sent.
+
+**The price** falls on gateways of 0.6.0, whose hedges join too. Their download of that file took 22 to 27 s and was metered 2.1 to 2.5 times, and small parts got 0.78 to 0.98 of the limit.
+A copy in parts is not slowed, so it is still refused.
+
 ## Meters
 
 | Option | Why not |

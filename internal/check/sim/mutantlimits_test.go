@@ -13,6 +13,8 @@ func limitMutants() []scriptedMutant {
 			one("server/limit/flow.go", "return max(rate/piecesPerSecond, leastPiece)", "return math.MaxInt32")},
 		{"limit-keeps-a-dead-banker", "server/limit", "TestALimitOutlastsItsBanker", missed,
 			one("server/limit/banker.go", " && !o.Failing(s.ID) {", " {")},
+		{"limit-lowered-into-debt", "server/limit", "TestLoweringALimitDoesNotShutItsBucket", "of the new limit",
+			one("server/limit/account.go", "if rate < b.rate {", "if false {")},
 		{"meters-lose-an-earlier-boot", "check/sim", "TestMetersNeverFall", "the meter shows",
 			one("proto/record/meters.go", "m.Ended.Plus(was.Totals), c", "m.Ended, c")},
 		{"meters-stored-only-when-asked", "check/sim", "TestMetersNeverFall", "the meter shows only",

@@ -53,6 +53,9 @@ func (x *Exchange) SendBody(body blob.Stream, length int64, memory *budget.Share
 		return body.SendTo(blob.Into(x))
 	}
 	if memory.Bytes() == 0 { // it is too small to count
+		if err := x.awaitFirstRoom(); err != nil {
+			return 0, err
+		}
 		socket.Cork()
 		n, err := body.SendTo(blob.Into(x))
 		return n, errors.Join(err, http.NewResponseController(x.w).Flush(), socket.Uncork())

@@ -35,6 +35,14 @@ func (x *Exchange) awaitRoom(bytes int, deadline time.Time) (int, error) {
 	}
 }
 
+// awaitFirstRoom is for a body that is sent at once, and charged afterwards.
+func (x *Exchange) awaitFirstRoom() (err error) {
+	if x.Pace != nil {
+		_, err = x.awaitRoom(1, time.Time{})
+	}
+	return err
+}
+
 // readPaced is Read for an exchange that has a Pacer.
 func (x *Exchange) readPaced(p []byte) (int, error) {
 	if x.Received == x.R.ContentLength {

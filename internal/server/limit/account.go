@@ -29,10 +29,14 @@ const (
 type balance struct {
 	used float64 // below the burst
 	at   time.Duration
+	rate float64 // as of then
 }
 
 func (b *balance) spend(now time.Duration, rate, amount float64) {
-	b.used, b.at = max(max(b.used-rate*(now-b.at).Seconds(), 0)+amount, 0), now
+	if rate < b.rate { // what was within the old limit is no debt under the new one
+		b.used *= rate / b.rate
+	}
+	b.used, b.at, b.rate = max(max(b.used-rate*(now-b.at).Seconds(), 0)+amount, 0), now, rate
 }
 
 // seconds is below zero in debt.

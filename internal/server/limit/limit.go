@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -37,6 +38,8 @@ type Service struct {
 
 	mu    sync.Mutex
 	gates map[wire.Gate]*gate
+	// joined counts the flows that Join has returned, until they end.
+	joined map[record.BucketID]int
 	// untold has the gates with news, by shard.
 	untold  [shards][]*gate
 	urgent  [shards]bool
@@ -59,7 +62,7 @@ type gate struct {
 
 // New returns a Service, which does nothing until a bucket with a limit is used.
 func New(o Options) *Service {
-	s := &Service{Options: o, gates: map[wire.Gate]*gate{}}
+	s := &Service{Options: o, gates: map[wire.Gate]*gate{}, joined: map[record.BucketID]int{}}
 	s.telling = pump{Options: &s.Options, round: s.tell}
 	s.bank.open(&s.Options)
 	return s

@@ -113,17 +113,37 @@ func (c *cluster) transfer(server int, size int64) {
 	if s.Ask(c.config.Bucket(1), Bytes) != nil {
 		return
 	}
-	p.Go(func() {
-		for flow := s.Flow(1); flow.Charged < size; {
-			n := min(flow.Room(), size-flow.Charged)
-			flow.Moved(n)
-			c.use(n)
-			if n == 0 {
-				n = int64(20 * ms)
-			}
-			env.Sleep(p, time.Duration(n))
+	p.Go(func() { c.move(p, s.Flow(1), size) })
+}
+
+func (c *cluster) move(p *world.Process, flow Flow, size int64) {
+	defer flow.End()
+	for flow.Charged < size {
+		n := min(flow.Room(), size-flow.Charged)
+		flow.Moved(n)
+		c.use(n)
+		if n == 0 {
+			n = int64(20 * ms)
 		}
-	})
+		env.Sleep(p, time.Duration(n))
+	}
+}
+
+// movePieces has each of some clients move one piece after another, until it is refused.
+func (c *cluster) movePieces(clients int, size int64) {
+	const at = 7
+	for range clients {
+		c.processes[at].Go(func() {
+			for {
+				flow, joined := c.services[at].Join(c.config.Bucket(1))
+				if !joined {
+					c.refused++
+					return
+				}
+				c.move(c.processes[at], flow, size)
+			}
+		})
+	}
 }
 
 // spans returns the least and the most that has passed in any ten seconds between two times, as shares of the limit.
@@ -178,6 +198,17 @@ func TestALimitHoldsHoweverCallsAreSpread(t *testing.T) {
 		}},
 		{"small files", config.Limit{Bytes: 100e6}, files(1000, 300e3, all)},
 		{"one file of 100 s", config.Limit{Bytes: 10e6}, files(1e-6, 1e9, one)},
+		{"ten parts at a time", config.Limit{Bytes: 10e6}, func(c *cluster) { c.movePieces(10, 8<<20) }},
+		{"small ranges on all servers", config.Limit{Bytes: 2e6}, func(c *cluster) {
+			c.offer(run, steady(75), func() {
+				at := all(c)
+				if flow, joined := c.services[at].Join(c.config.Bucket(1)); joined {
+					c.processes[at].Go(func() { c.move(c.processes[at], flow, 30e3) })
+				} else {
+					c.transfer(at, 30e3)
+				}
+			})
+		}},
 		{"files of 5 s", config.Limit{Bytes: 10e6}, files(20, 50e6, all)},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -208,6 +239,28 @@ func TestCallsWithinTheLimitPass(t *testing.T) {
 	c.Run(30 * time.Second)
 	if c.refused > 0 {
 		t.Errorf("%d calls were refused", c.refused)
+	}
+}
+
+func TestOnlyASurplusOfPiecesIsRefused(t *testing.T) {
+	const surplus = 5
+	c := newCluster(t, 1, limitedBuckets(t, 1, config.Limit{Bytes: 10e6}))
+	c.movePieces(mostJoined+surplus, 1<<20)
+	c.Run(30 * time.Second)
+	if c.refused != surplus {
+		t.Errorf("%d clients were refused", c.refused)
+	}
+}
+
+func TestLoweringALimitDoesNotShutItsBucket(t *testing.T) {
+	const run = 20 * time.Second
+	c := newCluster(t, 1, limitedBuckets(t, 1, config.Limit{Calls: 1000}))
+	c.offer(run, steady(2000), func() { c.call(7, 1, 1) })
+	c.Run(3 * time.Second)
+	c.config = limitedBuckets(t, 1, config.Limit{Calls: 20})
+	c.Run(run - c.Elapsed())
+	if least, most := c.spans(4*time.Second, run, 20); least < 0.9 || most > 1.1 {
+		t.Errorf("ten seconds had %.3f to %.3f of the new limit", least, most)
 	}
 }
 
