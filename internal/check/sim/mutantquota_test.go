@@ -23,6 +23,8 @@ func quotaMutants() []scriptedMutant {
 	return []scriptedMutant{
 		{"quota-compares-a-stand-in", "check/sim", "TestAFullBucketIsCountedThoughItsStandInHasOldRecords", "yet to be counted",
 			one(quotaCount, "var quorum []*answer", "if r.Window(r.under.Window).Loan {\nreturn r.first\n}\nvar quorum []*answer")},
+		{"quota-sleeps-on-its-hold", "check/sim", "TestACrowdAtAQuotasLastRoomIsAnswered", "a write took",
+			one(quotaCharge, "backoff = env.Backoff{}", "")},
 		{"quota-ceiling-never-raised", "check/sim", "TestASlowWriteKeepsItsRoom", "another write took it",
 			one(quotaMeter, "e.Ceiling.Counter = m.counterIn(headroom)", "")},
 		{"quota-hold-ends-by-the-clock", "check/sim", "TestAWriteThatStallsKeepsToTheQuota", passed,

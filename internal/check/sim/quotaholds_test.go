@@ -15,6 +15,7 @@ import (
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
 	"baton.example/baton/internal/server/quota"
+	"baton.example/baton/internal/sys/env"
 )
 
 func storesHolds(p *world.Packet) bool {
@@ -70,6 +71,36 @@ func TestRacingWritesFillAQuotaExactly(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The room keeps being freed, so the crowd never ends in refusals alone.
+func TestACrowdAtAQuotasLastRoomIsAnswered(t *testing.T) {
+	const writers, rounds = 180, 8
+	s := withQuota(t, 2500)
+	ended, longest := 0, time.Duration(0)
+	for i := range writers {
+		n := s.nodes[i%len(s.nodes)]
+		s.on(n, func(c *session) {
+			for round := range rounds {
+				env.Sleep(n.process, s.Between(0, time.Second))
+				name, began := fmt.Sprint(i, "-", round), s.Elapsed()
+				err := putOf(filesBucket, name, 1000)(c)
+				longest = max(longest, s.Elapsed()-began)
+				if err == nil {
+					env.Sleep(n.process, 100*ms)
+					err = putOf(filesBucket, name, -1)(c)
+				}
+				if err != nil && !errors.Is(err, quota.ErrOverQuota) {
+					t.Error(err)
+				}
+			}
+			ended++
+		})
+	}
+	s.until("the crowd", func() bool { return ended == writers })
+	if longest > 2*time.Second {
+		t.Errorf("a write took %v of fake time", longest)
 	}
 }
 

@@ -141,6 +141,9 @@ func (c *Charge) take(ballot record.Ballot, beforeAsking func() error) (err erro
 			c.giveUp()
 			c.meter.storing.Start(rt, c.meter.store) // a rival is waiting for this
 		}
+		if next == hold {
+			backoff = env.Backoff{} // rivals wait for as long as it sleeps on its hold
+		}
 		if was == hold || next == standBack {
 			backoff.Wait(rt, min(rt.Elapsed()-tried, upkeepEvery)/4)
 		}
