@@ -55,3 +55,15 @@ These are the failed tries in `TestConditionalWritersTakeTurnsOnSlowDisks`, summ
 An Abort and a Complete still count parts, which have keys of their own, and gateways keep their second.
 
 So the guess that 650 lines would go was wrong. About 100 did: 54 of `coord`, and 47 of `object` and `upload`. What has shrunk is the number of things that a new kind of write must get right: it takes a `Place`, and asks it.
+
+## Refusals
+
+These are the failed calls of about 104,000, on 32 cores of an AMD EPYC, with the two programs in turn. Every promise held in all six runs.
+
+    baton demo --gateways 2 --buckets 1000 --keys 1 --size 300KB --tail 1 --puts 0.22 --rate 3000 --swappers 8 --fault pause --outage 3s
+
+| Nine rules (d3adf88b) | One place (2dd51dc4) |
+|---|---|
+| 1,109; 1,288; 1,284 | 170; 518; 539 |
+
+Both were overloaded: the p99 of a PUT was 2 to 3.5 s. The calls were not sorted by their errors, and the difference is not traced, so it is no claim of a gain. At 400 calls a second on six servers, neither failed any in six runs.
