@@ -66,4 +66,4 @@ These are the failed calls of about 104,000, on 32 cores of an AMD EPYC, with th
 |---|---|
 | 1,109; 1,288; 1,284 | 170; 518; 539 |
 
-Both were overloaded: the p99 of a PUT was 2 to 3.5 s. The calls were not sorted by their errors, and the difference is not traced, so it is no claim of a gain. At 400 calls a second on six servers, neither failed any in six runs.
+Both were overloaded: the p99 of a PUT was 1.8 to 3.5 s. The calls were not sorted by their errors, and the difference is not traced, so it is no claim of a gain. At 400 calls a second on six servers, neither failed any in six runs.
