@@ -32,3 +32,4 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [A second reading of the changed tests](a-second-reading-of-changed-tests.md)
 - [The scripts of known bugs, after the first steps of format 7](the-scripts-after-format-7s-first-steps.md)
 - [The first steps of format 7, together, on one machine](format-7s-first-steps-on-one-machine.md)
+- [An outside check of sessions, limits and places](an-outside-check-of-sessions-limits-and-places.md)
