@@ -8,33 +8,36 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
+// The bound is 8 MiB of reads, each of which counts as 64 KiB more.
 func TestADiskThatHangsKeepsOnlyAFewReaders(t *testing.T) {
-	const readers, kept = 300, busyBytes / pieceWork
-	r, p := started(t, 1), piece(1, 1, 9000)
-	f := r.withFaults()
-	r.put(p)
-	f.readTime = 30 * time.Second
-	var served, refused int
-	for range readers {
-		r.process.Go(func() {
-			blocks, err := r.Read(p.ID, 0, 1, Asker{})
-			blocks.Buffer.Release()
-			if err == nil {
-				served++
-			} else if errors.Is(err, ErrBusy) {
-				refused++
-			}
-		})
+	const readers = 300
+	for length, kept := range map[int]int{1: 128, 300_000: 23, 1 << 20: 8} {
+		r, p := started(t, 1), piece(1, 1, max(length, 9000))
+		f := r.withFaults()
+		r.put(p)
+		f.readTime = 30 * time.Second
+		var served, refused int
+		for range readers {
+			r.process.Go(func() {
+				blocks, err := r.Read(p.ID, 0, length, Asker{})
+				blocks.Buffer.Release()
+				if err == nil {
+					served++
+				} else if errors.Is(err, ErrBusy) {
+					refused++
+				}
+			})
+		}
+		r.world.Run((stalledTicks + 1) * tick)
+		if refused != readers-kept {
+			t.Errorf("%d of %d readers have left the disk", refused, readers)
+		}
+		r.world.Run(f.readTime)
+		if served != kept {
+			t.Errorf("%d readers were served in place", served)
+		}
+		must(t, r.process.Buffers().Leaks())
 	}
-	r.world.Run((stalledTicks + 1) * tick)
-	if refused != readers-kept {
-		t.Errorf("%d of %d readers have left the disk", refused, readers)
-	}
-	r.world.Run(f.readTime)
-	if served != kept {
-		t.Errorf("%d readers were served in place", served)
-	}
-	must(t, r.process.Buffers().Leaks())
 }
 
 func TestTheStoreReleasesWhatItReadsForItself(t *testing.T) {

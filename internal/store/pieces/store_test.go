@@ -90,22 +90,25 @@ func TestAPutShowsOnlyOnceSyncedAndADropAtOnce(t *testing.T) {
 	shows(a, b)
 }
 
+// What fits under way takes three syncs. Twice as much may wait, and follows in two more such batches.
 func TestPutsShareSyncsAndTheQueueIsBounded(t *testing.T) {
-	r := started(t, 1, func(r *rig) { r.tuning.QueueBytes = 20 * (pieceWork + 1000) })
-	var syncs, stored, refused int
-	r.mems[0].OnSync(func() { syncs++ })
-	for n := range uint64(80) {
-		r.process.Go(func() {
-			if err := r.putInTurn(piece(1, n, 1000), Asker{}); errors.Is(err, ErrBusy) {
-				refused++
-			} else if err == nil {
-				stored++
-			}
-		})
-	}
-	r.world.Run(time.Second)
-	if stored != 60 || refused != 20 || syncs > 3*3 {
-		t.Fatalf("%d stored and %d refused, with %d syncs", stored, refused, syncs)
+	for _, c := range []struct{ fit, puts, stored, syncs int }{{50, 50, 50, 3}, {20, 80, 60, 9}} {
+		r := started(t, 1, func(r *rig) { r.tuning.QueueBytes = int64(c.fit) * (pieceWork + 1000) })
+		var syncs, stored, refused int
+		r.mems[0].OnSync(func() { syncs++ })
+		for n := range uint64(c.puts) {
+			r.process.Go(func() {
+				if err := r.putInTurn(piece(1, n, 1000), Asker{}); errors.Is(err, ErrBusy) {
+					refused++
+				} else if err == nil {
+					stored++
+				}
+			})
+		}
+		r.world.Run(time.Second)
+		if stored != c.stored || refused != c.puts-c.stored || syncs > c.syncs {
+			t.Errorf("%+v: %d stored and %d refused, with %d syncs", c, stored, refused, syncs)
+		}
 	}
 }
 
