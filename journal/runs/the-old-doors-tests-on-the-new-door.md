@@ -15,7 +15,7 @@ The figures are from one seed in fake time. The new model has one core and a fif
 | Overloads of 1.1 and 3 times are shed, with 99% of capacity served | Met | Restored |
 | A stuck server's queue is bounded | Met, at 16,384 calls | Restored |
 | Buckets share bytes equally | Met, by work | Restored |
-| Overloaded disks shed writes, and let reads pass | The door no longer sees disks | Moved to `TestSlowHoldersRefuseWholeBlobsOfTheBucketThatFloodsThem`. That bounds another bucket's writes. **No test has reads beside it, the share served, or the recovery.** |
+| Overloaded disks shed writes, and let reads pass | The door no longer sees disks | Moved to `TestSlowHoldersRefuseWholeBlobsOfTheBucketThatFloodsThem`. That bounds another bucket's writes. A new test beside it has the reads and the recovery. **None asks that 99% of the disks' rate is served.** |
 | Closed loops, calls that hang, reservations, a bucket within its share or alone, a load that comes with its routes | Met | The new tests cover them |
 | Refusals keep to a budget | Met for clients that retry at once | Looser: no lower bound on their rate |
 | Who counts as a flood, lanes and seats | Deleted | Rightly gone. Nothing tests that two buckets which share a slot are told apart, and now they are not. |
@@ -32,4 +32,4 @@ The figures are from one seed in fake time. The new model has one core and a fif
 
 - The copies onto itself run against a stand-in for the store, which follows the store's rule for a write that goes beneath a later one. Real processes had [shown the bug](an-outside-check-of-sessions-limits-and-places.md).
 - The tests of repair and of moves show only that the pacer's floors hold with no core to spare: 94% of a modelled core, and half of the time. Their bound of a quarter is our choice. No test has a move's rate.
-- Twin conditional Completes that get 500 are counted under the issue of twin Completes. Its test sends them without a condition.
+- Twin conditional Completes that get 500 fall under the issue of twin Completes. Its test now also sends them with a condition, and gets that answer with no stall.

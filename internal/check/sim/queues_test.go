@@ -82,6 +82,22 @@ func TestSlowHoldersRefuseWholeBlobsOfTheBucketThatFloodsThem(t *testing.T) {
 	}
 }
 
+func TestSlowHoldersLetTheFloodsOwnReadsPassAndRefuseNothingAfterIt(t *testing.T) {
+	const took = 400 * ms
+	s, f, later := scripted(t, 3, time.Hour, "heavy"), new(flood), new(flood)
+	s.do(t, s.nodes[0], putOf("heavy", "k", 20_000))
+	s.delayAnswers(took, stages())
+	write := func(name string) func(*session) error { return putOf("heavy", name, record.MaxBlobSize) }
+	read := func(string) func(*session) error { return getOf("heavy", "k") }
+	if longest := f.beside(t, s, s.nodes[0], 10*ms, write, read); longest > took/4 || f.refused == 0 {
+		t.Errorf("a read waited for %v, beside %+v", longest, *f)
+	}
+	later.beside(t, s, s.nodes[0], 40*ms, write, read)
+	if later.refused > 0 || later.longest > 3*took/2 {
+		t.Errorf("a load that fits then got %+v", *later)
+	}
+}
+
 func TestSlowOwnersRefuseTheReadsOfTheBucketThatFloodsThem(t *testing.T) {
 	const took = 400 * ms
 	s, f := scripted(t, 3, time.Hour, "heavy", "light"), new(flood)
