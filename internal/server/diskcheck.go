@@ -73,9 +73,9 @@ func (s *Server) checkDisk(cfg *config.Config, before *config.Server, boot *conf
 	if known {
 		seen = append(seen, shown)
 	}
-	// An interim owner has proved the disk whole, and may since have dropped routes by a later config than cfg.
+	// An interim owner may have dropped routes by a later config than cfg, whichever boot it answers under.
 	forgot := false
-	if in := s.interim.Load(); in == nil || in.peers.Boot != before.Boot {
+	if s.interim.Load() == nil || !s.provesWhole(before) {
 		forgot, err = owner.ForgotAFloor(s.Store, cfg, before)
 	}
 	boot.Intact = !forgot && !cfg.MustBootAsLost(before) && !slices.ContainsFunc(seen, func(p record.Position) bool { return !s.Store.Continues(p) })

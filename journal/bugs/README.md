@@ -6,6 +6,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ## Backups, restores and the mirror
 
+- [A whole disk counted as lost, after a boot that nobody heard of](a-whole-disk-after-an-unheard-boot.md)
 - [A loss at the other site was no break](a-loss-at-the-other-site-was-no-break.md)
 - [A rewind could not undelete a large file](rewind-could-not-undelete-a-large-file.md)
 - [A restore knew only the lost servers](a-restore-with-only-lost-endpoints.md)

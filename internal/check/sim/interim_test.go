@@ -122,8 +122,9 @@ func TestAProcessThatHasSaidItsLastHasNoInterimOwner(t *testing.T) {
 
 // The disk check has a config in which A has finished the floor's window. Before it looks at the disk, the route
 // completes elsewhere, and A's interim owner drops it. That process, or the next, must still find the disk whole.
+// So it must if an earlier process was registered and died before it heard of that, which leaves the interim owner an older boot.
 func TestADiskIsWholeAfterItsInterimOwnerHasDroppedARoute(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
+	for _, c := range []struct{ restarts, unheardBoot bool }{{}, {restarts: true}, {unheardBoot: true}} {
 		s := newScript(t)
 		s.keepInline()
 		put := s.put()
@@ -154,6 +155,9 @@ func TestADiskIsWholeAfterItsInterimOwnerHasDroppedARoute(t *testing.T) {
 			}
 		}
 		s.wait(100 * ms)
+		if c.unheardBoot {
+			s.bootUnheard(a, others)
+		}
 		s.restartProcesses(a)
 		s.awaitComplete()
 		armed = true
@@ -164,7 +168,7 @@ func TestADiskIsWholeAfterItsInterimOwnerHasDroppedARoute(t *testing.T) {
 		if s.shows(a).Live || a.serving() {
 			t.Fatal("the script needs the interim owner to drop the route")
 		}
-		if restarts {
+		if c.restarts {
 			s.restartProcesses(a)
 		}
 		s.until("the boot", a.serving)
@@ -173,6 +177,15 @@ func TestADiskIsWholeAfterItsInterimOwnerHasDroppedARoute(t *testing.T) {
 		}
 		s.mustRead(put)
 	}
+}
+
+// bootUnheard restarts a server, and returns as it is registered, before it can hear of that. Meanwhile only meddle applies.
+func (s *script) bootUnheard(n *node, meddle func(*world.Packet)) {
+	last, usual := s.config.Server(n.id).Boot, s.net.Meddle
+	s.net.Meddle = meddle
+	s.restartProcesses(n)
+	s.until("the registration", func() bool { return s.config.Server(n.id).Boot != last })
+	s.net.Meddle = usual
 }
 
 func TestAServerIsReadyOnlyOnceEveryRouteServes(t *testing.T) {

@@ -23,7 +23,7 @@ func unevenMutants() []scriptedMutant {
 		{"failed-disk-is-back", dir, "TestDisksThatFailInServiceStayFaults", "faults: ",
 			in("loss.go", "return !hasDisk(present, mark)", "return false")},
 		{"dropped-route-is-a-lost-disk", "check/sim", "TestADiskIsWholeAfterItsInterimOwnerHasDroppedARoute",
-			"restart: ", one("server/diskcheck.go", "in == nil || ", "true || ")},
+			"restart: ", one("server/diskcheck.go", "s.interim.Load() == nil || ", "true || ")},
 		{"no-saved-witness", "check/sim", "TestADiskFromAMinuteWithNoControlPlaneIsFoundOutAfterAPowerCut",
 			"value: ", one("server/testimony.go", "req.Witness.Keep && ", "false && ")},
 		{"no-late-witness", "check/sim", "TestResumeHeedsAKeeperThatHasMissedTheDiskCheck",
