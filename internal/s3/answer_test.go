@@ -44,7 +44,7 @@ func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {
 func TestSlowReadersOfAnswersStopNoUploadWithNoRoomInTheSpool(t *testing.T) {
 	const readers = budget.StreamingBytes>>20 + 1 // they fill their bucket's half of the budget
 	f := start(t, oneStreamPerBucket, noSpool, func(f *fixture) {
-		f.limits.Gate, f.limits.Admission = make(leavingGate, 2*readers), transport.DefaultLimits().Admission
+		f.limits.Gate, f.limits.Admission = make(leavingGate, 2*readers), transport.DefaultLimits(nil).Admission
 	})
 	document := "<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat(">", spec.MaxKeyBytes)+"</Key></Object>", spec.MaxPageKeys) + "</Delete>"
 	for range readers {

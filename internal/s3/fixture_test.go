@@ -93,7 +93,7 @@ type fixture struct {
 
 func start(t testing.TB, adjust ...func(*fixture)) *fixture {
 	backend := s3test.NewBackend("http://s1.test", "http://s2.test", "http://s3.test")
-	f := &fixture{TB: t, backend: &hooked{Backend: backend}, limits: transport.DefaultLimits(), log: slog.New(slog.DiscardHandler)}
+	f := &fixture{TB: t, backend: &hooked{Backend: backend}, limits: transport.DefaultLimits(nil), log: slog.New(slog.DiscardHandler)}
 	f.backend.write = func(w object.Write) (object.Staged, error) { return backend.Stage(access.Caller{}, w) }
 	f.backend.read = func(r object.Read) (*object.File, error) { return backend.Read(access.Caller{}, r) }
 	f.reservationKey = []byte("key")

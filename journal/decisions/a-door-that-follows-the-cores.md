@@ -49,6 +49,23 @@ These are of the door alone, before the other queues existed.
   With writes refused too, and a gateway that is short of CPU excused, it refused nothing, and turns by bucket raised the p99 from 1.8 s to over 3. It was not kept.
 - **The pools of DeleteObjects stay.** They bound tasks that no budget counts, and let calls finish before they are late. Removing them was not tried.
 
+## When the work piles up at peers
+
+An outside check put six servers on one core, under 1,800 clients that each write again at once, and paused, froze and cut the power of one server after another. Almost nothing finished, and the same happened with no faults.
+The logs showed calls that passed the door in milliseconds, waited 1 to 3 s for every peer, and repeated their round trips for 20 s. A pass shows only that one process has caught up.
+
+So once most peers have been over 200 ms late with queries for a second, each pass lasts longer by that lateness, up to 800 ms. Calls then start about as fast as they end, and nothing counts the calls in progress.
+
+| Program, on a busy 32-vCPU VM | Successes in each 8 s from 32 to 72 s, for each run | The quiet bucket's spans of 8 s with none, to 80 s |
+|---|---|---|
+| `2d3c90d5` | 209 to 531 | 3 |
+| The door alone | 0 to 436; 0 to 89 | 4; 8 |
+| Backing off by answered queries only | 60 to 1,877; 49 to 1,450 | 3; 1 |
+| Also by queries that time out at a peer which answers others (kept) | 737 to 1,412; 798 to 1,233; 677 to 987 | 0; 0; 0 |
+
+A query times out after a second, so the answered ones hide the worst. Remembering them for 3 s also worked (556 to 1,318 in three runs), but lets a stall's late answers count for longer.
+Going by the age of calls in progress was not built: it would have to tell slow clients and long calls from overload. Peers that are late only with syncs hold nothing back here, and have [their own queues](queues-behind-the-front-door.md).
+
 ## What stands in the way
 
 - A gateway's window of reads hides an overload from the servers, which then see clients that wait for their answers.

@@ -3,6 +3,7 @@
 // A server that started every call at once would share its cores by the number of calls, and under overload finish none in time.
 // One that bounded its calls in progress would refuse beside idle cores whenever peers or clients are slow.
 // So it starts a little work each time that it has caught up with its sockets, and a call that has started holds nothing here.
+// While most peers answer late, it starts less (backoff.go).
 // The others wait in a turns.Queue, which serves buckets in turn and refuses an overload's excess.
 // Buckets that suddenly become most of the work (surge.go) first wait for spare cores (spare.go).
 package admission
@@ -43,12 +44,14 @@ type Call struct {
 	Rerouted bool
 }
 
-// Machine is what a gate knows of the cores.
+// Machine is what a gate knows of the cores and the peers.
 type Machine struct {
 	Cores int
 	// Pass is as from cores.NewPass, and Spare as in pace.Cores.
 	Pass  func()
 	Spare func() float64
+	// RoundTrip, if set, is as in peers.Peers.
+	RoundTrip func() time.Duration
 }
 
 // Gate is safe for concurrent use.
@@ -57,6 +60,7 @@ type Gate struct {
 	perPass turns.Work
 	pass    func()
 	passing atomic.Bool
+	backoff backoff
 	// A write that has its reservation may wait for any time, but one that gets it late may have to be refused.
 	// So reservations do not wait behind other calls.
 	calls, reservations lane
@@ -77,6 +81,7 @@ type lane struct {
 func New(rt env.Runtime, m Machine) *Gate {
 	cores := m.Cores
 	g := &Gate{rt: rt, perPass: turns.Work(workPerPass * cores), pass: m.Pass, refusalGap: time.Second / time.Duration(refusalsPerCore*cores)}
+	g.backoff.roundTrip = m.RoundTrip
 	g.surges.least = leastRate * float64(cores) * tick.Seconds()
 	g.spare.init(rt, m, &g.surges.yielded)
 	for _, l := range g.lanes() {
@@ -101,6 +106,9 @@ func (g *Gate) take(l *lane, work turns.Work) bool {
 }
 
 func (g *Gate) awaitPass() {
+	if d := g.backoff.at(g.rt.Elapsed()); d > 0 {
+		env.Sleep(g.rt, d)
+	}
 	g.pass()
 	g.passing.Store(false)
 	for _, l := range g.lanes() {

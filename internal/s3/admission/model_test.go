@@ -30,13 +30,16 @@ type server struct {
 
 	freeAt, worked, lookedAt time.Duration
 	peers                    func() time.Duration
+	roundTrip                time.Duration // of most peers
 }
 
 func newServer(t *testing.T) *server {
 	w := world.New(1)
 	t.Cleanup(w.Close)
 	s := &server{Process: w.NewProcess("s1"), t: t, w: w, peers: func() time.Duration { return time.Millisecond }}
-	s.gate = admission.New(s, admission.Machine{Cores: 1, Pass: func() { s.compute(unit / 100) }, Spare: s.spare})
+	s.gate = admission.New(s, admission.Machine{
+		Cores: 1, Pass: func() { s.compute(unit / 100) }, Spare: s.spare, RoundTrip: func() time.Duration { return s.roundTrip },
+	})
 	return s
 }
 

@@ -32,9 +32,9 @@ type Limits struct {
 	Gate      Gate
 }
 
-// DefaultLimits has a new Gate.
-func DefaultLimits() Limits {
-	machine := admission.Machine{Cores: cores.Count(), Pass: cores.NewPass(), Spare: new(pace.Cores).Spare}
+// DefaultLimits has a new Gate. roundTrip is as in admission.Machine.
+func DefaultLimits(roundTrip func() time.Duration) Limits {
+	machine := admission.Machine{Cores: cores.Count(), Pass: cores.NewPass(), Spare: new(pace.Cores).Spare, RoundTrip: roundTrip}
 	return Limits{
 		Header: 20 * time.Second, Idle: time.Minute, KeepAlive: 2 * time.Minute,
 		BodyBytes: 512 << 20, Admission: 20 * time.Second, Prompt: 200 * time.Millisecond,

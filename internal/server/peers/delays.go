@@ -14,6 +14,8 @@ const (
 	// longCall is the least delay that is worth naming.
 	longCall    = 10 * time.Millisecond
 	namedDelays = 4
+	// lately is how long a query counts for RoundTrip.
+	lately = time.Second
 )
 
 type delay struct {
@@ -65,4 +67,23 @@ func (p *Peers) WaitedFor(span, wait time.Duration) (names []string) {
 		}
 	}
 	return names
+}
+
+// RoundTrip returns how long a query has lately taken at most of the servers that answer, or zero if it knows of only one.
+// So it rises when the cluster is overloaded, and not when a few servers are slow or any are silent. Queries wait for no sync.
+func (p *Peers) RoundTrip() time.Duration {
+	now := p.Runtime.Elapsed()
+	var took []time.Duration
+	p.mu.Lock()
+	for _, k := range p.known {
+		if k.queryEnded > max(now-lately, 0) {
+			took = append(took, k.queryTook)
+		}
+	}
+	p.mu.Unlock()
+	if len(took) < 2 {
+		return 0
+	}
+	slices.Sort(took)
+	return took[(len(took)-1)/2]
 }

@@ -107,7 +107,11 @@ func (p *Peers) answered(id config.ServerID, kind wire.Kind, e wire.Errand, bega
 	if e == wire.WritingBytes && reply != nil && (reply.Status == wire.OK || reply.Status == wire.Full) {
 		k.room, k.full = reply.Room, reply.Status == wire.Full || reply.Room <= 0
 	}
+	if e == wire.ReadingRecords && id != p.Self && (result == useful || result == failed && k.lastAnswer > began) {
+		k.queryTook, k.queryEnded = now-began, now
+	}
 	if reply != nil && id != p.Self {
+		k.lastAnswer = now
 		p.hearsay.note(reply.From)
 		p.lastAnswer, k.unansweredSince, k.silence, k.pinged = now, 0, 0, 0
 		k.answersOthers, k.queried = false, 0

@@ -25,6 +25,8 @@ type links struct {
 	// refusals come at once, and other answers after a millisecond.
 	refusals map[config.ServerID]wire.Status
 	left     time.Duration // of the last request
+	slow     []config.ServerID
+	slowBy   time.Duration
 }
 
 func (l *links) Send(_ string, req *wire.Request, timeout time.Duration, done func(*wire.Reply, error)) {
@@ -34,6 +36,9 @@ func (l *links) Send(_ string, req *wire.Request, timeout time.Duration, done fu
 			env.Sleep(l.process, timeout)
 			done(nil, wire.ErrTimeout)
 			return
+		}
+		if slices.Contains(l.slow, req.To) {
+			env.Sleep(l.process, l.slowBy)
 		}
 		status := l.refusals[req.To]
 		if status == wire.OK {

@@ -81,6 +81,8 @@ type peer struct {
 	queried       time.Duration
 	// downSince is since when the controller has said that it is down, or zero.
 	downSince time.Duration
+	// queryTook and queryEnded describe the last query that it answered, or let time out while it answered other calls.
+	queryTook, queryEnded, lastAnswer time.Duration
 	// room and full are what it last said to a copy.
 	room int64
 	full bool
