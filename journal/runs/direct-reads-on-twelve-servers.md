@@ -126,3 +126,73 @@
 | CPU for each call in servers; gateways; control members, µs | 4,738; 1,070; 117 | 4,580; 1,018; 111 |
 | The median server's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 1.66; 0.98; 0.34; 0.44; 0.46; 4.04 | 1.65; 0.99; 0.33; 0.43; 0.39; 4.12 |
 
+## With a prototype of pushes
+
+**The question.** Pushes take the two further copies of an upload off the servers' links. They cost 900 lines. What do they gain where links bind?
+
+"push" is [the prototype](../decisions/pushes.md) on 4e068004, and "nopush" is that commit. "push" ran first, on a third set of machines.
+
+- **Servers send 1.1 bytes for each of the clients',** which is the goal. Gateways send 2.5 to 3 times as much.
+- **The rate did not rise.** The servers' links were no longer full, so something else bound these 672 clients. The slowest PUTs spent 242 ms outside their server, against 88.
+- **The main job's p99.9 was 130 ms against 153,** and the calm's 138 against 122. One pair cannot tell either from noise.
+- **Coding fell further behind,** from the start of the run. That is not traced.
+
+### Flat out
+
+| | nopush | push |
+|---|---|---|
+| Calls a second; calls that failed; seconds | 11,038; 0; 14 | 10,184; 0; 14 |
+| Median; p99; **p99.9**; longest, ms | 47.1; 219; 305; 533 | 44.3; 308; 520; 1,473 |
+| Load machines; those that lost over a fifth of their CPU | 14; 6 | 14; 3 |
+| Without those | 42.1; 204; 286; 533 | 43.1; 307; 515; 1,473 |
+| Of all machines' cold get | 46.4; 155; 216; 338 | 42.1; 234; 302; 431 |
+| Of all machines' get | 31.6; 119; 182; 438 | 31.1; 217; 285; 503 |
+| Of all machines' put | 106; 275; 361; 533 | 102; 452; 636; 1,473 |
+| The worst load machine's p99.9, ms; its cores stolen | 344; 4.46 | 555; 1.9 |
+| The links' limit, in calls a second; times from it | 17,628; 1.6 | 17,895; 1.76 |
+| Bytes that servers sent for each of the clients'; MB/s | 1.51; 5,167 | 1.1; 3,421 |
+| CPU for each call in servers; gateways; control members, µs | 2,718; 727; 33 | 2,656; 770; 34.8 |
+| For 100 calls: servers' requests; gateways' hedges; failovers | 147; 3.09; 0 | 146; 3.68; 0.07 |
+| The median server's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 2.56; 1.4; 0.46; 0.6; 0.98; 2 | 2.59; 1.22; 0.46; 0.61; 1.31; 1.8 |
+| The median server's MB/s: sent; received; read; written. Its disks' % busy | 457; 283; 227; 220; 39.7 | 364; 256; 240; 194; 41.8 |
+| The median gateway's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 0.56; 0.98; 0.33; 0; 0.61; 5.25 | 0.58; 0.95; 0.37; 0; 0.6; 5.5 |
+| The median gateway's MB/s: sent; received; read; written. Its disks' % busy | 60.5; 209; 0; 0; 0.03 | 153; 180; 0; 0; 0.03 |
+| The most on any server: Baton's cores; cores stolen; MB/s sent | 2.85; 3.11; 547 | 2.87; 4.51; 490 |
+| MB overdue for coding: at the start; at the end | 1,710; 3,694 | 2,145; 5,114 |
+
+### Flat out: one call, in ms, without the starved load machines
+
+| | Calls; % PUT | In all | late | outside | auth | queue | client | bytes | record | body |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A typical get, nopush | 370; 0 | 28.3 | 0 | 13.6 | 0.05 | 0.03 | 0 | 0.86 | 13.6 | 0.13 |
+| A typical cold get, nopush | 394; 0 | 42.1 | 0 | 24.3 | 0.06 | 0.05 | 0 | 3.19 | 14.3 | 0.25 |
+| A typical put, nopush | 216; 100 | 99.7 | 0 | 31.2 | 0.1 | 0.16 | 24 | 1.23 | 42.9 | 0.01 |
+| The slowest 1%, nopush | 49; 93.9 | 253 | 0 | 88.4 | 0.11 | 0.46 | 60.5 | 23.7 | 78.9 | 0.53 |
+| A typical get, push | 430; 0 | 30.6 | 0 | 15.3 | 0.05 | 0.05 | 0 | 1.54 | 13.5 | 0.13 |
+| A typical cold get, push | 477; 0 | 41.1 | 0.01 | 24 | 0.06 | 0.06 | 0 | 3.37 | 13.5 | 0.21 |
+| A typical put, push | 263; 100 | 102 | 0 | 32.7 | 0.09 | 0.07 | 23.1 | 1.02 | 44.9 | 0.02 |
+| The slowest 1%, push | 59; 98.3 | 421 | 0 | 242 | 0.11 | 0.2 | 63.5 | 5.17 | 106 | 3.31 |
+
+### The main job: from 5 s before the move to 25 s after
+
+| | nopush | push |
+|---|---|---|
+| Calls a second; calls that failed; seconds | 3,912; 0; 30 | 3,924; 0; 30 |
+| Median; p99; **p99.9**; longest, ms | 16.5; 92.5; 153; 272 | 14.7; 75.5; 130; 232 |
+| Load machines; those that lost over a fifth of their CPU | 14; 1 | 14; 0 |
+| Without those | 15.6; 85.7; 142; 272 | the same |
+| Of all machines' cold get | 15.4; 65.7; 122; 231 | 14; 56.4; 91.2; 180 |
+| Of all machines' get | 11.5; 58.3; 104; 241 | 10.5; 49.5; 81.4; 131 |
+| Of all machines' put | 32.1; 127; 186; 272 | 26.7; 108; 169; 232 |
+| The worst load machine's p99.9, ms; its cores stolen | 208; 3.5 | 146; 1.4 |
+| The links' limit, in calls a second; times from it | 18,263; 4.67 | 18,085; 4.61 |
+| Bytes that servers sent for each of the clients'; MB/s | 1.58; 1,848 | 1.07; 1,271 |
+| CPU for each call in servers; gateways; control members, µs | 3,996; 843; 119 | 3,833; 907; 116 |
+| For 100 calls: servers' requests; gateways' hedges; failovers | 161; 3.53; 0 | 160; 3.17; 0 |
+| The median server's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 1.41; 0.92; 0.33; 0.4; 0.91; 3.94 | 1.36; 0.9; 0.33; 0.4; 0.81; 4.21 |
+| The median server's MB/s: sent; received; read; written. Its disks' % busy | 179; 110; 89; 100; 27.3 | 123; 108; 92.5; 103; 26.4 |
+| The median gateway's cores: Baton; other programs; interrupts; waiting for the disk; stolen; idle | 0.22; 0.43; 0.14; 0; 0.24; 7.1 | 0.25; 0.48; 0.17; 0; 0.33; 6.86 |
+| The median gateway's MB/s: sent; received; read; written. Its disks' % busy | 19.4; 67.2; 0; 0; 0.01 | 59; 68; 0; 0; 0.01 |
+| The most on any server: Baton's cores; cores stolen; MB/s sent | 1.71; 2.69; 191 | 1.73; 2.55; 159 |
+| MB overdue for coding: at the start; at the end | 1,346; 2,931 | 3,721; 4,055 |
+
