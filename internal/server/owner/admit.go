@@ -19,7 +19,7 @@ const (
 	follow  access = iota // pre-copy, repair and completion obey the fence without raising it
 	look                  // a count does the same, but a request waits for it
 	pull                  // raises the fence
-	inspect               // clean-up raises the fence, and waits for the pull after a restart
+	inspect               // upkeep raises the fence, and waits for the pull after a restart
 	serve                 // a query or commit does the same, and counts as the route's traffic
 )
 
@@ -126,10 +126,14 @@ func (o *Owner) ownedBeforeBoot(r *config.Route) bool {
 
 // enter admits a request and, in the same step, queues the batch that write returns, if any. write may still refuse it.
 // It returns once all that the request may see or has written is synced.
-func (o *Owner) enter(u wire.Under, write func(*admission) *records.Batch) (admission, error) {
+func (o *Owner) enter(u wire.Under, key record.Key, write func(*admission) *records.Batch) (admission, error) {
+	how := serve
+	if key == record.MetersKey(key.Bucket) {
+		how = inspect // or keeping count of a bucket's traffic would add to it
+	}
 	o.Feed.Await(u.Config, configWait)
 	o.mu.Lock()
-	a := o.admit(u, serve)
+	a := o.admit(u, how)
 	if a.Status == wire.OK && write != nil {
 		if b := write(&a); b != nil {
 			began := o.Runtime.Elapsed()

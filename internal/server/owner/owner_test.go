@@ -49,7 +49,7 @@ func TestAReadIsWithdrawnIfItsAdmissionLapses(t *testing.T) {
 		second := r.fix(config.Owners{1, 2, 4})
 		var reply *wire.Reply
 		r.do(func() {
-			a, err := r.enter(first, nil)
+			a, err := r.enter(first, key("a"), nil)
 			reply = r.read(first, a, err, func(reply *wire.Reply) error {
 				lapse(r, second)
 				reply.Entries = []record.Entry{{}}

@@ -297,7 +297,7 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 	}()
 	for waited := false; ; waited = true {
 		var ahead, syncing *env.Latch
-		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
+		a, err = o.enter(q.Under, q.Key, func(a *admission) *records.Batch {
 			highest := o.hearProposal(q, a)
 			var heard time.Duration
 			ahead, heard = a.held.proposals.ahead(subjectOf(q.Key), q.Ballot)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
 
@@ -98,5 +99,19 @@ func TestCleanUpIsNoTraffic(t *testing.T) {
 	}
 	if heard != 0 {
 		t.Errorf("no client calls, and the controller has heard of %v a second", heard)
+	}
+}
+
+func TestKeepingABucketsMetersIsNoTraffic(t *testing.T) {
+	t.Parallel()
+	r, meters := newRig(t), record.MetersKey(1).Name
+	for counter := range uint64(100) {
+		r.want(r.query(r.under(meters), meters), wire.OK)
+		r.want(r.commit(r.under(meters), meters, counter+1), wire.OK)
+	}
+	var heard float64
+	r.hear(&heard, 2, 1, true)
+	if heard != 2 {
+		t.Errorf("clients make 2 calls a second, and the controller has heard of %v", heard)
 	}
 }

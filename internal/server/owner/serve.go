@@ -29,7 +29,7 @@ func (o *Owner) query(q *wire.Query, turn turns.Turn) *wire.Reply {
 	if q.Intent == wire.Turn || q.Intent == wire.Promise {
 		a, proposed, err = o.takeTurn(q)
 	} else {
-		a, err = o.enter(q.Under, func(a *admission) *records.Batch {
+		a, err = o.enter(q.Under, q.Key, func(a *admission) *records.Batch {
 			// The proposals are read before the entry. One that is committed in between shows in the entry.
 			proposed = o.hearProposal(q, a)
 			return nil
@@ -72,7 +72,7 @@ func (o *Owner) read(u wire.Under, a admission, err error, fill func(*wire.Reply
 // Commit acknowledges once the record, or a higher one, is synced.
 func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 	givingWay := isEssential(c) && o.Store.AwaitEssentialRoom()
-	a, err := o.enter(c.Under, func(a *admission) *records.Batch {
+	a, err := o.enter(c.Under, c.Key, func(a *admission) *records.Batch {
 		if !a.counts {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
