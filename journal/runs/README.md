@@ -28,6 +28,7 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [The main job at full size: where the time goes](where-the-time-goes-in-format-6.md)
 - [Twelve servers in turns: where the time goes](twelve-servers-in-turns.md)
 - [Direct reads on twelve servers](direct-reads-on-twelve-servers.md)
+- [Four hard cases, with all the new queues in place](hard-cases-with-the-new-queues.md)
 - [The main job at full size, with direct reads: where the time goes](sixty-servers-with-direct-reads.md)
 - [The main job among millions of records](a-fleet-of-real-size.md)
 - [A second reading of the changed tests](a-second-reading-of-changed-tests.md)
