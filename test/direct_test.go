@@ -156,11 +156,14 @@ func TestServersSendEachByteOfAColdReadThroughAGatewayOnce(t *testing.T) {
 		a.awaitDirect(gateway, c.direct, func() { must(t, u.expectRange(codedBucket, "long", long, c.from, c.to)) })
 	}
 
-	must(t, a.Pause("s2"))
-	a.kill("s3")
+	// Two holders in two zones fail. Only one is an owner, since a route needs two of its three.
+	owners := a.owners(codedBucket)
+	paused := slices.DeleteFunc(a.serversIn("z2"), func(s string) bool { return !slices.Contains(owners, s) })[0]
+	must(t, a.Pause(paused))
+	a.kill(slices.DeleteFunc(a.serversIn("z3"), func(s string) bool { return slices.Contains(owners, s) })[0])
 	size := a.readAll(gateway)
 	a.awaitDirect(gateway, size/2, func() { a.readAll(gateway) })
-	must(t, a.Resume("s2"))
+	must(t, a.Resume(paused))
 }
 
 // startWithALargeFile returns a gateway, and the content of ink/large. That is coded, and more than sockets hold.
