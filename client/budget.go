@@ -100,7 +100,7 @@ func (b Budget) Hedge(bytes int64, doubted bool) bool {
 }
 
 func (b Budget) afford(why reason, bytes int64) bool {
-	if why == answerLate && b.sender != nil && b.sender.Behind() {
+	if why == answerLate && (b.sender != nil && b.sender.Behind() || b.client.Grace() > 0) {
 		return false
 	}
 	return b.client.budget.spend(why, bytes, b.client.servers.instant())

@@ -40,6 +40,7 @@ type pool struct {
 	epoch      time.Time
 	cluster    atomic.Pointer[cluster]
 	served     atomic.Int64 // the instant at which a call on a file last succeeded
+	lastGrace  cachedGrace
 
 	mu     sync.RWMutex
 	byHost map[string]*server
@@ -169,6 +170,7 @@ type server struct {
 	suspect    atomic.Bool // its probe is late, and it has answered nothing since that was sent
 	probing    atomic.Bool
 	unanswered atomic.Bool // its last probe timed out
+	echo       echo
 	alarmed    atomic.Pointer[chan struct{}]
 }
 
@@ -225,15 +227,18 @@ func (s *server) shun() {
 // and says for how long it has been idle. Answers to others excuse only a short wait: the server may reach only some of its peers.
 func (s *server) gone(idle time.Duration) bool {
 	if s.since(&s.probed) > quietSpan && max(s.since(&s.heard), idle) >= quietSpan {
+		if s.echo.owed.Load() == 0 {
+			s.echo.before.Store(int64(min(s.since(&s.heard), idle, maxHedgeDelay)))
+		}
 		s.probe()
 	}
-	return s.silent.Load()
+	return s.silent.Load() && (!s.unanswered.Load() || s.overdue(probeTimeout)) // the grace may have grown since
 }
 
 // doubted reports whether a transfer that has been idle for some time is worth a second server. It is if this one's probe
 // is late, or if other calls have found the server wanting.
 func (s *server) doubted(idle time.Duration) bool {
-	return s.suspect.Load() || idle >= quietSpan && s.avoidUntil.Load() != 0
+	return s.suspect.Load() || idle >= quietSpan+s.pool.grace() && s.avoidUntil.Load() != 0
 }
 
 func (s *server) hedgeReason() reason {
@@ -289,7 +294,9 @@ func (s *server) watchedProbe() bool {
 		case took := <-witnessed:
 			patience = time.After((slowerThanWitness - 1) * took)
 		case <-patience:
-			if asked {
+			if asked && !s.overdue(quietSpan) {
+				patience = time.After(quietSpan)
+			} else if asked {
 				s.mark(&s.suspect, s.heard.Load() < began)
 			} else if witness := s.pool.choose(nil, func(other *server) bool { return other == s }); witness != nil {
 				asked = true
@@ -306,12 +313,17 @@ func (s *server) watchedProbe() bool {
 
 func (s *server) ready() bool {
 	own := s.pool.cluster.Load()
+	s.echo.sent(s.pool.instant())
 	response, err := s.askReady(own, http.Header{}) //nolint:bodyclose // it is closed already
-	if err == nil {
-		s.stopping.Store(response.Header[extension.StoppingHeader] != nil)
-	}
 	failure, failed := errors.AsType[net.Error](err)
-	s.unanswered.Store(failed && failure.Timeout())
+	timedOut := failed && failure.Timeout()
+	s.unanswered.Store(timedOut)
+	if err == nil {
+		s.echo.answered(s.pool.instant())
+		s.stopping.Store(response.Header[extension.StoppingHeader] != nil)
+	} else if !timedOut {
+		s.echo.owed.Store(0)
+	}
 	return err == nil && response.StatusCode == http.StatusOK && !own.disowns(response)
 }
 
@@ -319,7 +331,7 @@ func (s *server) ready() bool {
 func (s *server) askReady(own *cluster, header http.Header) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(s.pool.background)
 	defer cancel(nil)
-	go expireProbe(ctx, cancel)
+	go s.pool.expireProbe(ctx, cancel)
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url.String()+extension.ReadyPath, nil)
 	if err != nil {
 		return nil, err
@@ -334,10 +346,10 @@ func (s *server) askReady(own *cluster, header http.Header) (*http.Response, err
 	return response, nil
 }
 
-// expireProbe ends a probe after probeTimeout. It counts that in short steps, so the time in which this process
+// expireProbe ends a probe after probeTimeout and the grace. It counts those in short steps, so the time in which this process
 // was paused or behind, and could not have read the answer, is not held against the server.
-func expireProbe(ctx context.Context, cancel context.CancelCauseFunc) {
-	for range probeTimeout / quietSpan {
+func (p *pool) expireProbe(ctx context.Context, cancel context.CancelCauseFunc) {
+	for waited := time.Duration(0); waited < probeTimeout+p.grace(); waited += quietSpan {
 		select {
 		case <-ctx.Done():
 			return

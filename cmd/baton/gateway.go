@@ -76,7 +76,8 @@ func routingClient(file string) (*client.Client, *gateway.Shared, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	shared := gateway.NewShared(gateway.NewTransport(trust), store.AccessKey, store.SecretKey, memory.PlanFor(limit).GatewayBodies/4)
+	own := gateway.NewTransport(trust)
+	shared := gateway.NewShared(own, store.AccessKey, store.SecretKey, memory.PlanFor(limit).GatewayBodies/4)
 	routing, err := client.New(client.Options{
 		Endpoints: store.Endpoints(), AccessKey: store.AccessKey, SecretKey: store.SecretKey,
 		Transport: shared,
@@ -84,6 +85,7 @@ func routingClient(file string) (*client.Client, *gateway.Shared, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", file, err)
 	}
+	own.Grace = routing.Grace
 	return routing, shared, nil
 }
 

@@ -111,7 +111,7 @@ func (x *exchange) forwardInTurn(out *http.Request, waited time.Duration) (*http
 		return nil, err
 	}
 	if x.lane == readLane {
-		defer x.queue.lease()()
+		defer x.queue.lease(x.options.Client.Grace())()
 	}
 	return x.options.Client.Forward(out, x)
 }

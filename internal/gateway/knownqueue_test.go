@@ -20,7 +20,7 @@ func TestAnOverloadOfReadsIsRefusedThoughItWaitsInTheGateway(t *testing.T) {
 			all.Go(func() {
 				began := time.Now()
 				if q.await(readLane, 0, func() bool { return false }) == nil {
-					defer q.lease()()
+					defer q.lease(0)()
 					waits[i] = time.Since(began)
 					time.Sleep(2 * window * time.Millisecond)
 				}

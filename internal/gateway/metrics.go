@@ -29,7 +29,9 @@ func (g *Gateway) Held() int64 { return g.memory.inUse() }
 func (g *Gateway) Metrics() []prometheus.Collector {
 	held := prometheus.GaugeOpts{Name: "baton_gateway_held_bytes", Help: "Bytes of bodies in memory."}
 	queued := prometheus.GaugeOpts{Name: "baton_gateway_queued_calls", Help: "Calls that wait for the gateway or the servers to catch up."}
+	grace := prometheus.GaugeOpts{Name: "baton_gateway_grace_seconds", Help: "How much longer servers are given, since the gateway's own machine or link is slow."}
 	metrics := []prometheus.Collector{
+		prometheus.NewGaugeFunc(grace, func() float64 { return g.options.Client.Grace().Seconds() }),
 		g.answers, g.streamed, g.sent, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.Held()) }),
 		prometheus.NewGaugeFunc(queued, func() float64 { return float64(g.queue.length()) }),
 	}

@@ -163,6 +163,7 @@ func (b *passedBody) Borrow(bytes int64, needed bool) bool {
 	return lent
 }
 
+func (b *passedBody) Grace() time.Duration                 { return b.shared.own.Grace() }
 func (b *passedBody) Repay(bytes int64)                    { b.shared.memory.Repay(bytes) }
 func (b *passedBody) Hedge(bytes int64, doubted bool) bool { return b.budget.Hedge(bytes, doubted) }
 
@@ -180,7 +181,7 @@ func (b *passedBody) Ask(endpoint string, call *wire.HolderCall, mayDial bool, d
 		done(nil, errNoConnection)
 	default:
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), holderDialWait)
+			ctx, cancel := context.WithTimeout(context.Background(), holderDialWait+b.Grace())
 			defer cancel()
 			if connection, _ := b.shared.connect(ctx, to, b.cluster); connection != nil {
 				connection.Ask(call, done)

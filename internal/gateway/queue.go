@@ -102,8 +102,8 @@ func (q *queue) useSpareTurn() {
 }
 
 // lease follows a read's turn. It returns what to call once the read has its answer.
-func (q *queue) lease() (answered func()) {
-	expiry := time.AfterFunc(readLease, q.endRead)
+func (q *queue) lease(grace time.Duration) (answered func()) {
+	expiry := time.AfterFunc(readLease+grace, q.endRead)
 	return func() {
 		if expiry.Stop() {
 			q.endRead()

@@ -114,7 +114,7 @@ func TestEveryCallOfACrowdGetsItsTurn(t *testing.T) {
 			if err := q.await(lane(i)%lanes, 0, func() bool { return false }); err != nil {
 				t.Error(err)
 			} else if lane(i)%lanes == readLane {
-				q.lease()()
+				q.lease(0)()
 			}
 		})
 	}
@@ -128,7 +128,7 @@ func TestOnlySoManyReadsAwaitAnswersAndNoneCountsForLong(t *testing.T) {
 		for range 2*window + 1 {
 			go func() {
 				if q.await(readLane, 0, func() bool { return false }) == nil {
-					answers <- q.lease()
+					answers <- q.lease(0)
 				}
 			}()
 		}

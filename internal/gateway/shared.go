@@ -44,6 +44,7 @@ type Shared struct {
 	// open has every connection until it closes, also the retired ones. checker is pending while there are servers or those.
 	open    []*mux.Client
 	checker *time.Timer
+	checked time.Time
 }
 
 // sharedServer is guarded by its Shared.
@@ -166,10 +167,14 @@ func (s *Shared) checkSoon() {
 }
 
 // check serves all connections by one timer, since a gateway may have thousands.
+// They count their timeouts in checks, so the grace spaces those out.
 func (s *Shared) check() {
 	s.mu.Lock()
 	s.open = slices.DeleteFunc(s.open, (*mux.Client).Closed)
-	open := slices.Clone(s.open)
+	var open []*mux.Client
+	if time.Since(s.checked) >= s.own.Grace()/2 {
+		open, s.checked = slices.Clone(s.open), time.Now()
+	}
 	s.mu.Unlock()
 	for _, c := range open {
 		c.Check()

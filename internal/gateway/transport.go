@@ -38,6 +38,9 @@ const (
 // http.Transport hands each request to two more goroutines and back, and waking their threads cost more than copying
 // a file's bytes. This one works in its caller's goroutine. It never sends a request twice.
 type Transport struct {
+	// Grace is that of the client which uses the transport. Set it before the first request.
+	Grace func() time.Duration
+
 	tls     *tls.Config
 	corks   *cork.Buffers
 	buffers *buffer.Pool
@@ -55,7 +58,8 @@ type Transport struct {
 // NewTransport returns a transport that trusts what a config does. That may be nil.
 func NewTransport(trust *tls.Config) *Transport {
 	return &Transport{
-		tls: cmp.Or(trust, new(tls.Config)), idle: map[string][]*link{},
+		Grace: func() time.Duration { return 0 },
+		tls:   cmp.Or(trust, new(tls.Config)), idle: map[string][]*link{},
 		open: make(chan struct{}, maxLinks), dials: map[string]chan struct{}{},
 		corks: cork.NewBuffers(corkBytes), buffers: buffer.NewPool(64 * sendBytes),
 	}
@@ -78,7 +82,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // awaitLink dials in its turn, unless a link has come free by then.
 func (t *Transport) awaitLink(ctx context.Context, to *url.URL) (*link, error) {
-	patience, cancel := context.WithTimeout(ctx, client.Dialer().Timeout)
+	patience, cancel := context.WithTimeout(ctx, t.dialer().Timeout)
 	defer cancel()
 	dials := t.dialsTo(to.Host)
 	if err := acquire(patience, dials); err != nil {
@@ -93,6 +97,12 @@ func (t *Transport) awaitLink(ctx context.Context, to *url.URL) (*link, error) {
 		return nil, err
 	}
 	return t.dial(ctx, to, sync.OnceFunc(func() { <-t.open }))
+}
+
+func (t *Transport) dialer() *net.Dialer {
+	d := client.Dialer()
+	d.Timeout += t.Grace()
+	return d
 }
 
 // acquire fails as a dial does, which tells the client that nothing has been sent.
@@ -134,7 +144,7 @@ func (t *Transport) makeRoom() {
 // dial calls release if it fails, and otherwise leaves that to the link.
 func (t *Transport) dial(ctx context.Context, to *url.URL, release func()) (*link, error) {
 	address := net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme))
-	socket, err := congestion.Dial(client.Dialer())(ctx, "tcp", address)
+	socket, err := congestion.Dial(t.dialer())(ctx, "tcp", address)
 	if err != nil {
 		release()
 		return nil, err

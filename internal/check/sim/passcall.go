@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
@@ -148,6 +149,7 @@ func (c nearEnd) Borrow(bytes int64, needed bool) bool {
 
 func (c nearEnd) Repay(bytes int64)      { c.lent -= bytes }
 func (c nearEnd) Hedge(int64, bool) bool { return !c.Chance(c.pStingy) }
+func (c nearEnd) Grace() time.Duration   { return 0 }
 
 // attempt puts the body together, as package gateway does.
 func (d *passedDownload) attempt(n *node, takesPasses bool) (err error) {

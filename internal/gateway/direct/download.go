@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/server/blob/reader"
@@ -27,6 +28,8 @@ type Call interface {
 	Repay(bytes int64)
 	// Hedge reports whether the gateway's budget has paid for a second request for some bytes.
 	Hedge(bytes int64, doubted bool) bool
+	// Grace is how much longer than usual a holder must be given, since the gateway itself is slow.
+	Grace() time.Duration
 }
 
 // Download reads the blobs of one call. One task uses it, and any may Interrupt it.

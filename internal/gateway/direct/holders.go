@@ -129,6 +129,7 @@ func (h *Holders) answered(k *holder, began time.Duration, reply *wire.Reply) {
 	}
 }
 
+func (s *source) Grace() time.Duration { return s.call.Grace() }
 func (s *source) Hedge() time.Duration { return s.hedge.After() }
 
 // MayHedge doubts a holder that has answered nothing for a whole hedge, while a later call to another has been answered.
@@ -138,7 +139,7 @@ func (s *source) MayHedge(late config.ServerID, sent time.Duration, bytes int) b
 	s.mu.Lock()
 	doubted := s.at(s.endpointOf(late)).SilentFor(now) >= s.Hedge() && s.overtaken > sent
 	s.mu.Unlock()
-	return s.call.Hedge(int64(bytes), doubted)
+	return now-sent >= s.call.Grace() && s.call.Hedge(int64(bytes), doubted)
 }
 
 func (*source) PrefersWhole([]config.ServerID) bool { return true }

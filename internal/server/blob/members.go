@@ -42,6 +42,7 @@ func (m *members) Fetch(member config.ServerID, get *wire.GetCopy, done func(pee
 }
 
 func (m *members) Hedge() time.Duration                            { return m.Peers.FetchHedge() }
+func (m *members) Grace() time.Duration                            { return 0 }
 func (*members) MayHedge(config.ServerID, time.Duration, int) bool { return true }
 func (m *members) Keep(data buffer.List)                           { m.cache.put(m.extent, data) }
 

@@ -24,6 +24,7 @@ type gatewayRig struct {
 	pass    *wire.Pass
 	// broke leaves the gateway no budget, but for a holder that it doubts.
 	broke bool
+	grace time.Duration
 }
 
 func newGatewayRig(t *testing.T) *gatewayRig {
@@ -48,6 +49,7 @@ func (gatewayCall) Receipt(bool)                       {}
 func (gatewayCall) Borrow(int64, bool) bool            { return true }
 func (gatewayCall) Repay(int64)                        {}
 func (g gatewayCall) Hedge(_ int64, doubted bool) bool { return !g.broke || doubted }
+func (g gatewayCall) Grace() time.Duration             { return g.grace }
 
 func (g gatewayCall) Ask(endpoint string, call *wire.HolderCall, _ bool, done func(*wire.Reply, error)) {
 	if call.Get == nil {
@@ -56,7 +58,7 @@ func (g gatewayCall) Ask(endpoint string, call *wire.HolderCall, _ bool, done fu
 		return
 	}
 	id, _ := strconv.Atoi(endpoint)
-	g.Send("", &wire.Request{To: config.ServerID(id), GetCopy: call.Get}, peers.FetchTimeout, done)
+	g.Send("", &wire.Request{To: config.ServerID(id), GetCopy: call.Get}, peers.FetchTimeout+g.grace, done)
 }
 
 // offers reports whether the server gives a pass for a GET.
@@ -125,6 +127,13 @@ func TestAGatewayWithNoBudgetWaitsForAHolderThatIsOnlyLate(t *testing.T) {
 	g := newGatewayRig(t)
 	g.broke, g.holder(0).delay = true, 5*hedge
 	g.mustRead(5*hedge, 5*hedge)
+}
+
+func TestAGatewayThatIsSlowItselfAsksNoOtherHolderAndRepeatsNothing(t *testing.T) {
+	const slow = peers.FetchTimeout + time.Second
+	g := newGatewayRig(t)
+	g.grace, g.holder(0).delay = 2*slow, slow
+	g.mustRead(slow, slow)
 }
 
 func TestAWrongShardThatAGatewayMeetsIsReplaced(t *testing.T) {

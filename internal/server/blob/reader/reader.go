@@ -40,8 +40,9 @@ type Read struct {
 type Source interface {
 	// Rank sorts members by how soon they are likely to answer. The preferred come before others that are about as quick.
 	Rank(members, preferred []config.ServerID)
-	// Fetch calls done once, within about peers.FetchTimeout.
+	// Fetch calls done once, within about peers.FetchTimeout and the Grace.
 	Fetch(member config.ServerID, get *wire.GetCopy, done func(Answer))
+	Grace() time.Duration
 	// Hedge is how long a member gets before another is asked too, if MayHedge then allows that.
 	Hedge() time.Duration
 	MayHedge(late config.ServerID, sent time.Duration, bytes int) bool
@@ -262,7 +263,8 @@ func (r *Reading) Wait() (buffer.List, error) {
 	}
 	for len(r.calls) > 0 {
 		// Calls are in the order in which they were sent. One to this server has no timeout of its own.
-		until := r.calls[len(r.calls)-1].sent + peers.FetchTimeout
+		last := r.calls[len(r.calls)-1].sent
+		until := last + r.timeout()
 		next := slices.IndexFunc(r.calls, func(c *call) bool { return !c.late })
 		if next >= 0 {
 			until = r.calls[next].start + r.source.Hedge()
@@ -275,6 +277,7 @@ func (r *Reading) Wait() (buffer.List, error) {
 			if data := r.take(c); data != nil {
 				return data, nil
 			}
+		case next < 0 && last+r.timeout() > until: // it has grown meanwhile
 		case next < 0:
 			return nil, fmt.Errorf("%w: %w", peers.ErrNoHolder, wire.ErrTimeout)
 		case !r.mayHedge(r.calls[next]):
@@ -291,8 +294,10 @@ func (r *Reading) Wait() (buffer.List, error) {
 	return nil, fmt.Errorf("%w: %w", peers.ErrNoHolder, r.problem)
 }
 
+func (r *Reading) timeout() time.Duration { return peers.FetchTimeout + r.source.Grace() }
+
 func (r *Reading) mayHedge(c *call) bool {
-	return r.Runtime.Elapsed()-c.sent >= peers.FetchTimeout || r.source.MayHedge(c.member, c.sent, c.to-c.from)
+	return r.Runtime.Elapsed()-c.sent >= r.timeout() || r.source.MayHedge(c.member, c.sent, c.to-c.from)
 }
 
 // Interrupt ends Wait. Any task may call it, at any time.
