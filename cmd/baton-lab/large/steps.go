@@ -11,7 +11,6 @@ import (
 	"baton.example/baton/internal/check/bench"
 	"baton.example/baton/internal/check/bench/storm"
 	"baton.example/baton/internal/check/history"
-	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
 )
 
@@ -154,20 +153,6 @@ func (r *run) move(ctx context.Context, withOutage bool) (string, error) {
 		outage = "; the victim: " + outage
 	}
 	return fmt.Sprintf("%d routes %s%s", moved.Routes, <-awaited, outage), err
-}
-
-func (r *run) redeploy(ctx context.Context) (string, error) {
-	began := time.Now()
-	limited, cancel := context.WithTimeout(ctx, r.limit)
-	defer cancel()
-	done, err := r.operator.Redeploy(limited, admin.Redeploy{Timeout: r.limit, Restart: func(t api.Turn) error {
-		return errors.Join(r.cluster.Terminate(t.Name), r.cluster.Restart(t.Name))
-	}})
-	if err != nil {
-		_, abortErr := r.operator.AbortRedeploy(ctx)
-		return fmt.Sprintf("NOT done after %.0f s (%v)", time.Since(began).Seconds(), err), abortErr
-	}
-	return fmt.Sprintf("%d servers in %.1f s, %s", len(done.Restarted), done.Seconds, r.await(ctx, began)), nil
 }
 
 // renew has every route renewed twice, with no load.
