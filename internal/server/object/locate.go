@@ -54,8 +54,9 @@ func (l Locator) partExtents(k record.Key, file *record.Manifest, offset, length
 
 	skipBehind()
 	first := u.PartName(parts[0])
-	if offset+length > parts[0].Blob.Size {
-		err = l.records.Each(coord.ByID(key(u.Name())), u.PartsPrefix(), first, PartsPage, take)
+	if n := partsUpTo(parts, offset+length); n > 1 {
+		// The page has room for some parts that were sent twice. If there are more, another follows.
+		err = l.records.Each(coord.ByID(key(u.Name())), u.PartsPrefix(), first, min(n+n/8+2, PartsPage), take)
 	} else {
 		var part record.Entry
 		if part, err = l.records.Get(coord.ByID(key(first)), false); err == nil && part.Record.Live {
@@ -66,4 +67,12 @@ func (l Locator) partExtents(k record.Key, file *record.Manifest, offset, length
 		err = ErrPartGone
 	}
 	return extents, err
+}
+
+// partsUpTo counts the parts that begin before an offset.
+func partsUpTo(parts []record.Part, end int64) (n int) {
+	for ; n < len(parts) && end > 0; n++ {
+		end -= parts[n].Blob.Size
+	}
+	return n
 }
