@@ -133,6 +133,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "No piece in {{ $labels.dir }} of {{ $labels.instance }} has been checked for two days."}
 
+      - alert: BatonExpiryBehind
+        # A whole day's files fall due at midnight, so hours are normal.
+        expr: baton_expiry_overdue_seconds > 24 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Lifecycle rules are over a day behind on {{ $labels.instance }}."}
+
       - alert: BatonPieceDiskFilling
         expr: max by (job, server) (baton_cluster_server_room_ratio) < 0.1
         for: 10m

@@ -47,11 +47,13 @@ tests:
           - {labels: '{alertname="BatonPiecesDamaged", dir="/rots"}', value: 1}
           - {labels: '{alertname="BatonScrubberStuck", dir="/stops"}', value: 1}
 
-  - name: coding falls behind, and a blob has no server to spare
+  - name: coding and expiry fall behind, and a blob has no server to spare
     interval: 1m
     input_series:
       - {series: 'baton_cluster_coding_overdue_seconds{job="a"}', values: 30000x70}
       - {series: 'baton_cluster_coding_overdue_seconds{job="b"}', values: 600x70}
+      - {series: 'baton_expiry_overdue_seconds{job="a"}', values: 90000x70}
+      - {series: 'baton_expiry_overdue_seconds{job="b"}', values: 30000x70}
       - {series: 'baton_cluster_failures_tolerated{job="a"}', values: 0x70}
       - {series: 'baton_cluster_failures_tolerated{job="b"}', values: 1x70}
     promql_expr_test:
@@ -59,6 +61,7 @@ tests:
         eval_time: 65m
         exp_samples:
           - {labels: '{alertname="BatonCodingBehind", job="a"}', value: 1}
+          - {labels: '{alertname="BatonExpiryBehind", job="a"}', value: 1}
           - {labels: '{alertname="BatonNoFailureTolerated", job="a"}', value: 1}
 
   - name: machines have rebooted beside a dead server

@@ -2,12 +2,13 @@ package monitor
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
 
 // Expired is a server's lifecycle.Totals.
-type Expired struct{ Files, Versions, VersionBytes, Uploads atomic.Int64 }
+type Expired struct{ Files, Versions, VersionBytes, Uploads, Overdue atomic.Int64 }
 
 // WatchExpiry adds what lifecycle rules have done on this server.
 func (m *Monitor) WatchExpiry(e *Expired) {
@@ -19,4 +20,7 @@ func (m *Monitor) WatchExpiry(e *Expired) {
 	count("baton_expired_versions_total", "The versions and delete markers that they have removed.", &e.Versions)
 	count("baton_expired_version_bytes_total", "The size of those versions.", &e.VersionBytes)
 	count("baton_expired_uploads_total", "The uploads that lifecycle rules have aborted.", &e.Uploads)
+	m.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "baton_expiry_overdue_seconds", Help: "For how long the oldest file or version has been due, among those that the rules are working on or could not remove.",
+	}, func() float64 { return time.Duration(e.Overdue.Load()).Seconds() }))
 }

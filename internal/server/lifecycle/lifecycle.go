@@ -2,9 +2,9 @@
 // (rule V7), and applies the buckets' lifecycle rules (rule V12).
 //
 // One of the owners is in charge of each key. It reads its own records once, when it gets the bucket or the
-// rules
-// change, and keeps in memory when each run of keys next has something expire. Its change log tells it of later writes.
-// Its own records only raise a suspicion: verdict.go judges the key again on a confirmed read.
+// rules change, and keeps in memory when each run of keys next has something expire.
+// Its change log tells it of later writes. Its own records only raise a suspicion: verdict.go judges the key again on
+// a confirmed read.
 //
 // Ages come from the config's Calendar, so this package reads no wall clock. It acts once for each step of it.
 package lifecycle
@@ -32,8 +32,6 @@ import (
 
 const (
 	tick = time.Second
-	// writers is how many keys are changed at once.
-	writers = 8
 	// mostFollowed is how many changed keys are judged one by one in a tick. Any others have their whole runs read.
 	mostFollowed = 16384
 )
@@ -56,11 +54,15 @@ type Options struct {
 
 // Totals counts what this server has done under the rules: the current files that it has deleted, the versions that it
 // has removed, and the uploads that it has aborted.
-type Totals struct{ Files, Versions, VersionBytes, Uploads atomic.Int64 }
+type Totals struct {
+	Files, Versions, VersionBytes, Uploads atomic.Int64
+	// Overdue is the longest that anything had been due, of all that this pass has met and the last has left.
+	Overdue atomic.Int64
+}
 
 // Start begins the work in the background.
 func Start(o Options) {
-	e := &expirer{Options: o}
+	e := &expirer{Options: o, writers: o.newWriters()}
 	passes := []func() error{(&finisher{Options: o}).pass, (&uncoverer{Options: o}).pass, e.pass, o.announceLoneTags}
 	for _, pass := range passes {
 		o.Tasks.Go(func() {
@@ -73,25 +75,6 @@ func Start(o Options) {
 	}
 }
 
-// writeEach returns early if the server stops. A write may wait long for a quorum, and may be broken off anywhere.
-func writeEach[T any](o Options, items []T, write func(T)) {
-	if len(items) == 0 {
-		return
-	}
-	var done env.Latch
-	o.Runtime.Go(func() {
-		defer done.Open()
-		env.Each(o.Runtime, items, writers, func(item T) {
-			if !o.Tasks.Stopped() {
-				write(item)
-			}
-		})
-	})
-	for ended := false; !ended && !o.Tasks.Stopped(); {
-		ended = done.Wait(o.Runtime, tick)
-	}
-}
-
 // expirer applies the rules.
 type expirer struct {
 	Options
@@ -99,7 +82,10 @@ type expirer struct {
 	// followed is how much of the change log the schedules know.
 	followed record.Seq
 	// acted is the calendar under which it last did.
-	acted *config.Calendar
+	acted   *config.Calendar
+	writers *writers
+	// kept is Totals.Overdue for the writes of this pass that have failed.
+	kept atomic.Int64
 }
 
 func policyOf(cfg *config.Config, id record.BucketID) *policy {
@@ -133,6 +119,7 @@ func (e *expirer) pass() (err error) {
 	e.acted = cfg.Calendar
 	e.review(cfg)
 	if len(e.schedules) == 0 {
+		e.Expired.Overdue.Store(0)
 		return nil
 	}
 	if _, err := e.Files.Latest(); err != nil { // a rule may have been taken back
@@ -141,6 +128,8 @@ func (e *expirer) pass() (err error) {
 	for _, id := range slices.Sorted(maps.Keys(e.schedules)) {
 		err = errors.Join(err, e.expireDue(id, e.schedules[id]), e.abortUploads(id))
 	}
+	e.writers.waitForAllBut(0)
+	e.Expired.Overdue.Store(e.kept.Swap(0))
 	return err
 }
 
@@ -251,36 +240,38 @@ func (e *expirer) localHeads(from record.Key, end string) (heads []record.Entry,
 	return heads, next, err
 }
 
-// suspect is a key of which this server's own records say that something has expired.
-type suspect struct {
-	key record.Key
-	gap record.Gap
-}
-
 // expireAll returns how long it will be until anything more of some keys expires.
 func (e *expirer) expireAll(s *schedule, heads []record.Entry) time.Duration {
 	cfg, wait := e.Feed.Current(), env.Forever
-	var suspects []suspect
 	for _, head := range pace.Paced(e.Owner.Store.Pacer, pace.Chore, heads) {
 		if !head.Record.HasVersion() || s.under.InCharge(head.Key) != e.Owner.Self {
 			continue
 		}
 		v := policyOf(cfg, head.Key.Bucket).judge(head.Key.Name)
 		if gap, err := v.seeLocal(&head.Record, e.Owner.LocalRows(&head)); err != nil || v.end() {
-			suspects, v.wait = append(suspects, suspect{head.Key, gap}), 0
+			e.startExpiry(head.Key, gap, v.overdue)
+			v.wait = 0
 		}
 		wait = min(wait, v.wait)
 	}
-	began := e.Runtime.Elapsed()
-	writeEach(e.Options, suspects, func(s suspect) {
-		if err := e.expire(s.key, s.gap); err != nil {
-			e.Log.Debug("expired versions kept for now", "bucket", s.key.Bucket, "error", err)
+	return wait
+}
+
+// startExpiry acts on a key of which this server's own records say that something has expired.
+func (e *expirer) startExpiry(k record.Key, gap record.Gap, overdue time.Duration) {
+	raise(&e.Expired.Overdue, overdue)
+	e.writers.start(func() {
+		if err := e.expire(k, gap); err != nil {
+			raise(&e.kept, overdue)
+			e.Log.Debug("expired versions kept for now", "bucket", k.Bucket, "error", err)
 		}
 	})
-	if len(suspects) > 0 {
-		e.Tasks.Sleep(e.Owner.Store.Pacer.Rest(e.Runtime.Elapsed() - began))
+}
+
+func raise(longest *atomic.Int64, to time.Duration) {
+	for old := longest.Load(); old < int64(to) && !longest.CompareAndSwap(old, int64(to)); {
+		old = longest.Load()
 	}
-	return wait
 }
 
 // expire judges a key on a confirmed read, and acts on that.
@@ -352,10 +343,12 @@ func (e *expirer) abortUploads(bucket record.BucketID) error {
 		}
 		return len(old) < mostAborted
 	})
-	writeEach(e.Options, old, func(u record.Upload) {
-		if e.Abort(callerUnder(cfg, bucket), cfg.Bucket(bucket).Name, u) == nil { // or the next pass tries again
-			e.Expired.Uploads.Add(1)
-		}
-	})
+	for _, u := range old {
+		e.writers.start(func() {
+			if e.Abort(callerUnder(cfg, bucket), cfg.Bucket(bucket).Name, u) == nil { // or the next pass tries again
+				e.Expired.Uploads.Add(1)
+			}
+		})
+	}
 	return err
 }

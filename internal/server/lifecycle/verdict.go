@@ -88,6 +88,8 @@ type verdict struct {
 	because map[*record.Record]*config.LifecycleRule
 	// wait is how long it will be until anything else expires.
 	wait time.Duration
+	// overdue is for how long the first of those that have expired has been due.
+	overdue time.Duration
 }
 
 func (p *policy) judge(file string) *verdict {
@@ -159,5 +161,6 @@ func (v *verdict) isDue(until time.Duration) bool {
 	if until > 0 {
 		v.wait = min(v.wait, until)
 	}
+	v.overdue = max(v.overdue, -until)
 	return until <= 0
 }
