@@ -1,14 +1,12 @@
 package s3
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
@@ -88,12 +86,12 @@ func TestPassesWaitForMemory(t *testing.T) {
 	expect(http.StatusServiceUnavailable, 0)
 }
 
-// shortPages ends each page that has a bound on its rounds before the first file, unless it begins there.
+// shortPages ends each page that has a bound on its time before the first file, unless it begins there.
 type shortPages struct{ Backend }
 
 func (b shortPages) List(c access.Caller, bucket string, s coord.Selection) (coord.Page, error) {
 	page, err := b.Backend.List(c, bucket, s)
-	if s.Rounds > 0 && len(page.Files) > 0 && s.From < page.Files[0].Name {
+	if s.Within > 0 && len(page.Files) > 0 && s.From < page.Files[0].Name {
 		return coord.Page{Next: page.Files[0].Name}, err
 	}
 	return page, err
@@ -115,16 +113,27 @@ func TestAPageThatEndsEarlyIsTruncated(t *testing.T) {
 	}
 	expect("?list-type=2", "<IsTruncated>true<", "<KeyCount>0<", "<NextContinuationToken>"+pageToken("k")+"<")
 	expect("?list-type=2&continuation-token="+pageToken("k"), "<IsTruncated>false<", "<Key>k<")
+	expect("", "<IsTruncated>false<", "<Key>k<") // the first version has no token, so it must go on
+}
+
+// firstOnly ends each page that has a bound on its time after its first file.
+type firstOnly struct{ Backend }
+
+func (b firstOnly) List(c access.Caller, bucket string, s coord.Selection) (coord.Page, error) {
+	if s.Within > 0 {
+		s.Limit = 1
+	}
+	return b.Backend.List(c, bucket, s)
 }
 
 func TestAPageOfTheFirstListObjectsEndsEarlyToo(t *testing.T) {
 	f := start(t)
-	f.put("k", "text")
+	f.put("a", "text")
+	f.put("b", "text")
 	h := f.server.Config.Handler.(*handler)
-	h.Backend = shortPages{h.Backend}
-	var broken error
-	if strings.Contains(f.do(http.MethodGet, "/files", "").body, "<Key>k<") {
-		broken = errors.New("the page has no bound on its rounds")
+	h.Backend = firstOnly{h.Backend}
+	body := f.do(http.MethodGet, "/files", "").body
+	if !strings.Contains(body, "<NextMarker>a<") || !strings.Contains(body, "<IsTruncated>true<") {
+		t.Errorf("the page is %s", body)
 	}
-	known.Bug(t, broken)
 }

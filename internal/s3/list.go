@@ -22,9 +22,9 @@ import (
 // pageTokenFormat starts every continuation token. The rest is the name from which the listing goes on.
 const pageTokenFormat = "1."
 
-// pageRounds bounds the work of a page that has a token. Each round passes thousands of deleted files.
-// A marker cannot say where an empty page has ended, so the first version of ListObjects has no such bound.
-const pageRounds = 128
+// pageTime is when a page ends though it is not full, so that its client gets on through millions of deleted files.
+// Some tools, such as pyarrow and s3fs, take an empty page for an empty folder. They have timed out by then.
+const pageTime = 20 * time.Second
 
 func pageToken(from string) string {
 	return pageTokenFormat + base64.RawURLEncoding.EncodeToString([]byte(from))
@@ -151,15 +151,7 @@ func (q *request) listObjects(after, from string, form fileForm) (*objectList, *
 	if w.limit == 0 {
 		err = q.Backend.HeadBucket(q.caller, q.Bucket)
 	} else {
-		s := w.selection()
-		s.Abandoned = func() bool { return q.R.Context().Err() != nil }
-		if q.Query.Has("list-type") {
-			s.Rounds = pageRounds
-		}
-		var page coord.Page
-		page, err = q.Backend.List(q.caller, q.Bucket, s)
-		w.collect(page.Files)
-		w.endEarly(&page)
+		err = q.fillPage(w)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -173,6 +165,23 @@ func (q *request) listObjects(after, from string, form fileForm) (*objectList, *
 		l.CommonPrefixes = append(l.CommonPrefixes, listedPrefix{l.encode(p)})
 	}
 	return l, w, nil
+}
+
+// fillPage ends an empty page early only if it has a token. Clients of the first ListObjects go on from its last key.
+func (q *request) fillPage(w *walk) error {
+	for {
+		s := w.selection()
+		s.Within, s.Abandoned = pageTime, func() bool { return q.R.Context().Err() != nil }
+		page, err := q.Backend.List(q.caller, q.Bucket, s)
+		if err != nil {
+			return err
+		}
+		w.collect(page.Files)
+		w.endEarly(&page)
+		if page.Last || w.count() > 0 || q.Query.Has("list-type") {
+			return nil
+		}
+	}
 }
 
 func (q *request) listObjectsV1() error {
@@ -275,7 +284,7 @@ func (w *walk) collect(files []coord.Listed) {
 	}
 }
 
-// endEarly follows collect. After a page that has used up its rounds, the next goes on from where that has stopped.
+// endEarly follows collect. After a page that has run out of time, the next goes on from where that has stopped.
 func (w *walk) endEarly(page *coord.Page) {
 	if !w.truncated && !page.Last {
 		w.truncated, w.from = true, page.Next

@@ -13,7 +13,7 @@ import (
 	"baton.example/baton/internal/server/coord"
 )
 
-func TestAPageEndsAfterItsRounds(t *testing.T) {
+func TestAPageEndsWhenItsTimeIsUp(t *testing.T) {
 	const deleted = 30_000
 	f := newBigFolder(t, 4)
 	f.store(0, 1, true)
@@ -21,7 +21,7 @@ func TestAPageEndsAfterItsRounds(t *testing.T) {
 	f.store(deleted, deleted+1, true)
 	f.kill(f.node(f.config.Route(1).Last().Owners[0]))
 	var names []string
-	for s, last := (coord.Selection{Limit: 10, Rounds: 2}), false; !last; {
+	for s, last := (coord.Selection{Limit: 10, Within: time.Nanosecond}), false; !last; {
 		f.requests = 0
 		f.do(t, f.outsider(), func(c *session) error {
 			page, err := c.List("b", s)
@@ -32,7 +32,7 @@ func TestAPageEndsAfterItsRounds(t *testing.T) {
 			return err
 		})
 		if f.requests > 12 {
-			t.Fatalf("a page of two rounds took %d requests", f.requests)
+			t.Fatalf("a page with no time took %d requests", f.requests)
 		}
 	}
 	if !slices.Equal(names, []string{folderName(0), folderName(deleted)}) {
@@ -51,7 +51,7 @@ func TestAnOwnerThatHasMissedDeletesEndsNoPageEarly(t *testing.T) {
 	f.store(0, deleted, false)
 	f.nodes = all
 	f.kill(all[2])
-	f.page(all[0], coord.Selection{Limit: 1, Rounds: 2}, deleted)
+	f.page(all[0], coord.Selection{Limit: 1, Within: time.Second}, deleted)
 }
 
 func TestAPassThatHasNoMemoryLeavesItsOtherChangesToTheNext(t *testing.T) {

@@ -66,6 +66,8 @@ type bigFolder struct {
 	t *testing.T
 	// The requests and the entries that have crossed the network, and the most routes in one request.
 	requests, entries, routes int
+	// markers has store leave delete markers in place of tombstones.
+	markers bool
 }
 
 func folderName(i int) string { return fmt.Sprintf("dir/%06d", i) }
@@ -90,8 +92,12 @@ func (f *bigFolder) store(from, to int, live bool) {
 		if live {
 			v.Counter = 1
 		}
+		r := record.Record{Ballot: v, Origin: v, Stamp: w.Num, Live: live}
+		if f.markers && !live {
+			r.History = &record.History{ID: v}
+		}
 		for _, id := range w.Owners {
-			batches[id] = append(batches[id], record.Entry{Key: k, Record: record.Record{Ballot: v, Origin: v, Stamp: w.Num, Live: live}})
+			batches[id] = append(batches[id], record.Entry{Key: k, Record: r})
 		}
 	}
 	for _, n := range f.nodes {
@@ -156,6 +162,35 @@ func TestListingAndDeletingIsLinear(t *testing.T) {
 		}
 		f.store(first, first+limit, false)
 	}
+}
+
+func TestDeleteMarkersCrossTheNetworkOnlyIfTheyAreListed(t *testing.T) {
+	const markers = 30_000
+	f := newBigFolder(t, 4)
+	f.markers = true
+	f.store(0, markers, false)
+	f.store(markers, markers+1, true)
+	for _, most := range []int{15, 3} { // the first listing reads them, and the second has their range
+		f.page(f.outsider(), coord.Selection{Limit: 1}, markers)
+		if f.requests > most || f.entries > 1000 {
+			t.Errorf("a page took %d requests and %d entries", f.requests, f.entries)
+		}
+	}
+	f.page(f.outsider(), coord.Selection{Limit: 1000, Markers: true}, 0)
+}
+
+// One owner has missed some deletes, and the others hide their markers.
+func TestAHiddenMarkerHidesAnotherOwnersFile(t *testing.T) {
+	const deleted = 200
+	f := newBigFolder(t, 3)
+	f.markers = true
+	f.store(0, deleted+1, true)
+	f.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || scans()(p) }
+	all := f.nodes
+	f.nodes = all[1:]
+	f.store(0, deleted, false)
+	f.nodes = all
+	f.page(all[1], coord.Selection{Limit: 1}, deleted)
 }
 
 func TestAListingPassesDeletedFilesWithAnOwnerPaused(t *testing.T) {

@@ -80,7 +80,9 @@ func scriptedMutants() []scriptedMutant {
 			one("server/coord/survey.go", "return r.hid() && !r.heardAll()", "return false")},
 		{"list-trusts-the-new-owners", "check/sim", "TestAListingTrustsNoFileThatOldOwnersHaveDeleted", "history: ",
 			one("server/coord/candidates.go", " && config.Covered(r.windows, t.holders)", "")},
-		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "s.gaps.add(g, changed[i])", "s.gaps.add(g, changed[i][:0])")},
+		{"gaps-between-files-hide-markers", "check/sim", "TestDeleteMarkersCrossTheNetworkOnlyIfTheyAreListed", "of the page is",
+			one("store/records/skim.go", "if k.FilesOnly {", "if true {")},
+		{"gap-ignores-a-racing-write", "store/records", "TestASkimShowsEveryFileThatCameBeforeIt", "it showed", one("store/records/gaps.go", "known.add(g, changed[i])", "known.add(g, changed[i][:0])")},
 
 		{"complete-without-bodies", "check/sim", "TestAMoveToTwoFullServersSettlesAndServes", "the floor rose although",
 			one("server/handover/finish.go", "if !h.hasBytes(a) {", "if false {")},

@@ -114,6 +114,9 @@ func (r *Record) MayCountTwice() bool {
 // IsKept reports whether the record must never be forgotten. Any other is a tombstone, or absent.
 func (r *Record) IsKept() bool { return r.HasVersion() || r.IsUnfinished() }
 
+// Matters reports whether a listing must hear of the record. One of files only can do without delete markers.
+func (r *Record) Matters(filesOnly bool) bool { return r.Live || !filesOnly && r.IsKept() }
+
 // Head returns a head's History. A record from before versioning has the one that it stands for.
 func (r *Record) Head() History {
 	if r.History != nil {

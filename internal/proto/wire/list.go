@@ -30,6 +30,9 @@ func (l *List) Shows(name string, r *record.Record) bool {
 	return r.Live || r.IsMarker() && (l.Markers || record.Internal(name))
 }
 
+// FilesOnly reports whether the listing shows no delete marker, so that owners may hide those as they do tombstones.
+func (l *List) FilesOnly() bool { return !l.Markers && !record.Internal(l.Prefix) }
+
 // Passes returns the folder whose further entries an answer leaves out after this one, or "". One live file shows a folder.
 func (l *List) Passes(e *record.Entry) string {
 	if !l.Shows(e.Key.Name, &e.Record) {
@@ -42,5 +45,5 @@ func (l *List) Passes(e *record.Entry) string {
 type ListReply struct {
 	Routes []ScanVerdict // in the order of the request. Entries count only for routes whose Status is OK.
 	Next   string        `msg:",omitempty"` // with More: the first name that the answer does not cover
-	Hid    bool          `msg:",omitempty"` // tombstones may have been left out
+	Hid    bool          `msg:",omitempty"` // tombstones or markers may have been left out
 }

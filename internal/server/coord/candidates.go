@@ -19,8 +19,6 @@ type candidate struct {
 	exposed bool
 	// lastHeard means that some server has left out the rest of its folder.
 	lastHeard bool
-	// offered means that some server takes it for a file of the listing.
-	offered bool
 }
 
 // shown is an entry in one server's answer.
@@ -59,8 +57,7 @@ func (s *survey) weigh(entries []shown, t *findings) (c candidate) {
 	c.Name = entries[0].Key.Name
 	r, anyLive := s.routeOf(c.Name), false
 	for _, e := range entries {
-		anyLive = anyLive || e.Record.IsKept()
-		c.offered = c.offered || s.list.Shows(c.Name, &e.Record)
+		anyLive = anyLive || e.Record.Matters(s.list.FilesOnly())
 		c.lastHeard = c.lastHeard || s.list.Passes(e.Entry) != ""
 		if i := slices.IndexFunc(r.voters, func(v config.Voter) bool { return v.Server == e.server }); i >= 0 {
 			t.add(r.voters[i], e.Entry)

@@ -2,6 +2,7 @@ package coord
 
 import (
 	"sort"
+	"time"
 
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
@@ -17,13 +18,13 @@ type Selection struct {
 	Abandoned func() bool
 	// Markers also selects the keys whose current version is a delete marker.
 	Markers bool
-	// Rounds, unless it is zero, ends the page after so many surveys have moved it on, even if it is short or empty.
-	Rounds int
+	// Within, unless it is zero, ends the page with the first survey after that time, even if it is short or empty.
+	Within time.Duration
 
 	blobs bool
 }
 
-// List returns a page of Limit files, or fewer if it is the last or has used up its Rounds.
+// List returns a page of Limit files, or fewer if it is the last or has run out of time.
 // Each is as a read would have returned it.
 func (c *Coordinator) List(bucket string, s Selection) (Page, error) {
 	return c.newOp(Named(bucket, "")).list(s)
@@ -56,8 +57,6 @@ type lister struct {
 	askAll bool
 	// misses counts the surveys in a row that needed an owner who did not answer. After each, as many ask for every tombstone.
 	misses, plainLeft int
-	// rounds counts the surveys that have moved the page on.
-	rounds int
 }
 
 func (o *op) list(s Selection) (page Page, err error) {
@@ -70,7 +69,9 @@ func (o *op) list(s Selection) (page Page, err error) {
 
 func (o *op) fillPage(s Selection) (Page, error) {
 	l := lister{op: o, Selection: s, routes: map[config.RouteID]*op{}}
-	for !l.page.Last && len(l.page.Files) < l.Limit && (l.Rounds == 0 || l.rounds < l.Rounds) {
+	began := o.Runtime.Elapsed()
+	isLate := func() bool { return l.Within > 0 && l.From > s.From && o.Runtime.Elapsed()-began >= l.Within }
+	for !l.page.Last && len(l.page.Files) < l.Limit && !isLate() {
 		var s *survey
 		err := o.run(func() (err error) {
 			s, err = l.survey()
@@ -109,7 +110,6 @@ func (l *lister) accept(s *survey) bool {
 // since that server might hold a higher ballot of it, or a tombstone.
 func (l *lister) collect(s *survey) error {
 	next, last := s.reach()
-	lags := false
 	exposed, err := l.readExposed(s)
 	if err != nil {
 		return err
@@ -131,9 +131,7 @@ func (l *lister) collect(s *survey) error {
 		if err := l.confirm(&c, l.peek); err != nil {
 			return err
 		}
-		shows := s.list.Shows(c.Name, &c.Record)
-		lags = lags || c.offered && !shows
-		if shows {
+		if s.list.Shows(c.Name, &c.Record) {
 			if err := l.add(c.Listed); err != nil {
 				return err
 			}
@@ -146,9 +144,6 @@ func (l *lister) collect(s *survey) error {
 		}
 	}
 	l.From, l.page.Last = max(l.From, next), last
-	if !lags { // an owner that has missed deletes fills its answer with them, and so ends a round that has passed few
-		l.rounds++
-	}
 	return nil
 }
 

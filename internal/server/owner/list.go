@@ -82,7 +82,7 @@ type listing struct {
 
 // read returns how many rows that took.
 func (l *listing) read(s *records.Store) (rows int, _ error) {
-	skim := records.Skim{Bucket: l.spans[0].Bucket, End: pastPrefix(l.Prefix), Rows: maxRead, Hide: !l.Tombstones}
+	skim := records.Skim{Bucket: l.spans[0].Bucket, End: pastPrefix(l.Prefix), Rows: maxRead, Hide: !l.Tombstones, FilesOnly: l.FilesOnly()}
 	for {
 		l.seek = false
 		next, err := s.Skim(&skim, l.from, l.take)

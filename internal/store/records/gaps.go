@@ -20,6 +20,14 @@ type gap struct {
 	tombstones bool // it may hold some
 }
 
+// knownGaps keeps apart the gaps between files, which may hold delete markers, and those between versions.
+type knownGaps struct{ ofFiles, ofVersions gaps }
+
+func (g *knownGaps) cut(k record.Key) {
+	g.ofFiles.cut(k)
+	g.ofVersions.cut(k)
+}
+
 // gaps holds disjoint gaps in memory. A change to an entry takes its name out of them before it can be read.
 type gaps struct {
 	mu   sync.Mutex
@@ -94,7 +102,7 @@ func (g *gaps) cutLocked(k record.Key) {
 }
 
 // rememberGaps keeps gaps that were read when the log's head was at least since.
-func (s *Store) rememberGaps(found []gap, since record.Seq) {
+func (s *Store) rememberGaps(known *gaps, found []gap, since record.Seq) {
 	if len(found) == 0 {
 		return
 	}
@@ -114,6 +122,6 @@ func (s *Store) rememberGaps(found []gap, since record.Seq) {
 		return true
 	})
 	for i, g := range found {
-		s.gaps.add(g, changed[i])
+		known.add(g, changed[i])
 	}
 }

@@ -17,20 +17,28 @@ type Skim struct {
 	Rows int
 	// Hide lets it leave out long runs of tombstones. It crosses such a run in one step, once any Skim has read it.
 	Hide bool
+	// FilesOnly has delete markers count as tombstones.
+	FilesOnly bool
 	// Hid is set once it may have left out a tombstone.
 	Hid bool
 }
 
-// dead reports whether the row has no version, and no round may be about to give it one.
-func (r *entryRow) dead() bool { return !r.Record.IsKept() && !r.Promise.Above(r.Record.Ballot) }
+// dead reports whether the row has nothing to show, and no round may be about to change that.
+func (k *Skim) dead(r *entryRow) bool {
+	return !r.Record.Matters(k.FilesOnly) && !r.Promise.Above(r.Record.Ballot)
+}
 
 // Skim yields entries from a name on. It returns the first name that it has not covered: that of the entry
 // at which yield returned false or k.Rows ran out, or else k.End.
 func (s *Store) Skim(k *Skim, from string, yield func(*record.Entry) bool) (next string, err error) {
 	w := skimmer{Skim: k, store: s, yield: yield, next: from, run: run{gap: gap{bucket: k.Bucket, from: from}}}
 	since := record.Seq(s.head.Load())
+	gaps := &s.gaps.ofVersions
+	if k.FilesOnly {
+		gaps = &s.gaps.ofFiles
+	}
 	for w.next < k.End && !w.stopped && err == nil {
-		known, ok := s.gaps.next(record.Key{Bucket: k.Bucket, Name: w.next})
+		known, ok := gaps.next(record.Key{Bucket: k.Bucket, Name: w.next})
 		switch {
 		case !ok || !k.Hide:
 			err = w.read(k.End)
@@ -44,7 +52,7 @@ func (s *Store) Skim(k *Skim, from string, yield func(*record.Entry) bool) (next
 		return "", err
 	}
 	w.endRun(w.next)
-	s.rememberGaps(w.found, since)
+	s.rememberGaps(gaps, w.found, since)
 	return min(w.next, k.End), nil
 }
 
@@ -96,7 +104,7 @@ func (w *skimmer) read(to string) error {
 		case v.hides(k, r.Seq):
 			w.run.rows++
 			return true
-		case r.dead():
+		case w.dead(r):
 			w.run.rows++
 			w.run.tombstones = true
 			if w.Hide && (w.run.rows >= longRun || w.run.known > 0) {

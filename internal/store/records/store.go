@@ -107,7 +107,7 @@ type Store struct {
 	demand  demand
 	sizes   bucketSizes
 	sliced  slicedBuckets
-	gaps    gaps
+	gaps    knownGaps
 	// clockBase turns the runtime's monotonic clock into the store's, which runs only while the store is open.
 	clockBase time.Duration
 
