@@ -153,3 +153,38 @@ func TestARouteThatSplitsManyWaysAtOnceKeepsEveryFile(t *testing.T) {
 		t.Errorf("the servers hold %d records of %d files", held, manyPages)
 	}
 }
+
+func TestTheLogWaitsForAnAbsentOwner(t *testing.T) {
+	const retention = 30 * time.Second
+	s := &script{t: t, sim: newSim(newWorld(t, 1), profile{servers: 3, zones: 7, controls: 1, syncTime: ms,
+		settings: config.Settings{LookBack: time.Second, RenewEvery: retention / 2, Grace: 2 * time.Second, ReplaceAfter: time.Hour, SplitOps: 5000},
+		tuning:   records.Tuning{SegmentSize: 64 << 10, Reserve: 256 << 10, Retention: retention, Checkpoint: time.Second}})}
+	s.startControlPlane()
+	s.startNodes()
+	away, other := s.nodes[2], s.nodes[0]
+	s.do(t, other, func(c *session) error { return c.CreateBucket("b") })
+	keepWriting := func(span time.Duration) {
+		for i := range span / (5 * time.Second) {
+			s.do(t, other, putOf("b", fmt.Sprint(int(i)), 10))
+			s.wait(5 * time.Second)
+		}
+	}
+	keepWriting(retention)
+	s.kill(away)
+	keepWriting(5 * retention)
+	s.net.Meddle = func(p *world.Packet) {
+		if p.Reply != nil && p.Request.Scan != nil && slices.ContainsFunc(p.Request.Scan.Routes, func(r wire.ScanRoute) bool {
+			return p.Request.From.Server == away.id && r.Cursor.Log.Seq < s.node(p.Request.To).store.Trimmed()
+		}) {
+			t.Error("a log has been trimmed past the owner's cursor")
+		}
+	}
+	s.boot(away)
+	s.awaitComplete()
+	s.net.Meddle = nil
+	missed := other.store.Head().Seq
+	keepWriting(3 * retention)
+	if other.store.Trimmed() < missed {
+		t.Error("the log still has what the owner had missed")
+	}
+}

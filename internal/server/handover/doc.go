@@ -15,6 +15,12 @@
 // that a later window overtakes is redirected, and the later pull covers both. An owner reads a planned owner's log only
 // to have a cursor in it.
 //
+// # Long absences
+//
+// A change log keeps an hour, and longer while an owner is away, but never more changes than its server has files. An owner
+// whose cursor it no longer reaches has its routes read whole, and is shown only the rows that have changed since.
+// So the work of catching up grows with the changes that were missed.
+//
 // # Short loans
 //
 // A lone stand-in, or the single borrower in a loan with under a minute left, does not pull: the other owners settle the

@@ -81,8 +81,22 @@ func (h *Handover) Start() {
 	h.Tasks.Go(func() {
 		for h.Tasks.Tick(saveCursorsEvery) {
 			h.Owner.SaveCursors()
+			h.extendLog()
 		}
 	})
+}
+
+// extendLog keeps the changes that an absent owner has missed, so that it need not have its routes read whole.
+// No floor rises without that owner, and its cursors are no older than the floor.
+func (h *Handover) extendLog() {
+	cfg, now := h.Feed.Current(), h.Peers.Now()
+	var overdue time.Duration
+	for _, id := range h.Owner.Held() {
+		if r := cfg.Route(id); r != nil {
+			overdue = max(overdue, time.Duration(now-r.Windows[0].Start)-cfg.Settings.RenewEvery)
+		}
+	}
+	h.Owner.Store.ExtendLog(overdue)
 }
 
 // plan keeps the assignments up to date. It looks only at routes that have changed or whose next window has opened.

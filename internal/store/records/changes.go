@@ -129,6 +129,18 @@ func (h *storedRuns) UnmarshalMsg(b []byte) ([]byte, error) {
 	return b, err
 }
 
+// ExtendLog has the change log keep its changes for that much longer, while the disk has room for them.
+// It still keeps no more changes than there are files, and the eraser still trims it.
+func (s *Store) ExtendLog(by time.Duration) { s.logExtension.Store(int64(by)) }
+
+func (s *Store) retention() time.Duration {
+	by := time.Duration(s.logExtension.Load())
+	if by == 0 || s.Room() < s.FileCount()*recordOverhead {
+		return s.tuning.Retention
+	}
+	return s.tuning.Retention + by
+}
+
 // trimChanges discards the ticks that are too old or too many changes back. The newest tick stays.
 // More changes than files are not worth their space, since scanning the files would then cost less.
 func (t *txn) trimChanges(retention time.Duration) {

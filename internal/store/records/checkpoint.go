@@ -57,8 +57,9 @@ func (s *Store) runCheckpoints() {
 // replay.
 func (s *Store) checkpoint() error {
 	var dead []segmentID
+	retention := s.retention()
 	err := s.update(func(t *txn) {
-		t.trimChanges(s.tuning.Retention)
+		t.trimChanges(retention)
 		s.segments.Scan(func(id segmentID, r segmentRow) bool {
 			if r.Live == 0 && s.state.ended(id) {
 				dead = append(dead, id)

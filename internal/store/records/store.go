@@ -56,7 +56,7 @@ type Tuning struct {
 	Reserve int64
 	// Checkpoint is the longest time between a change and the next flush of the index.
 	Checkpoint time.Duration
-	// Retention is the longest that the change log keeps a change.
+	// Retention is how long the change log keeps a change, unless ExtendLog adds to that.
 	Retention time.Duration
 	// Scrub is the shortest time between the starts of two passes of the scrubber in one run.
 	Scrub time.Duration
@@ -114,6 +114,7 @@ type Store struct {
 	background                                 *env.Group
 	wakeCheckpoint, wakeRangeDeletes, wakePack env.Signal
 	wakeEraser                                 env.Signal
+	logExtension                               atomic.Int64           // a time.Duration
 	eraseDeadline                              atomic.Int64           // a time.Duration
 	segmentTurn                                *env.Mailbox[struct{}] // holds a token while nobody compacts or blanks a segment
 
