@@ -48,6 +48,7 @@ type call struct {
 	downloads bool      // it is the GET of a file
 	budget    *Budget   // nil unless it is a proxy's download, or the rest of one
 	copied    int64     // the size of a copy's source
+	suggested string    // the extension.PushHeader with which first has answered the reservation
 	tail      *tail     // nil unless one follows the body
 	dated     time.Time // when a write with no reservation got its date
 
@@ -360,6 +361,9 @@ func (k *call) launch() bool {
 	k.pending++
 	if k.budget != nil && len(k.attempts) == 1 {
 		ctx = context.WithValue(ctx, budgetKey{}, k.budget)
+	}
+	if k.suggested != "" && len(k.attempts) == 1 && a.server == k.first {
+		ctx = context.WithValue(ctx, suggestedKey{}, k.suggested)
 	}
 	r := k.request.WithContext(ctx)
 	k.nameEarlier(r)

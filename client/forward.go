@@ -51,6 +51,15 @@ func (c *Client) Voucher() *extension.Voucher {
 	return extension.NewVoucher(c.options.AccessKey, c.options.SecretKey)
 }
 
+type suggestedKey struct{}
+
+// SuggestionFor returns the extension.PushHeader of an upload's reservation, if a request is the first attempt at that upload,
+// and goes to the server that gave it.
+func SuggestionFor(r *http.Request) string {
+	suggested, _ := r.Context().Value(suggestedKey{}).(string)
+	return suggested
+}
+
 // ErrKeyRefused means that the client's key may not read the routes of every bucket.
 var ErrKeyRefused = errors.New("the key is wrong, or may not read every bucket's routes")
 

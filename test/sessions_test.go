@@ -71,9 +71,9 @@ func (c *cluster) routedIn(session aws.Credentials, transport http.RoundTripper)
 }
 
 // putInSignedChunks uploads as the SDK for Java does without TLS.
-func (c *cluster) putInSignedChunks(session aws.Credentials, server, path string, body []byte) (int, string) {
+func (c *cluster) putInSignedChunks(session aws.Credentials, server, path string, body []byte, chunkBytes int) (int, string) {
 	const form, line = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD", "%x;chunk-signature=%064x\r\n%s\r\n"
-	ctx, now, chunks := c.t.Context(), time.Now(), append(slices.Collect(slices.Chunk(body, 64<<10)), nil)
+	ctx, now, chunks := c.t.Context(), time.Now(), append(slices.Collect(slices.Chunk(body, chunkBytes)), nil)
 	r, err := http.NewRequestWithContext(ctx, http.MethodPut, c.Process(server).Endpoint+"/"+path, nil)
 	must(c.t, err)
 	for _, chunk := range chunks {
@@ -118,7 +118,7 @@ func TestASessionWorksAtEveryDoorWithNoControlPlane(t *testing.T) {
 			}
 			return errors.New("the Go client has got no routes")
 		})
-		status, answer := c.putInSignedChunks(session, door, "ink/ann/chunks", large)
+		status, answer := c.putInSignedChunks(session, door, "ink/ann/chunks", large, 64<<10)
 		same(t, "the status of signed chunks, with "+answer, status, http.StatusOK)
 		must(t, root.expect("ink", "ann/chunks", large))
 		_, err := c.user(door).in(session).assumeRole("")

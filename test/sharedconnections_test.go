@@ -13,8 +13,10 @@ import (
 	"strings"
 	"testing"
 
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/wire"
 )
 
 // awaitSharing saves and opens files of the bucket ink through a gateway until it has at least so many shared connections, or none if that is 0.
@@ -83,7 +85,32 @@ func TestAGatewaySharesConnectionsFromFormat7UntilItsKeyIsRevoked(t *testing.T) 
 	c.switchTo(binary, "s3")
 	c.awaitFormat(format.Seven)
 	c.awaitSharing(gateway, 3)
+	c.awaitPushes("used", c.serversBut(), "a file", func() error { return c.user(gateway).put("ink", "pushed", content(1, 100_000)) })
 
 	ask[any](c, "key", "revoke", key.AccessKey)
 	c.awaitSharing(gateway, 0)
+}
+
+// A server that believed the client would wait for the pushes, and then call them wasted.
+func TestNoClientCanClaimPushesEvenThroughAnOldGateway(t *testing.T) {
+	share(t)
+	old := buildRelease(t, release6)
+	c := startCluster(t, local.Options{Servers: 3})
+	c.awaitFormat(format.Newest)
+	gateway, err := c.AddGateway(t.Context(), old, c.gatewayFile(ask[keyPair](c, "key", "create", "old", "--gateway")))
+	must(t, err)
+	must(t, c.user("s1").createBucket("ink"))
+	name := wire.NewPushName(1, 1).String()
+	for _, door := range []string{"s1", gateway} {
+		for _, claim := range [][]string{{name}, {"forged", name}} {
+			r := c.signed(door, http.MethodPut, "ink/k", strings.NewReader(strings.Repeat("x", 100_000)))
+			r.Header[extension.ViaHeader], r.Header[extension.PushHeader] = claim, []string{name}
+			response, err := http.DefaultClient.Do(r)
+			must(t, err)
+			must(t, response.Body.Close())
+			if response.StatusCode != http.StatusOK || response.Header[extension.PushHeader] != nil {
+				t.Errorf("%s answered %s, with %v", door, response.Status, response.Header)
+			}
+		}
+	}
 }

@@ -223,7 +223,8 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 
 	node := server.New(server.Options{
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
-		Name: f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
+		PushBytes: f.plan.Pushes,
+		Name:      f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
 		Busy: new(cores.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		LogCrowded: f.logQueue.Crowded, Activity: recorder, Cores: cores.Count(),
@@ -255,6 +256,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 	watch.WatchPieces(func() monitor.Pieces { return monitor.Pieces(node.Holder().Stats()) }, node.Holder().Disks)
 	watch.WatchPeers(func() []monitor.Calls { return callsToPeers(node) })
 	watch.WatchBackground(node.Objects().Records.Peers.Pacer.Waiting)
+	monitor.WatchPushes(watch, node.Pushes().Counts)
 	watch.WatchExpiry((*monitor.Expired)(&node.Expired))
 	watch.WatchReclaiming(func() monitor.Reclaiming { return monitor.Reclaiming(node.Reclaiming()) })
 	go recorder.Run(network, watchedBy(node.Objects().Records.Peers), func() bool { return ctx.Err() != nil })
@@ -289,6 +291,7 @@ func (f *serverFlags) serveS3(
 		SecretOf:       keySecrets(key),
 		ReservationKey: reservationKey(key), Now: node.Objects().Records.Peers.ClusterTime, Log: log,
 		Holder: node, Multipart: node.Uploads(), Changes: node.Changes(), Copies: node.Objects(), LogCrowded: f.logQueue.Crowded,
+		Suggest: node.Objects().Blobs.Suggest, Pushes: node.Pushes(),
 		Spool: spooled, Memory: &f.plan, Region: strings.ToLower(f.region),
 		Observe: requests.Observe, Delays: node.Objects().Records.Peers.Delays, Stopping: &f.leave.stopping, Refusal: node.Deposed,
 		RoundTrip: node.Objects().Records.Peers.RoundTrip,

@@ -50,6 +50,25 @@ func (b *body) keep(announced int64) bool {
 	return b.keeping
 }
 
+func (b *body) isKept() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.keeping
+}
+
+// lend gives its caller some of the bytes that have arrived, without copying them. It returns nil unless they are kept.
+func (b *body) lend(spans []span) (data buffer.List) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed || spans == nil || spans[len(spans)-1].to > b.kept {
+		return nil
+	}
+	for _, s := range spans {
+		data = append(data, buffer.List(b.blocks).Share(int(s.from), int(s.to))...)
+	}
+	return data
+}
+
 // lead returns up to n bytes from the start. They are kept outside the budget, like a header.
 func (b *body) lead(n int64) ([]byte, error) {
 	b.mu.Lock()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -89,6 +90,7 @@ func (x *exchange) forward() {
 		connlimit.KeepFor(x.r, x.bucket) // it waits for a server, and not for its client
 	default:
 		x.body = &body{from: x, pool: x.buffers, share: &x.share, length: x.r.ContentLength}
+		out = out.WithContext(context.WithValue(out.Context(), bodyKey{}, x.body))
 		out.Body, _ = x.body.open() // nothing has been read yet
 		defer x.dropRest()
 	}

@@ -79,7 +79,7 @@ func copyHeader(to, from http.Header) {
 	for name, values := range from {
 		switch {
 		case name == "Connection", name == "Keep-Alive", name == extension.TicketHeader, name == extension.AsideHeader:
-		case name == extension.AdmittedHeader:
+		case name == extension.AdmittedHeader, name == extension.PushHeader:
 		case name == extension.StampHeader: // or a Go client would fetch the routes, and go around the gateway
 		case name == "Etag":
 			to["ETag"] = values

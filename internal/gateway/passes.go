@@ -174,7 +174,7 @@ func (b *passedBody) Ask(endpoint string, call *wire.HolderCall, mayDial bool, d
 		done(nil, errNoConnection)
 		return
 	}
-	switch connection, dial := b.shared.pick(to, b.cluster); {
+	switch connection, dial := b.shared.pick(forCalls(to), b.cluster); {
 	case connection != nil:
 		connection.Ask(call, done)
 	case dial == nil || !mayDial:

@@ -38,13 +38,29 @@ type Shared struct {
 	holders              *direct.Holders
 	// direct counts the bytes that passes have brought, and repeats the downloads whose first pass brought none.
 	direct, repeats atomic.Int64
+	// pushed counts the uploads whose blobs were pushed, and wasted those of them whose server has sent some all the same.
+	pushed, wasted atomic.Int64
+	pushTrust      direct.Trust
 
 	mu      sync.Mutex
-	servers map[string]*sharedServer // by host
+	servers map[lead]*sharedServer
 	// open has every connection until it closes, also the retired ones. checker is pending while there are servers or those.
-	open    []*mux.Client
+	open    []sharedConnection
 	checker *time.Timer
 	checked time.Time
+}
+
+// lead is a server, and a use of connections to it. Pushes have their own, or reads and reservations would wait behind them.
+type lead struct {
+	scheme, host string
+	pushes       bool
+}
+
+func forCalls(to *url.URL) lead { return lead{scheme: to.Scheme, host: to.Host} }
+
+type sharedConnection struct {
+	*mux.Client
+	lead
 }
 
 // sharedServer is guarded by its Shared.
@@ -65,7 +81,8 @@ func NewShared(own *Transport, accessKey, secretKey string, memory int64) *Share
 	buffers := buffer.NewPool(memory / 4)
 	return &Shared{
 		own: own, accessKey: accessKey, secretKey: secretKey,
-		memory: mux.NewMemory(memory, buffers), holders: direct.New(env.RealWith(0, buffers)), servers: map[string]*sharedServer{},
+		memory: mux.NewMemory(memory, buffers), holders: direct.New(env.RealWith(0, buffers)), servers: map[lead]*sharedServer{},
+		pushTrust: direct.Trust{Cost: wasteCost, Failures: mostWasted},
 	}
 }
 
@@ -73,7 +90,7 @@ func NewShared(own *Transport, accessKey, secretKey string, memory int64) *Share
 func (s *Shared) RoundTrip(r *http.Request) (*http.Response, error) {
 	// The client asks for a close to learn where a name leads now.
 	if r.Header.Get("Connection") == "close" || client.NeedsOwnConnection(r) || !mux.Carries(r) {
-		return s.own.RoundTrip(r)
+		return s.upload(r)
 	}
 	connection, err := s.connect(r.Context(), r.URL, r.Header.Get(extension.ClusterHeader))
 	if err != nil {
@@ -90,7 +107,7 @@ func (s *Shared) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // connect returns nil if the server has refused. All the calls that find no connection wait for one dial.
 func (s *Shared) connect(ctx context.Context, to *url.URL, cluster string) (*mux.Client, error) {
-	connection, dial := s.pick(to, cluster)
+	connection, dial := s.pick(forCalls(to), cluster)
 	if connection != nil || dial == nil {
 		return connection, nil
 	}
@@ -102,17 +119,17 @@ func (s *Shared) connect(ctx context.Context, to *url.URL, cluster string) (*mux
 	if dial.err != nil {
 		return nil, dial.err
 	}
-	connection, _ = s.pick(to, cluster)
+	connection, _ = s.pick(forCalls(to), cluster)
 	return connection, nil
 }
 
 // pick returns the first connection that is not crowded, or else the least crowded. It starts a dial if one is called for.
-func (s *Shared) pick(to *url.URL, cluster string) (best *mux.Client, _ *sharedDial) {
+func (s *Shared) pick(to lead, cluster string) (best *mux.Client, _ *sharedDial) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	server := s.servers[to.Host]
+	server := s.servers[to]
 	if server == nil || server.cluster != cluster {
-		server = s.startOver(to.Host, cluster)
+		server = s.startOver(to, cluster)
 	}
 	server.connections = slices.DeleteFunc(server.connections, (*mux.Client).Retired)
 	for _, c := range server.connections {
@@ -124,24 +141,25 @@ func (s *Shared) pick(to *url.URL, cluster string) (best *mux.Client, _ *sharedD
 	}
 	if server.dial == nil && len(server.connections) < sharedPerServer && time.Since(server.refused) > askAgainAfter {
 		server.dial = &sharedDial{done: make(chan struct{})}
-		go s.add(server, &url.URL{Scheme: to.Scheme, Host: to.Host})
+		go s.add(server, to)
 	}
 	return best, server.dial
 }
 
 // startOver is for a new host, or one whose name may lead to another machine now that the client has changed clusters.
-func (s *Shared) startOver(host, cluster string) *sharedServer {
-	if old := s.servers[host]; old != nil {
+func (s *Shared) startOver(to lead, cluster string) *sharedServer {
+	if old := s.servers[to]; old != nil {
 		for _, c := range old.connections {
 			c.Retire()
 		}
 	}
-	s.servers[host] = &sharedServer{cluster: cluster}
+	s.servers[to] = &sharedServer{cluster: cluster}
 	s.checkSoon()
-	return s.servers[host]
+	return s.servers[to]
 }
 
-func (s *Shared) add(server *sharedServer, to *url.URL) {
+func (s *Shared) add(server *sharedServer, use lead) {
+	to := &url.URL{Scheme: use.scheme, Host: use.host}
 	var connection *mux.Client
 	l, err := s.own.dial(context.Background(), to, func() {}) // sharedPerServer bounds these, and not maxLinks
 	if err == nil && l.upgrade(to, s.accessKey, s.secretKey, server.cluster) {
@@ -150,7 +168,7 @@ func (s *Shared) add(server *sharedServer, to *url.URL) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if connection != nil {
-		server.connections, s.open = append(server.connections, connection), append(s.open, connection)
+		server.connections, s.open = append(server.connections, connection), append(s.open, sharedConnection{connection, use})
 		s.checkSoon()
 	} else if err == nil || len(server.connections) > 0 { // with no connection, each call should learn that the server is down
 		server.refused = time.Now()
@@ -170,8 +188,8 @@ func (s *Shared) checkSoon() {
 // They count their timeouts in checks, so the grace spaces those out.
 func (s *Shared) check() {
 	s.mu.Lock()
-	s.open = slices.DeleteFunc(s.open, (*mux.Client).Closed)
-	var open []*mux.Client
+	s.open = slices.DeleteFunc(s.open, sharedConnection.Closed)
+	var open []sharedConnection
 	if time.Since(s.checked) >= s.own.Grace()/2 {
 		open, s.checked = slices.Clone(s.open), time.Now()
 	}
@@ -181,10 +199,10 @@ func (s *Shared) check() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for host, server := range s.servers {
+	for to, server := range s.servers {
 		server.connections = slices.DeleteFunc(server.connections, (*mux.Client).Retired)
 		if len(server.connections) == 0 && server.dial == nil && time.Since(server.refused) > askAgainAfter {
-			delete(s.servers, host)
+			delete(s.servers, to)
 		}
 	}
 	if len(s.servers) == 0 && len(s.open) == 0 {
@@ -194,11 +212,11 @@ func (s *Shared) check() {
 	}
 }
 
-// Connections returns how many shared connections are open.
+// Connections returns how many shared connections are open for calls.
 func (s *Shared) Connections() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(slices.DeleteFunc(slices.Clone(s.open), (*mux.Client).Closed))
+	return len(slices.DeleteFunc(slices.Clone(s.open), func(c sharedConnection) bool { return c.pushes || c.Closed() }))
 }
 
 // Lent returns how many bytes have come ahead of their readers, or may.

@@ -60,6 +60,7 @@ func (q *request) reserve() error {
 		return s3err.NotImplemented("the reservation of a large write beside conditional ones")
 	}
 	q.ext.Issue(&q.Exchange, t)
+	q.suggestPushes()
 	return q.respond(http.StatusOK)
 }
 
@@ -94,6 +95,7 @@ func (q *request) reservedMarker() bool {
 // confirmToken gives a write that has a reservation the same one back. A gateway asks so for the Go client's writes.
 func (q *request) confirmToken() error {
 	q.Set(extension.ReservationHeader, q.Header(extension.ReservationHeader))
+	q.suggestPushes()
 	return q.respond(http.StatusOK)
 }
 

@@ -42,7 +42,11 @@ func (q *request) shareWithGateway(cluster string) {
 		return
 	}
 	passes := &ext.Passes{Keys: q.keys, Cluster: cluster, Gateway: accessKey, Now: q.Now, Holder: q.Holder}
-	err := q.Share(transport.Sharer{AccessKey: accessKey, Trusted: trusted, Replaced: q.replaced, Passes: passes})
+	gateway := transport.Sharer{AccessKey: accessKey, Trusted: trusted, Replaced: q.replaced, Passes: passes}
+	if q.Pushes != nil {
+		gateway.Push = q.Pushes.NewInlet().Receive
+	}
+	err := q.Share(gateway)
 	if errors.Is(err, mux.ErrUntrusted) || errors.Is(err, mux.ErrMalformed) {
 		q.Log.Warn("closed a gateway's shared connection", "gateway", accessKey, "from", q.R.RemoteAddr, "error", err)
 	}

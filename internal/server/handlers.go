@@ -73,6 +73,7 @@ func (r *running) register() {
 	r.handover.Register(m)
 	r.holder.Register(m)
 	r.blobs.Front(m)
+	r.pushes.Register(m)
 	r.old.Register(m)
 	r.reclaim.Register(m)
 	r.objects.Quotas.Register(m)

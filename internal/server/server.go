@@ -16,6 +16,7 @@ import (
 	"baton.example/baton/internal/server/audit"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/blob/holder"
+	"baton.example/baton/internal/server/blob/pushes"
 	"baton.example/baton/internal/server/changes"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/format1"
@@ -81,6 +82,8 @@ type Options struct {
 	ScanPage int
 	// CacheBytes bounds the cache of blobs.
 	CacheBytes uint64
+	// PushBytes bounds the pool of gateways' pushes.
+	PushBytes int64
 	// RepairBytes bounds the pieces that are being fetched. Zero is the default.
 	RepairBytes int64
 }
@@ -120,6 +123,7 @@ type running struct {
 	changes  *changes.Service
 	blobs    *blob.Client
 	holder   *holder.Holder
+	pushes   *pushes.Pool
 	coord    *coord.Coordinator
 	old      *format1.Holder
 	reclaim  *reclaim.Reclaimer
@@ -171,6 +175,7 @@ func (s *Server) Boot() error {
 		return err
 	}
 	r.blobs = blob.NewClient(blob.Options{Runtime: s.Runtime, Feed: newest, Peers: r.peers, CacheBytes: s.CacheBytes})
+	r.pushes = pushes.NewPool(s.Runtime, s.PushBytes)
 	r.coord = coord.New(coord.Options{
 		Runtime: s.Runtime, Now: r.peers.ClusterTime, Feed: newest, Peers: r.peers, Control: s.control, CatchUp: s.follower.hear,
 	})
@@ -267,6 +272,9 @@ func (s *Server) Uploads() *upload.Service { return s.running.Load().uploads }
 
 // Changes may be called once Boot has succeeded.
 func (s *Server) Changes() *changes.Service { return s.running.Load().changes }
+
+// Pushes may be called once Boot has succeeded.
+func (s *Server) Pushes() *pushes.Pool { return s.running.Load().pushes }
 
 // Holder may be called once Boot has succeeded.
 func (s *Server) Holder() *holder.Holder { return s.running.Load().holder }

@@ -236,7 +236,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [A writer keeps a copy itself](a-writer-keeps-a-copy.md)
 - [A gateway's reads share connections](shared-connections.md)
 - [A gateway reads from the holders](direct-reads.md)
-- [Pushes: a prototype](pushes.md)
+- [Gateways push uploads to their holders](pushes.md)
 - [A gateway that falls behind](a-gateway-that-falls-behind.md)
 - [Refused events, and the mirror after the cutover](refused-events-and-the-cutover.md)
 - [A bound on a versioned key's line](a-bound-on-a-keys-line.md)

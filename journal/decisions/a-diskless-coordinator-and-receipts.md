@@ -34,4 +34,4 @@ Write passes, receipts and a commit with no body are **not worth their risk.**
 - **No server would attend the upload,** to keep its era open (B2), keep its multipart upload from expiring, move it off a sick holder, or release it when the gateway dies.
 - **No server would see the bytes.** Chunk signatures need the client's secret. A wrong ETag would be stored, and a standby would refuse that file for good.
 
-Pushes put the same bytes on the servers' links, and add no way for a blob to be named or to die. Their price is that servers still hash each body, and a hedged upload is sent again in full. **They have not been measured.**
+Pushes put the same bytes on the servers' links, and add no way for a blob to be named or to die. Their price is that servers still hash each body, and a hedged upload is sent again in full. [Their own page](pushes.md) has the figures.

@@ -1,58 +1,41 @@
-# Pushes: a prototype
+# Gateways push uploads to their holders
 
-**Problem.** With direct reads, servers still send 1.5 bytes for each of the clients', since a coordinator passes two copies of each upload on. With pushes the gateway carries those copies.
+**Problem.** With direct reads, [sixty servers](../runs/sixty-servers-with-direct-reads.md) still sent 1.57 bytes for each of the clients', and their links bound the rate. A coordinator passed two copies of each upload on.
 
-**State.** [The patch](../patches/pushes.patch) applies to 4e068004, and is not in the product. [On twelve servers](../runs/direct-reads-on-twelve-servers.md#with-a-prototype-of-pushes) it brought the bytes to 1.1, and in one run did not raise the rate.
-Find out what bound that run before landing it: more clients, gateways' links, or the waits for late pushes.
+**Choice.** The gateway carries those copies to the holders' memory, and the server orders them stored. [The internals](../../docs/internals/gateway.md#pushes) have the rules. [Letting the gateway store blobs](a-diskless-coordinator-and-receipts.md) was turned down before.
+No round is added, since the body already waits for the reservation's answer, which suggests the group. An order has a GMAC, which ran at 7.9 GB/s against SHA-256's 1.6 (one run, 1 MiB).
 
-## Design
-1. The answer to a gateway's reservation (a PUT or part over 32 KiB, format 7) has `Baton-Push: GROUP ENDPOINT...`, for up to 8 groups. Blobs take them in turn. Groups come from `choose`, own group preferred. **No round is added**, since the body already waits for that answer.
-2. The first attempt, if it goes to that server and its body is kept, has `Baton-Push: NAME GROUPS`. As the end of each blob goes out, the gateway pushes it, by reference to the kept body. `gateway/content.go` skips aws-chunked framing. A group is left out if a holder has no connection or a backlog of 8 MiB.
-3. The server sends `PutPush` (a new kind, on the lane for small messages): the PutCopy, the name, a new key, and a GMAC. **GMAC ran at 7.9 GB/s here and SHA-256 at 1.6** (one run, 1 MiB). The key travels only in the peers' TLS.
-4. The holder's pool (`server/blob/pushes`): a sixteenth of memory, a connection may hold no more than it leaves free, 16,384 entries, 2 s. An order waits up to **100 ms** for its push, begun or not. A refused push is remembered, so its order does not wait.
-5. On `Absent` the server sends the bytes, from the callback, so a third copy gets them after the answer too. Later rounds and other groups use bytes.
-6. The answer says `Baton-Push: used`. After 20 uploads in a row without that, the gateway pushes one in ten (`direct.Trust`, which also replaces the passes' own counter).
+## What a late push may cost
+[The prototype](../patches/pushes.patch) had an order wait 100 ms at its holder. That time counted as the holder's, and the order kept its places in two windows, which all uploads share. One gateway that was short of CPU could have turned every server away from sound holders.
+[On twelve servers](../runs/direct-reads-on-twelve-servers.md#with-a-prototype-of-pushes) it brought the bytes to 1.1, and did not raise the rate: that run had too few clients, and a starved server.
+With 1,792 clients, one run each, it went from 9,901 to 12,349 calls a second, the bytes from 1.50 to 0.97, and the p99.9 flat out from 745 to 513 ms. A call cost servers 2,880 µs against 3,205, and gateways 994 against 896.
 
-**Against direct.md:** pushes have one or two connections of their own to each server, since a frame of 1 MiB would hold up GETs and reservations. That is reasoning, not a measurement. It doubles a gateway's shared connections (47 for 12 servers).
+These were weighed on paper, and only the last was built.
 
-## Local figures
-`fleet local --buckets 300 --rate 120`, 12 servers on 3 cores of an overloaded machine; kernel counts over 12 s; one run each. Only the counts mean anything.
+| Option | Against it |
+|---|---|
+| The reply states the wait, and the server subtracts it | While it waits, the holder still looks silent, and the places are still held |
+| An order that is in no window, and measures nothing | A paused holder or a sick disk would be found only by timeouts of 2 s |
+| A call that only waits for the push, and then an order | A round trip more for every push that is not early, and a second timer for a paused holder |
+| The gateway holds the body's end back until the pushes have left | The server's hashing would no longer overlap with them |
+| **An order waits 5 ms, and is repeated after a quarter of the time so far** | About twelve messages for a push that never comes |
 
-| | main | pushes |
-|---|---|---|
-| Clients to and from the gateway, MB | 463 | 470 |
-| Between servers, MB | 318 | **77** |
-| Servers to the gateway, MB | 379 | 374 |
-| The gateway to servers, MB | 85 | 309 |
-| Sent by servers, for each of the clients' bytes | 1.51 | **0.96** |
-| Pushes used; missed, in the 12 s | | 671; 0 |
-| The same, with the filling | | 9,575; 66 (and 99 expired) |
+A paused holder is found as before, since it leaves an ordinary call unanswered. The bytes follow when a hedge would: after twice the usual time, from 20 to 300 ms. A fixed 100 ms was too short with full links, where holders missed 0.1 to 13% of the prototype's pushes. The bound stays below the 500 ms after which a holder fetches a missing copy itself.
 
-Flat out with 1 MB files on 6 servers: 2,002 used and 0 missed in the 12 s; 17,123 and 231 in all; 121 of 5,553 uploads wasted some. Every answer was right in all runs that finished. A first run of main printed nothing within its 200 s, and was repeated.
-CPU and waits are **not measured**. Expect the gateway to send 3 to 3.6 times as much.
+## The prototype's other faults
 
-**To watch on separate machines:** servers' `baton_pushes_total{outcome=used|missed|expired|refused|wrong}`; gateways' `baton_gateway_pushed_uploads_total` and `wasted_uploads_total`. If many are missed, try `patience` in `pushes/pool.go`. `fleet table` does not show these.
+| Fault | Now |
+|---|---|
+| A client could claim pushes through a gateway of 0.6.0, and so pick its groups | The name travels in `Baton-Via`, which every gateway replaces |
+| Any refusal counted as waste, so one client could stop a gateway's pushes | Only a server's word counts. A client that delays its trailer delays its own push, which would otherwise expire. |
+| Chunks under 2 KiB were not pushed, and cost the whole wait | A push of no bytes says so |
+| The Go client's tail was taken for part of the file | The suggestion states the size |
+| Files of up to 64 MiB took eight groups in turn, with a copy of all on one server, and tripled a bulk transfer's bytes on its gateway's link | One group, and 4 MiB at most. By the distribution of an old fleet's sizes, 1.6% of its bytes are in larger files. |
+| The pool and the waiting pushes were outside the plans for memory | Both are in them, and a push that stalls counts until it ends |
 
-## Tests that are in the patch
-- Units: the pool, the fallback, framing, the frame (plain and TLS), Trust.
-- Processes: `TestServersSendNoBytesOfAnUploadThroughAGateway` (small, 10 MiB, parts; plain and TLS).
-- Simulator: `TestPushes` (lost, late, repeated, broken and CRC-forged pushes), 150 seeds. Mutants `push-g4`, `g5` and `g6` are caught by seeds 1, 2 and 1.
-
-## Missing before it may land
-Product:
-1. **A client can send `Baton-Push` through a gateway of 0.6.0,** which forwards it and vouches. It can then pick its groups and make orders wait 100 ms. It cannot store wrong bytes. Seal the suggestion, or put it under the voucher. The new gateway strips the header, which breaks a signature that covers it.
-2. **The wait for a push counts as the holder's latency** in `peers`, and holds a place in both windows. One slow gateway can make holders look slow. Have the reply state the wait, and subtract it.
-3. Any refusal (403, 412) or lost hedge counts as waste, so one client can turn a gateway's pushes down for all.
-4. The pool's sixteenth is not in `memory.Plan` (it reuses the figure of `Bodies`), and a connection's 16 MiB of waiting pushes can outlive the gateway's budget by 250 ms. `Inlet` is for a connection, not a key.
-5. A pushed file of several blobs has a copy of nearly all on its server, and uses 8 groups at most. Main spreads it. Measure parts of 8 to 64 MiB.
-6. Chunks under about 2 KiB, or a holder that changes after the suggestion, cost 100 ms for each blob. A quiet gateway in a large fleet dials for pushes that it then does not make.
-
-Checks:
-7. The simulator's full quick run: it timed out twice on a busy machine. (`TestSeeds` passes with 300 seeds; with 40 it fails only for marks that no seed reached.) Also the other mutants, the whole of `./test`, storms and fuzzers.
-8. The simulator models the gateway's side (not `gateway/pushes.go`), and pushes no parts. No mutants for the pool's bounds, the third copy's fallback, the format gate or the stripping of the header. `push-g4-never-expires` really drops a release: rename it.
-9. No test on processes of: chunk-signed bodies (unit only), the Go client through a gateway, a paused holder, a revoked key, a forged header, a roll from 0.6.0, versioning, backup, standby, rewind. The new unit and process tests have not been seen to fail without their code. The process test retries until a push is in time.
-
-Docs:
-10. CHANGELOG, ARCHITECTURE, `blob/doc.go`, `mux/doc.go`, the list of headers, the gateway's bandwidth and connections in `operate/`, a page in `journal/decisions`. G1's "one or two connections" is out of date.
-
-Size: about 900 lines of product more, and nothing of note deleted.
+## Left as it is
+- Parts of 5 MiB or more still cross the servers' links three times.
+- A quiet gateway dials holders for an upload that it then does not push: at most once a minute for each server.
+- A gateway pushes also while most servers answer it late. With the servers' links full, round trips took 20 to 70 ms, and that is when pushes gain. Its backlog and the answers tell it when its own link is the slow one.
+- A pool's share is by connection, since many gateways have one key.
+- Pushes have connections of their own, since a frame of 1 MiB would hold up reservations. That is reasoning, and not a measurement.

@@ -24,4 +24,4 @@ The code of designs that were tried and not kept. Each applies to the commit of 
 - [relay-on-shared-connections.patch](relay-on-shared-connections.patch), which is for the bug scripts and still needed: [A second reading of the changed tests](../runs/a-second-reading-of-changed-tests.md)
 - [cost-of-sessions.patch](cost-of-sessions.patch): [Sessions that are stored nowhere](../decisions/sessions.md)
 - [choice-by-reported-load.patch](choice-by-reported-load.patch): [Queues behind the front door](../decisions/queues-behind-the-front-door.md)
-- [pushes.patch](pushes.patch), which may yet be kept: [Pushes: a prototype](../decisions/pushes.md)
+- [pushes.patch](pushes.patch): [Gateways push uploads to their holders](../decisions/pushes.md)

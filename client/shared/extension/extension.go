@@ -66,6 +66,11 @@ const (
 	// InLineHeader comes with a reservation if the write will wait behind others of its key, so that a late answer
 	// says nothing about its server.
 	InLineHeader = "X-Baton-In-Line"
+	// PushHeader says, in the answer to a gateway's reservation, where the upload's blobs may be pushed.
+	// In the answer to the upload it is PushesWasted if the server has had to send some itself.
+	PushHeader = "Baton-Push"
+	// PushesWasted is a value of PushHeader.
+	PushesWasted = "wasted"
 	// FinalHeader marks the refusal of an attempt if no other attempt with its reservation has taken effect either, and none can.
 	FinalHeader = "X-Baton-Final"
 	// SalvagedHeader comes with ListBuckets and with every 404, once a salvage has done without some records. Its value changes with each.

@@ -13,7 +13,8 @@ import (
 )
 
 // ViaHeader comes with every request that a gateway makes for a client's call. It has the gateway's access key,
-// a space, and in base64 a Via and its MAC under that key's secret.
+// a space, and in base64 a Via and its MAC under that key's secret. A second value names an upload's pushes.
+// No client can add one, since gateways of every release replace the header.
 const ViaHeader = "Baton-Via"
 
 // Via is what a gateway tells the servers' logs of a call.

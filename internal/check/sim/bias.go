@@ -167,8 +167,8 @@ func (s *sim) steerRequest(p *world.Packet) {
 		if r := s.config.RouteOf(c.Key); r != nil && r.Window(c.Under.Window) != nil {
 			s.confine(p, spreadID{from: p.From, window: c.Under.Window, ballot: c.Record.Ballot}, r.Window(c.Under.Window).Owners, s.pLone)
 		}
-	case req.PutCopy != nil:
-		put := req.PutCopy
+	case req.Copy() != nil:
+		put := req.Copy()
 		if g := s.config.Group(put.Blob.Group()); g != nil {
 			s.confine(p, spreadID{from: p.From, epoch: put.Epoch, blob: put.Blob}, g.CopyHolders(), 0)
 		}

@@ -14,6 +14,7 @@
 //   - TestErasing: An erase-within of seconds, and long loans. TestTraceErasing.
 //   - TestDownloads: Slow downloads of files that are replaced. TestTraceDownloads.
 //   - TestPasses: A gateway that reads by passes, and pauses, dies, repeats itself and lies. TestTracePasses.
+//   - TestPushes: A gateway that pushes uploads, and pauses, dies, repeats itself and lies. TestTracePushes.
 //   - TestDisks: Disks that are late, missing, emptied, cut short or rolled back, and salvages while they are late.
 //     TestTraceDisks.
 //   - TestCoding: A code-after of seconds, coders that are raced, and in the end m holders that lose all their pieces.

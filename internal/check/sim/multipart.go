@@ -103,7 +103,7 @@ func (s *sim) sendPart(u *multipart, i int, draft bool, next func()) {
 		if s.storming && s.Chance(s.pSlowUpload) {
 			b.stall = s.Between(0, s.long)
 		}
-		err := s3test.WritePart(co, u.key.Bucket, u.Upload, uint16(i+1), object.Write{Body: b, Size: p.size}, meta)
+		err := s3test.WritePart(co, u.key.Bucket, u.Upload, uint16(i+1), s.push(co, object.Write{Body: b, Size: p.size}), meta)
 		p.unsure = p.unsure || draft && errors.Is(err, coord.ErrIndeterminate)
 		return err
 	}, next)

@@ -55,3 +55,32 @@ func passMutants() []mutant {
 		{"pass-g6-skips-a-blob", safety, 100, one(server, "left: p.extents[got:]", "left: p.extents[min(got+1, len(p.extents)-1):]")},
 	}
 }
+
+// pushMutants break rules G4 to G6.
+func pushMutants() []mutant {
+	const pool, server = "server/blob/pushes/pool.go", "server/blob/pushed.go"
+	return []mutant{
+		{"push-g4-leaks-the-unused", "leaked", 100, one(pool, "unused.Release()", "")},
+		{"push-g5-trusts-checksums", safety, 100, one(pool, "order.MAC[:]) != 1", "order.MAC[:]) < 0")},
+		{"push-g6-counts-a-missing-push", safety, 100, one(server, "o.pushes.wasted.Store(true)\n\t\t\to.Peers.Send(to, put, timeout, done)", "done(&wire.Reply{}, nil)")},
+	}
+}
+
+// latePushMutants let a gateway's pushes cost others.
+func latePushMutants() []scriptedMutant {
+	const (
+		pool, server = "server/blob/pushes/pool.go", "server/blob/pushed.go"
+		late         = "TestALatePushHoldsUpOnlyItsOwnUploadAndNotForLong"
+	)
+	return []scriptedMutant{
+		{"pushes-fill-the-pool", "server/blob/pushes", "TestOneConnectionTakesHalfOfThePool", "push 4",
+			one(pool, "in.used+cost(size) >", "0 >")},
+		{"pushes-never-expire", "server/blob/pushes", "TestAPushExpires", "push 2", one(pool, ".made >= life", ".made >= 100*life")},
+		{"pushes-leave-two-copies", "server/blob", "TestAHolderIsSentOnlyTheBytesThatItLacks", "lacks blob",
+			one(server, "case err != nil ||", "case err != nil || o.acks.Load() >= config.Quorum ||")},
+		{"pushes-before-format-7", "server/blob", "TestOnlyMiddlingUploadsArePushedAndOnlyFromFormat7", "format 6",
+			one(server, "cfg.Format >= format.Seven", "cfg.Format >= format.Seven-7")},
+		{"pushes-keep-their-places", "server/blob", late, "in the window", one(server, "flight.answered()", "_ = flight")},
+		{"pushes-make-holders-look-slow", "server/blob", late, "looks", one("server/peers/health.go", "kind == wire.KindPutPush &&", "false &&")},
+	}
+}

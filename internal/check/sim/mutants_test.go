@@ -34,6 +34,8 @@ func (m mutant) hunter() (test string, run simulation) {
 	switch {
 	case strings.HasPrefix(m.name, "pass-"):
 		return "^TestPasses$", sim.RunPasses
+	case strings.HasPrefix(m.name, "push-"):
+		return "^TestPushes$", sim.RunPushes
 	case m.checks == teams:
 		return "^TestTeams$", sim.RunTeams
 	case strings.HasPrefix(m.name, "redeploy-"):
@@ -77,7 +79,7 @@ func hunts() (all []hunt) {
 		all = append(all, hunt{m.name, "check/sim", m.edits, m.catch})
 	}
 	for _, m := range slices.Concat(scriptedMutants(), groupMutants(), mirrorMutants(), bidMutants(),
-		keyMutants(), encryptionMutants(), versionMutants(), feedMutants(), standbyMutants(), gatewayMutants()) {
+		keyMutants(), encryptionMutants(), versionMutants(), feedMutants(), standbyMutants(), gatewayMutants(), latePushMutants()) {
 		all = append(all, hunt{m.name, m.dir, m.edits, m.catch})
 	}
 	return all

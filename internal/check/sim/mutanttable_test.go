@@ -16,7 +16,8 @@ const (
 
 func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
-		redeployMutants(), standInSeedMutants(), downloadMutants(), passMutants(), diskMutants(), codingSeedMutants(), quotaSeedMutants())
+		redeployMutants(), standInSeedMutants(), downloadMutants(), passMutants(), pushMutants(),
+		diskMutants(), codingSeedMutants(), quotaSeedMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }

@@ -149,6 +149,7 @@ func (s *sim) boot(n *node) {
 			Pieces: n.pieces, Tip: n.tip, Diskless: func(err error) { s.exit(n, err) },
 			Runtime: p, Network: s.lineOf(n, p), Store: n.store, Log: s.logger(n.name), ScanPage: s.scanPage, CacheBytes: s.cacheBytes,
 			Name: n.name, Zone: fmt.Sprint("z", int(n.id)%s.zones), Address: n.name, Endpoint: endpoint, Controls: s.memberNames(),
+			PushBytes: pushBytes,
 		})
 		erasure.Follow(srv)
 		s.net.Listen(p, func(req *wire.Request) *wire.Reply { return s.guardFences(n, req, whileInPlace(n, p, srv.Handle)) })

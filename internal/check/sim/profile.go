@@ -18,6 +18,9 @@ const (
 // further into each of them, and does not hide one stale value behind the next write.
 type profile struct {
 	hasGateway bool
+	// pushes has a gateway push the blobs of uploads, and pBadPush is the chance that a push goes wrong.
+	pushes   bool
+	pBadPush float64
 	// isDrill replaces the storm by a single fault, under which the time limits are strict.
 	isDrill bool
 

@@ -133,6 +133,10 @@ func TestPasses(t *testing.T) {
 	runSeeds(t, sim.RunPasses, seedsOr(downloadSeeds), sim.ExpectedOfPasses(), "TestTracePasses")
 }
 
+func TestPushes(t *testing.T) {
+	runSeeds(t, sim.RunPushes, seedsOr(downloadSeeds), sim.ExpectedOfPushes(), "TestTracePushes")
+}
+
 func TestDownloads(t *testing.T) {
 	runSeeds(t, sim.RunDownloads, seedsOr(downloadSeeds), sim.ExpectedOfDownloads(), "TestTraceDownloads")
 }
@@ -205,6 +209,7 @@ func runSeeds(t *testing.T, run simulation, seeds uint64, expected []sim.Mark, r
 func TestReplay(t *testing.T)        { trace(t, sim.Run) }
 func TestTraceTeams(t *testing.T)    { trace(t, sim.RunTeams) }
 func TestTraceRedeploy(t *testing.T) { trace(t, sim.RunRedeploy) }
+func TestTracePushes(t *testing.T)   { trace(t, sim.RunPushes) }
 func TestTracePasses(t *testing.T)   { trace(t, sim.RunPasses) }
 
 func TestTraceDownloads(t *testing.T) { trace(t, sim.RunDownloads) }
@@ -242,6 +247,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 				run = sim.RunDownloads
 			case seed%17 == 0:
 				run = sim.RunPasses
+			case seed%19 == 0:
+				run = sim.RunPushes
 			}
 			var first, second strings.Builder
 			traced, _, plain := run(seed, &first), run(seed, &second), run(seed, nil)

@@ -171,6 +171,8 @@ func describeRequest(req *wire.Request) (text string) {
 		}
 	case req.PutCopy != nil:
 		text = fmt.Sprintf("put blob %s under epoch %d", blobText(req.PutCopy.Blob), req.PutCopy.Epoch)
+	case req.PutPush != nil:
+		text = fmt.Sprintf("put blob %s from its push under epoch %d", blobText(req.Copy().Blob), req.Copy().Epoch)
 	case req.PutShard != nil:
 		text = fmt.Sprintf("put %s under epoch %d", blobText(req.PutShard.Shard), req.PutShard.Epoch)
 	case req.PutShards != nil:

@@ -113,7 +113,7 @@ func (d *Download) next() (buffer.List, error) {
 	case errors.Is(err, reader.ErrInterrupted):
 		return nil, err
 	case pass.Offset == 0:
-		d.holders.noteRepeat()
+		d.holders.trust.Failed()
 		return nil, fmt.Errorf("%w: %w", ErrRepeat, err)
 	}
 	d.Close()

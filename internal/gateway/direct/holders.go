@@ -22,22 +22,20 @@ const (
 	leastHedge = 10 * time.Millisecond
 	// leastLead is how much quicker than a preferred holder another must be, to be asked first.
 	leastLead = 2 * time.Millisecond
-	// A download that has to be repeated costs repeatCost downloads' worth of trust, of which there is fullTrust.
-	// So a gateway that cannot reach the holders repeats one download in repeatCost.
-	repeatCost = 50
-	fullTrust  = 5 * repeatCost
+	// A gateway that cannot reach the holders repeats one download in repeatCost, after the first mostRepeats.
+	repeatCost, mostRepeats = 50, 5
 )
 
 // Holders is what a gateway has learned of the servers that it reads from. It is safe for concurrent use.
 type Holders struct {
 	reader reader.Reader
 	hedge  latency.Hedge
+	trust  Trust
 
 	mu    sync.Mutex
 	known map[string]*holder // by endpoint
 	// overtaken is when the latest call that has been answered was sent.
 	overtaken time.Duration
-	distrust  int
 }
 
 type holder struct {
@@ -47,22 +45,14 @@ type holder struct {
 
 // New returns Holders that know nobody yet.
 func New(rt env.Runtime) *Holders {
-	return &Holders{reader: reader.Reader{Runtime: rt}, hedge: latency.Hedge{Least: leastHedge}, known: map[string]*holder{}}
+	return &Holders{
+		reader: reader.Reader{Runtime: rt}, hedge: latency.Hedge{Least: leastHedge},
+		trust: Trust{Cost: repeatCost, Failures: mostRepeats}, known: map[string]*holder{},
+	}
 }
 
 // TakesPasses is asked once for each download.
-func (h *Holders) TakesPasses() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.distrust = max(h.distrust-1, 0)
-	return h.distrust <= fullTrust-repeatCost
-}
-
-func (h *Holders) noteRepeat() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.distrust = min(h.distrust+repeatCost, fullTrust)
-}
+func (h *Holders) TakesPasses() bool { return h.trust.Allows() }
 
 // at needs the lock.
 func (h *Holders) at(endpoint string) *holder {

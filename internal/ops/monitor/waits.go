@@ -43,6 +43,17 @@ func (m *Monitor) WatchPeers(calls func() []Calls) {
 	}))
 }
 
+// WatchPushes adds what has become of gateways' pushes.
+func WatchPushes[Outcome ~string](m *Monitor, counts func() map[Outcome]int64) {
+	const help = "Gateways' pushes to this holder, by what has become of them."
+	total := prometheus.NewDesc("baton_pushes_total", help, []string{"outcome"}, nil)
+	m.registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for outcome, n := range counts() {
+			out <- prometheus.MustNewConstMetric(total, prometheus.CounterValue, float64(n), string(outcome))
+		}
+	}))
+}
+
 // WatchBackground adds the length of the queue for each class of background work.
 func (m *Monitor) WatchBackground(waiting func() map[string]int) {
 	queue := prometheus.NewDesc("baton_background_waiting", "The background tasks that wait for a turn.", []string{"class"}, nil)

@@ -36,7 +36,7 @@ type Client struct {
 	out    *outbox
 	memory *Memory
 	heard  atomic.Bool // since the last Check
-	// owed is what the server has credit for, and has yet to send, of answers that have begun.
+	// owed is what the server has credit for, and has yet to send, of answers that have begun. Pushes count too.
 	owed    atomic.Int64
 	retired atomic.Bool // it is set under mu
 
@@ -44,6 +44,8 @@ type Client struct {
 	calls map[callID]*call // whose answers have not all come
 	asks  map[callID]*ask  // the same, to the holder
 	last  callID
+	// pushes counts those that wait to be written.
+	pushes int
 	// asked is set while a call has had no sign of life, even if it has been given up.
 	asked         bool
 	checked       callID // last, as of the last Check
@@ -110,7 +112,7 @@ func (c *Client) Closed() bool {
 
 func (c *Client) finished() bool { return c.retired.Load() && !c.busy() }
 
-func (c *Client) busy() bool { return len(c.calls)+len(c.asks) > 0 }
+func (c *Client) busy() bool { return len(c.calls)+len(c.asks)+c.pushes > 0 }
 
 // Retire has the connection take no more calls, and close as soon as it has none.
 func (c *Client) Retire() {

@@ -10,5 +10,6 @@
 //	http*.go               HTTP requests and responses as calls
 //	passes.go              the passes of a download, and their receipts
 //	holder.go              calls that bear a pass
+//	push.go                blobs that a holder may be ordered to store, which are no calls
 //	proof.go               what a gateway signs in the handshake
 package mux

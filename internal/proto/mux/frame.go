@@ -46,6 +46,8 @@ const (
 	kindReceipt
 	// kindHolder begins a call to the server's holder. Its count is as for kindHTTP.
 	kindHolder
+	// kindPush belongs to no call.
+	kindPush
 )
 
 func (k kind) beginsCall() bool { return k == kindHTTP || k == kindDownload || k == kindHolder }
@@ -57,6 +59,8 @@ func (k kind) maxPayload() uint32 {
 		return maxMessage
 	case k == kindData:
 		return maxData
+	case k == kindPush:
+		return maxPush
 	}
 	return 0
 }

@@ -27,6 +27,7 @@ type pair struct {
 	near    net.Conn // the client's end
 	revoked atomic.Bool
 	served  chan error // gets the result of Serve
+	pushed  chan []byte
 }
 
 type connKey struct{}
@@ -60,12 +61,13 @@ func sockets(t testing.TB, secure bool) (near, far net.Conn) {
 
 // serve returns a pair with no client yet.
 func serve(t testing.TB, secure bool, h http.HandlerFunc) *pair {
-	p := &pair{TB: t, server: NewServer(), served: make(chan error, 1)}
+	p := &pair{TB: t, server: NewServer(), served: make(chan error, 1), pushed: make(chan []byte, 1)}
 	var far net.Conn
 	p.near, far = sockets(t, secure)
 	host := Host{
 		Server:  &http.Server{Handler: h, ErrorLog: log.New(failing{t}, "", 0)},
 		Trusted: func() bool { return !p.revoked.Load() },
+		Push:    p.receivePush,
 		Admit: func(ctx context.Context, conn net.Conn) (context.Context, func(), bool) {
 			return context.WithValue(ctx, connKey{}, conn), func() {}, true
 		},

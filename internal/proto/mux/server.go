@@ -59,6 +59,7 @@ type Host struct {
 	Admit func(ctx context.Context, conn net.Conn) (_ context.Context, done func(), ok bool)
 	// Holder lends send the answer to a call, unless it refuses that.
 	Holder func(ctx context.Context, call *wire.HolderCall, send func(*wire.Reply))
+	Push   PushReceiver
 }
 
 // session is one connection.
@@ -200,6 +201,13 @@ func (c *session) read(ctx context.Context, from *bufio.Reader) error {
 		}
 		if from.Buffered() < int(h.length) {
 			begun = c.start(begun)
+		}
+		if h.kind == kindPush {
+			begun = c.start(begun)
+			if err := c.readPush(h, from); err != nil {
+				return err
+			}
+			continue
 		}
 		message := make([]byte, min(h.length, maxMessage))
 		if _, err := io.ReadFull(from, message); err != nil {

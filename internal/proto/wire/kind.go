@@ -15,6 +15,7 @@ const (
 	KindList
 	KindWithdraw
 	KindPutCopy
+	KindPutPush
 	KindGetCopy
 	KindDrop
 	KindScan
@@ -92,6 +93,7 @@ var kinds = [kindCount]traits{
 	KindList:       {name: "List", bulk: true, fetches: pageOfList},
 	KindWithdraw:   {name: "Withdraw", urgent: true, prompt: true},
 	KindPutCopy:    {name: "PutCopy", bulk: true, errand: WritingBytes, payload: inRequest},
+	KindPutPush:    {name: "PutPush", errand: WritingBytes, fetches: sizeOfPush},
 	KindGetCopy:    {name: "GetCopy", bulk: true, errand: ReadingBytes, payload: inReply, fetches: rangeOfBlob},
 	KindDrop:       {name: "Drop", errand: Reclaiming},
 	KindScan:       {name: "Scan", urgent: true, bulk: true},
@@ -141,6 +143,9 @@ var kinds = [kindCount]traits{
 
 func wholeBlob(*Request) int64 { return record.MaxBlobSize }
 
+// sizeOfPush counts for the call, since the push leaves its pool then.
+func sizeOfPush(r *Request) int64 { return min(max(r.PutPush.Size, 0), record.MaxBlobSize) }
+
 // pageOfList goes by a usual entry.
 func pageOfList(r *Request) int64 { return min(int64(max(r.List.Files, 0))*256, ListBytes) }
 
@@ -180,6 +185,8 @@ func (r *Request) Kind() Kind {
 		return KindWithdraw
 	case r.PutCopy != nil:
 		return KindPutCopy
+	case r.PutPush != nil:
+		return KindPutPush
 	case r.GetCopy != nil:
 		return KindGetCopy
 	case r.Drop != nil:

@@ -10,10 +10,18 @@ func (r *Request) Team() record.BucketID {
 	switch {
 	case r.Query != nil:
 		return r.Query.Key.Bucket
-	case r.PutCopy != nil:
-		return r.PutCopy.Key.Bucket
+	case r.Copy() != nil:
+		return r.Copy().Key.Bucket
 	}
 	return r.For
+}
+
+// Copy returns nil unless the request has a copy stored, from its Payload or from a push.
+func (r *Request) Copy() *PutCopy {
+	if r.PutPush != nil {
+		return &r.PutPush.Copy
+	}
+	return r.PutCopy
 }
 
 // Work estimates what the request costs, in bytes.

@@ -91,6 +91,7 @@ type Request struct {
 	List     *List     `msg:"l,omitempty"`
 	Withdraw *Withdraw `msg:",omitempty"`
 	PutCopy  *PutCopy  `msg:"p,omitempty"`
+	PutPush  *PutPush  `msg:"h,omitempty"` // from format 7
 	GetCopy  *GetCopy  `msg:"r,omitempty"`
 	Drop     *Drop     `msg:",omitempty"`
 	Scan     *Scan     `msg:",omitempty"`
@@ -175,6 +176,7 @@ const (
 	Failed              // see Problem
 	Crowded             // the key's line takes no more writes for now
 	Overloaded          // a queue has refused it; only for a request that has Left
+	Awaited             // see PutPush
 )
 
 // Reply answers a Request. Only the fields that the request names are set.

@@ -1720,8 +1720,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(54)
-	var zb0001Mask uint64 /* 54 bits */
+	zb0001Len := uint32(55)
+	var zb0001Mask uint64 /* 55 bits */
 	_ = zb0001Mask
 	if z.Left == 0 {
 		zb0001Len--
@@ -1747,185 +1747,189 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.GetCopy == nil {
+	if z.PutPush == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Drop == nil {
+	if z.GetCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Scan == nil {
+	if z.Drop == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Collect == nil {
+	if z.Scan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Ping == nil {
+	if z.Collect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Locate == nil {
+	if z.Ping == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Tally == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Count == nil {
+	if z.Tally == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Changes == nil {
+	if z.Count == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Cover == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.AskTime == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.PingFor == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Audit == nil {
+	if z.PingFor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Hints == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Activity == nil {
+	if z.Hints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Limit == nil {
+	if z.Activity == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Meter == nil {
+	if z.Limit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Inspect == nil {
+	if z.Meter == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Downloads == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Notes == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Compare == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.FetchPiece == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Arrived == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.HasPieces == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.CatchUp == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Census == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Mend == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Retire == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Show == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.PutShard == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Coded == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.ShardRoom == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.PutShards == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.FetchPieces == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.MakeShards == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.FetchOld == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.DropOld == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.Watch == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Witness == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Register == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.Report == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.Bucket == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.Latest == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
 	}
-	if z.Admin == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000000
 	}
-	if z.PassOnFor == 0 {
+	if z.Admin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2034,6 +2038,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			if z.PutPush == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.PutPush.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PutPush")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			if z.GetCopy == nil {
@@ -2050,7 +2067,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.GetCopy.To)
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "Drop"
 			o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
 			if z.Drop == nil {
@@ -2069,7 +2086,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -2082,7 +2099,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Collect"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74)
 			if z.Collect == nil {
@@ -2095,7 +2112,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Ping"
 			o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x67)
 			if z.Ping == nil {
@@ -2139,7 +2156,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -2152,7 +2169,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Tally"
 			o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
 			if z.Tally == nil {
@@ -2167,7 +2184,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Tally.Limit)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			if z.Count == nil {
@@ -2195,7 +2212,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Changes"
 			o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			if z.Changes == nil {
@@ -2208,7 +2225,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -2221,7 +2238,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "AskTime"
 			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
 			if z.AskTime == nil {
@@ -2232,7 +2249,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "PingFor"
 			o = append(o, 0xa7, 0x50, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
 			if z.PingFor == nil {
@@ -2251,7 +2268,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -2264,7 +2281,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Hints"
 			o = append(o, 0xa5, 0x48, 0x69, 0x6e, 0x74, 0x73)
 			if z.Hints == nil {
@@ -2277,7 +2294,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Activity"
 			o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
 			if z.Activity == nil {
@@ -2290,7 +2307,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Limit"
 			o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 			if z.Limit == nil {
@@ -2303,7 +2320,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Meter"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x74, 0x65, 0x72)
 			if z.Meter == nil {
@@ -2316,7 +2333,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -2329,7 +2346,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -2342,7 +2359,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -2361,7 +2378,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -2391,7 +2408,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -2414,7 +2431,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -2427,7 +2444,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -2446,7 +2463,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2459,7 +2476,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2472,7 +2489,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2491,7 +2508,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2509,7 +2526,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2522,7 +2539,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2535,7 +2552,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2548,7 +2565,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2567,7 +2584,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "PutShards"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.PutShards == nil {
@@ -2580,7 +2597,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "FetchPieces"
 			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.FetchPieces == nil {
@@ -2593,7 +2610,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "MakeShards"
 			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.MakeShards == nil {
@@ -2606,7 +2623,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2619,7 +2636,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2635,7 +2652,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2648,7 +2665,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2682,7 +2699,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2723,7 +2740,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2736,7 +2753,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2749,7 +2766,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2760,7 +2777,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2775,7 +2792,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -2945,6 +2962,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.PutCopy.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "PutCopy")
+					return
+				}
+			}
+		case "h":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.PutPush = nil
+			} else {
+				if z.PutPush == nil {
+					z.PutPush = new(PutPush)
+				}
+				bts, err = z.PutPush.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PutPush")
 					return
 				}
 			}
@@ -4488,6 +4522,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.PutCopy.Msgsize()
+	}
+	s += 2
+	if z.PutPush == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.PutPush.Msgsize()
 	}
 	s += 2
 	if z.GetCopy == nil {

@@ -49,6 +49,7 @@ type Sharer struct {
 		blob.Sealer
 		Answer(*wire.HolderCall) *wire.Reply
 	}
+	Push mux.PushReceiver
 }
 
 // sealerKey finds a Sharer's Passes in the context of its calls.
@@ -82,7 +83,7 @@ func (x *Exchange) Share(gateway Sharer) error {
 	arrival.StopDating(conn)
 	ctx := context.WithValue(x.R.Context(), sealerKey{}, gateway.Passes)
 	return x.port.shared.Serve(context.WithValue(ctx, challengeKey{}, nil), conn, mux.Host{
-		Server: ctx.Value(http.ServerContextKey).(*http.Server), Trusted: gateway.Trusted,
+		Server: ctx.Value(http.ServerContextKey).(*http.Server), Trusted: gateway.Trusted, Push: gateway.Push,
 		Admit: func(ctx context.Context, answer net.Conn) (context.Context, func(), bool) {
 			if gateway.Replaced() {
 				x.port.shared.GoAway()

@@ -15,7 +15,7 @@ func TestAnUploadThatHasFailedNamesNoBlob(t *testing.T) {
 	data := content(record.MaxBlobSize + 1)
 	var u *Upload
 	var err error
-	r.do(func() { u, err = r.Upload(fileKey(), From(bytes.NewReader(data)), int64(len(data)), nil) })
+	r.do(func() { u, err = r.Upload(fileKey(), From(bytes.NewReader(data)), int64(len(data)), nil, nil) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,6 +23,7 @@ import (
 // fakeHolder keeps its copies in a map.
 type fakeHolder struct {
 	copies map[record.BlobID]wire.Request
+	pushed map[wire.PushName][]byte
 	puts   int
 	delay  time.Duration
 	// refusal, unless it is OK, answers every copy. A dead holder answers nothing.
@@ -61,7 +62,7 @@ func newRig(t *testing.T, groups ...[]config.ServerID) *rig {
 
 func (r *rig) addServer(id config.ServerID) config.Boot {
 	r.servers[id] = &fakeHolder{copies: map[record.BlobID]wire.Request{}, delay: time.Millisecond, capacity: 1 << 30}
-	return config.Boot{Name: fmt.Sprint("s", id)}
+	return config.Boot{Name: fmt.Sprint("s", id), Endpoint: fmt.Sprint("http://s", id)}
 }
 
 func (r *rig) clientOn(id config.ServerID, updates *feed.Feed) *Client {
@@ -116,6 +117,12 @@ func (r *rig) Send(_ string, req *wire.Request, timeout time.Duration, done func
 }
 
 func (r *rig) answer(h *fakeHolder, req *wire.Request) *wire.Reply {
+	if req.PutPush != nil {
+		var status wire.Status
+		if req, status = h.takePush(req.PutPush); req == nil {
+			return &wire.Reply{Status: status}
+		}
+	}
 	reply := &wire.Reply{Room: h.capacity - h.used}
 	if h.refusal == wire.Full {
 		reply.Room = 0
@@ -172,7 +179,7 @@ func fileKey() record.Key { return record.Key{Bucket: 1, Name: "file"} }
 
 // store must run in a task.
 func (r *rig) store(data []byte) ([]record.Blob, error) {
-	u, err := r.Upload(fileKey(), From(bytes.NewReader(data)), int64(len(data)), nil)
+	u, err := r.Upload(fileKey(), From(bytes.NewReader(data)), int64(len(data)), nil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -349,7 +356,7 @@ func TestBlobsThatASweepMayTakeAreStoredAgain(t *testing.T) {
 			var u *Upload
 			var blobs []record.Blob
 			var err error
-			r.do(func() { u, err = r.Upload(key, From(bytes.NewReader(data)), int64(len(data)), nil) })
+			r.do(func() { u, err = r.Upload(key, From(bytes.NewReader(data)), int64(len(data)), nil, nil) })
 			began := r.Feed.Current().Era()
 			r.change(config.Delta{})
 			if err != nil || r.OldestEra() != began {

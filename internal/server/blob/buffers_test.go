@@ -26,7 +26,7 @@ func TestATransferThatFailsReleasesItsBlobs(t *testing.T) {
 	data := content(5*record.MaxBlobSize + 1)
 	file := &record.Record{Blobs: r.mustStore(data), Size: int64(len(data))}
 	r.do(func() {
-		if _, err := r.Upload(fileKey(), From(bytes.NewReader(data)), 2*file.Size, nil); err == nil {
+		if _, err := r.Upload(fileKey(), From(bytes.NewReader(data)), 2*file.Size, nil, nil); err == nil {
 			t.Error("half of a body was stored")
 		}
 		client, toClient := io.Pipe()

@@ -125,7 +125,7 @@ func TestABlobThatARecordMayNameStaysWhereItIs(t *testing.T) {
 	var u *Upload
 	var first, second []record.Blob
 	var errs [3]error
-	r.do(func() { u, errs[0] = r.Upload(fileKey(), From(bytes.NewReader(content(100))), 100, nil) })
+	r.do(func() { u, errs[0] = r.Upload(fileKey(), From(bytes.NewReader(content(100))), 100, nil, nil) })
 	r.do(func() { first, errs[1] = u.Await(fileKey(), 0) })
 	r.change(config.Delta{CreateGroups: []config.NewGroup{{Holders: []config.ServerID{4, 5, 6}}}})
 	r.world.Run(2 * time.Second)

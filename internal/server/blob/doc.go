@@ -11,6 +11,9 @@
 // whose third copy fails before a record names it starts again in a fit group. So only the first few that meet a silent
 // holder start with two copies.
 //
+// If a gateway has pushed a blob to its holders, the writer sends them orders in place of the bytes (pushed.go).
+// Package pushes keeps those at the holder.
+//
 // The server that takes an upload makes a CRC-32C for each 32 KiB, bound to the blob's id and size and the block's number.
 // The sums travel and are stored with the bytes, and every server that handles them checks them. An upload holds four
 // blobs in memory, and a download reads three ahead. Every request for a file carries its list of blobs, which has 5,120

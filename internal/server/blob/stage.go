@@ -40,6 +40,9 @@ type staging struct {
 	data      buffer.Buffer
 	preferOwn bool
 	follows   bool // other blobs of its upload have been sent
+	// pushes is nil unless a gateway has pushed the blob, which has that index in its upload, and nothing has been sent.
+	pushes *Pushes
+	index  int
 
 	// These belong to the attempt under one epoch of one group. group is nil before the first.
 	id      record.BlobID
@@ -97,13 +100,17 @@ func (s *staging) send() {
 		return
 	}
 	cfg := s.Feed.Current()
-	if g, _ := s.choose(cfg, s.preferOwn, s.data.Len()); g != nil {
+	g := s.pushedGroup(cfg)
+	if g == nil {
+		g, _ = s.choose(cfg, s.preferOwn, s.data.Len())
+	}
+	if g != nil {
 		s.restart(cfg, g)
 	}
 	for range config.Copies - s.count(underWay) {
 		s.flight.answered()
 	}
-	s.flight = nil
+	s.flight, s.pushes = nil, nil
 }
 
 // restart makes a new blob in a group, and gives up any earlier one.
@@ -147,10 +154,11 @@ func (s *staging) sendMissing() {
 	s.restUntil = s.Runtime.Elapsed() + firstRest<<min(s.rounds, 3)
 	s.rounds++
 	client, flight, began, acks := s.Client, s.flight, s.Runtime.Elapsed(), new(atomic.Int32)
+	send := s.carrier(put.PutCopy, acks)
 	for slot, id := range s.group.Holders[:config.Copies] {
 		if s.copies[slot] == unsent {
 			s.copies[slot] = underWay
-			s.Peers.Send(id, put, timeout, func(reply *wire.Reply, err error) {
+			send(id, put, timeout, func(reply *wire.Reply, err error) {
 				if err == nil && reply.Status == wire.OK && acks.Add(1) == config.Quorum {
 					client.usualWait.Add((int64(client.Runtime.Elapsed()-began) - client.usualWait.Load()) / 16)
 				}

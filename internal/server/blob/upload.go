@@ -20,7 +20,8 @@ type Upload struct {
 	*Client
 	key     record.Key
 	digest  hash.Hash
-	several bool // it has more than one blob
+	pushes  *Pushes // or nil
+	several bool    // it has more than one blob
 	// durable are the first blobs, whose data has been let go. held are the rest.
 	durable  []record.Blob
 	held     []*heldBlob
@@ -36,9 +37,9 @@ type heldBlob struct {
 }
 
 // Upload reads a body and cuts it into blobs. Each is stored and digested while later ones are read, so the slowest of the three
-// sets the pace. It returns with the last blob still held, and a lone one not yet sent. digest may be nil.
-func (c *Client) Upload(k record.Key, body Body, size int64, digest hash.Hash) (*Upload, error) {
-	u := &Upload{Client: c, key: k, digest: digest, several: size > record.MaxBlobSize, closeEra: func() {}}
+// sets the pace. It returns with the last blob still held, and a lone one not yet sent. digest and pushes may be nil.
+func (c *Client) Upload(k record.Key, body Body, size int64, digest hash.Hash, pushes *Pushes) (*Upload, error) {
+	u := &Upload{Client: c, key: k, digest: digest, pushes: pushes, several: size > record.MaxBlobSize, closeEra: func() {}}
 	if u.several {
 		u.closeEra = c.keepEraOpen()
 	}
@@ -97,6 +98,7 @@ func (u *Upload) stage(data buffer.Buffer) staging {
 // add takes over the next blob, and has it digested once the one before has been.
 func (u *Upload) add(data buffer.Buffer) {
 	b := &heldBlob{staging: u.stage(data)}
+	b.pushes, b.index = u.pushes, len(u.durable)+len(u.held)
 	var previous *heldBlob
 	if len(u.held) > 0 {
 		previous = u.held[len(u.held)-1]

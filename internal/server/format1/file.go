@@ -94,7 +94,7 @@ func (f *file) copyChecked(old *record.Record) (*blob.Upload, error) {
 	for first := range sources {
 		body := &oldBody{file: f, sources: slices.Concat(sources[first:], sources[:first]), left: rangesOf(f.key, old, 0, old.Size)}
 		digest := md5.New()
-		upload, err := f.Blobs.Upload(f.key, blob.From(body), old.Size, digest)
+		upload, err := f.Blobs.Upload(f.key, blob.From(body), old.Size, digest, nil)
 		if err != nil {
 			return nil, cmp.Or(body.err, err)
 		}

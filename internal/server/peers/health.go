@@ -40,7 +40,7 @@ type outcome uint8
 const (
 	useful  outcome = iota
 	refused         // another server may do what this one did not, so however quick the answer was, it cost time
-	alive           // it answered a probe, which took no work
+	alive           // it answered a probe, or an order whose push it lacks, which took no work
 	failed
 )
 
@@ -52,7 +52,7 @@ func outcomeOf(kind wire.Kind, e wire.Errand, reply *wire.Reply) outcome {
 		return useful
 	case e == wire.WritingBytes && (reply.Status == wire.Failed || reply.Status == wire.NotReady || reply.Status == wire.Overloaded):
 		return failed
-	case e != kind.Errand():
+	case e != kind.Errand(), kind == wire.KindPutPush && (reply.Status == wire.Awaited || reply.Status == wire.Absent):
 		return alive
 	case e <= wire.WritingBytes && slices.Contains([]wire.Status{wire.Failed, wire.NotReady, wire.Overloaded, wire.Absent}, reply.Status):
 		return refused

@@ -33,7 +33,7 @@ func windowOf(req *wire.Request) wire.Errand {
 		return wire.WritingRecords
 	case req.GetCopy != nil:
 		return wire.ReadingBytes
-	case req.PutCopy != nil:
+	case req.Copy() != nil:
 		return wire.WritingBytes
 	}
 	return wire.Anything
@@ -75,7 +75,7 @@ func (p *Peers) Send(to config.ServerID, req wire.Request, timeout time.Duration
 	}
 	var at place
 	turn := turns.Turn{Bucket: uint64(req.Team()), Work: turns.Work(req.Work()), Patience: timeout}
-	turn.Begun = req.PutCopy != nil // its blob has had a turn, and would be left with two copies
+	turn.Begun = req.Copy() != nil // its blob has had a turn, and would be left with two copies
 	if to != p.Self {
 		at = place{p.window(to, e), turn.Work}
 	}

@@ -47,6 +47,7 @@ type Plan struct {
 	RowCache   int64 // the rows of recently used keys; the end of the change log takes a quarter as much again
 	LaneQueue  int64 // file bytes on their way to each of the store's logs
 	Bodies     int64 // of uploads, and again of downloads
+	Pushes     int64 // that gateways have made to this holder
 	PeerQueue  int64 // frames waiting for one connection to another server
 	PeerCalls  int64 // other servers' requests in progress, with the bytes that they fetch
 	PieceQueue int64 // pieces on their way to all the disks together
@@ -80,6 +81,7 @@ func PlanFor(limit int64) Plan {
 		RowCache:           limit / 128,
 		LaneQueue:          max(limit/128, 8<<20),
 		Bodies:             limit / 16,
+		Pushes:             limit / 32,
 		PeerQueue:          max(limit/128, 8<<20),
 		PeerCalls:          max(limit/16, 32<<20),
 		PieceQueue:         max(limit/64, 8<<20),

@@ -32,7 +32,7 @@ func TestAWriterAddsUpNoAcknowledgementsAcrossEpochs(t *testing.T) {
 	liftB := r.block(to(b, putCopies))
 	var stored []record.Blob
 	writer.process.Go(func() {
-		u, err := r.clientOn(writer).Upload(file.Key, client.From(bytes.NewReader(file.Data.Bytes())), int64(file.Data.Len()), sha256.New())
+		u, err := r.clientOn(writer).Upload(file.Key, client.From(bytes.NewReader(file.Data.Bytes())), int64(file.Data.Len()), sha256.New(), nil)
 		if err == nil {
 			u.Send()
 			stored, err = u.Await(file.Key, 0)
