@@ -120,11 +120,47 @@ func TestABackupRestoresEveryFileAndTeamExactly(t *testing.T) {
 	c.backupFails("no complete snapshot", "verify", "s2", vault)
 }
 
-// The proxy saves a file again after each call on it, so no two calls find the same version.
-func TestABackupCopiesFilesThatNeverStopChanging(t *testing.T) {
+func TestARestoredMultipartFileKeepsItsChecksum(t *testing.T) {
 	share(t)
 	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
-	u := c.user("s1")
+	u, checksums := c.user("s1"), map[string]map[string][]string{}
+	store, err := remote.New(c.Cluster)
+	must(t, errors.Join(err, u.createBucket("designs")))
+	checksumOf := func(key string) http.Header {
+		download, err := store.Get(t.Context(), remote.Read{Bucket: "designs", Key: key, Checksum: true})
+		must(t, err)
+		defer download.Close()
+		return download.Headers(func(name string) bool { return strings.HasPrefix(name, "X-Amz-Checksum-") })
+	}
+	for _, key := range []string{"SHA256 COMPOSITE", "CRC32 COMPOSITE", "CRC32 FULL_OBJECT", "CRC64NVME FULL_OBJECT"} {
+		scheme := strings.Fields(key)
+		header := http.Header{"X-Amz-Checksum-Algorithm": scheme[:1], "X-Amz-Checksum-Type": scheme[1:]}
+		up, err := store.Begin(t.Context(), remote.Write{Bucket: "designs", Key: key, Header: header})
+		must(t, err)
+		must(t, up.Send(t.Context(), bytes.NewReader(content(1, minPart+1)), nil))
+		must(t, up.Send(t.Context(), bytes.NewReader(content(2, 100)), nil))
+		_, err = up.Complete(t.Context())
+		must(t, err)
+		checksums[key] = checksumOf(key)
+		same(t, "the headers of a checksum", len(checksums[key]), 2)
+	}
+	snapshot := c.backUpTo(vault).Snapshot
+	for key := range checksums {
+		must(t, u.delete("designs", key))
+	}
+	must(t, u.deleteBucket("designs"))
+	ask[backup.Restored](c, "backup", "restore", snapshot, vault, "--bucket", "designs")
+	for key, want := range checksums {
+		same(t, "the checksum of "+key, checksumOf(key), want)
+	}
+}
+
+// restoreAFileThatNeverStopsChanging returns the bytes that the backup has read last, which were one part of an upload.
+// The proxy saves the file again after each call on it, so no two calls find the same version.
+func restoreAFileThatNeverStopsChanging(t *testing.T) (u user, want []byte) {
+	share(t)
+	c, vault := startCluster(t, local.Options{Servers: 3}), startVault(t)
+	u = c.user("s1")
 	var version, lastRead atomic.Int64
 	save := func() error {
 		parts, err := u.sendParts("designs", "autosaved", content(int(version.Add(1)), 100_000))
@@ -146,7 +182,12 @@ func TestABackupCopiesFilesThatNeverStopChanging(t *testing.T) {
 	must(t, create.Run())
 	must(t, errors.Join(u.delete("designs", "autosaved"), u.deleteBucket("designs")))
 	ask[backup.Restored](c, "backup", "restore", "s1", vault, "--bucket", "designs")
-	must(t, u.expect("designs", "autosaved", content(int(lastRead.Load()), 100_000)))
+	return u, content(int(lastRead.Load()), 100_000)
+}
+
+func TestABackupCopiesFilesThatNeverStopChanging(t *testing.T) {
+	u, want := restoreAFileThatNeverStopsChanging(t)
+	must(t, u.expect("designs", "autosaved", want))
 }
 
 func TestAWipeCostsTheVaultNothingAndARestoreUndoesNoDeleteUnasked(t *testing.T) {

@@ -57,13 +57,9 @@ func (f *fileCopy) try(ctx context.Context, last bool) (*entry, error) {
 		return nil, errors.New("the cluster's answer does not say that it has the whole file")
 	}
 	whole := md5In(download.ETag) != nil
-	// A checksum of parts fits no other upload.
-	kept := download.Headers(func(name string) bool {
-		return remote.IsStored(name) || whole && remote.IsChecksum(name)
-	})
 	e := &entry{
 		Key: f.key, ETag: download.ETag, Size: download.Size, Modified: download.Modified, Tags: download.Tags,
-		Unripe: !download.Ripe(), Headers: url.Values(kept).Encode(),
+		Unripe: !download.Ripe(),
 	}
 	if !whole {
 		e.Parts, err = f.Cluster.PartSizes(ctx, file, e.ETag)
@@ -74,6 +70,11 @@ func (f *fileCopy) try(ctx context.Context, last bool) (*entry, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("reading from the cluster: %w", err)
 	}
+	// A checksum of parts fits only an upload in the same parts.
+	kept := download.Headers(func(name string) bool {
+		return remote.IsStored(name) || e.keepsETag() && remote.IsChecksum(name)
+	})
+	e.Headers = url.Values(kept).Encode()
 	return e, f.saveBytes(ctx, e, download)
 }
 

@@ -66,6 +66,7 @@ func (s *stored) putParts(to *remote.Store, w remote.Write) (err error) {
 	for left := s.entry.Size; s.entry.Parts == nil && left > 0; left -= largestPut {
 		parts = append(parts, min(left, largestPut))
 	}
+	w.Header = remote.AskingForChecksum(w.Header)
 	upload, err := to.Begin(s.ctx, w)
 	if err != nil {
 		return err

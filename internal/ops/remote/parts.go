@@ -46,3 +46,18 @@ func (u *Upload) ETag() string {
 	}
 	return ETagOfParts(sums)
 }
+
+// AskingForChecksum turns a multipart file's headers into those that begin an upload of it. In place of its checksum
+// they name the algorithm and the type, so the store works out the same one from the same parts.
+func AskingForChecksum(stored http.Header) http.Header {
+	header := stored.Clone()
+	for name, values := range (File{Header: stored}).Headers(IsChecksum) {
+		header.Del(name)
+		header.Set("X-Amz-Checksum-Algorithm", strings.ToUpper(strings.TrimPrefix(name, "X-Amz-Checksum-")))
+		header.Set("X-Amz-Checksum-Type", "FULL_OBJECT")
+		if strings.Contains(values[0], "-") { // the count of parts follows
+			header.Set("X-Amz-Checksum-Type", "COMPOSITE")
+		}
+	}
+	return header
+}
