@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -164,6 +165,28 @@ func TestServersSendEachByteOfAColdReadThroughAGatewayOnce(t *testing.T) {
 	size := a.readAll(gateway)
 	a.awaitDirect(gateway, size/2, func() { a.readAll(gateway) })
 	must(t, a.Resume(paused))
+}
+
+// An early pass may be for a version that has been replaced.
+func TestOnlyACallerWhoMayReadOldVersionsGetsAnEarlyPass(t *testing.T) {
+	a := startArchive(t, 6, config.NewCode(3, 3))
+	gateway := a.addGateway()
+	a.changeSetting(http.MethodPut, codedBucket+"?policy", policyToDownload(codedBucket, "*"))
+	a.awaitDirect(gateway, len(a.files["0"]), func() {
+		for i := 0; i < 40; i += 4 { // those of one blob
+			fetch(fmt.Sprint(a.Process(gateway).Endpoint, "/", codedBucket, "/", i))
+		}
+	})
+	if early := a.gatewayMetric(gateway, "early_downloads_total"); early > 0 {
+		t.Fatalf("the public has had %d early passes", early)
+	}
+	a.eventually(func() error { // another owner's answer may come before the server's own
+		a.readAll(gateway)
+		if a.gatewayMetric(gateway, "early_downloads_total") == 0 {
+			return errors.New("no download has had an early pass")
+		}
+		return nil
+	})
 }
 
 // startWithALargeFile returns a gateway, and the content of ink/large. That is coded, and more than sockets hold.

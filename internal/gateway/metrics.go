@@ -57,6 +57,7 @@ func (s *Shared) Metrics() []prometheus.Collector {
 	return []prometheus.Collector{
 		prometheus.NewGaugeFunc(opts, func() float64 { return float64(s.Connections()) }),
 		count("direct_bytes", "Bytes of downloads that were read from their holders.", &s.direct),
+		count("early_downloads", "Downloads whose bytes were fetched while their record was confirmed.", &s.early),
 		count("repeated_downloads", "Downloads that were asked for again, since their holders did not supply the first blob.", &s.repeats),
 		count("pushed_uploads", "Uploads whose blobs were pushed to their holders.", &s.pushed),
 		count("wasted_uploads", "Those of them whose server has sent a blob on all the same.", &s.wasted),

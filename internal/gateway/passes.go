@@ -30,11 +30,14 @@ func (s *Shared) download(connection *mux.Client, r *http.Request) (*http.Respon
 	if budget == nil || cluster == "" || !s.holders.TakesPasses() {
 		return connection.RoundTrip(r)
 	}
-	response, passes, err := connection.Download(r)
+	body := &passedBody{shared: s, budget: budget, scheme: r.URL.Scheme, cluster: cluster}
+	body.blobs = s.holders.Open(body)
+	response, passes, err := connection.Download(r, body.blobs.Expect)
 	if passes == nil {
+		body.blobs.Close()
 		return response, err
 	}
-	body := &passedBody{shared: s, Passes: passes, budget: budget, scheme: r.URL.Scheme, cluster: cluster, left: response.ContentLength}
+	body.Passes, body.left = passes, response.ContentLength
 	if err = body.open(r.Context()); err == nil {
 		response.Body = body
 		return response, nil
@@ -64,13 +67,15 @@ type passedBody struct {
 
 // open returns once the first bytes are in hand, here or at the server.
 func (b *passedBody) open(ctx context.Context) error {
+	b.unwatch = context.AfterFunc(ctx, b.blobs.Interrupt)
 	first, err := b.NextPass(true)
 	if err != nil {
 		return err
 	}
 	b.head = first.Offset
-	b.blobs = b.shared.holders.Open(b, first)
-	b.unwatch = context.AfterFunc(ctx, b.blobs.Interrupt)
+	if b.blobs.Begin(first) {
+		b.shared.early.Add(1)
+	}
 	if b.head == 0 {
 		b.inHand, err = b.blobs.Next()
 	}
@@ -141,9 +146,6 @@ func (b *passedBody) relayed(n int, err error) error {
 
 func (b *passedBody) Close() error {
 	_ = b.Passes.Close()
-	if b.blobs == nil {
-		return nil
-	}
 	b.unwatch()
 	b.blobs.Interrupt()
 	b.mu.Lock()

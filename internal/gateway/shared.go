@@ -37,7 +37,8 @@ type Shared struct {
 	memory               *mux.Memory
 	holders              *direct.Holders
 	// direct counts the bytes that passes have brought, and repeats the downloads whose first pass brought none.
-	direct, repeats atomic.Int64
+	// early counts those that an early pass has served.
+	direct, repeats, early atomic.Int64
 	// pushed counts the uploads whose blobs were pushed, and wasted those of them whose server has sent some all the same.
 	pushed, wasted atomic.Int64
 	pushTrust      direct.Trust

@@ -7,6 +7,7 @@ import (
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/server/access"
+	"baton.example/baton/internal/server/object"
 )
 
 // These calls are about features that Baton lacks. They answer as S3 does for a bucket that has never used those.
@@ -16,7 +17,7 @@ func (q *request) requireTarget() error {
 	if q.Key == "" {
 		return q.Backend.HeadBucket(q.caller, q.Bucket)
 	}
-	_, err := q.readFile(false)
+	_, err := q.readFile(object.Read{})
 	return err
 }
 

@@ -32,7 +32,7 @@ func (q *request) getAttributes() error {
 	if err != nil {
 		return err
 	}
-	file, err := q.readFile(false)
+	file, err := q.readFile(object.Read{})
 	switch {
 	case err != nil:
 		return err

@@ -56,7 +56,7 @@ func (q *request) getObject() error {
 			return err
 		}
 	}
-	file, err := q.readFile(q.R.Method == http.MethodGet)
+	file, err := q.readFile(d.asRead())
 	if err != nil {
 		return err
 	}
@@ -72,6 +72,16 @@ func (q *request) getObject() error {
 		return err
 	}
 	return d.send(file, body, overrides)
+}
+
+// asRead allows an early pass only if all the bytes are sure to be wanted. It may be for a version that has been replaced,
+// so the caller must have the right to read those (rule G7).
+func (d *download) asRead() object.Read {
+	read := object.Read{ToOpen: d.R.Method == http.MethodGet, Sealer: d.Sealer()}
+	if read.ToOpen && read.Sealer != nil && !d.ranged && d.part == 0 && d.conditions == (cond.Read{}) && !d.isPublicsOnly() {
+		read.Early = d
+	}
+	return read
 }
 
 // plan decides the response to a record: its status, and the bytes that it covers.

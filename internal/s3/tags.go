@@ -105,7 +105,7 @@ func (q *request) respondTags(tags record.Tags) error {
 }
 
 func (q *request) getObjectTagging() error {
-	file, err := q.readFile(false)
+	file, err := q.readFile(object.Read{})
 	if err != nil {
 		return err
 	}

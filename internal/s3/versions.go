@@ -37,12 +37,13 @@ func (q *request) versionAsked() (record.VersionRef, error) {
 }
 
 // readFile reads the version that the request names, or else the current one.
-func (q *request) readFile(toOpen bool) (*object.File, error) {
+func (q *request) readFile(how object.Read) (*object.File, error) {
 	version, err := q.versionAsked()
 	if err != nil {
 		return nil, err
 	}
-	file, err := q.Backend.Read(q.caller, object.Read{Bucket: q.Bucket, Key: q.Key, Version: version, ToOpen: toOpen, Sealer: q.Sealer()})
+	how.Bucket, how.Key, how.Version = q.Bucket, q.Key, version
+	file, err := q.Backend.Read(q.caller, how)
 	return file, q.explainMarker(err, version)
 }
 

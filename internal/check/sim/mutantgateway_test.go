@@ -39,7 +39,7 @@ func gatewayMutants() []scriptedMutant {
 	}
 }
 
-// passMutants break rules G2, G3 and G6.
+// passMutants break rules G2, G3, G6 and G7.
 func passMutants() []mutant {
 	const holder, server, gateway = "s3/ext/pass.go", "server/blob/passes.go", "gateway/direct/download.go"
 	return []mutant{
@@ -52,6 +52,7 @@ func passMutants() []mutant {
 		{"pass-g3-holds-nothing", liveness, 100, one("server/object/held.go", "\trelease := b.holds.Hold(b.file)\n", "release := func() {}\n")},
 		{"pass-g6-never-repeats", liveness, 100, one(gateway, "case pass.Offset == 0:", "case pass.Offset < 0:")},
 		{"pass-g6-gives-up-a-later-blob", liveness, 100, one(gateway, "case errors.Is(err, reader.ErrInterrupted):", "case pass.Offset > 0:")},
+		{"pass-g7-believes-an-early-pass", "history", 100, one(gateway, "d.ahead[0].Blob == first.Blob && ", "")},
 		{"pass-g6-skips-a-blob", safety, 100, one(server, "left: p.extents[got:]", "left: p.extents[min(got+1, len(p.extents)-1):]")},
 	}
 }

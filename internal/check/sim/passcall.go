@@ -8,6 +8,7 @@ import (
 
 	"baton.example/baton/internal/check/history"
 	"baton.example/baton/internal/check/world"
+	"baton.example/baton/internal/gateway/direct"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/s3/ext"
@@ -41,6 +42,7 @@ type passCall struct {
 	offset, length          int64
 	opened, closed, hasLeft bool
 	passes                  []*wire.Pass
+	early                   *wire.Pass
 	bytes                   [][]byte
 	receipts                []bool
 	unreceipted             int
@@ -51,7 +53,11 @@ type passCall struct {
 func (c *passCall) serve(co *session, k *key, whole bool, sealer blob.Sealer) {
 	defer c.nearNotice.Notify()
 	defer func() { c.closed = true }()
-	file, err := co.Read(object.Read{Bucket: k.Bucket, Key: k.Name, ToOpen: true, Sealer: sealer})
+	read := object.Read{Bucket: k.Bucket, Key: k.Name, ToOpen: true, Sealer: sealer}
+	if whole && sealer != nil {
+		read.Early = c
+	}
+	file, err := co.Read(read)
 	var body blob.Stream
 	for again := err == nil; again; again = errors.Is(err, object.ErrReread) {
 		c.offset, c.length = 0, file.Size
@@ -83,6 +89,11 @@ func (c *passCall) Pass(p *wire.Pass, _ bool) {
 		c.failf(Access, "a range of %d bytes has a pass for %d from %d", c.length, p.Blob.Size, p.Offset)
 	}
 	c.passes = append(c.passes, p)
+	c.nearNotice.Notify()
+}
+
+func (c *passCall) PassEarly(p *wire.Pass) {
+	c.early = p
 	c.nearNotice.Notify()
 }
 
@@ -166,21 +177,26 @@ func (d *passedDownload) attempt(n *node, takesPasses bool) (err error) {
 		sealer = c.passCall
 	}
 	d.on(n, func(co *session) { c.serve(co, d.call.key, d.whole, sealer) })
+	blobs := d.holders.Open(c)
+	defer blobs.Close()
+	if c.await(func() bool { return c.opened || c.early != nil }) && c.early != nil {
+		blobs.Expect(c.early)
+	}
 	if !c.await(func() bool { return c.opened }) {
 		return errRefused
 	}
 	d.got = verifier{value: d.contentOf(d.valueOf(&c.file)), offset: c.offset}
 	if first, _ := c.NextPass(false); first != nil {
-		if err := d.readByPasses(c, first); err != nil {
+		if err := d.readByPasses(c, blobs, first); err != nil {
 			return err
 		}
 	}
 	return d.relay(c, c.length)
 }
 
-func (d *passedDownload) readByPasses(c nearEnd, first *wire.Pass) error {
-	blobs := d.holders.Open(c, first)
-	defer blobs.Close()
+func (d *passedDownload) readByPasses(c nearEnd, blobs *direct.Download, first *wire.Pass) error {
+	d.reachIf(passEarly, blobs.Begin(first))
+	d.reachIf(passEarlyWrong, c.early != nil && c.early.Blob != first.Blob)
 	err := d.relay(c, first.Offset)
 	for err == nil {
 		data, err := blobs.Next()

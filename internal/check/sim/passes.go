@@ -52,7 +52,7 @@ type issuedPass struct {
 func RunPasses(seed uint64, trace io.Writer) Result {
 	return run(seed, trace, drawPassesProfile, func(s *sim) []func() {
 		g := &gateway{sim: s, issued: map[string]issuedPass{}}
-		return []func(){s.begin, g.storm, s.recover, g.outlastTroubles, g.checkMemory}
+		return []func(){s.begin, g.storm, s.recover, g.outlastTroubles, g.raceSaves, g.checkMemory}
 	})
 }
 
@@ -219,6 +219,21 @@ func (g *gateway) outlast(what string, size, passes int64, trouble func()) {
 	g.cutOff = false
 	if d.err != nil {
 		g.failf(Stuck, "a download of %d bytes broke off after %s: %v", size, what, d.err)
+	}
+}
+
+// raceSaves reads a file of one blob while it is replaced, so that owners differ, and some early passes are wrong (rule G7).
+func (g *gateway) raceSaves() {
+	const size, saves, mostReads = 100_000, 3, 100
+	g.putFile(size)
+	for range saves {
+		saved := false
+		g.writeFile(g.coordinator(nil), size, func(bool) { saved = true })
+		for reads := 0; !saved && reads < mostReads; reads++ {
+			g.get(world.Pick(g.World, g.nodes...), true, func() {})
+			g.Run(g.UpTo(ms))
+		}
+		g.await("downloads beside a save", settleLimit, func() bool { return saved && g.active == 0 })
 	}
 }
 

@@ -50,14 +50,28 @@ type Download struct {
 	interrupted bool
 }
 
-// Open begins to read. The caller must Close the download.
-func (h *Holders) Open(call Call, first *wire.Pass) *Download {
-	d := &Download{holders: h, call: call, end: first.Offset}
+// Open returns a download that has no pass yet. The caller must Close it.
+func (h *Holders) Open(call Call) *Download { return &Download{holders: h, call: call} }
+
+// Expect begins to read by an early pass, while its server has the record confirmed (rule G7). It uses only the call's gateway.
+func (d *Download) Expect(early *wire.Pass) {
+	if early.Last && early.Offset == 0 {
+		d.Begin(early)
+	}
+}
+
+// Begin takes the answer's first pass, and comes before Next. It reports whether that was expected. If not, what has been read is dropped.
+func (d *Download) Begin(first *wire.Pass) (expected bool) {
+	if len(d.ahead) > 0 && d.ahead[0].Blob == first.Blob && first.Last && first.Offset == 0 {
+		return true
+	}
+	d.Close()
+	d.end = first.Offset
 	d.failure = d.add(first)
 	if d.failure == nil {
 		d.failure = d.readAhead()
 	}
-	return d
+	return false
 }
 
 func (d *Download) add(p *wire.Pass) error {

@@ -35,6 +35,7 @@ type call struct {
 	// passing is set while passes stand for the bytes, so that few are coming, whatever the credit.
 	takesPasses, passing bool
 	passes               []*wire.Pass
+	early                *wire.Pass
 }
 
 // receive reports false if the server had no credit for the bytes.

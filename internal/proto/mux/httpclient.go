@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strconv"
 	"unsafe"
+
+	"baton.example/baton/internal/proto/wire"
 )
 
 // maxResponseHead is more than a file's headers and a request's overrides of them.
@@ -15,20 +17,21 @@ const maxResponseHead = 128 << 10
 
 // RoundTrip implements http.RoundTripper for a request that Carries accepts.
 func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
-	response, _, err := c.exchange(kindHTTP, r)
+	response, _, err := c.exchange(kindHTTP, r, nil)
 	return response, err
 }
 
 // Download is RoundTrip for a GET whose answer may have passes. If it has, they take the place of the response's Body.
-func (c *Client) Download(r *http.Request) (*http.Response, *Passes, error) {
-	response, answer, err := c.exchange(kindDownload, r)
+// It may first call onEarly, once.
+func (c *Client) Download(r *http.Request, onEarly func(*wire.Pass)) (*http.Response, *Passes, error) {
+	response, answer, err := c.exchange(kindDownload, r, onEarly)
 	if err != nil || response.Body == http.NoBody || !answer.hasPasses() {
 		return response, nil, err
 	}
 	return response, &Passes{answer}, nil
 }
 
-func (c *Client) exchange(k kind, r *http.Request) (*http.Response, *call, error) {
+func (c *Client) exchange(k kind, r *http.Request, onEarly func(*wire.Pass)) (*http.Response, *call, error) {
 	if err := context.Cause(r.Context()); err != nil {
 		return nil, nil, err
 	}
@@ -44,6 +47,9 @@ func (c *Client) exchange(k kind, r *http.Request) (*http.Response, *call, error
 	answer, err := c.begin(r.Context(), k, head, r.Method == http.MethodGet)
 	if err != nil {
 		return nil, nil, err
+	}
+	if pass := answer.awaitEarlyPass(); pass != nil {
+		onEarly(pass)
 	}
 	response, err := readResponse(answer, r)
 	if err != nil || response.Body == http.NoBody {

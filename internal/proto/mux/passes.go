@@ -14,8 +14,8 @@ import (
 // The passes of a download travel beside its bytes, and the first of them before its head. The gateway sends a receipt
 // for each in turn. The server sends the bytes that follow the passes only once it has the last receipt, or a refusal.
 
-// gotBlob is the count of a receipt that is no refusal.
-const gotBlob = 1
+// gotBlob is the count of a receipt that is no refusal, and early that of a pass which stands for nothing yet (rule G7).
+const gotBlob, early = 1, 1
 
 // Passes is the gateway's end of an answer that has passes. Its Lend returns only the bytes that the server sends.
 type Passes struct{ *call }
@@ -28,16 +28,21 @@ func (c *Client) readPass(h header, from *bufio.Reader) error {
 	if _, err := pass.UnmarshalMsg(message); err != nil {
 		return h.malformed()
 	}
-	if download := c.find(h.call); download != nil && !download.receivePass(pass) {
+	if download := c.find(h.call); download != nil && !download.receivePass(pass, h.count == early) {
 		return h.malformed()
 	}
 	return nil
 }
 
 // receivePass reports false if the server had no right to send it.
-func (c *call) receivePass(p *wire.Pass) bool {
+func (c *call) receivePass(p *wire.Pass, isEarly bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if isEarly {
+		c.early = p
+		signal(c.arrived)
+		return c.takesPasses
+	}
 	if c.begun {
 		signal(c.arrived)
 	} else {
@@ -45,6 +50,23 @@ func (c *call) receivePass(p *wire.Pass) bool {
 	}
 	c.passes = append(c.passes, p)
 	return c.takesPasses && len(c.passes) <= wire.PassesAhead
+}
+
+// awaitEarlyPass returns nil if the answer begins first, or the call ends.
+func (c *call) awaitEarlyPass() *wire.Pass {
+	for c.takesPasses && c.ctx.Err() == nil {
+		c.mu.Lock()
+		pass, over := c.early, c.begun || c.failure != nil
+		c.mu.Unlock()
+		if pass != nil || over {
+			return pass
+		}
+		select {
+		case <-c.arrived:
+		case <-c.ctx.Done():
+		}
+	}
+	return nil
 }
 
 // hasPasses is for a call whose head has come.
@@ -102,6 +124,8 @@ type PassStream interface {
 	TakesPasses() bool
 	// Pass must first be called before anything is written. If a pass is the only one, the answer has no body.
 	Pass(p *wire.Pass, only bool)
+	// PassEarly tells the gateway at once of a pass that will probably follow.
+	PassEarly(p *wire.Pass)
 	// Receipt waits for that of the oldest pass.
 	Receipt(timeout time.Duration) (got bool, _ error)
 }
@@ -115,6 +139,12 @@ func (s *stream) Pass(p *wire.Pass, only bool) {
 	if s.sent > 0 { // or it leaves with the head
 		s.session.out.flush()
 	}
+}
+
+func (s *stream) PassEarly(p *wire.Pass) {
+	message, _ := p.MarshalMsg(nil) // it cannot fail
+	s.session.out.enqueue(header{kindPass, s.id, uint32(len(message)), early}, message)
+	s.session.out.flush()
 }
 
 func (s *stream) Receipt(timeout time.Duration) (got bool, _ error) {

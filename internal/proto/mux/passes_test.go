@@ -64,6 +64,7 @@ func TestOnlyADownloadWithMemoryGetsPassesAndItsBytesFollowTheirRefusal(t *testi
 	handler := func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(contentLength, "4")
 		if stream := r.Context().Value(connKey{}).(*cork.Conn).Conn.(PassStream); stream.TakesPasses() {
+			stream.PassEarly(&wire.Pass{Seal: "early"})
 			stream.Pass(&wire.Pass{Seal: "seal"}, false)
 			must(t, http.NewResponseController(w).Flush())
 			if got, err := stream.Receipt(time.Minute); got || err != nil {
@@ -77,9 +78,10 @@ func TestOnlyADownloadWithMemoryGetsPassesAndItsBytesFollowTheirRefusal(t *testi
 		if body, err := p.get("/"); body != "body" || err != nil {
 			t.Errorf("a request that takes no passes got %q, %v", body, err)
 		}
-		response, passes, err := p.client.Download(request(t.Context(), http.MethodGet, "/"))
+		foretold := false
+		response, passes, err := p.client.Download(request(t.Context(), http.MethodGet, "/"), func(p *wire.Pass) { foretold = p.Seal == "early" })
 		must(t, err)
-		if offered != (passes != nil) {
+		if offered != (passes != nil) || offered != foretold {
 			t.Fatalf("with a memory of %d, a download has the passes %v", limit, passes)
 		} else if offered {
 			if pass, err := passes.NextPass(true); err != nil || pass.Seal != "seal" {

@@ -66,6 +66,11 @@ func (x *Exchange) Sealer() blob.Sealer {
 	return nil
 }
 
+// PassEarly is for a request that has a Sealer.
+func (x *Exchange) PassEarly(p *wire.Pass) {
+	x.socket().(*cork.Conn).Conn.(mux.PassStream).PassEarly(p)
+}
+
 // Share switches the request's connection to package mux, and serves its calls until it ends.
 // Each counts among the server's connections, and has the deadlines and the spool of a request with one of its own.
 func (x *Exchange) Share(gateway Sharer) error {

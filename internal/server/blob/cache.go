@@ -116,6 +116,15 @@ func (c *cache) wantsWhole(e Extent) bool {
 	return earlier == popularAfter
 }
 
+// isPopular is wantsWhole with no effect.
+func (c *cache) isPopular(e Extent) bool {
+	if c == nil || !e.Cache {
+		return false
+	}
+	earlier, _ := c.reads.GetIfPresent(e.Blob.ID)
+	return earlier == popularAfter
+}
+
 // has is get with no effect.
 func (c *cache) has(e Extent) bool { return c != nil && e.Cache && c.find(e.Blob.ID) != nil }
 

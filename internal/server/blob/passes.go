@@ -53,7 +53,7 @@ func (c *Client) OpenPassing(extents []Extent, sealer Sealer) (_ *Passing, err e
 	if !extents[p.end-1].isWhole() {
 		p.end--
 	}
-	if p.end-p.first < len(extents) && len(extents) < fewestCut || !c.worthPasses(extents[p.first:p.end]) {
+	if p.end-p.first < len(extents) && len(extents) < fewestCut || !c.worthPasses(extents[p.first:p.end], c.cache.wantsWhole) {
 		return nil, nil
 	}
 	if p.first > 0 {
@@ -62,10 +62,18 @@ func (c *Client) OpenPassing(extents []Extent, sealer Sealer) (_ *Passing, err e
 	return p, err
 }
 
+// EarlyPass returns the pass that OpenPassing would give for a whole file of one blob, or nil. It counts no read.
+func (c *Client) EarlyPass(extents []Extent, sealer Sealer) *wire.Pass {
+	if len(extents) != 1 || !c.worthPasses(extents, c.cache.isPopular) {
+		return nil
+	}
+	return (&Passing{Client: c, sealer: sealer, extents: extents, end: 1}).passFor(0, 0)
+}
+
 func (e *Extent) isWhole() bool { return e.To-e.From == e.Blob.Size }
 
 // worthPasses reports whether some blob is neither at hand nor popular enough for the cache.
-func (c *Client) worthPasses(blobs []Extent) bool {
+func (c *Client) worthPasses(blobs []Extent, isPopular func(Extent) bool) bool {
 	cfg, size := c.Feed.Current(), int64(0)
 	for _, e := range blobs {
 		if e.Fetch != nil || cfg.Group(e.Blob.ID.Group()) == nil {
@@ -77,7 +85,7 @@ func (c *Client) worthPasses(blobs []Extent) bool {
 		g := cfg.Group(e.Blob.ID.Group())
 		return !c.cache.has(e) && (!g.SlotsOf(c.Peers.Self).HasCopy() || c.reader.LikelyCoded(c.readOf(e, cfg, g)))
 	})
-	return size > smallestPassed && away >= 0 && !c.cache.wantsWhole(blobs[away])
+	return size > smallestPassed && away >= 0 && !isPopular(blobs[away])
 }
 
 // SendTo takes a PassSink. It returns only once the gateway has the last blob, so that its caller holds the file till then.

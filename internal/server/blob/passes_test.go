@@ -74,7 +74,8 @@ func (g *gatewayRig) read() (took time.Duration, err error) {
 	g.offers()
 	g.do(func() {
 		began := g.world.Elapsed()
-		d := g.holders.Open(gatewayCall{g}, g.pass)
+		d := g.holders.Open(gatewayCall{g})
+		d.Begin(g.pass)
 		defer d.Close()
 		got, failure := d.Next()
 		defer got.Release()

@@ -178,6 +178,10 @@ func (o *op) query(q question) (*findings, error) {
 		}}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.unheard--
+		if o.glimpse != nil && voter.Server == o.Peers.Self && t.unheard > 0 {
+			o.glimpse(&record.Entry{Key: key, Record: r.Entries[0].Record})
+			o.glimpse = nil
+		}
 		same := func(v config.Voter) bool { return v.Server == voter.Server }
 		t.holders, t.promisers = slices.DeleteFunc(t.holders, same), slices.DeleteFunc(t.promisers, same)
 		if r.Promised {

@@ -45,7 +45,11 @@ func (s *Service) newOpener(c access.Caller, req Read) *opener {
 
 func (r *opener) readRecord() error {
 	r.began = r.rt.Elapsed()
-	found, err := findVersion(r.records, coord.Named(r.req.Bucket, r.req.Key), r.req.Version, r.req.ToOpen)
+	ref := coord.Named(r.req.Bucket, r.req.Key)
+	if r.req.Early != nil && r.req.Version.IsZero() {
+		ref.Glimpse = r.passEarly
+	}
+	found, err := findVersion(r.records, ref, r.req.Version, r.req.ToOpen)
 	if err := cmp.Or(err, found.requireFile()); err != nil {
 		return err
 	}
@@ -54,6 +58,15 @@ func (r *opener) readRecord() error {
 		r.file.Version = found.ref()
 	}
 	return nil
+}
+
+func (r *opener) passEarly(own *record.Entry) {
+	if file := &own.Record; file.Live && !file.Lost && file.Manifest == nil && len(file.Blobs) == 1 {
+		extents := r.files.Layout(nil, own.Key.OfBytes(), file, 0, file.Size)
+		if pass := r.files.Blobs.EarlyPass(extents, r.req.Sealer); pass != nil {
+			r.req.Early.PassEarly(pass)
+		}
+	}
 }
 
 func (v *version) requireFile() error {
