@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/sys/arrival"
 	"baton.example/baton/internal/sys/cork"
+	"baton.example/baton/internal/sys/turns"
 )
 
 const (
@@ -183,12 +184,16 @@ func (x *exchange) hangUp() {
 
 // fail answers as a server would: 500 says that something may have changed, and any other status that nothing has.
 func (x *exchange) fail(err error) {
-	if x.r.Context().Err() == nil && !x.bodyBroke() && !errors.Is(err, errLeft) {
+	overloaded := errors.Is(err, turns.ErrRefused)
+	if x.r.Context().Err() == nil && !x.bodyBroke() && !errors.Is(err, errLeft) && !overloaded {
 		x.options.Log.Warn("no server answered", "method", x.r.Method, "error", err)
 	}
 	switch {
 	case x.begun:
 		x.hangUp()
+	case overloaded:
+		extension.SayOverloaded(x.w.Header().Set)
+		x.refuse(http.StatusServiceUnavailable, "SlowDown", "The servers are overloaded, so the gateway did not send this request.")
 	case errors.Is(err, client.ErrIndeterminate):
 		x.refuse(http.StatusInternalServerError, "InternalError", "The write may or may not have taken effect.")
 	case x.bodyBroke():

@@ -113,7 +113,11 @@ func (x *exchange) forwardInTurn(out *http.Request, waited time.Duration) (*http
 		return nil, err
 	}
 	if x.lane == readLane {
-		defer x.queue.lease(x.options.Client.Grace())()
+		answered, err := x.reads.enter(x.r.Context(), x.bucket, x.queue.behind.Load(), x.options.Client.Grace())
+		if err != nil {
+			return nil, err
+		}
+		defer answered()
 	}
 	return x.options.Client.Forward(out, x)
 }

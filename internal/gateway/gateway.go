@@ -54,6 +54,7 @@ type Gateway struct {
 	options  Options
 	voucher  *extension.Voucher
 	queue    *queue
+	reads    readWindow
 	memory   *budget
 	buffers  *buffer.Pool
 	stopping atomic.Bool
@@ -67,7 +68,7 @@ type Gateway struct {
 // New returns a gateway. It contacts no server.
 func New(o Options) (*Gateway, error) {
 	return &Gateway{
-		queue:   newQueue(callsPerPass*cores.Count(), cores.NewPass()),
+		queue: newQueue(callsPerPass*cores.Count(), cores.NewPass()), reads: newReadWindow(readsPerCore * cores.Count()),
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
 		answers: newAnswers(), streamed: newStreamed(), sent: newSent(),
 		voucher: o.Client.Voucher(), clock: rand.Uint32(), started: time.Now(),
@@ -91,8 +92,8 @@ func (g *Gateway) Server() *http.Server {
 	}
 }
 
-// Behind reports whether calls wait in the queue. It implements connlimit.Backlogged.
-func (g *Gateway) Behind() bool { return g.queue.behind.Load() }
+// Behind reports whether calls wait in the queue, or for the window. It implements connlimit.Backlogged.
+func (g *Gateway) Behind() bool { return g.queue.behind.Load() || g.reads.Load().Waiters > 0 }
 
 // BeginStop fails the readiness check, and has each connection closed after its next answer.
 func (g *Gateway) BeginStop() { g.stopping.Store(true) }

@@ -33,7 +33,7 @@ func (g *Gateway) Metrics() []prometheus.Collector {
 	metrics := []prometheus.Collector{
 		prometheus.NewGaugeFunc(grace, func() float64 { return g.options.Client.Grace().Seconds() }),
 		g.answers, g.streamed, g.sent, prometheus.NewGaugeFunc(held, func() float64 { return float64(g.Held()) }),
-		prometheus.NewGaugeFunc(queued, func() float64 { return float64(g.queue.length()) }),
+		prometheus.NewGaugeFunc(queued, func() float64 { return float64(g.queue.length() + g.reads.Load().Waiters) }),
 	}
 	count := func(name, help string, of func(client.Stats) uint64) {
 		opts := prometheus.CounterOpts{Name: "baton_gateway_" + name + "_total", Help: help}

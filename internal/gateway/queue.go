@@ -11,11 +11,6 @@ import (
 const (
 	// callsPerPass is how many calls may start in each pass over the sockets, for each core.
 	callsPerPass = 32
-	// A read costs little until its answer comes. So while the servers are slow, passes are quick and would start a whole backlog,
-	// whose answers would then overrun the memory. Only readsPerTurn reads for each turn of a pass may await an answer.
-	// One counts for readLease at most, so that the calls to a route which hangs shut no others out.
-	readsPerTurn = 8
-	readLease    = 500 * time.Millisecond
 	// reserveWithin leaves a write the rest of rule P1's second for its reservation.
 	reserveWithin = 700 * time.Millisecond
 )
@@ -45,10 +40,9 @@ type queue struct {
 	// pass returns once the process has seen to every socket that was ready when it was called.
 	pass func()
 
-	mu      sync.Mutex
-	left    int // how many more may start in this pass; 0 while one is awaited
-	reading int // reads that have started, and are neither answered nor past their lease
-	lines   [lanes]line
+	mu    sync.Mutex
+	left  int // how many more may start in this pass; 0 while one is awaited
+	lines [lanes]line
 	// behind is set while calls wait for more than one pass.
 	behind atomic.Bool
 }
@@ -72,13 +66,10 @@ func newQueue(perPass int, pass func()) *queue {
 // await returns when it is a call's turn, or with errLeft if its client has left by then. waited is as for rule P1.
 func (q *queue) await(l lane, waited time.Duration, hasLeft func() bool) error {
 	q.mu.Lock()
-	if q.left > 0 && q.hasRoom(l) {
-		q.count(l)
+	if q.left > 0 {
 		q.useSpareTurn()
 		q.mu.Unlock()
 		return nil
-	} else if q.left > 0 {
-		q.behind.Store(true)
 	}
 	w := &waiter{make(chan error, 1), hasLeft, time.Now().Add(reserveWithin - waited)}
 	q.lines[l].PushBack(w)
@@ -86,40 +77,10 @@ func (q *queue) await(l lane, waited time.Duration, hasLeft func() bool) error {
 	return <-w.turn
 }
 
-func (q *queue) hasRoom(l lane) bool { return l != readLane || q.reading < readsPerTurn*q.perPass }
-
-func (q *queue) count(started lane) {
-	if started == readLane {
-		q.reading++
-	}
-}
-
 func (q *queue) useSpareTurn() {
 	q.left--
 	if q.left == 0 {
 		go q.drain()
-	}
-}
-
-// lease follows a read's turn. It returns what to call once the read has its answer.
-func (q *queue) lease(grace time.Duration) (answered func()) {
-	expiry := time.AfterFunc(readLease+grace, q.endRead)
-	return func() {
-		if expiry.Stop() {
-			q.endRead()
-		}
-	}
-}
-
-func (q *queue) endRead() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.reading--
-	if q.left > 0 {
-		if q.startNext(readLane) {
-			q.useSpareTurn()
-		}
-		q.behind.Store(q.lines[readLane].Len() > 0)
 	}
 }
 
@@ -145,7 +106,7 @@ func (q *queue) startSome() (spare bool) {
 			}
 		}
 	}
-	q.behind.Store(q.left == 0 || q.lines[readLane].Len() > 0)
+	q.behind.Store(q.left == 0)
 	return q.left > 0
 }
 
@@ -155,9 +116,6 @@ func (q *queue) startSome() (spare bool) {
 // clients' timeout, each call starts just before it is given up. So for each client that has left, the newest call goes first.
 // And a line of writes that are late keeps all behind it late, though each is refused and comes again. So they step aside.
 func (q *queue) startNext(l lane) bool {
-	if !q.hasRoom(l) {
-		return false
-	}
 	line := &q.lines[l]
 	for line.Len() > 0 {
 		oldest := line.Front()
@@ -171,7 +129,6 @@ func (q *queue) startNext(l lane) bool {
 			if newest := line.Back(); line.abandoned > 0 && !newest.Value.(*waiter).hasLeft() {
 				line.abandoned, oldest = line.abandoned-1, newest
 			}
-			q.count(l)
 			close(line.Remove(oldest).(*waiter).turn)
 			return true
 		}

@@ -113,39 +113,8 @@ func TestEveryCallOfACrowdGetsItsTurn(t *testing.T) {
 		calls.Go(func() {
 			if err := q.await(lane(i)%lanes, 0, func() bool { return false }); err != nil {
 				t.Error(err)
-			} else if lane(i)%lanes == readLane {
-				q.lease(0)()
 			}
 		})
 	}
 	calls.Wait()
-}
-
-func TestOnlySoManyReadsAwaitAnswersAndNoneCountsForLong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q, answers := newQueue(2, func() {}), make(chan func(), 100)
-		const window = 2 * readsPerTurn
-		for range 2*window + 1 {
-			go func() {
-				if q.await(readLane, 0, func() bool { return false }) == nil {
-					answers <- q.lease(0)
-				}
-			}()
-		}
-		expect := func(started int, behind bool) {
-			t.Helper()
-			synctest.Wait()
-			if len(answers) != started || q.behind.Load() != behind {
-				t.Fatalf("%d have started, want %d; behind is %v", len(answers), started, q.behind.Load())
-			}
-		}
-		expect(window, true)
-		if err := q.await(reserveLane, 0, func() bool { return false }); err != nil {
-			t.Fatal(err)
-		}
-		(<-answers)()
-		expect(window, true)
-		time.Sleep(readLease)
-		expect(2*window, false)
-	})
 }
