@@ -119,8 +119,7 @@ func (c *Codec) Encode(pool *buffer.Pool, id record.BlobID, sums record.Sums, bl
 func (c *Codec) EncodeInto(
 	pool *buffer.Pool, id record.BlobID, sums record.Sums, blob []byte, pieces [][]byte,
 ) ([]record.Sums, error) {
-	trailer := binary.BigEndian.AppendUint32([]byte{byte(c.Codec), byte(c.K), byte(c.M), 0}, uint32(len(blob)))
-	trailer = binary.BigEndian.AppendUint64(trailer, digest(sums))
+	trailer := c.trailer(len(blob), sums)
 	length, bare := c.ShardLen(len(blob)), make([][]byte, len(pieces))
 	for i, piece := range pieces {
 		assert.That(len(piece) == length+trailerSize, "a shard of %d bytes has room for %d", length+trailerSize, len(piece))
@@ -164,6 +163,11 @@ func (c *Codec) prove(pool *buffer.Pool, id record.BlobID, pieces [][]byte) erro
 		d.shards.Release()
 	}
 	return nil
+}
+
+func (c *Codec) trailer(size int, sums record.Sums) []byte {
+	trailer := binary.BigEndian.AppendUint32([]byte{byte(c.Codec), byte(c.K), byte(c.M), 0}, uint32(size))
+	return binary.BigEndian.AppendUint64(trailer, digest(sums))
 }
 
 // CodeOf returns the code that a stored shard's trailer names.

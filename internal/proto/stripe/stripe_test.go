@@ -115,6 +115,35 @@ func TestEncodeReturnsNoStripeWithAWrongShard(t *testing.T) {
 	}
 }
 
+func (f faulty) ReconstructSome(shards [][]byte, required []bool) error {
+	if required[f.shard] {
+		defer func() { shards[f.shard][len(shards[f.shard])-1] ^= 1 }()
+	}
+	return f.Encoder.ReconstructSome(shards, required)
+}
+
+func TestOneShardIsThatOfTheWholeStripeOrAnError(t *testing.T) {
+	for _, c := range []*Codec{codec(3, 3), codec(5, 4), codec(12, 6), codec(2, 5)} {
+		for _, size := range []int{1, 7, 20_000, 300_001} {
+			id, blob, want := encode(t, c, size)
+			sums := record.SumBlob(id, blob)
+			for n := range c.Width() {
+				got, err := c.EncodeOne(nil, id, sums, c.Cut(blob), n)
+				if err != nil || !bytes.Equal(got.Data.Bytes(), want[n]) || got.Sums.Check(id.Shard(n), want[n]) != nil {
+					t.Fatalf("%s, shard %d of %d bytes differs: %v", c.Code, n, size, err)
+				}
+				broken, given := &Codec{c.Code, faulty{c.rs, n}}, slices.Clone(blob)
+				if n < c.K {
+					given[size-1] ^= 1
+				}
+				if _, err := broken.EncodeOne(nil, id, sums, c.Cut(given), n); !errors.Is(err, record.ErrChecksum) {
+					t.Errorf("%s, a wrong shard %d of %d bytes gives %v", c.Code, n, size, err)
+				}
+			}
+		}
+	}
+}
+
 func TestARangeComesFromTheSameRangeOfOtherShards(t *testing.T) {
 	c := codec(5, 4)
 	_, blob, pieces := encode(t, c, 300_000)
@@ -171,6 +200,11 @@ func BenchmarkCodec(b *testing.B) {
 		b.Run(fmt.Sprint("encode and prove ", c.Code), func(b *testing.B) {
 			for b.Loop() {
 				_, _ = c.Encode(nil, id, sums, blob)
+			}
+		})
+		b.Run(fmt.Sprint("encode and prove one parity shard ", c.Code), func(b *testing.B) {
+			for b.Loop() {
+				_, _ = c.EncodeOne(nil, id, sums, c.Cut(blob), c.K+1)
 			}
 		})
 		b.Run(fmt.Sprint("decode ", c.Code), func(b *testing.B) {

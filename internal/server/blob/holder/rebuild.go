@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
-	"baton.example/baton/internal/proto/stripe"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // This file gets pieces from what the members have shown: as they are, or from a copy, or from k shards.
@@ -107,40 +107,40 @@ func (r *repairer) conclude(s *search, round []pieces.Piece) (pieces.Piece, erro
 	return r.recode(s, last)
 }
 
-// recode makes the whole stripe again, from the last piece if that is a copy, and else from the shards that have come.
-func (r *repairer) recode(s *search, last pieces.Piece) (_ pieces.Piece, err error) {
-	codec, whole := r.codecs.For(s.group.Code), last
-	used := make([][]byte, codec.Width())
+// recode makes the wanted shard from the last piece if that is a copy, and else from the shards that have come.
+func (r *repairer) recode(s *search, last pieces.Piece) (pieces.Piece, error) {
+	codec, pool := r.codecs.For(s.group.Code), r.Runtime.Buffers()
+	parts, sums := codec.Cut(last.Data.Bytes()), last.Sums
 	if last.ID.IsShard() {
+		used := make([]buffer.Buffer, codec.Width())
 		for _, p := range s.got {
 			if p.ID.IsShard() {
-				used[p.ID.Kind().Number()] = p.Data.Bytes()
+				used[p.ID.Kind().Number()] = p.Data
 			}
 		}
-		if whole.Data, whole.Sums, err = codec.Decode(r.Runtime.Buffers(), s.blob, used); err != nil {
+		blob, blobSums, err := codec.Assemble(pool, s.blob, used)
+		if err != nil {
 			return pieces.Piece{}, err
 		}
-		defer whole.Data.Release()
+		defer blob.Release()
+		parts, sums = blob.Bytes(), blobSums
 	}
-	shards, err := codec.Encode(r.Runtime.Buffers(), s.blob, whole.Sums, whole.Data.Bytes())
-	if err != nil {
-		return pieces.Piece{}, err
+	encode := func(id record.BlobID) (pieces.Piece, error) {
+		shard, err := codec.EncodeOne(pool, s.blob, sums, parts, id.Kind().Number())
+		return pieces.Piece{ID: id, Key: last.Key, Sums: shard.Sums, Data: shard.Data}, err
 	}
-	defer shards.Release()
-	for number, data := range used {
-		if data != nil && !bytes.Equal(data, shards[number].Data.Bytes()) {
-			// Its holder replaces the wrong shard, and logs that.
-			_ = r.sendAlone(s.group, s.group.Holders[number], shardPiece(s.blob, whole.Key, shards, number))
+	// Any k shards that decode to the writer's sums are right. More have come only if one of them is wrong.
+	for i := 0; i < len(s.got) && len(s.got) > codec.K; i++ {
+		if p := s.got[i]; p.ID.IsShard() {
+			right, err := encode(p.ID)
+			if err == nil && !bytes.Equal(p.Data.Bytes(), right.Data.Bytes()) {
+				_ = r.sendAlone(s.group, s.group.Holders[p.ID.Kind().Number()], right) // its holder replaces the wrong shard, and logs that
+			}
+			right.Data.Release()
 		}
 	}
 	r.rebuiltShards.Add(1)
-	wanted := shardPiece(s.blob, whole.Key, shards, s.kind.Number())
-	wanted.Data = wanted.Data.Share()
-	return wanted, nil
-}
-
-func shardPiece(blob record.BlobID, key record.Key, shards []stripe.Shard, number int) pieces.Piece {
-	return pieces.Piece{ID: blob.Shard(number), Key: key, Sums: shards[number].Sums, Data: shards[number].Data}
+	return encode(s.blob.Piece(s.kind))
 }
 
 // help is obtain for another holder, whose turn covers the work. It must take no turn here: two holders that help each
