@@ -37,6 +37,7 @@ const (
 	diskBusy      counter = "disk_busy" // seconds, added up over the disks
 
 	requestsMetric  counter = "baton_s3_requests_total"
+	repairMetric    counter = "baton_repair_bytes_total"
 	hedgesMetric    counter = "baton_gateway_hedges_total"
 	failoversMetric counter = "baton_gateway_failovers_total"
 )
@@ -177,7 +178,7 @@ func (r *recorder) readMetrics(monitor string) (counters, error) {
 	for lines.Scan() {
 		line := lines.Text()
 		name := counter(line[:max(0, strings.IndexAny(line, "{ "))])
-		if name == requestsMetric || name == hedgesMetric || name == failoversMetric {
+		if name == requestsMetric || name == repairMetric || name == hedgesMetric || name == failoversMetric {
 			value, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
 			if err != nil {
 				return nil, err

@@ -52,8 +52,10 @@ func (d *document) addRun(r *results, bySecond bool) {
 		d.addWaits(s, all)
 		d.addCosts(s, all)
 		d.addParts(s)
-		for i := 0; bySecond && i < len(all.BySecond); i++ {
-			d.set("By the second: p50; p99.9, ms", fmt.Sprint(s.title, ", second ", i), r.name, join(all.BySecond[i].P50, all.BySecond[i].P999))
+		repaired := s.repairedBySecond()
+		for i := 0; bySecond && i < min(len(all.BySecond), len(repaired)); i++ {
+			d.set("By the second: p50; p99.9, ms; MB repaired", fmt.Sprint(s.title, ", second ", i), r.name,
+				join(all.BySecond[i].P50, all.BySecond[i].P999, repaired[i]))
 		}
 	}
 	d.addPhases(r)
@@ -145,9 +147,22 @@ func (d *document) addCosts(s span, all *bench.Result) {
 	}
 	most := func(name counter) float64 { return slices.Max(column(servers, name)) }
 	row("The most on any server: Baton's cores; cores stolen; MB/s sent", most(counter(serverRole)), most(stolenCPU), most(sentBytes)/1e6)
+	if repaired := s.repairedBySecond(); slices.Max(repaired) >= 1 {
+		receivers := slices.DeleteFunc(column(servers, repairMetric), func(rate float64) bool { return rate < most(repairMetric)/10 })
+		row("Repaired, MB/s: the mean; the median second; the best. Servers that received",
+			s.total(serverRole, repairMetric)/1e6/all.Seconds, median(repaired), slices.Max(repaired), float64(len(receivers)))
+	}
 	if len(s.phases) > 0 {
 		row("MB overdue for coding: at the start; at the end", float64(s.backlog(s.from)), float64(s.backlog(s.to)))
 	}
+}
+
+// repairedBySecond is in MB, for all servers together.
+func (s span) repairedBySecond() (all []float64) {
+	for at := s.from; at < s.to; at++ {
+		all = append(all, span{results: s.results, from: at, to: at + 1}.total(serverRole, repairMetric)/1e6)
+	}
+	return all
 }
 
 func column(machines map[string]counters, name counter) (values []float64) {
