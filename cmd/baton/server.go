@@ -225,7 +225,7 @@ func (f *serverFlags) run(ctx context.Context) (err error) {
 		Runtime: rt, Network: network, Store: st, Log: log, Build: build(), Traffic: requests.Traffic, CacheBytes: uint64(f.plan.ChunkCache),
 		PushBytes: f.plan.Pushes,
 		Name:      f.name, Zone: f.zone, Weight: f.weight, Address: address, Endpoint: scheme + "://" + endpoint, Controls: f.controls,
-		Busy: new(cores.Busy).Share, Spare: new(pace.Cores).Spare, Domains: domains, SecretDigest: self.Secret,
+		Busy: new(cores.Busy).Share, Room: new(pace.Cores).Measure, Domains: domains, SecretDigest: self.Secret,
 		Pieces: held, Tip: host.OpenTip(f.dirs[0], log), RepairBytes: f.plan.Repair, Diskless: exitWith(log),
 		LogCrowded: f.logQueue.Crowded, Activity: recorder, Cores: cores.Count(),
 		Unsupported: exitWith(log), BesideSecret: f.isBesideSecret(held), KeepsPlainStore: keepsPlainStore(f.dirs[0]),

@@ -33,6 +33,7 @@ import (
 	"baton.example/baton/internal/store/pieces"
 	"baton.example/baton/internal/store/records"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/pace"
 )
 
 const defaultScanPage = 2048
@@ -73,8 +74,8 @@ type Options struct {
 	Activity *activity.Recorder
 	// Busy, if set, returns the share of its cores that the process has wanted since the last call.
 	Busy func() float64
-	// Spare, if set, lets background work use idle cores. See pace.Pacer.Adapt.
-	Spare func() float64
+	// Room, if set, lets background work go by the idle cores. See pace.Pacer.Adapt.
+	Room func() pace.Room
 
 	// Cores is how many the process may use. Zero is one.
 	Cores int
@@ -231,8 +232,8 @@ func (s *Server) Boot() error {
 	})
 	r.audit.Start()
 	s.tasks.Go(s.keepLabelled)
-	if s.Spare != nil {
-		s.tasks.Go(func() { s.Store.Pacer.Adapt(s.tasks, s.Spare) })
+	if s.Room != nil {
+		s.tasks.Go(func() { s.Store.Pacer.Adapt(s.tasks, s.Room) })
 	}
 	s.tasks.Go(func() { s.report(r, reporter) })
 	return nil

@@ -11,16 +11,17 @@ import (
 	"baton.example/baton/internal/sys/env"
 )
 
-// withAdapting runs a test in fake time, on a server that has requests and so much to spare.
-func withAdapting(t *testing.T, spare float64, test func(p *Pacer, measured *atomic.Int64)) {
+// withAdapting runs a test in fake time, on a server that has requests and so much room.
+func withAdapting(t *testing.T, room Room, test func(p *Pacer, measured *atomic.Int64)) {
 	synctest.Test(t, func(*testing.T) {
 		rt := env.Real(0)
 		p, tasks := New(rt), env.NewGroup(rt)
+		defer time.Sleep(time.Second) // for the rests that are left
 		defer tasks.Stop()
 		var measured atomic.Int64
-		measure := func() float64 {
+		measure := func() Room {
 			measured.Add(1)
-			return spare
+			return room
 		}
 		tasks.Go(func() { p.Adapt(tasks, measure) })
 		tasks.Go(func() {
@@ -32,6 +33,8 @@ func withAdapting(t *testing.T, spare float64, test func(p *Pacer, measured *ato
 		test(p, &measured)
 	})
 }
+
+func withSpare(spare float64) Room { return Room{Idle: spare + headroom/2, Spare: spare, Cores: 4} }
 
 // compute returns the share of a core that a task gets over a span.
 func compute(p *Pacer, u Urgency, span time.Duration) float64 {
@@ -45,7 +48,7 @@ func compute(p *Pacer, u Urgency, span time.Duration) float64 {
 
 func TestLongWorkGetsIdleCoresAndABurstDoesNot(t *testing.T) {
 	for spare, want := range map[float64]float64{0.5: 1, -0.1: 0.1} {
-		withAdapting(t, spare, func(p *Pacer, _ *atomic.Int64) {
+		withAdapting(t, withSpare(spare), func(p *Pacer, _ *atomic.Int64) {
 			expect := func(what string, got, want float64) {
 				if math.Abs(got-want) > 0.02 {
 					t.Errorf("with %v to spare, %s gets %.2f of a core, and not %v", spare, what, got, want)
@@ -60,30 +63,46 @@ func TestLongWorkGetsIdleCoresAndABurstDoesNot(t *testing.T) {
 	}
 }
 
-func TestMoreBytesGoUnderWayOnlyWhileTurnsAreQuick(t *testing.T) {
-	for took, want := range map[time.Duration]int{slowTurn / 5: defaultTurns, 2 * slowTurn: 6} {
-		withAdapting(t, 0.5, func(p *Pacer, _ *atomic.Int64) {
-			copiers := env.NewGroup(p.rt)
-			defer copiers.Stop()
+// Each turn takes a round trip, in which it is in nobody's way, and then its time on a link that serves in order of arrival.
+func TestMoreBytesGoUnderWayUntilTurnsTakeLonger(t *testing.T) {
+	const span = 5 * time.Second
+	for _, c := range []struct {
+		roundTrip, onLink, mostQueue time.Duration
+		leastUsed                    float64
+	}{
+		{50 * time.Millisecond, time.Millisecond, 15 * time.Millisecond, 0.8},      // the floor would use a tenth
+		{2 * time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond, 0.9}, // the floor queues 60 ms
+	} {
+		withAdapting(t, withSpare(-0.1), func(p *Pacer, _ *atomic.Int64) {
+			link, copiers := &resource{}, env.NewGroup(p.rt)
 			for range 2 * defaultTurns {
 				copiers.Go(func() {
 					for !copiers.Stopped() {
 						done := p.Turn(Work{Class: Repair, Bytes: pieceSize})
-						time.Sleep(took)
+						time.Sleep(c.roundTrip)
+						link.use(c.onLink, true)
 						done()
 					}
 				})
 			}
-			time.Sleep(2*time.Second + time.Millisecond)
-			if got := 2*defaultTurns - p.Waiting()["repair"]; got != want {
-				t.Errorf("%d turns of %v are under way, and not %d", got, took, want)
+			defer copiers.Stop()
+			time.Sleep(span)
+			before, _ := link.totals()
+			var queued time.Duration
+			for range span / time.Millisecond {
+				time.Sleep(time.Millisecond)
+				queued += link.queue() / (span / time.Millisecond)
+			}
+			after, _ := link.totals()
+			if used := float64(after-before) / float64(span); used < c.leastUsed || queued > c.mostQueue {
+				t.Errorf("with round trips of %v, repair uses %.2f of the link, and a request waits %v for it", c.roundTrip, used, queued)
 			}
 		})
 	}
 }
 
 func TestAServerWithNothingToSpareSeldomMeasuresIt(t *testing.T) {
-	withAdapting(t, -0.1, func(p *Pacer, measured *atomic.Int64) {
+	withAdapting(t, withSpare(-0.1), func(p *Pacer, measured *atomic.Int64) {
 		compute(p, Chore, 10*time.Second)
 		if got := measured.Load(); got < 10 || got > 20 {
 			t.Errorf("it has measured %d times in 10 s", got)
@@ -105,7 +124,7 @@ func TestWhatIsSpare(t *testing.T) {
 	} {
 		from := coreTimes{Times: cores.Times{Cores: c.cores}}
 		to := coreTimes{cores.Times{Cores: c.cores, All: float64(c.cores), Idle: c.idle}, c.own}
-		if got := spareBetween(from, to, c.limit); math.Abs(got-c.want) > 1e-9 {
+		if got := roomBetween(from, to, c.limit).Spare; math.Abs(got-c.want) > 1e-9 {
 			t.Errorf("%s: %v, and not %v", name, got, c.want)
 		}
 	}

@@ -3,7 +3,8 @@
 // A busy server bounds how much of it is under way, and not its rate. The work waits in the same queues as the requests,
 // so it slows down as they lengthen, takes what they leave, and never stops. It delays a request by no more than that bound.
 //
-// Each bound is a floor. While long work wants more and cores are idle, Adapt raises it.
+// Adapt raises a bound while long work wants more and delays nobody. While no core is idle, a bound on what is under way
+// would let repair take most of them, since its steps are large. So it and moves are then held to a rate too.
 package pace
 
 import (
@@ -19,8 +20,9 @@ type Throttle uint8
 const (
 	busyThrottle Throttle = 1
 
-	// On a busy server, all the tasks that Rest together work for one part in restShare of the time.
-	restShare = 2
+	// On a busy server, all the tasks that Rest together work for one part in restShare of the time,
+	// or in fullRestShare while its cores are full.
+	restShare, fullRestShare = 2, 6
 
 	// A server is busy for memory once it has had leastRequests within that time.
 	memory        = time.Second
@@ -41,6 +43,9 @@ type Pacer struct {
 	rests, chores, pulls allowance
 	turns                turns
 	adapted              time.Duration // when Adapt last ended a period
+	// fullCores is how many cores the server has, while they are full. Otherwise it is zero. hadRoom is when one was last idle.
+	fullCores float64
+	hadRoom   time.Duration
 	// notePaced is called when work is held to an allowance.
 	notePaced func()
 }
@@ -104,5 +109,8 @@ func (p *Pacer) Rest(worked time.Duration) time.Duration {
 		return 0
 	}
 	p.notePaced()
+	if p.fullCores > 0 {
+		return p.rests.spend(now, worked, fullRestShare, longestRest)
+	}
 	return p.rests.spend(now, worked, restShare, longestRest)
 }

@@ -19,6 +19,8 @@ const (
 	defaultTurns = 64
 	// longestOverdraft lets coding go on where the disks are slow for other reasons.
 	longestOverdraft = 250 * time.Millisecond
+	// fullRate is the bytes a second that repair gets for each core, while none is idle. As rebuilt shards they take a tenth of it.
+	fullRate = 8 << 20
 	// starving is how long a class may go without a turn.
 	starving = 100 * time.Millisecond
 )
@@ -77,10 +79,12 @@ type turns struct {
 	// waiting has at most one entry for each task.
 	waiting [classes][]waiter
 
-	// resting counts the rests that upkeep has yet to wait out.
-	resting int
+	// resting counts the rests that each class has yet to wait out.
+	resting [classes]int
 
 	boost boost // of busyBytes
+	// usual is how long a turn takes with no boost.
+	usual time.Duration
 	// In this period: whether work has waited for the allowance, and how long the turns took that have ended.
 	crowded bool
 	took    time.Duration
@@ -116,7 +120,7 @@ func (p *Pacer) endTurn(w Work, began time.Duration) {
 			t.took, t.ended = t.took+now-began, t.ended+1
 		}
 		if w.Class == Upkeep && p.holdsBack(now) {
-			p.restUpkeep(overdraft(w, int64(busyBytes*t.boost), now-began))
+			p.restClass(Upkeep, overdraft(w, int64(busyBytes*t.boost), now-began))
 		}
 	})
 }
@@ -126,15 +130,15 @@ func overdraft(w Work, allowed int64, took time.Duration) time.Duration {
 	return min(took*time.Duration(w.Bytes-allowed)/time.Duration(allowed), longestOverdraft)
 }
 
-// restUpkeep starts no more upkeep for a while. The caller holds the lock.
-func (p *Pacer) restUpkeep(rest time.Duration) {
+// restClass starts no more of a class for a while. The caller holds the lock.
+func (p *Pacer) restClass(class Class, rest time.Duration) {
 	if rest <= 0 {
 		return
 	}
-	p.turns.resting++
+	p.turns.resting[class]++
 	p.rt.Go(func() {
 		env.Sleep(p.rt, rest)
-		p.changeTurns(func(t *turns) { t.resting-- })
+		p.changeTurns(func(t *turns) { t.resting[class]-- })
 	})
 }
 
@@ -169,7 +173,7 @@ func (p *Pacer) admit(now time.Duration) {
 		if t.ofClass[class] > 0 {
 			t.served[class] = now
 		}
-		for i := 0; i < len(t.waiting[class]) && (class != Upkeep || t.resting == 0); {
+		for i := 0; i < len(t.waiting[class]) && t.resting[class] == 0; {
 			w := t.waiting[class][i]
 			peer := t.ofPeer[w.Peer]
 			if t.all.turns > 0 && now-t.served[class] < starving {
@@ -186,6 +190,9 @@ func (p *Pacer) admit(now time.Duration) {
 			t.count(1, w.Work)
 			t.served[class] = now
 			w.admitted.Notify()
+			if (class == Repair || class == Move) && p.fullCores > 0 && p.holdsBack(now) {
+				p.restClass(class, time.Duration(float64(w.cost())/(fullRate*p.fullCores)*float64(time.Second)))
+			}
 		}
 		if len(t.waiting[class]) > 0 && p.holdsBack(now) {
 			t.crowded = true

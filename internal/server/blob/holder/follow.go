@@ -170,6 +170,10 @@ func (h *Holder) askArrivals(c comparison) (*wire.Arrivals, error) {
 func (h *Holder) makePieces(c *comparison, page *wire.Arrivals) error {
 	g := c.source.group
 	c.more = page.More
+	if !c.finished {
+		// Every member lists the same blobs. If their tasks all looked them up at once, a rebuild would spend most of its time so.
+		defer h.catchingUp.lock(h.Runtime, g)()
+	}
 	lacking, err := h.depot.lacking(g.id, append(h.mayNeed(g, page.Blobs), c.retried...))
 	if err == nil && len(lacking) > 0 && c.finished && h.awaitWriters(c, page, lacking) {
 		lacking, err = h.depot.lacking(g.id, lacking)

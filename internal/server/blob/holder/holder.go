@@ -64,6 +64,8 @@ type Holder struct {
 	// carefulUntil is for how long its coding asks the holders for room first. It is a time.Duration.
 	carefulUntil    atomic.Int64
 	codingCarefully locks[struct{}]
+	// catchingUp is locked for a group while a page is compared under an epoch that is not finished.
+	catchingUp locks[*group]
 
 	// mu puts dropping a group in one order with the answers that depend on the config.
 	mu sync.Mutex

@@ -17,7 +17,7 @@ import (
 )
 
 // ordersAtOnce is how many batches of one group wait for a turn at a time.
-const ordersAtOnce = 8
+const ordersAtOnce = 16
 
 var errStopping = errors.New("the server is stopping")
 
@@ -121,14 +121,12 @@ func (r *repairer) inTurn(
 	o order, from config.ServerID, bytes int, get func([]shown) ([]pieces.Piece, error),
 ) (lacking []shown, failure error) {
 	c := o.group()
-	rank := rankOf(r.Peers.Feed.Current().Redeploy, c, r.Peers.Self)
-	defer r.Peers.Pacer.Turn(pace.Work{Class: urgency(o.spare), Rank: rank, Peer: uint64(from), Bytes: int64(bytes)})()
-
-	if r.Tasks.Stopped() {
-		return o.blobs, errStopping
+	if r.whyPointless(c) == nil {
+		rank := rankOf(r.Peers.Feed.Current().Redeploy, c, r.Peers.Self)
+		defer r.Peers.Pacer.Turn(pace.Work{Class: urgency(o.spare), Rank: rank, Peer: uint64(from), Bytes: int64(bytes)})()
 	}
-	if now := r.Peers.Feed.Current().Group(c.ID); now == nil || now.Epoch != c.Epoch {
-		return o.blobs, errOldEpoch
+	if err := r.whyPointless(c); err != nil {
+		return o.blobs, err
 	}
 	var worthwhile []shown
 	room := r.Pieces.Room()
@@ -157,6 +155,17 @@ func (r *repairer) inTurn(
 		return nil, nil
 	}
 	return lacking, cmp.Or(failure, errAbsent)
+}
+
+// whyPointless returns nil while a group's repair may go on. Once it has returned an error, it always does.
+func (r *repairer) whyPointless(c *config.Group) error {
+	if r.Tasks.Stopped() {
+		return errStopping
+	}
+	if now := r.Peers.Feed.Current().Group(c.ID); now == nil || now.Epoch != c.Epoch {
+		return errOldEpoch
+	}
+	return nil
 }
 
 // keep stores what repair has got. It returns the pieces that are synced, and the first reason why one is not.
