@@ -199,6 +199,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Deleted files may outlast erase-within."}
 
+      - alert: BatonFreeingBehind
+        expr: baton_release_lag_seconds > 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind in freeing deleted files."}
+
+      - alert: BatonSweepBehind
+        expr: baton_sweep_lag_seconds > 6 * 3600 or baton_sweep_round_seconds > 7 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not searched some pieces for garbage for {{ $value | humanizeDuration }}."}
+
       # node_exporter has this from the file that baton backup create --metrics writes.
       - alert: BatonBackupIsOld
         expr: time() - max by (vault) (baton_backup_last_good_timestamp_seconds) > 2 * 24 * 3600

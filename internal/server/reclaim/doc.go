@@ -14,11 +14,11 @@
 //     answered. While notes keep coming they gather for up to 4 s more, and each server gets one message for all of them.
 //   - Room: The wait is 2 s, and nothing gathers, unless the controller says that every server has a fifth of its room to spare. A blob that no
 //     group has room for waits while any server has notes to act on.
-//   - The first sweep: Each holder tests each piece once, when its era has closed, at up to 5,000 a second. An ordinary
-//     query finds most of them live, and only the rest take B5's test. This frees what failed writes left. It starts again
+//   - The first sweep: Each holder tests each piece once, when its era has closed, at up to 5,000 a second, or 25,000
+//     if it falls behind. An ordinary query finds most of them live, and only the rest take B5's test. This frees what failed writes left. It starts again
 //     on a disk that was away or has gone back.
-//   - The slow sweep: Each holder also goes round all its pieces, 100 a second, and keeps its place across restarts. This
-//     frees what lost notes left. It too leaves a note if only B5's test is missing.
+//   - The slow sweep: Each holder also goes round all its pieces, 100 a second or as many as it takes to get round in
+//     five days, and keeps its place across restarts. This frees what lost notes left. It too leaves a note if only B5's test is missing.
 //   - Holds: A download of several blobs tells the key's owners twice a second, and nothing that it holds is dropped. A
 //     hold lapses after 10 s. Once its bucket is deleted it tells every server, and they wait 2 s to hear of that, and
 //     as long again after a pause. They also ask the blobs' holders, which a download cannot do without.

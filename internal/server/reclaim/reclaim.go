@@ -49,7 +49,7 @@ type Reclaimer struct {
 	// waited is the last note that has waited out grace.
 	waited atomic.Pointer[owner.NoteID]
 	// Each of these is a time by the owner's NoteClock. Its loop has done all that fell due before it.
-	forgotten, tidied, swept atomic.Int64
+	forgotten, tidied, swept, rounded, freed atomic.Int64
 
 	// listened is when listen last ran, and deafUntil what it found. Both are times by Elapsed.
 	listened, deafUntil atomic.Int64
@@ -62,7 +62,7 @@ func New(o Options) *Reclaimer {
 	r := &Reclaimer{Options: o}
 	r.HearRoomy(true) // until the controller has had time to answer
 	r.waited.Store(new(owner.NoteID))
-	for _, done := range []*atomic.Int64{&r.forgotten, &r.tidied, &r.swept} {
+	for _, done := range []*atomic.Int64{&r.forgotten, &r.tidied, &r.swept, &r.rounded, &r.freed} {
 		done.Store(int64(o.Owner.NoteClock()))
 	}
 	return r
@@ -100,17 +100,19 @@ func (r *Reclaimer) Late() bool {
 	return r.Owner.NoteClock()-done > r.Feed.Current().Settings.LoopDeadline()
 }
 
-// Stats are totals since the start, but for SweepLag.
+// Stats are totals since the start, but for the lags.
 type Stats struct {
 	// Tested counts the pieces that the sweep has tested, and Noted those that it has not found live.
 	Tested, Noted int64
 	// Released counts the blobs that every member has dropped at this server's word.
 	Released int64
 	// SweepLag is for how long the first pass has had work without catching up.
-	SweepLag time.Duration
+	// SweepRound is for how long the slow pass has not been through some group, and ReleaseLag for how long notes have been due.
+	SweepLag, SweepRound, ReleaseLag time.Duration
 }
 
 // Stats does not block.
 func (r *Reclaimer) Stats() Stats {
-	return Stats{r.tested.Load(), r.noted.Load(), r.released.Load(), r.Owner.NoteClock() - time.Duration(r.swept.Load())}
+	since := func(done *atomic.Int64) time.Duration { return r.Owner.NoteClock() - time.Duration(done.Load()) }
+	return Stats{r.tested.Load(), r.noted.Load(), r.released.Load(), since(&r.swept), since(&r.rounded), since(&r.freed)}
 }

@@ -54,9 +54,12 @@ func (r *releaser) pass() error {
 	if r.isRoomy() && r.Runtime.Elapsed() < r.gatherUntil {
 		return nil
 	}
-	began := r.Runtime.Elapsed()
-	last, err := r.walk(waited, r.Owner.NoteClock()-r.garbageWait(cfg), r.settle)
+	began, now := r.Runtime.Elapsed(), r.Owner.NoteClock()
+	last, err := r.walk(waited, now-r.garbageWait(cfg), r.settle)
 	r.waited.Store(&last)
+	if err == nil {
+		r.freed.Store(int64(now))
+	}
 	if last != waited {
 		gather := min(longestGather, cfg.Settings.LongestGrace()/gatherShare, cfg.Settings.CodingAge()/codingShare)
 		r.gatherUntil = began + env.Jitter(r.Runtime, gather)

@@ -22,8 +22,11 @@ const (
 	// firstSweepGap is the least time that the first pass takes for each piece. It does not draw on repair's allowance:
 	// its work grows with the writes, so it could only put it off.
 	firstSweepGap = 200 * time.Microsecond
-	// slowSweepGap is the time that the slow pass takes for each piece. It gets through 10 TB of 300 KB files in four days.
-	slowSweepGap = 10 * time.Millisecond
+	// hurriedSweepGap replaces it once the pass has used half of its share of erase-within.
+	hurriedSweepGap = 40 * time.Microsecond
+	// The slow pass takes slowSweepGap for each piece, or less if it would not get round in slowSweepRound.
+	// That leaves some slack within a week.
+	slowSweepGap, slowSweepRound = 10 * time.Millisecond, 5 * 24 * time.Hour
 	// laggingShare is the part of the routes whose floors the sweep does not wait for: one in so many.
 	laggingShare = 10
 )
@@ -43,6 +46,21 @@ type sweeper struct {
 	belowAt      time.Duration
 	belowBy      config.Version
 	nextSlowPage time.Duration
+	// pieces counts those of all groups, as of the last review.
+	pieces int64
+}
+
+// firstGap is the time for each piece of a group that the first pass has been behind in for so long.
+func firstGap(behind time.Duration, s config.Settings) time.Duration {
+	if behind > s.LoopDeadline()/2 {
+		return hurriedSweepGap
+	}
+	return firstSweepGap
+}
+
+// slowGap is the time for each of so many pieces.
+func slowGap(pieces int64) time.Duration {
+	return min(slowSweepGap, slowSweepRound/time.Duration(max(pieces, 1)))
 }
 
 // pass takes the groups in turn, a page at a time, until the first pass has caught up in all.
@@ -60,21 +78,27 @@ func (s *sweeper) pass() (err error) {
 		for _, id := range held {
 			if s.cursors[id].Behind != 0 && !s.Tasks.Stopped() {
 				more = s.firstPage(id) || more
+				s.slowPages(held) // a page of every group takes far longer than it can make up for
 			}
 		}
-		for len(held) > 0 && s.Runtime.Elapsed() >= s.nextSlowPage && !s.Tasks.Stopped() {
-			id := slices.MinFunc(held, func(a, b record.GroupID) int { return cmp.Compare(s.cursors[a].SlowEnded, s.cursors[b].SlowEnded) })
-			if s.Owner.NoteClock()-s.cursors[id].SlowEnded < cfg.Settings.RenewalPeriod() {
-				break
-			}
-			s.slowPage(id)
-		}
+		s.slowPages(held)
 		if err := s.Owner.ReplaceSweepCursors(s.stored, s.cursors); err != nil {
 			return err
 		}
 		s.stored = maps.Clone(s.cursors)
 	}
 	return nil
+}
+
+// slowPages does the slow pass's pages that are due.
+func (s *sweeper) slowPages(held []record.GroupID) {
+	for len(held) > 0 && s.Runtime.Elapsed() >= s.nextSlowPage && !s.Tasks.Stopped() {
+		id := slices.MinFunc(held, func(a, b record.GroupID) int { return cmp.Compare(s.cursors[a].SlowEnded, s.cursors[b].SlowEnded) })
+		if s.Owner.NoteClock()-s.cursors[id].SlowEnded < s.Feed.Current().Settings.RenewalPeriod() {
+			return
+		}
+		s.slowPage(id)
+	}
 }
 
 // review brings the cursors into line with the disks, and returns the groups that those hold.
@@ -84,7 +108,8 @@ func (s *sweeper) review(cfg *config.Config) (held []record.GroupID) {
 		maps.DeleteFunc(s.waitsFor, func(_ record.GroupID, era record.Era) bool { return era < s.below })
 	}
 	now, lost := max(s.Owner.NoteClock(), 1), cfg.Server(s.Self).Lost
-	oldest, cursors := now, map[record.GroupID]owner.SweepCursor{}
+	oldest, rounded, cursors := now, now, map[record.GroupID]owner.SweepCursor{}
+	s.pieces = 0
 	for _, id := range s.Pieces.Groups() {
 		info, err := s.Pieces.Group(id)
 		if err != nil {
@@ -100,9 +125,11 @@ func (s *sweeper) review(cfg *config.Config) (held []record.GroupID) {
 			c.Behind = now
 		}
 		cursors[id], held, oldest = c, append(held, id), min(oldest, cmp.Or(c.Behind, now))
+		s.pieces, rounded = s.pieces+info.Pieces, min(rounded, c.SlowEnded)
 	}
 	s.cursors = cursors
 	s.swept.Store(int64(oldest))
+	s.rounded.Store(int64(rounded))
 	return held
 }
 
@@ -136,12 +163,13 @@ func (s *sweeper) firstPage(id record.GroupID) (more bool) {
 	if err != nil {
 		return false
 	}
+	gap := firstGap(s.Owner.NoteClock()-c.Behind, s.Feed.Current().Settings)
 	c.First, s.waitsFor[id] = page.Next, young
 	if !page.More {
 		c.Behind = 0
 	}
 	s.cursors[id] = c
-	s.Tasks.Sleep(time.Duration(len(page.IDs))*firstSweepGap - (s.Runtime.Elapsed() - began))
+	s.Tasks.Sleep(time.Duration(len(page.IDs))*gap - (s.Runtime.Elapsed() - began))
 	return page.More
 }
 
@@ -159,7 +187,7 @@ func (s *sweeper) slowPage(id record.GroupID) {
 	}
 	s.cursors[id] = c
 	// Time that was lost waiting for a tick is made up.
-	s.nextSlowPage = max(s.nextSlowPage, s.Runtime.Elapsed()-tick) + time.Duration(len(page.IDs))*slowSweepGap
+	s.nextSlowPage = max(s.nextSlowPage, s.Runtime.Elapsed()-tick) + time.Duration(len(page.IDs))*slowGap(s.pieces)
 }
 
 // testPage tests the pieces after a position. It ends before the first whose era is too young, and returns that era.
