@@ -8,6 +8,8 @@ func waitMutants() []scriptedMutant {
 	return []scriptedMutant{
 		{"repair-ignores-the-redeploy", "server/blob/holder", "TestTheGroupThatARedeployWaitsForIsRepairedFirst",
 			"the batch has waited", one("sys/pace/turns.go", "queue[i].Rank < w.Rank", "false")},
+		{"any-shard-takes-all-spare-room", "server/blob/holder", "TestShardsThatFreeNothingHereLeaveRoomForThoseThatDo",
+			"stuck: ", one("server/blob/holder/supply.go", "Spare = h.spareFor(c)", "Spare = pieces.AllSpare")},
 		{"garbage-is-awaited-twice", "server/blob", "TestAWriteIsRefusedSoonIfAnotherWaitsForAllTheGarbage",
 			"waits in vain", one(room, "!advice.Rationed", "true")},
 		{"garbage-is-not-awaited", "server/blob", "TestAWriteWaitsForGarbageThoughTheLastWaitedInVain",

@@ -22,7 +22,7 @@ type lingering struct {
 
 // isPatient reports whether a change is a coder's shard, a drop, or a group's cursors.
 func (c *change) isPatient() bool {
-	return !c.own && (c.piece.FreesMore || c.op.Kind == opDrop || c.op.Kind == opSetValue)
+	return !c.own && (c.piece.Spare != NoSpare || c.op.Kind == opDrop || c.op.Kind == opSetValue)
 }
 
 // isBusy reports whether the disk has lately taken a piece that could not wait. The caller holds mu.

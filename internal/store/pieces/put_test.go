@@ -54,7 +54,9 @@ func TestShardsAndDropsShareTheSyncOfTheNextUpload(t *testing.T) {
 	next := func(size int, shard bool) Piece {
 		n++
 		p := piece(1, n, size)
-		p.FreesMore = shard
+		if shard {
+			p.Spare = AllSpare
+		}
 		return p
 	}
 	// queue returns after a time, with the number of commits until then.

@@ -2,12 +2,22 @@ package pieces
 
 import "baton.example/baton/internal/proto/record"
 
-// spare is the part of the reserve that a Piece which FreesMore may take. What is left is still more than the record store keeps.
-func (s *space) spare() int64 { return s.reserve / 4 }
+// Spare is how much of the reserve a piece may take, because it will let a larger one be dropped.
+type Spare uint8
 
-// HasSpareRoom reports whether a piece of a group that FreesMore would fit, with half of the spare room left if leaveHalf is set.
-// It does not block.
-func (s *Store) HasSpareRoom(id record.GroupID, size int, leaveHalf bool) (fits bool) {
+// A shard whose copy is on other servers gives this one nothing back. If such shards could take all the spare room,
+// the server could never again take one that does.
+const (
+	NoSpare Spare = iota
+	HalfSpare
+	AllSpare
+)
+
+// spare is at most a quarter of the reserve. What is left is still more than the record store keeps.
+func (s *space) spare(may Spare) int64 { return s.reserve / 8 * int64(may) }
+
+// HasSpareRoom reports whether a piece of a group would fit. It does not block.
+func (s *Store) HasSpareRoom(id record.GroupID, size int, may Spare) (fits bool) {
 	need := pagesFor(size + pageSize).bytes()
 	if s.Room() >= need {
 		return true
@@ -24,12 +34,6 @@ func (s *Store) HasSpareRoom(id record.GroupID, size int, leaveHalf bool) (fits 
 	} else {
 		home = g.home()
 	}
-	home.locked(func() {
-		spare := home.space.spare()
-		if leaveHalf {
-			spare /= 2
-		}
-		fits = home.err == nil && home.space.roomWith(spare) >= need
-	})
+	home.locked(func() { fits = home.err == nil && home.space.roomWith(home.space.spare(may)) >= need })
 	return fits
 }

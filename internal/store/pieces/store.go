@@ -67,8 +67,8 @@ type Piece struct {
 	Sums record.Sums
 	// Data is lent to Put, and given by Get.
 	Data buffer.Buffer
-	// FreesMore lets Put use a part of the reserve, since the piece will let a larger one be dropped. It is not stored.
-	FreesMore bool
+	// Spare is not stored.
+	Spare Spare
 }
 
 // Info describes a piece.

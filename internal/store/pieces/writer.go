@@ -49,7 +49,7 @@ func (v *volume) writePiece(c *change) error {
 	}
 	h := header{ID: p.ID, Key: p.Key, Size: p.Data.Len(), Sums: p.Sums}
 	pages := pagesFor(headerRoom(h) + v.data.headerOverhead() + p.Data.Len())
-	h.Extents, err = v.allocate(pages, p.FreesMore)
+	h.Extents, err = v.allocate(pages, p.Spare)
 	if h.Extents == nil {
 		c.settled, c.err = true, ErrFull
 		return err
@@ -88,15 +88,12 @@ func (v *volume) borrow(c *change) (Piece, error) {
 }
 
 // allocate returns nil if the disk is full. Punching scattered pages lets the file system put them to use elsewhere.
-func (v *volume) allocate(pages page, freesMore bool) (extents []extent, _ error) {
+func (v *volume) allocate(pages page, may Spare) (extents []extent, _ error) {
 	if err := v.refillFor(pages); err != nil {
 		return nil, err
 	}
 	err := v.punchWhile(func() bool {
-		var spare int64
-		if freesMore {
-			spare = v.space.spare()
-		}
+		spare := v.space.spare(may)
 		extents = v.space.allocate(pages, spare)
 		return extents == nil && pages.bytes() <= v.space.roomWith(spare)
 	})

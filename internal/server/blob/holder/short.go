@@ -76,13 +76,21 @@ func (h *Holder) awaitShardRoom(c *config.Group, size int) (end func(), _ error)
 	return end, cmp.Or(outcomes...)
 }
 
-// shardRoom keeps half of the spare room for the groups whose copies this server has, since only those give it any back.
+// spareFor keeps half of the spare room for the groups whose copies this server has, since only those give it any back.
+// It holds for every coder's shards, since a coder asks first only once it has heard of a full holder.
+func (h *Holder) spareFor(c *config.Group) pieces.Spare {
+	if c.SlotsOf(h.Peers.Self).HasCopy() {
+		return pieces.AllSpare
+	}
+	return pieces.HalfSpare
+}
+
 func (h *Holder) shardRoom(q *wire.ShardRoom) *wire.Reply {
 	c := h.Peers.Feed.Current().Group(q.Group)
 	if c == nil {
 		return replyTo(errBehind)
 	}
-	if !h.Pieces.HasSpareRoom(q.Group, q.Size, !c.SlotsOf(h.Peers.Self).HasCopy()) {
+	if !h.Pieces.HasSpareRoom(q.Group, q.Size, h.spareFor(c)) {
 		return replyTo(pieces.ErrFull)
 	}
 	return replyTo(nil)

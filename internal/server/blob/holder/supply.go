@@ -119,7 +119,7 @@ func (h *Holder) takeShards(
 			if !p.ID.IsShard() || !h.hasSlotFor(c, p.ID) {
 				return errNoSlot
 			}
-			shards[i].FreesMore = true
+			shards[i].Spare = h.spareFor(c)
 		}
 		outcomes = h.store(shards)
 		return nil
