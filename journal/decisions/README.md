@@ -182,6 +182,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [One way to repair, and batches for repair and coding](one-way-to-repair.md)
 - [A member that answers, and is of little use](a-member-that-is-of-little-use.md)
 - [The slow sweep kept in step with the renewals](a-sweep-in-step-with-renewals.md)
+- [Repair fills the round trip, and the sweep takes a week](repair-fills-the-round-trip.md)
 - [Repair under load: bound what is under way, and watch no waits](repair-under-load.md)
 - [A sick server that clients are using](a-sick-server-that-clients-use.md)
 - [A server steps aside](a-server-steps-aside.md)

@@ -22,4 +22,4 @@ groups of copies have always behaved. By itself the change saved 155 µs of abou
 
 **What else it showed.** `TestDisksThatFillBeforeTheirFilesAreDueAreCoded` wanted room for 34 more files, and got 33. Over ten seeds it got 34 to 51 before the
 change, and 33 to 42 after it, with medians of 40 and 40. The test now holds three seeds to that share, of which each has given about 31% since the coder changed.
-In one seed of eight, coding did not start again after a second burst: one server had no spare room left for any shard. The simulator's spare room takes only three shards. That is not traced further.
+In one seed of eight, coding did not start again after a second burst: one server had no spare room left for any shard. The simulator's spare room takes only three shards. [It has since been traced and fixed](repair-fills-the-round-trip.md#coding-that-did-not-start-again).

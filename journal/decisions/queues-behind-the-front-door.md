@@ -70,4 +70,4 @@ These are the 8 s after the return, at 950 calls a second, with an early version
 | Each fetch of repair takes a turn at its supplier's front door | 271, 608, 1,190 | 0, 0, 1.8% |
 | Each is held for a second, which isolates the cause and is no fix | 100, 121, 163 | none |
 
-Nothing was changed. The likely fix lets the floor fall while no core is idle, except for last copies. It trades the time for which a blob has two copies against waits, so it needs runs on a quiet machine, and the fault tests.
+[A later change](repair-fills-the-round-trip.md) took this up. Nothing was changed here. The likely fix lets the floor fall while no core is idle, except for last copies. It trades the time for which a blob has two copies against waits, so it needs runs on a quiet machine, and the fault tests.
