@@ -1,16 +1,21 @@
 package test
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
+	"net"
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/sys/certs"
 )
@@ -111,4 +116,50 @@ func TestEveryKindOfUploadThroughAGatewayIsPushed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The test plays the gateway. Its first upload never gets a tail, and must leave nothing.
+func TestAGatewaysUploadIsStoredBeforeItsTailAndSeenOnlyAfter(t *testing.T) {
+	share(t)
+	c := startCluster(t, local.Options{Servers: 3})
+	u, data := c.user("s1"), content(1, 100_000)
+	must(t, u.createBucket("ink"))
+	awaitStored := func(want bool) {
+		c.eventually(func() error {
+			for server, held := range c.piecesByServer() {
+				if held >= int64(len(data)) != want {
+					return fmt.Errorf("%s has %d bytes of pieces", server, held)
+				}
+			}
+			return nil
+		})
+	}
+	for _, whole := range []bool{false, true} {
+		reserved, err := http.DefaultTransport.RoundTrip(c.signed("s1", http.MethodPost, "ink/k?"+extension.ReserveParam, nil))
+		must(t, err)
+		must(t, reserved.Body.Close())
+		r := c.signed("s1", http.MethodPut, "ink/k", bytes.NewReader(append(data, strings.Repeat(" ", extension.TailBytes)...)))
+		r.Header.Set(extension.ReservationHeader, reserved.Header.Get(extension.ReservationHeader))
+		r.Header.Set(extension.SharedTailHeader, "true")
+		r.Header.Set(extension.PlacedHeader, "true")
+		var request bytes.Buffer
+		must(t, r.Write(&request))
+		conn, err := net.Dial("tcp", r.Host)
+		must(t, err)
+		_, err = conn.Write(request.Next(request.Len() - extension.TailBytes))
+		must(t, err)
+		awaitStored(true)
+		must(t, u.expect("ink", "k", nil))
+		if whole {
+			_, err = request.WriteTo(conn)
+			must(t, err)
+			response, err := http.ReadResponse(bufio.NewReader(conn), r)
+			must(t, err)
+			must(t, response.Body.Close())
+			same(t, "the status", response.StatusCode, http.StatusOK)
+		}
+		must(t, conn.Close())
+		awaitStored(whole)
+	}
+	must(t, u.expect("ink", "k", data))
 }

@@ -33,6 +33,12 @@ A paused holder is found as before, since it leaves an ordinary call unanswered.
 | Files of up to 64 MiB took eight groups in turn, with a copy of all on one server, and tripled a bulk transfer's bytes on its gateway's link | One group, and 4 MiB at most. By the distribution of an old fleet's sizes, 1.6% of its bytes are in larger files. |
 | The pool and the waiting pushes were outside the plans for memory | Both are in them, and a push that stalls counts until it ends |
 
+## The second reservation
+A gateway reads a body only once the reservation has shown its signature to be good. So for any body over 16 KiB the last byte comes after that, and the gateway reserves again: a PUT is three requests. On twelve servers a typical one waited 5 of its 23 ms for that token.
+Now the server stores the blob during that wait, as it always did for larger files. That should save a round trip and a sync. **It has not been timed,** since one machine has no round trips to save.
+
+Reading small bodies first would save the request too. But a gateway would then keep strangers' bytes, and it would do nothing for clients that wait for `100 Continue`. It was not built.
+
 ## Left as it is
 - Parts of 5 MiB or more still cross the servers' links three times.
 - A quiet gateway dials holders for an upload that it then does not push: at most once a minute for each server.

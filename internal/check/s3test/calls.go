@@ -14,6 +14,9 @@ type Staged func(record.Meta) (record.Ballot, error)
 // Commit calls the function.
 func (s Staged) Commit(meta record.Meta) (record.Ballot, error) { return s(meta) }
 
+// Hasten does nothing.
+func (Staged) Hasten() {}
+
 // Close does nothing.
 func (Staged) Close() {}
 

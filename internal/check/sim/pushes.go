@@ -54,6 +54,14 @@ func (s *sim) push(co *session, w object.Write) object.Write {
 	return w
 }
 
+// awaitTail has a gateway's upload stored while the gateway renews its reservation, or pauses.
+func (s *sim) awaitTail(co *session, staged object.Staged) {
+	staged.Hasten()
+	if s.storming && s.Chance(s.pBadPush/4) {
+		env.Sleep(co.Blobs.Runtime, s.UpTo(s.long))
+	}
+}
+
 func (p *pusher) Next(pool *buffer.Pool, size int64) (buffer.Buffer, error) {
 	return p.push(p.Body.Next(pool, size))
 }

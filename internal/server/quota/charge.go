@@ -52,6 +52,13 @@ func (s *Service) Check(k record.Key, size int64) error {
 	return err
 }
 
+// Allows reports whether this server knows, without asking others, that a file or a part would fit now.
+func (s *Service) Allows(k record.Key, size int64) bool {
+	c := s.Charge(k, size)
+	defer c.End(nil)
+	return !c.findMeter() || c.meter.allows(whole(k.Name, size))
+}
+
 // Take waits for room. It calls beforeAsking each time that the write has to ask other servers.
 func (c *Charge) Take(beforeAsking func() error) error { return c.take(record.Ballot{}, beforeAsking) }
 
