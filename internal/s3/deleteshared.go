@@ -65,6 +65,11 @@ func (q *request) speakForThisAttempt(failures []error) {
 // as by an SDK's retry: every attempt gives the delete the same name, and finds another's work in the lineage.
 func (q *request) deleteListed(write object.Write, version record.VersionRef) (deleted, error) {
 	done, err := q.delete(write, version)
+	return q.deleteIfPassed(write, version, done, err)
+}
+
+// deleteIfPassed takes the outcome of the delete under its reservation.
+func (q *request) deleteIfPassed(write object.Write, version record.VersionRef, done deleted, err error) (deleted, error) {
 	expired := errors.Is(err, coord.ErrReservationExpired) && !errors.Is(err, coord.ErrIndeterminate)
 	if !expired || write.Reserved == nil || !q.dates.Dated() {
 		return done, err

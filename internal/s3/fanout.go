@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ const (
 	pooledKeys = 256
 	// fewKeys is the size up to which a call never queues behind large ones.
 	fewKeys = 4
+	// parallelPages is how many of a call's pages are in flight, in place of its keys.
+	parallelPages = 2
 )
 
 // keyPool bounds the keys that all DeleteObjects together have in flight. Each is a task and a round that no budget counts,
@@ -38,17 +41,20 @@ func newKeyPools() keyPools {
 	}
 }
 
+// batch has places in a DeleteObjects. The keys of a page share their messages. Each of keys is as from byKey.
+type batch struct{ pages, keys [][]int }
+
 // fanOut is a call's turn in a keyPool. It lasts for all the call's keys, so that calls finish one after another.
 type fanOut struct {
-	q     *request
-	keys  [][]int // as from byKey
+	q *request
+	batch
 	width int
 	share budget.Share
 }
 
 // awaitFanOut waits for a turn, which must then be run. It fails with SlowDown.
-func (q *request) awaitFanOut(pool keyPool, keys [][]int, patience time.Duration) (*fanOut, error) {
-	f := &fanOut{q: q, keys: keys, width: min(len(keys), pool.perCall)}
+func (q *request) awaitFanOut(pool keyPool, b batch, patience time.Duration) (*fanOut, error) {
+	f := &fanOut{q: q, batch: b, width: min(len(b.keys)+len(slices.Concat(b.pages...)), pool.perCall)}
 	if f.width <= fewKeys {
 		return f, nil
 	}
@@ -60,12 +66,19 @@ func (q *request) awaitFanOut(pool keyPool, keys [][]int, patience time.Duration
 	return f, nil
 }
 
-// run calls do for each key, and ends the turn. It starts no more once one has failed or the request has ended.
-func (f *fanOut) run(do func(places []int) error) error {
+// run calls doPage for each page, and then doKey for each key, and ends the turn. It starts no more once one has failed or the request has ended.
+func (f *fanOut) run(doPage, doKey func(places []int) error) error {
 	defer f.share.Release()
+	if err := f.each(f.pages, parallelPages, doPage); err != nil {
+		return err
+	}
+	return f.each(f.keys, f.width, doKey)
+}
+
+func (f *fanOut) each(groups [][]int, width int, do func(places []int) error) error {
 	group, ctx := errgroup.WithContext(f.q.R.Context())
-	group.SetLimit(f.width)
-	for _, places := range f.keys {
+	group.SetLimit(width)
+	for _, places := range groups {
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return coord.ErrAbandoned // after a failure, Wait returns that instead

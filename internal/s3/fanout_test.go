@@ -55,7 +55,7 @@ func TestABucketsBulkDeletesShareAPool(t *testing.T) {
 	for i := range pooledKeys / 2 / parallelDeletes {
 		held = append(held, f.open(f.signed(http.MethodPost, "/files?delete", deletionOfMany(fmt.Sprint("held", i, "/"), parallelDeletes)), 0))
 	}
-	for range pooledKeys / 2 {
+	for range held { // each is one page
 		<-entered
 	}
 
@@ -97,7 +97,7 @@ func TestAFanOutEndsWithItsRequestOrItsFirstFailure(t *testing.T) {
 		ctx, hangUp := context.WithCancel(t.Context())
 		q := &request{Exchange: transport.Exchange{R: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)}}
 		var started atomic.Int32
-		err := (&fanOut{q: q, keys: make([][]int, spec.MaxPageKeys), width: 1}).run(func([]int) error {
+		err := (&fanOut{q: q, batch: batch{keys: make([][]int, spec.MaxPageKeys)}, width: 1}).run(nil, func([]int) error {
 			started.Add(1)
 			if errors.Is(want, coord.ErrLate) {
 				return want

@@ -48,12 +48,18 @@ func (q *request) reserveDeletion(order deleteRequest) error {
 			groups = append(groups, writes)
 		}
 	}
-	reserving, err := q.awaitReserving(groups)
+	reserving, err := q.awaitReserving(q.paged(order.Objects, groups))
 	if err != nil {
 		return err
 	}
 	reservations := make([]coord.Reservation, len(order.Objects))
-	err = reserving.run(func(places []int) error {
+	err = reserving.run(func(page []int) error {
+		reserved, err := q.Backend.ReserveDeletes(q.caller, q.Bucket, keysAt(order.Objects, page))
+		for n, i := range page {
+			reservations[i] = reserved[n]
+		}
+		return err
+	}, func(places []int) error {
 		key := order.Objects[places[0]].Key
 		if refused := q.checkDeleted(order.Objects[places[0]]) != nil; refused {
 			return nil
@@ -112,7 +118,7 @@ func (q *request) mayReserveAll(files []keyToDelete) bool {
 
 // awaitReserving waits only briefly for a gateway, which has no use for a late reservation. Told that there is none,
 // it sends the call with its date.
-func (q *request) awaitReserving(keys [][]int) (*fanOut, error) {
+func (q *request) awaitReserving(keys batch) (*fanOut, error) {
 	if q.R.Header[extension.SignedAsHeader] == nil {
 		return q.awaitFanOut(q.pools.looks, keys, q.limits.Admission)
 	}

@@ -167,6 +167,12 @@ func (s *sim) steerRequest(p *world.Packet) {
 		if r := s.config.RouteOf(c.Key); r != nil && r.Window(c.Under.Window) != nil {
 			s.confine(p, spreadID{from: p.From, window: c.Under.Window, ballot: c.Record.Ballot}, r.Window(c.Under.Window).Owners, s.pLone)
 		}
+	case req.Many != nil: // it fares as its first request would
+		first := *p
+		first.Request = req.Each()[0]
+		s.steerRequest(&first)
+		first.Request = req
+		*p = first
 	case req.Copy() != nil:
 		put := req.Copy()
 		if g := s.config.Group(put.Blob.Group()); g != nil {

@@ -15,6 +15,11 @@ const crowdSync = 10 * ms
 func savesOfACrowd() map[string]func(c *session, gone func() bool) error {
 	return map[string]func(*session, func() bool) error{
 		"plain": func(c *session, gone func() bool) error { return writeK(object.Write{Abandoned: gone})(c) },
+		// Delete markers share no rounds, so only they fill a line at these rates.
+		"marker": func(c *session, gone func() bool) error {
+			_, err := c.Write(object.Write{Bucket: "b", Key: "k", Abandoned: gone})
+			return err
+		},
 		"reserved": func(c *session, gone func() bool) error {
 			r, err := c.Reserve("b", "k")
 			if err != nil {
@@ -77,19 +82,21 @@ func TestALongLineThatMovesRefusesNoSave(t *testing.T) {
 
 // The line is crowded after a part of the burst, and takes seconds to drain.
 func TestABurstOfUnderASecondIsWaitedOut(t *testing.T) {
-	h := newHotKey(t, time.Hour, 0)
-	h.syncEverywhereIn(crowdSync)
-	for range 300 {
-		h.under++
-		h.outside.Go(func() {
-			_ = h.attempt(coord.Patience, savesOfACrowd()["reserved"]) // it counts its failures
-			h.under--
-		})
-		h.Run(3 * ms)
-	}
-	h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
-	if len(h.attempts) > 0 {
-		t.Errorf("saves have failed: %v", h.attempts)
+	for name, save := range savesOfACrowd() {
+		h := newHotKey(t, time.Hour, 0)
+		h.syncEverywhereIn(crowdSync)
+		for range 300 {
+			h.under++
+			h.outside.Go(func() {
+				_ = h.attempt(coord.Patience, save) // it counts its failures
+				h.under--
+			})
+			h.Run(3 * ms)
+		}
+		h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
+		if len(h.attempts) > 0 {
+			t.Errorf("%s saves have failed: %v", name, h.attempts)
+		}
 	}
 }
 

@@ -22,6 +22,8 @@
 //   - TestRetiring: The same, while further disks are drained and replaced. TestTraceRetiring.
 //   - TestVersions: TestSeeds, TestStandIns, TestCoding and TestDisks, with versioning and lifecycle rules.
 //     TestTraceVersions.
+//   - TestBulkDeletes: TestSeeds and TestVersions, with deletes of several keys that share messages. TestTraceBulkDeletes.
+//   - TestRiders: TestVersions, with crowds of saves that share rounds. TestTraceRiders.
 //   - TestFeed: TestSeeds, TestStandIns, TestRedeploys and TestVersions, with a consumer of the change feed.
 //     TestTraceFeed.
 //   - TestStandby: Two clusters, with workers that pause, resyncs, switches and forced promotions. No disk is lost, and no

@@ -16,16 +16,37 @@ type fence struct {
 // guardFences checks from a server's answers that it keeps rule 1. The history alone would rarely show a breach, because losing
 // a write also takes a second owner and a badly timed pull.
 func (s *sim) guardFences(n *node, req *wire.Request, handle wire.Handler) *wire.Reply {
-	var k record.Key
-	var u wire.Under
+	each := req.Each()
+	before := make([]record.WindowNum, len(each))
+	for i, one := range each {
+		k, _ := subjectOf(one)
+		before[i] = n.fences[k].window
+	}
+	reply := handle(req)
+	if req.Many == nil {
+		s.checkFence(n, req, reply, before[0])
+	}
+	for i, answer := range reply.Many {
+		stamped := *answer
+		stamped.From = reply.From
+		s.checkFence(n, each[i], &stamped, before[i])
+	}
+	return reply
+}
+
+func subjectOf(req *wire.Request) (k record.Key, u wire.Under) {
 	switch {
 	case req.Query != nil:
 		k, u = req.Query.Key, req.Query.Under
 	case req.Commit != nil:
 		k, u = req.Commit.Key, req.Commit.Under
 	}
-	before := n.fences[k].window
-	reply := handle(req)
+	return k, u
+}
+
+// checkFence takes the key's fence as it was before the request.
+func (s *sim) checkFence(n *node, req *wire.Request, reply *wire.Reply, before record.WindowNum) {
+	k, u := subjectOf(req)
 	if reply.Status == wire.OK && u.Window != 0 && !n.serving() {
 		s.answeredUnbooted(n, reply.From.Log)
 	}
@@ -50,7 +71,6 @@ func (s *sim) guardFences(n *node, req *wire.Request, handle wire.Handler) *wire
 			s.failf(Fence, "%s acknowledged %v under window %d, and a query under %d did not show it", n.name, ballotText(v), u.Window, f.queried.Window)
 		}
 	}
-	return reply
 }
 
 // countsFor reports whether a reply is a vote in a window that no floor has passed.

@@ -48,6 +48,8 @@ func (m mutant) hunter() (test string, run simulation) {
 		return "^TestCoding$", sim.RunCoding
 	case strings.HasPrefix(m.name, "quota-"):
 		return "^TestQuotas$", sim.RunQuotas
+	case strings.HasPrefix(m.name, "rider-"):
+		return "^TestRiders$", sim.RunRiders
 	case strings.HasPrefix(m.name, "disks-"):
 		return "^TestDisks$", sim.RunDisks
 	}

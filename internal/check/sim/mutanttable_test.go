@@ -17,7 +17,7 @@ const (
 func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
 		redeployMutants(), standInSeedMutants(), downloadMutants(), passMutants(), pushMutants(),
-		diskMutants(), codingSeedMutants(), quotaSeedMutants())
+		diskMutants(), codingSeedMutants(), quotaSeedMutants(), riderMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }
@@ -68,7 +68,7 @@ func requestMutants() []mutant {
 		{"no-promise", safety, usual, one("server/owner/serve.go", "q.Intent == wire.Promise {", "false {")},
 		{"fail-without-commit", safety, usual, one("server/coord/pass.go", "winner.Ballot = ballot\n", "if d.outcome != nil && w.exposure != inDoubt { return d.outcome }\nwinner.Ballot = ballot\n")},
 		{"abandoned-write-goes-on", "abandoned", usual, one("server/coord/write.go", "w.Abandoned != nil &&", "false &&")},
-		{"proposals-ignored", safety, usual, one("server/coord/query.go", "t.promise.Counter, t.proposed)", "t.promise.Counter)")},
+		{"proposals-ignored", safety, usual, one("server/coord/query.go", "t.promise.Counter, t.proposed,", "t.promise.Counter,")},
 		{"release-after-sending", safety, usual, one("server/object/write.go", "c.named = written.Sent", "c.named = err == nil")},
 		{"conditional-taken-as-replaced", safety, usual, one("server/coord/decide.go", "case !s.conditional && !s.versioned()", "case !s.versioned()")},
 		{"swap-speaks-for-hidden-attempts", safety, usual, one("server/coord/decide.go", "s.expire(noRoundBegun)", "s.expire(noRoundBegun || true)")},

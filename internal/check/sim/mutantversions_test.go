@@ -71,7 +71,7 @@ func versionMutants() []scriptedMutant {
 		{"v2-retry-released", coord, decisions, "V2: its blobs", one(decide, " && !s.straddles(s.first):", ":")},
 		{"v3-plain-put", sim, sixteen, wrong, []edit{
 			{"server/owner/proposals.go", "Promise: q.Ballot}}}", "Promise: record.Ballot{}}}}"},
-			{"server/owner/proposals.go", "if outbid(q, proposed) || o.shuns(q) {", "if true {"}}},
+			{"server/owner/proposals.go", "if outbid(q, proposed) || o.shuns(q) || a.rides {", "if true {"}}},
 		{"v3-loser-says-ok", coord, decisions, "another hides it", one(decide, "!s.versioned() && len(", "len(")},
 		{"v4-replace-unconfirmed", sim, mayLose, wrong, one(round, " || !t.confirmed(w.window)", "")},
 		{"v4-ignore-earlier-promise", sim, mayLose, wrong, one(round, "!t.confirmed(w.window)", "len(t.holders) < 2")},
@@ -135,7 +135,7 @@ func versionMutants() []scriptedMutant {
 		{"v15-one-page", sim, finds, "the save has made|held up",
 			one("server/coord/tombstones.go", "l.From <= end", `l.From == ""`)},
 		{"v15-rows-only", sim, "TestASaveInDoubtFindsItsVersionCurrentAfterManyRemovals", "held up", []edit{
-			{rows, "ids = t.winner.Inherited()", "_ = t"}, {decide, "!s.removal && !id.IsZero()", "false"}}},
+			{rows, "= t.winner.Inherited(),", "= nil,"}, {decide, "!s.removal && !id.IsZero()", "false"}}},
 		{"v15-any-floor", sim, "TestASaveWhoseVersionMayBeForgottenStaysInDoubt", "the save ends",
 			one("server/coord/survey.go", "o.pinned, o.ownWindow = l.pinned, l.ownWindow", "")},
 		{"v15-final-unversioned", coord, decisions, "V15: but one",

@@ -155,10 +155,12 @@ func (h *hotKey) saveWithoutPause(t *testing.T, span time.Duration, save func(*s
 // A sync takes from half of the time to all of it, so two for each save would allow 67 saves.
 func TestASaveInLineTakesOneSync(t *testing.T) {
 	const sync = 200 * ms
-	h := newHotKey(t, time.Hour, 0)
-	h.syncEverywhereIn(sync)
-	if saved := h.saveWithoutPause(t, 100*sync, writeK(object.Write{})); saved < 90 {
-		t.Errorf("stuck: only %d saves in the time of 100 slow syncs", saved)
+	for name, save := range savesOfACrowd() {
+		h := newHotKey(t, time.Hour, 0)
+		h.syncEverywhereIn(sync)
+		if saved := h.saveWithoutPause(t, 100*sync, func(c *session) error { return save(c, nil) }); saved < 90 {
+			t.Errorf("stuck: only %d %s saves in the time of 100 slow syncs", saved, name)
+		}
 	}
 }
 

@@ -164,6 +164,10 @@ func describeRequest(req *wire.Request) (text string) {
 		}
 	case req.Commit != nil:
 		text = fmt.Sprintf("commit %s %s %v", describeUnder(req.Commit.Under), req.Commit.Key.Name, recordText{&req.Commit.Record})
+	case req.Many != nil:
+		for _, one := range req.Each() {
+			text += describeRequest(one) + "; "
+		}
 	case req.List != nil:
 		text = fmt.Sprintf("list from %q", req.List.From)
 		for _, u := range req.List.Routes {

@@ -31,6 +31,8 @@ type versionedKey struct {
 type sentHead struct {
 	record.Record
 	mode record.Versioning
+	// rides says that it is a rider's row, and no head.
+	rides bool
 	// sent is when it first was, and decided a time by which it had won, or zero.
 	sent, decided time.Duration
 }
@@ -110,13 +112,17 @@ func (s *sim) observeHead(c *wire.Commit) {
 	if b == nil {
 		return
 	}
-	k := s.versioned(history.Key{Bucket: b.Name, Name: c.Key.Name})
+	name, rides := c.Key.Name, !c.InvitedBy.IsZero()
+	if rides {
+		name = c.Key.OfBytes().Name
+	}
+	k := s.versioned(history.Key{Bucket: b.Name, Name: name})
 	if k == nil || k.heads[c.Record.Origin] != nil {
 		return
 	}
 	mode := s.configs[c.Under.Config].Route(c.Under.Route).Window(c.Under.Window).Versioning
-	k.heads[c.Record.Origin] = &sentHead{Record: c.Record, mode: mode, sent: s.clock()}
-	if c.Record.History != nil {
+	k.heads[c.Record.Origin] = &sentHead{Record: c.Record, mode: mode, rides: rides, sent: s.clock()}
+	if c.Record.History != nil && !rides {
 		k.noteDecided(c.Record.Lineage[0], s.clock())
 	}
 }
@@ -128,7 +134,7 @@ func (s *sim) statesOf(k *versionedKey) (states []keyState, _ error) {
 	for _, origin := range slices.SortedFunc(maps.Keys(k.heads), record.Ballot.Compare) {
 		h := k.heads[origin]
 		s.reachIf(headLost, h.History != nil && h.decided == 0 && h.VersionID() == origin)
-		if h.History == nil || h.decided == 0 {
+		if h.History == nil || h.decided == 0 || h.rides {
 			continue
 		}
 		switch parent := k.parent(h); {
@@ -139,7 +145,7 @@ func (s *sim) statesOf(k *versionedKey) (states []keyState, _ error) {
 			return nil, fmt.Errorf("%v follows %v, and so does not %v", recordText{&h.Record},
 				recordText{&parent.Record}, st.versions)
 		}
-		if err := s.apply(k, &st, h); err != nil {
+		if err := cmp.Or(s.admitRiders(k, &st, h), s.apply(k, &st, h)); err != nil {
 			return nil, fmt.Errorf("%v %w", recordText{&h.Record}, err)
 		}
 		for i := range states {

@@ -166,6 +166,7 @@ func (s *sim) wroteVersion(c *call, origin record.Ballot, made record.VersionRef
 		s.failf(Versions, "%v was acknowledged as %v with the version %q", writeText{c}, ballotText(origin), made)
 	default:
 		k.noteDecided(origin, s.clock())
+		s.wroteRider(k, c, origin)
 	}
 	k.known = append(k.known, made)
 }

@@ -13,3 +13,19 @@ func TestVersions(t *testing.T) {
 }
 
 func TestTraceVersions(t *testing.T) { trace(t, sim.RunVersions) }
+
+const riderSeeds = 600
+
+func TestRiders(t *testing.T) {
+	runSeeds(t, sim.RunRiders, seedsOr(riderSeeds), sim.ExpectedOfRiders(), "TestTraceRiders")
+}
+
+func TestTraceRiders(t *testing.T) { trace(t, sim.RunRiders) }
+
+const bulkDeleteSeeds = 500
+
+func TestBulkDeletes(t *testing.T) {
+	runSeeds(t, sim.RunBulkDeletes, seedsOr(bulkDeleteSeeds), sim.ExpectedOfBulkDeletes(), "TestTraceBulkDeletes")
+}
+
+func TestTraceBulkDeletes(t *testing.T) { trace(t, sim.RunBulkDeletes) }

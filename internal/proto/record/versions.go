@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"baton.example/baton/internal/sys/assert"
 )
 
 //msgp:vartuple History
@@ -79,6 +81,13 @@ type History struct {
 	// Awaits is from format 6: the id under which the next head of a standby may put a row beneath newer ones (rule S7).
 	// Any other next head has it in Gone, since one that has lost may have left that row.
 	Awaits Ballot
+
+	// These are from format 7 (rule V20). Invited has the ballots of the saves that wait behind this head, in order.
+	// All but the last are its riders. Rode is the highest rider that any head so far has admitted.
+	Invited []Ballot
+	Rode    Ballot
+	// Void and Voided have those of Gone and of Buried that are riders which were not admitted.
+	Void, Voided []Ballot
 }
 
 // VersionID returns the id of the version that the record holds, or zero.
@@ -130,8 +139,8 @@ func (h History) Covers(id Ballot) bool {
 	return h.ID.Above(id) && id != h.Awaits && !slices.Contains(h.Gone, id)
 }
 
-// Adding returns the History of a new version that follows this head.
-func (r *Record) Adding(id Ballot, mode Versioning) *History {
+// Adding returns the History of a new version that follows this head, and the riders that it admits.
+func (r *Record) Adding(id Ballot, mode Versioning, admitted ...Ballot) *History {
 	next := &History{ID: id, Null: r.Head().Null}
 	if mode == Suspended {
 		if !next.Null.IsZero() {
@@ -139,7 +148,7 @@ func (r *Record) Adding(id Ballot, mode Versioning) *History {
 		}
 		next.Null = id
 	}
-	return r.handOver(next, id)
+	return r.handOver(next, id, admitted)
 }
 
 // Removing returns the head that follows this one under an origin, and lacks some versions. If the current one is
@@ -158,7 +167,7 @@ func (r *Record) Removing(ids []Ballot, heir *Record, origin Ballot) Record {
 		}
 		next.ID = value.VersionID()
 	}
-	value.Ballot, value.Origin, value.History = origin, origin, r.handOver(next, origin)
+	value.Ballot, value.Origin, value.History = origin, origin, r.handOver(next, origin, nil)
 	next.Edited = origin.Date()
 	return value
 }
@@ -187,7 +196,9 @@ func (r *Record) MarkCarriedSecond() {
 func (r *Record) second() int64 { return time.Unix(0, r.Meta.Modified).Unix() }
 
 // handOver gives the next head its cut and its carry.
-func (r *Record) handOver(next *History, origin Ballot) *History {
+func (r *Record) handOver(next *History, origin Ballot, admitted []Ballot) *History {
+	assert.True(!r.LastInvited().Above(origin), "a head is above the riders of the last, or it would void a later version (rule V20)")
+	r.sortRiders(next, admitted)
 	old := r.Head()
 	next.Cut, next.Buried = old.Cut, old.Gone
 	next.Edited, next.HasCopies = old.Edited, old.HasCopies
@@ -199,14 +210,16 @@ func (r *Record) handOver(next *History, origin Ballot) *History {
 		next.Cut = origin
 	}
 	if r.HasVersion() && old.ID != next.ID && !slices.Contains(next.Gone, old.ID) {
-		// The row keeps the head's ballot, so that it has any mark that a round has given the file since it was
-		// written.
-		row := *r
-		row.Origin, row.Lineage, row.Blind, row.History = old.ID, nil, false, &History{ID: old.ID}
-		row.Seams = nil
-		next.Carried = &row
+		next.Carried = r.asRow()
 	}
 	return next
+}
+
+// asRow keeps the head's ballot, so that the row has any mark that a round has given the file since it was written.
+func (r *Record) asRow() *Record {
+	row, id := *r, r.VersionID()
+	row.Origin, row.Lineage, row.Blind, row.Seams, row.History = id, nil, false, nil, &History{ID: id}
+	return &row
 }
 
 // burial is the ballot of a row's tombstone. No id is used twice, so nothing ever needs to pass it.
@@ -226,7 +239,11 @@ func (r *Record) Carry(k Key) iter.Seq[Entry] {
 			return
 		}
 		for _, id := range r.History.Buried {
-			if !give(id, Record{Ballot: burial(), Origin: burial()}) {
+			end := burial()
+			if slices.Contains(r.History.Voided, id) {
+				end = voiding()
+			}
+			if !give(id, Record{Ballot: end, Origin: end}) {
 				return
 			}
 		}

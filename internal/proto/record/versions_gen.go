@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -74,6 +74,35 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Awaits")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Invited)))
+	for za0003 := range z.Invited {
+		o, err = z.Invited[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Invited", za0003)
+			return
+		}
+	}
+	o, err = z.Rode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Rode")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Void)))
+	for za0004 := range z.Void {
+		o, err = z.Void[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Void", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voided)))
+	for za0005 := range z.Voided {
+		o, err = z.Voided[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Voided", za0005)
+			return
+		}
 	}
 	return
 }
@@ -244,6 +273,89 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Invited")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Invited) >= int(zb0004) {
+			z.Invited = (z.Invited)[:zb0004]
+		} else {
+			z.Invited = make([]Ballot, zb0004)
+		}
+		for za0003 := range z.Invited {
+			bts, err = z.Invited[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Invited", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Rode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Void")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Void) >= int(zb0005) {
+			z.Void = (z.Void)[:zb0005]
+		} else {
+			z.Void = make([]Ballot, zb0005)
+		}
+		for za0004 := range z.Void {
+			bts, err = z.Void[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Void", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voided")
+			return
+		}
+		if zb0006 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Voided) >= int(zb0006) {
+			z.Voided = (z.Voided)[:zb0006]
+		} else {
+			z.Voided = make([]Ballot, zb0006)
+		}
+		for za0005 := range z.Voided {
+			bts, err = z.Voided[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Voided", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -258,7 +370,7 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *History) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Null.Msgsize() + z.Cut.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + z.ID.Msgsize() + z.Null.Msgsize() + z.Cut.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Gone {
 		s += z.Gone[za0001].Msgsize()
 	}
@@ -272,7 +384,18 @@ func (z *History) Msgsize() (s int) {
 	for za0002 := range z.Buried {
 		s += z.Buried[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Tenure.Msgsize() + z.Awaits.Msgsize()
+	s += msgp.BoolSize + msgp.Int64Size + z.CopyOf.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Tenure.Msgsize() + z.Awaits.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Invited {
+		s += z.Invited[za0003].Msgsize()
+	}
+	s += z.Rode.Msgsize() + msgp.ArrayHeaderSize
+	for za0004 := range z.Void {
+		s += z.Void[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Voided {
+		s += z.Voided[za0005].Msgsize()
+	}
 	return
 }
 

@@ -5,7 +5,7 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Under Query Bid Commit ScanRoute ScanVerdict
+//msgp:vartuple Under Query Bid Line Acceptance Commit ScanRoute ScanVerdict
 
 // Under heads every query, commit and scan: the window that it runs under, and the floor that it knew when it began.
 type Under struct {
@@ -57,6 +57,25 @@ type Bid struct {
 	Insists bool
 	// Before, unless it is zero, expects a record whose origin is no higher. It is the write's reservation.
 	Before record.Ballot
+	// Rides says that it is a plain save under its place, which can share a round (rule V20). It is from format 7.
+	Rides bool
+}
+
+// Line is part of the answer to a Bid that Rides, or to a rider's Commit.
+type Line struct {
+	// Invites says that the Bid has been answered before its turn, and with no promise, since a head has invited it.
+	Invites bool
+	// Accepted has commits that the sender has acknowledged. For a Bid they are the key's last head and its riders' rows.
+	// For a row it is the head that has admitted it, if any.
+	Accepted []Acceptance
+	// Behind comes with a promise. It has the bids that ride and wait next in line, in order.
+	Behind []record.Ballot
+}
+
+// Acceptance is a commit that an owner has synced, with no higher promise.
+type Acceptance struct {
+	Ballot record.Ballot
+	Window record.WindowNum
 }
 
 // Expects reports whether the write would replace a record.
@@ -94,6 +113,9 @@ type Commit struct {
 	Record record.Record
 	// WriteBack says that the record is no new file: a query has shown it. So a full disk takes it too.
 	WriteBack bool
+	// InvitedBy is set if the record is a rider's row. It is the origin of the head that has invited it.
+	// Last is the last ballot that that head has invited.
+	InvitedBy, Last record.Ballot
 }
 
 // Scan asks which entries of some routes have changed. One page comes back.

@@ -8,10 +8,71 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Acceptance) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	o, err = z.Window.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Window")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Acceptance) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Window.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Acceptance) Msgsize() (s int) {
+	s = 1 + z.Ballot.Msgsize() + z.Window.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Bid) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBool(o, z.Absent)
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendBool(o, z.NeedsRoom)
@@ -21,6 +82,7 @@ func (z *Bid) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Before")
 		return
 	}
+	o = msgp.AppendBool(o, z.Rides)
 	return
 }
 
@@ -73,6 +135,14 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rides, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rides")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -87,7 +157,7 @@ func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bid) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize + msgp.BoolSize + z.Before.Msgsize()
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.ETag) + msgp.BoolSize + msgp.BoolSize + z.Before.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -214,8 +284,8 @@ func (z *Collect) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Under.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Under")
@@ -232,6 +302,16 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.WriteBack)
+	o, err = z.InvitedBy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "InvitedBy")
+		return
+	}
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
 	return
 }
 
@@ -276,6 +356,22 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.InvitedBy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InvitedBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -290,7 +386,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + z.Record.Msgsize() + msgp.BoolSize
+	s = 1 + z.Under.Msgsize() + z.Key.Msgsize() + z.Record.Msgsize() + msgp.BoolSize + z.InvitedBy.Msgsize() + z.Last.Msgsize()
 	return
 }
 
@@ -398,6 +494,156 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Intent) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Line) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Invites)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Accepted)))
+	for za0001 := range z.Accepted {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Accepted[za0001].Ballot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted", za0001, "Ballot")
+			return
+		}
+		o, err = z.Accepted[za0001].Window.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted", za0001, "Window")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Behind)))
+	for za0002 := range z.Behind {
+		o, err = z.Behind[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Line) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Invites, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Invites")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Accepted) >= int(zb0002) {
+			z.Accepted = (z.Accepted)[:zb0002]
+		} else {
+			z.Accepted = make([]Acceptance, zb0002)
+		}
+		for za0001 := range z.Accepted {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accepted", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Accepted[za0001].Ballot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Accepted", za0001, "Ballot")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Accepted[za0001].Window.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Accepted", za0001, "Window")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Behind) >= int(zb0004) {
+			z.Behind = (z.Behind)[:zb0004]
+		} else {
+			z.Behind = make([]record.Ballot, zb0004)
+		}
+		for za0002 := range z.Behind {
+			bts, err = z.Behind[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Behind", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Line) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Accepted {
+		s += 1 + z.Accepted[za0001].Ballot.Msgsize() + z.Accepted[za0001].Window.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Behind {
+		s += z.Behind[za0002].Msgsize()
+	}
 	return
 }
 

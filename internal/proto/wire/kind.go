@@ -13,6 +13,7 @@ const (
 	KindQuery
 	KindCommit
 	KindList
+	KindMany
 	KindWithdraw
 	KindPutCopy
 	KindPutPush
@@ -91,6 +92,7 @@ var kinds = [kindCount]traits{
 	KindQuery:      {name: "Query", errand: ReadingRecords},
 	KindCommit:     {name: "Commit", urgent: true, errand: WritingRecords},
 	KindList:       {name: "List", bulk: true, fetches: pageOfList},
+	KindMany:       {name: "Many"},
 	KindWithdraw:   {name: "Withdraw", urgent: true, prompt: true},
 	KindPutCopy:    {name: "PutCopy", bulk: true, errand: WritingBytes, payload: inRequest},
 	KindPutPush:    {name: "PutPush", errand: WritingBytes, fetches: sizeOfPush},
@@ -181,6 +183,8 @@ func (r *Request) Kind() Kind {
 		return KindCommit
 	case r.List != nil:
 		return KindList
+	case r.Many != nil:
+		return KindMany
 	case r.Withdraw != nil:
 		return KindWithdraw
 	case r.PutCopy != nil:

@@ -89,6 +89,7 @@ type Request struct {
 	Query    *Query    `msg:"q,omitempty"`
 	Commit   *Commit   `msg:"c,omitempty"`
 	List     *List     `msg:"l,omitempty"`
+	Many     *Many     `msg:",omitempty"`
 	Withdraw *Withdraw `msg:",omitempty"`
 	PutCopy  *PutCopy  `msg:"p,omitempty"`
 	PutPush  *PutPush  `msg:"h,omitempty"` // from format 7
@@ -201,6 +202,8 @@ type Reply struct {
 	Version  config.Version   `msg:",omitempty"`
 	Changed  record.Seq       `msg:",omitempty"`
 
+	Many    []*Reply      `msg:",omitempty"`
+	Line    *Line         `msg:"n,omitempty"`
 	Scan    *ScanReply    `msg:",omitempty"`
 	List    *ListReply    `msg:",omitempty"`
 	Hints   *HintsReply   `msg:",omitempty"`

@@ -47,8 +47,8 @@ func (z Lag) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(46)
-	var zb0001Mask uint64 /* 46 bits */
+	zb0001Len := uint32(48)
+	var zb0001Mask uint64 /* 48 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -94,121 +94,129 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Scan == nil {
+	if z.Many == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.List == nil {
+	if z.Line == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Hints == nil {
+	if z.Scan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Watch == nil {
+	if z.List == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Witness == nil {
+	if z.Hints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Touched == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Report == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Locate == nil {
+	if z.Touched == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Usage == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Counts == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Activity == nil {
+	if z.Usage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Meter == nil {
+	if z.Counts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Inspect == nil {
+	if z.Activity == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Cover == nil {
+	if z.Meter == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Time == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Cluster.IsZero() {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Arrivals == nil {
+	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Key == nil {
+	if z.Cluster.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Has == nil {
+	if z.Arrivals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Codes == nil {
+	if z.Key == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Shown == nil {
+	if z.Has == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Sizes == nil {
+	if z.Codes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.CaughtUp == false {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Pieces == nil {
+	if z.Sizes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.Stored == nil {
+	if z.CaughtUp == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.Lags == nil {
+	if z.Pieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.Presence == nil {
+	if z.Stored == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.Audit == nil {
+	if z.Lags == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.Disk == nil {
+	if z.Presence == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
+	}
+	if z.Audit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000000000
+	}
+	if z.Disk == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -320,6 +328,35 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Many"
+			o = append(o, 0xa4, 0x4d, 0x61, 0x6e, 0x79)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Many)))
+			for za0002 := range z.Many {
+				if z.Many[za0002] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.Many[za0002].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Many", za0002)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "n"
+			o = append(o, 0xa1, 0x6e)
+			if z.Line == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Line.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Line")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -332,7 +369,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "List"
 			o = append(o, 0xa4, 0x4c, 0x69, 0x73, 0x74)
 			if z.List == nil {
@@ -345,7 +382,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Hints"
 			o = append(o, 0xa5, 0x48, 0x69, 0x6e, 0x74, 0x73)
 			if z.Hints == nil {
@@ -358,7 +395,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -368,15 +405,15 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Deltas"
 				o = append(o, 0x82, 0xa6, 0x44, 0x65, 0x6c, 0x74, 0x61, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Watch.Deltas)))
-				for za0002 := range z.Watch.Deltas {
-					o = msgp.AppendBytes(o, z.Watch.Deltas[za0002])
+				for za0003 := range z.Watch.Deltas {
+					o = msgp.AppendBytes(o, z.Watch.Deltas[za0003])
 				}
 				// string "Snapshot"
 				o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 				o = msgp.AppendBytes(o, z.Watch.Snapshot)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -389,7 +426,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Touched"
 			o = append(o, 0xa7, 0x54, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
 			if z.Touched == nil {
@@ -402,7 +439,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -415,7 +452,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -428,31 +465,31 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Usage"
 			o = append(o, 0xa5, 0x55, 0x73, 0x61, 0x67, 0x65)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Usage)))
-			for za0003 := range z.Usage {
-				o, err = z.Usage[za0003].MarshalMsg(o)
+			for za0004 := range z.Usage {
+				o, err = z.Usage[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0003)
+					err = msgp.WrapError(err, "Usage", za0004)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Counts"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Counts)))
-			for za0004 := range z.Counts {
-				o, err = z.Counts[za0004].MarshalMsg(o)
+			for za0005 := range z.Counts {
+				o, err = z.Counts[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Counts", za0004)
+					err = msgp.WrapError(err, "Counts", za0005)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Activity"
 			o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
 			if z.Activity == nil {
@@ -465,7 +502,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Meter"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x74, 0x65, 0x72)
 			if z.Meter == nil {
@@ -478,7 +515,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -491,7 +528,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -501,12 +538,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "Routes"
 				o = append(o, 0x81, 0xa6, 0x52, 0x6f, 0x75, 0x74, 0x65, 0x73)
 				o = msgp.AppendArrayHeader(o, uint32(len(z.Cover.Routes)))
-				for za0005 := range z.Cover.Routes {
-					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0005]))
+				for za0006 := range z.Cover.Routes {
+					o = msgp.AppendUint8(o, uint8(z.Cover.Routes[za0006]))
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Time"
 			o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
 			if z.Time == nil {
@@ -525,7 +562,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Time.Generation)
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Cluster"
 			o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
 			o, err = z.Cluster.MarshalMsg(o)
@@ -534,7 +571,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Arrivals"
 			o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
 			if z.Arrivals == nil {
@@ -547,7 +584,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Key"
 			o = append(o, 0xa3, 0x4b, 0x65, 0x79)
 			if z.Key == nil {
@@ -560,102 +597,102 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Has"
 			o = append(o, 0xa3, 0x48, 0x61, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
-			for za0006 := range z.Has {
-				o = msgp.AppendBool(o, z.Has[za0006])
+			for za0007 := range z.Has {
+				o = msgp.AppendBool(o, z.Has[za0007])
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Codes"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
-			for za0007 := range z.Codes {
+			for za0008 := range z.Codes {
 				// map header, size 2
 				// string "Group"
 				o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-				o, err = z.Codes[za0007].Group.MarshalMsg(o)
+				o, err = z.Codes[za0008].Group.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0007, "Group")
+					err = msgp.WrapError(err, "Codes", za0008, "Group")
 					return
 				}
 				// string "Code"
 				o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
-				o, err = z.Codes[za0007].Code.MarshalMsg(o)
+				o, err = z.Codes[za0008].Code.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0007, "Code")
+					err = msgp.WrapError(err, "Codes", za0008, "Code")
 					return
 				}
-			}
-		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
-			// string "Shown"
-			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
-			for za0008 := range z.Shown {
-				o, err = z.Shown[za0008].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Shown", za0008)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
-			// string "Sizes"
-			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
-			for za0009 := range z.Sizes {
-				o = msgp.AppendInt(o, z.Sizes[za0009])
 			}
 		}
 		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "Shown"
+			o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shown)))
+			for za0009 := range z.Shown {
+				o, err = z.Shown[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Shown", za0009)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "Sizes"
+			o = append(o, 0xa5, 0x53, 0x69, 0x7a, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+			for za0010 := range z.Sizes {
+				o = msgp.AppendInt(o, z.Sizes[za0010])
+			}
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "CaughtUp"
 			o = append(o, 0xa8, 0x43, 0x61, 0x75, 0x67, 0x68, 0x74, 0x55, 0x70)
 			o = msgp.AppendBool(o, z.CaughtUp)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "Pieces"
 			o = append(o, 0xa6, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
-			for za0010 := range z.Pieces {
-				o, err = z.Pieces[za0010].MarshalMsg(o)
+			for za0011 := range z.Pieces {
+				o, err = z.Pieces[za0011].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pieces", za0010)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
-			// string "Stored"
-			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
-			for za0011 := range z.Stored {
-				o = msgp.AppendUint8(o, uint8(z.Stored[za0011]))
-			}
-		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
-			// string "Lags"
-			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0012 := range z.Lags {
-				o, err = z.Lags[za0012].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0012)
+					err = msgp.WrapError(err, "Pieces", za0011)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
-			// string "Presence"
-			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
-			for za0013 := range z.Presence {
-				o = msgp.AppendUint8(o, uint8(z.Presence[za0013]))
+			// string "Stored"
+			o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Stored)))
+			for za0012 := range z.Stored {
+				o = msgp.AppendUint8(o, uint8(z.Stored[za0012]))
 			}
 		}
 		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+			// string "Lags"
+			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
+			for za0013 := range z.Lags {
+				o, err = z.Lags[za0013].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0013)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+			// string "Presence"
+			o = append(o, 0xa8, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x63, 0x65)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Presence)))
+			for za0014 := range z.Presence {
+				o = msgp.AppendUint8(o, uint8(z.Presence[za0014]))
+			}
+		}
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -668,7 +705,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "Disk"
 			o = append(o, 0xa4, 0x44, 0x69, 0x73, 0x6b)
 			if z.Disk == nil {
@@ -830,6 +867,57 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Changed")
 				return
 			}
+		case "Many":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Many")
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Many) >= int(zb0004) {
+				z.Many = (z.Many)[:zb0004]
+			} else {
+				z.Many = make([]*Reply, zb0004)
+			}
+			for za0002 := range z.Many {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Many[za0002] = nil
+				} else {
+					if z.Many[za0002] == nil {
+						z.Many[za0002] = new(Reply)
+					}
+					bts, err = z.Many[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Many", za0002)
+						return
+					}
+				}
+			}
+		case "n":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Line = nil
+			} else {
+				if z.Line == nil {
+					z.Line = new(Line)
+				}
+				bts, err = z.Line.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Line")
+					return
+				}
+			}
 		case "Scan":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -892,18 +980,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Watch == nil {
 					z.Watch = new(WatchReply)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Watch")
 					return
 				}
-				if zb0004 > zf88ce922limitMaps {
+				if zb0005 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Watch")
@@ -911,66 +999,66 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Deltas":
-						var zb0005 uint32
-						zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0006 uint32
+						zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Watch", "Deltas")
 							return
 						}
-						if zb0005 > zf88ce922limitArrays {
+						if zb0006 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Watch.Deltas) >= int(zb0005) {
-							z.Watch.Deltas = (z.Watch.Deltas)[:zb0005]
+						if cap(z.Watch.Deltas) >= int(zb0006) {
+							z.Watch.Deltas = (z.Watch.Deltas)[:zb0006]
 						} else {
-							z.Watch.Deltas = make([][]byte, zb0005)
+							z.Watch.Deltas = make([][]byte, zb0006)
 						}
-						for za0002 := range z.Watch.Deltas {
-							var zb0006 uint32
-							zb0006, bts, err = msgp.ReadBytesHeader(bts)
+						for za0003 := range z.Watch.Deltas {
+							var zb0007 uint32
+							zb0007, bts, err = msgp.ReadBytesHeader(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Watch", "Deltas", za0002)
+								err = msgp.WrapError(err, "Watch", "Deltas", za0003)
 								return
 							}
-							if zb0006 > zf88ce922limitArrays {
+							if zb0007 > zf88ce922limitArrays {
 								err = msgp.ErrLimitExceeded
 								return
 							}
-							if z.Watch.Deltas[za0002] == nil || uint32(cap(z.Watch.Deltas[za0002])) < zb0006 {
-								z.Watch.Deltas[za0002] = make([]byte, zb0006)
+							if z.Watch.Deltas[za0003] == nil || uint32(cap(z.Watch.Deltas[za0003])) < zb0007 {
+								z.Watch.Deltas[za0003] = make([]byte, zb0007)
 							} else {
-								z.Watch.Deltas[za0002] = z.Watch.Deltas[za0002][:zb0006]
+								z.Watch.Deltas[za0003] = z.Watch.Deltas[za0003][:zb0007]
 							}
-							if uint32(len(bts)) < zb0006 {
+							if uint32(len(bts)) < zb0007 {
 								err = msgp.ErrShortBytes
 								return
 							}
-							copy(z.Watch.Deltas[za0002], bts[:zb0006])
-							bts = bts[zb0006:]
+							copy(z.Watch.Deltas[za0003], bts[:zb0007])
+							bts = bts[zb0007:]
 						}
 					case "Snapshot":
-						var zb0007 uint32
-						zb0007, bts, err = msgp.ReadBytesHeader(bts)
+						var zb0008 uint32
+						zb0008, bts, err = msgp.ReadBytesHeader(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Watch", "Snapshot")
 							return
 						}
-						if zb0007 > zf88ce922limitArrays {
+						if zb0008 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if z.Watch.Snapshot == nil || uint32(cap(z.Watch.Snapshot)) < zb0007 {
-							z.Watch.Snapshot = make([]byte, zb0007)
+						if z.Watch.Snapshot == nil || uint32(cap(z.Watch.Snapshot)) < zb0008 {
+							z.Watch.Snapshot = make([]byte, zb0008)
 						} else {
-							z.Watch.Snapshot = z.Watch.Snapshot[:zb0007]
+							z.Watch.Snapshot = z.Watch.Snapshot[:zb0008]
 						}
-						if uint32(len(bts)) < zb0007 {
+						if uint32(len(bts)) < zb0008 {
 							err = msgp.ErrShortBytes
 							return
 						}
-						copy(z.Watch.Snapshot, bts[:zb0007])
-						bts = bts[zb0007:]
+						copy(z.Watch.Snapshot, bts[:zb0008])
+						bts = bts[zb0008:]
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -1049,48 +1137,48 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Usage":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Usage")
-				return
-			}
-			if zb0008 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Usage) >= int(zb0008) {
-				z.Usage = (z.Usage)[:zb0008]
-			} else {
-				z.Usage = make([]BucketUsage, zb0008)
-			}
-			for za0003 := range z.Usage {
-				bts, err = z.Usage[za0003].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Usage", za0003)
-					return
-				}
-			}
-		case "Counts":
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Counts")
+				err = msgp.WrapError(err, "Usage")
 				return
 			}
 			if zb0009 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Counts) >= int(zb0009) {
-				z.Counts = (z.Counts)[:zb0009]
+			if cap(z.Usage) >= int(zb0009) {
+				z.Usage = (z.Usage)[:zb0009]
 			} else {
-				z.Counts = make([]RouteCount, zb0009)
+				z.Usage = make([]BucketUsage, zb0009)
 			}
-			for za0004 := range z.Counts {
-				bts, err = z.Counts[za0004].UnmarshalMsg(bts)
+			for za0004 := range z.Usage {
+				bts, err = z.Usage[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Counts", za0004)
+					err = msgp.WrapError(err, "Usage", za0004)
+					return
+				}
+			}
+		case "Counts":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts")
+				return
+			}
+			if zb0010 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Counts) >= int(zb0010) {
+				z.Counts = (z.Counts)[:zb0010]
+			} else {
+				z.Counts = make([]RouteCount, zb0010)
+			}
+			for za0005 := range z.Counts {
+				bts, err = z.Counts[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Counts", za0005)
 					return
 				}
 			}
@@ -1156,18 +1244,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Cover == nil {
 					z.Cover = new(CoverReply)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Cover")
 					return
 				}
-				if zb0010 > zf88ce922limitMaps {
+				if zb0011 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Cover")
@@ -1175,30 +1263,30 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 					switch msgp.UnsafeString(field) {
 					case "Routes":
-						var zb0011 uint32
-						zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						var zb0012 uint32
+						zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Cover", "Routes")
 							return
 						}
-						if zb0011 > zf88ce922limitArrays {
+						if zb0012 > zf88ce922limitArrays {
 							err = msgp.ErrLimitExceeded
 							return
 						}
-						if cap(z.Cover.Routes) >= int(zb0011) {
-							z.Cover.Routes = (z.Cover.Routes)[:zb0011]
+						if cap(z.Cover.Routes) >= int(zb0012) {
+							z.Cover.Routes = (z.Cover.Routes)[:zb0012]
 						} else {
-							z.Cover.Routes = make([]Coverage, zb0011)
+							z.Cover.Routes = make([]Coverage, zb0012)
 						}
-						for za0005 := range z.Cover.Routes {
+						for za0006 := range z.Cover.Routes {
 							{
-								var zb0012 uint8
-								zb0012, bts, err = msgp.ReadUint8Bytes(bts)
+								var zb0013 uint8
+								zb0013, bts, err = msgp.ReadUint8Bytes(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "Cover", "Routes", za0005)
+									err = msgp.WrapError(err, "Cover", "Routes", za0006)
 									return
 								}
-								z.Cover.Routes[za0005] = Coverage(zb0012)
+								z.Cover.Routes[za0006] = Coverage(zb0013)
 							}
 						}
 					default:
@@ -1221,18 +1309,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Time == nil {
 					z.Time = new(ClusterTime)
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Time")
 					return
 				}
-				if zb0013 > zf88ce922limitMaps {
+				if zb0014 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Time")
@@ -1301,127 +1389,127 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Has":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Has")
-				return
-			}
-			if zb0014 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Has) >= int(zb0014) {
-				z.Has = (z.Has)[:zb0014]
-			} else {
-				z.Has = make([]bool, zb0014)
-			}
-			for za0006 := range z.Has {
-				z.Has[za0006], bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Has", za0006)
-					return
-				}
-			}
-		case "Codes":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Codes")
+				err = msgp.WrapError(err, "Has")
 				return
 			}
 			if zb0015 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Codes) >= int(zb0015) {
-				z.Codes = (z.Codes)[:zb0015]
+			if cap(z.Has) >= int(zb0015) {
+				z.Has = (z.Has)[:zb0015]
 			} else {
-				z.Codes = make([]GroupCode, zb0015)
+				z.Has = make([]bool, zb0015)
 			}
-			for za0007 := range z.Codes {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.Has {
+				z.Has[za0007], bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Codes", za0007)
+					err = msgp.WrapError(err, "Has", za0007)
 					return
 				}
-				if zb0016 > zf88ce922limitMaps {
+			}
+		case "Codes":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Codes")
+				return
+			}
+			if zb0016 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Codes) >= int(zb0016) {
+				z.Codes = (z.Codes)[:zb0016]
+			} else {
+				z.Codes = make([]GroupCode, zb0016)
+			}
+			for za0008 := range z.Codes {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Codes", za0008)
+					return
+				}
+				if zb0017 > zf88ce922limitMaps {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Codes", za0007)
+						err = msgp.WrapError(err, "Codes", za0008)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "Group":
-						bts, err = z.Codes[za0007].Group.UnmarshalMsg(bts)
+						bts, err = z.Codes[za0008].Group.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0007, "Group")
+							err = msgp.WrapError(err, "Codes", za0008, "Group")
 							return
 						}
 					case "Code":
-						bts, err = z.Codes[za0007].Code.UnmarshalMsg(bts)
+						bts, err = z.Codes[za0008].Code.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0007, "Code")
+							err = msgp.WrapError(err, "Codes", za0008, "Code")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Codes", za0007)
+							err = msgp.WrapError(err, "Codes", za0008)
 							return
 						}
 					}
 				}
 			}
 		case "Shown":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shown")
-				return
-			}
-			if zb0017 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Shown) >= int(zb0017) {
-				z.Shown = (z.Shown)[:zb0017]
-			} else {
-				z.Shown = make([]record.PieceKinds, zb0017)
-			}
-			for za0008 := range z.Shown {
-				bts, err = z.Shown[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Shown", za0008)
-					return
-				}
-			}
-		case "Sizes":
 			var zb0018 uint32
 			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Sizes")
+				err = msgp.WrapError(err, "Shown")
 				return
 			}
 			if zb0018 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Sizes) >= int(zb0018) {
-				z.Sizes = (z.Sizes)[:zb0018]
+			if cap(z.Shown) >= int(zb0018) {
+				z.Shown = (z.Shown)[:zb0018]
 			} else {
-				z.Sizes = make([]int, zb0018)
+				z.Shown = make([]record.PieceKinds, zb0018)
 			}
-			for za0009 := range z.Sizes {
-				z.Sizes[za0009], bts, err = msgp.ReadIntBytes(bts)
+			for za0009 := range z.Shown {
+				bts, err = z.Shown[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Sizes", za0009)
+					err = msgp.WrapError(err, "Shown", za0009)
+					return
+				}
+			}
+		case "Sizes":
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sizes")
+				return
+			}
+			if zb0019 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Sizes) >= int(zb0019) {
+				z.Sizes = (z.Sizes)[:zb0019]
+			} else {
+				z.Sizes = make([]int, zb0019)
+			}
+			for za0010 := range z.Sizes {
+				z.Sizes[za0010], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sizes", za0010)
 					return
 				}
 			}
@@ -1432,103 +1520,103 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Pieces":
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pieces")
-				return
-			}
-			if zb0019 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Pieces) >= int(zb0019) {
-				z.Pieces = (z.Pieces)[:zb0019]
-			} else {
-				z.Pieces = make([]PieceHead, zb0019)
-			}
-			for za0010 := range z.Pieces {
-				bts, err = z.Pieces[za0010].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pieces", za0010)
-					return
-				}
-			}
-		case "Stored":
 			var zb0020 uint32
 			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Stored")
+				err = msgp.WrapError(err, "Pieces")
 				return
 			}
 			if zb0020 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Stored) >= int(zb0020) {
-				z.Stored = (z.Stored)[:zb0020]
+			if cap(z.Pieces) >= int(zb0020) {
+				z.Pieces = (z.Pieces)[:zb0020]
 			} else {
-				z.Stored = make([]Status, zb0020)
+				z.Pieces = make([]PieceHead, zb0020)
 			}
-			for za0011 := range z.Stored {
-				{
-					var zb0021 uint8
-					zb0021, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Stored", za0011)
-						return
-					}
-					z.Stored[za0011] = Status(zb0021)
-				}
-			}
-		case "Lags":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lags")
-				return
-			}
-			if zb0022 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Lags) >= int(zb0022) {
-				z.Lags = (z.Lags)[:zb0022]
-			} else {
-				z.Lags = make([]GroupLag, zb0022)
-			}
-			for za0012 := range z.Lags {
-				bts, err = z.Lags[za0012].UnmarshalMsg(bts)
+			for za0011 := range z.Pieces {
+				bts, err = z.Pieces[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0012)
+					err = msgp.WrapError(err, "Pieces", za0011)
 					return
 				}
 			}
-		case "Presence":
+		case "Stored":
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stored")
+				return
+			}
+			if zb0021 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Stored) >= int(zb0021) {
+				z.Stored = (z.Stored)[:zb0021]
+			} else {
+				z.Stored = make([]Status, zb0021)
+			}
+			for za0012 := range z.Stored {
+				{
+					var zb0022 uint8
+					zb0022, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Stored", za0012)
+						return
+					}
+					z.Stored[za0012] = Status(zb0022)
+				}
+			}
+		case "Lags":
 			var zb0023 uint32
 			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Presence")
+				err = msgp.WrapError(err, "Lags")
 				return
 			}
 			if zb0023 > zf88ce922limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Presence) >= int(zb0023) {
-				z.Presence = (z.Presence)[:zb0023]
+			if cap(z.Lags) >= int(zb0023) {
+				z.Lags = (z.Lags)[:zb0023]
 			} else {
-				z.Presence = make([]Presence, zb0023)
+				z.Lags = make([]GroupLag, zb0023)
 			}
-			for za0013 := range z.Presence {
+			for za0013 := range z.Lags {
+				bts, err = z.Lags[za0013].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lags", za0013)
+					return
+				}
+			}
+		case "Presence":
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Presence")
+				return
+			}
+			if zb0024 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Presence) >= int(zb0024) {
+				z.Presence = (z.Presence)[:zb0024]
+			} else {
+				z.Presence = make([]Presence, zb0024)
+			}
+			for za0014 := range z.Presence {
 				{
-					var zb0024 uint8
-					zb0024, bts, err = msgp.ReadUint8Bytes(bts)
+					var zb0025 uint8
+					zb0025, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Presence", za0013)
+						err = msgp.WrapError(err, "Presence", za0014)
 						return
 					}
-					z.Presence[za0013] = Presence(zb0024)
+					z.Presence[za0014] = Presence(zb0025)
 				}
 			}
 		case "Audit":
@@ -1583,7 +1671,21 @@ func (z *Reply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.DurationSize + 2 + msgp.BoolSize + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5
+	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.DurationSize + 2 + msgp.BoolSize + 7 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + z.Sums.Msgsize() + 5 + msgp.BoolSize + 8 + z.Version.Msgsize() + 8 + z.Changed.Msgsize() + 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Many {
+		if z.Many[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Many[za0002].Msgsize()
+		}
+	}
+	s += 2
+	if z.Line == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Line.Msgsize()
+	}
+	s += 5
 	if z.Scan == nil {
 		s += msgp.NilSize
 	} else {
@@ -1606,8 +1708,8 @@ func (z *Reply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 7 + msgp.ArrayHeaderSize
-		for za0002 := range z.Watch.Deltas {
-			s += msgp.BytesPrefixSize + len(z.Watch.Deltas[za0002])
+		for za0003 := range z.Watch.Deltas {
+			s += msgp.BytesPrefixSize + len(z.Watch.Deltas[za0003])
 		}
 		s += 9 + msgp.BytesPrefixSize + len(z.Watch.Snapshot)
 	}
@@ -1636,12 +1738,12 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Locate.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0003 := range z.Usage {
-		s += z.Usage[za0003].Msgsize()
+	for za0004 := range z.Usage {
+		s += z.Usage[za0004].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0004 := range z.Counts {
-		s += z.Counts[za0004].Msgsize()
+	for za0005 := range z.Counts {
+		s += z.Counts[za0005].Msgsize()
 	}
 	s += 9
 	if z.Activity == nil {
@@ -1686,20 +1788,20 @@ func (z *Reply) Msgsize() (s int) {
 		s += z.Key.Msgsize()
 	}
 	s += 4 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize)) + 6 + msgp.ArrayHeaderSize
-	for za0007 := range z.Codes {
-		s += 1 + 6 + z.Codes[za0007].Group.Msgsize() + 5 + z.Codes[za0007].Code.Msgsize()
+	for za0008 := range z.Codes {
+		s += 1 + 6 + z.Codes[za0008].Group.Msgsize() + 5 + z.Codes[za0008].Code.Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0008 := range z.Shown {
-		s += z.Shown[za0008].Msgsize()
+	for za0009 := range z.Shown {
+		s += z.Shown[za0009].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + 9 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
-	for za0010 := range z.Pieces {
-		s += z.Pieces[za0010].Msgsize()
+	for za0011 := range z.Pieces {
+		s += z.Pieces[za0011].Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize + (len(z.Stored) * (msgp.Uint8Size)) + 5 + msgp.ArrayHeaderSize
-	for za0012 := range z.Lags {
-		s += z.Lags[za0012].Msgsize()
+	for za0013 := range z.Lags {
+		s += z.Lags[za0013].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.Presence) * (msgp.Uint8Size)) + 6
 	if z.Audit == nil {
@@ -1720,8 +1822,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(55)
-	var zb0001Mask uint64 /* 55 bits */
+	zb0001Len := uint32(56)
+	var zb0001Mask uint64 /* 56 bits */
 	_ = zb0001Mask
 	if z.Left == 0 {
 		zb0001Len--
@@ -1739,197 +1841,201 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Withdraw == nil {
+	if z.Many == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.PutCopy == nil {
+	if z.Withdraw == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.PutPush == nil {
+	if z.PutCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.GetCopy == nil {
+	if z.PutPush == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Drop == nil {
+	if z.GetCopy == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Scan == nil {
+	if z.Drop == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Collect == nil {
+	if z.Scan == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Ping == nil {
+	if z.Collect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Locate == nil {
+	if z.Ping == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Tally == nil {
+	if z.Locate == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Count == nil {
+	if z.Tally == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Changes == nil {
+	if z.Count == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Cover == nil {
+	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.AskTime == nil {
+	if z.Cover == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.PingFor == nil {
+	if z.AskTime == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Audit == nil {
+	if z.PingFor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Hints == nil {
+	if z.Audit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Activity == nil {
+	if z.Hints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Limit == nil {
+	if z.Activity == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Meter == nil {
+	if z.Limit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Inspect == nil {
+	if z.Meter == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Downloads == nil {
+	if z.Inspect == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Notes == nil {
+	if z.Downloads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Compare == nil {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.FetchPiece == nil {
+	if z.Compare == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Arrived == nil {
+	if z.FetchPiece == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.HasPieces == nil {
+	if z.Arrived == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.CatchUp == nil {
+	if z.HasPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Census == nil {
+	if z.CatchUp == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Mend == nil {
+	if z.Census == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Retire == nil {
+	if z.Mend == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Show == nil {
+	if z.Retire == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.PutShard == nil {
+	if z.Show == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Coded == nil {
+	if z.PutShard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.ShardRoom == nil {
+	if z.Coded == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
 	}
-	if z.PutShards == nil {
+	if z.ShardRoom == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000
 	}
-	if z.FetchPieces == nil {
+	if z.PutShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000000
 	}
-	if z.MakeShards == nil {
+	if z.FetchPieces == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000000
 	}
-	if z.FetchOld == nil {
+	if z.MakeShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000000
 	}
-	if z.DropOld == nil {
+	if z.FetchOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000000
 	}
-	if z.Watch == nil {
+	if z.DropOld == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000000
 	}
-	if z.Witness == nil {
+	if z.Watch == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000000
 	}
-	if z.Register == nil {
+	if z.Witness == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000000
 	}
-	if z.Report == nil {
+	if z.Register == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000000
 	}
-	if z.Bucket == nil {
+	if z.Report == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000000
 	}
-	if z.Latest == nil {
+	if z.Bucket == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000000
 	}
-	if z.Admin == nil {
+	if z.Latest == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000000
 	}
-	if z.PassOnFor == 0 {
+	if z.Admin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000000000
+	}
+	if z.PassOnFor == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2002,6 +2108,19 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Many"
+			o = append(o, 0xa4, 0x4d, 0x61, 0x6e, 0x79)
+			if z.Many == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Many.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Many")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "Withdraw"
 			o = append(o, 0xa8, 0x57, 0x69, 0x74, 0x68, 0x64, 0x72, 0x61, 0x77)
 			if z.Withdraw == nil {
@@ -2024,7 +2143,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			if z.PutCopy == nil {
@@ -2037,7 +2156,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			if z.PutPush == nil {
@@ -2050,7 +2169,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			if z.GetCopy == nil {
@@ -2067,7 +2186,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.GetCopy.To)
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Drop"
 			o = append(o, 0xa4, 0x44, 0x72, 0x6f, 0x70)
 			if z.Drop == nil {
@@ -2086,7 +2205,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Scan"
 			o = append(o, 0xa4, 0x53, 0x63, 0x61, 0x6e)
 			if z.Scan == nil {
@@ -2099,7 +2218,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Collect"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74)
 			if z.Collect == nil {
@@ -2112,7 +2231,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Ping"
 			o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x67)
 			if z.Ping == nil {
@@ -2156,7 +2275,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Locate"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x63, 0x61, 0x74, 0x65)
 			if z.Locate == nil {
@@ -2169,7 +2288,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "Tally"
 			o = append(o, 0xa5, 0x54, 0x61, 0x6c, 0x6c, 0x79)
 			if z.Tally == nil {
@@ -2184,7 +2303,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.Tally.Limit)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Count"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 			if z.Count == nil {
@@ -2212,7 +2331,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Changes"
 			o = append(o, 0xa7, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x73)
 			if z.Changes == nil {
@@ -2225,7 +2344,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Cover"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x76, 0x65, 0x72)
 			if z.Cover == nil {
@@ -2238,7 +2357,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "AskTime"
 			o = append(o, 0xa7, 0x41, 0x73, 0x6b, 0x54, 0x69, 0x6d, 0x65)
 			if z.AskTime == nil {
@@ -2249,7 +2368,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "PingFor"
 			o = append(o, 0xa7, 0x50, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72)
 			if z.PingFor == nil {
@@ -2268,7 +2387,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Audit"
 			o = append(o, 0xa5, 0x41, 0x75, 0x64, 0x69, 0x74)
 			if z.Audit == nil {
@@ -2281,7 +2400,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Hints"
 			o = append(o, 0xa5, 0x48, 0x69, 0x6e, 0x74, 0x73)
 			if z.Hints == nil {
@@ -2294,7 +2413,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Activity"
 			o = append(o, 0xa8, 0x41, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
 			if z.Activity == nil {
@@ -2307,7 +2426,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Limit"
 			o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 			if z.Limit == nil {
@@ -2320,7 +2439,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Meter"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x74, 0x65, 0x72)
 			if z.Meter == nil {
@@ -2333,7 +2452,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Inspect"
 			o = append(o, 0xa7, 0x49, 0x6e, 0x73, 0x70, 0x65, 0x63, 0x74)
 			if z.Inspect == nil {
@@ -2346,7 +2465,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Downloads"
 			o = append(o, 0xa9, 0x44, 0x6f, 0x77, 0x6e, 0x6c, 0x6f, 0x61, 0x64, 0x73)
 			if z.Downloads == nil {
@@ -2359,7 +2478,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Notes"
 			o = append(o, 0xa5, 0x4e, 0x6f, 0x74, 0x65, 0x73)
 			if z.Notes == nil {
@@ -2378,7 +2497,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Compare"
 			o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x72, 0x65)
 			if z.Compare == nil {
@@ -2408,7 +2527,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "FetchPiece"
 			o = append(o, 0xaa, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65)
 			if z.FetchPiece == nil {
@@ -2431,7 +2550,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Arrived"
 			o = append(o, 0xa7, 0x41, 0x72, 0x72, 0x69, 0x76, 0x65, 0x64)
 			if z.Arrived == nil {
@@ -2444,7 +2563,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "HasPieces"
 			o = append(o, 0xa9, 0x48, 0x61, 0x73, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.HasPieces == nil {
@@ -2463,7 +2582,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "CatchUp"
 			o = append(o, 0xa7, 0x43, 0x61, 0x74, 0x63, 0x68, 0x55, 0x70)
 			if z.CatchUp == nil {
@@ -2476,7 +2595,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Census"
 			o = append(o, 0xa6, 0x43, 0x65, 0x6e, 0x73, 0x75, 0x73)
 			if z.Census == nil {
@@ -2489,7 +2608,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Mend"
 			o = append(o, 0xa4, 0x4d, 0x65, 0x6e, 0x64)
 			if z.Mend == nil {
@@ -2508,7 +2627,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Retire"
 			o = append(o, 0xa6, 0x52, 0x65, 0x74, 0x69, 0x72, 0x65)
 			if z.Retire == nil {
@@ -2526,7 +2645,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Retire.Undo)
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Show"
 			o = append(o, 0xa4, 0x53, 0x68, 0x6f, 0x77)
 			if z.Show == nil {
@@ -2539,7 +2658,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "PutShard"
 			o = append(o, 0xa8, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64)
 			if z.PutShard == nil {
@@ -2552,7 +2671,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Coded"
 			o = append(o, 0xa5, 0x43, 0x6f, 0x64, 0x65, 0x64)
 			if z.Coded == nil {
@@ -2565,7 +2684,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "ShardRoom"
 			o = append(o, 0xa9, 0x53, 0x68, 0x61, 0x72, 0x64, 0x52, 0x6f, 0x6f, 0x6d)
 			if z.ShardRoom == nil {
@@ -2584,7 +2703,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt(o, z.ShardRoom.Size)
 			}
 		}
-		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
 			// string "PutShards"
 			o = append(o, 0xa9, 0x50, 0x75, 0x74, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.PutShards == nil {
@@ -2597,7 +2716,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
 			// string "FetchPieces"
 			o = append(o, 0xab, 0x46, 0x65, 0x74, 0x63, 0x68, 0x50, 0x69, 0x65, 0x63, 0x65, 0x73)
 			if z.FetchPieces == nil {
@@ -2610,7 +2729,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
 			// string "MakeShards"
 			o = append(o, 0xaa, 0x4d, 0x61, 0x6b, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
 			if z.MakeShards == nil {
@@ -2623,7 +2742,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
 			// string "FetchOld"
 			o = append(o, 0xa8, 0x46, 0x65, 0x74, 0x63, 0x68, 0x4f, 0x6c, 0x64)
 			if z.FetchOld == nil {
@@ -2636,7 +2755,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
 			// string "DropOld"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x4f, 0x6c, 0x64)
 			if z.DropOld == nil {
@@ -2652,7 +2771,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
 			// string "Watch"
 			o = append(o, 0xa5, 0x57, 0x61, 0x74, 0x63, 0x68)
 			if z.Watch == nil {
@@ -2665,7 +2784,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
 			// string "Witness"
 			o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 			if z.Witness == nil {
@@ -2699,7 +2818,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
 			// string "Register"
 			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x65, 0x72)
 			if z.Register == nil {
@@ -2740,7 +2859,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
 			// string "Report"
 			o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x6f, 0x72, 0x74)
 			if z.Report == nil {
@@ -2753,7 +2872,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
 			// string "Bucket"
 			o = append(o, 0xa6, 0x42, 0x75, 0x63, 0x6b, 0x65, 0x74)
 			if z.Bucket == nil {
@@ -2766,7 +2885,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
 			// string "Latest"
 			o = append(o, 0xa6, 0x4c, 0x61, 0x74, 0x65, 0x73, 0x74)
 			if z.Latest == nil {
@@ -2777,7 +2896,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x80)
 			}
 		}
-		if (zb0001Mask & 0x20000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
 			// string "Admin"
 			o = append(o, 0xa5, 0x41, 0x64, 0x6d, 0x69, 0x6e)
 			if z.Admin == nil {
@@ -2792,7 +2911,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Admin.By)
 			}
 		}
-		if (zb0001Mask & 0x40000000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000000000) == 0 { // if not omitted
 			// string "PassOnFor"
 			o = append(o, 0xa9, 0x50, 0x61, 0x73, 0x73, 0x4f, 0x6e, 0x46, 0x6f, 0x72)
 			o = msgp.AppendDuration(o, z.PassOnFor)
@@ -2895,6 +3014,23 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.List.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "List")
+					return
+				}
+			}
+		case "Many":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Many = nil
+			} else {
+				if z.Many == nil {
+					z.Many = new(Many)
+				}
+				bts, err = z.Many.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Many")
 					return
 				}
 			}
@@ -4510,6 +4646,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.List.Msgsize()
+	}
+	s += 5
+	if z.Many == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Many.Msgsize()
 	}
 	s += 9
 	if z.Withdraw == nil {

@@ -50,7 +50,8 @@ const (
 	keeping                // the ballot that has been announced, reserved or sent
 	looking                // before a conditional write's round. It leaves no promise.
 	promising              // the first half of a round
-	bidding                // which turns out to have been one of the last two
+	bidding                // which turns out to have been one of the last two, or the next
+	riding                 // a bid that the key's head has invited (rule V20)
 )
 
 // situation is all that the rules know of one attempt at a write, just after a query.
@@ -85,6 +86,8 @@ type situation struct {
 	removal bool
 	// allLost says that the key's rows have shown that no attempt under the shared reservation takes effect (rule V15).
 	allLost bool
+	// rode says that this attempt has sent a rider's row.
+	rode bool
 
 	step    step
 	winner  *record.Record
@@ -141,6 +144,9 @@ type decision struct {
 
 // decide is rule 3, with the rules of conditional, reserved and late writes.
 func decide(s *situation) decision {
+	if s.mayHaveRidden() {
+		return s.afterRide()
+	}
 	if d, known := s.byDecidedLineage(); known {
 		return d
 	}
@@ -170,6 +176,36 @@ func (s *situation) straddles(b record.Ballot) bool { return b.Window < s.versio
 // versioning was enabled (rule V2). A round cannot: such a read would have met its promise, and settled it.
 func (s *situation) mayHaveDestroyed(origin record.Ballot) bool {
 	return s.straddles(origin) && !s.conditional
+}
+
+// mayHaveRidden reports whether the winner or a head before it may have admitted a row of this call's. No lineage shows that.
+func (s *situation) mayHaveRidden() bool {
+	mayHaveRow := s.rode && s.exposure == inDoubt || s.shared != nil && !s.conditional && s.live && !s.allLost
+	return mayHaveRow && s.alwaysVersioned() && s.winner.History != nil && !s.first.Above(s.winner.History.Rode) &&
+		!slices.ContainsFunc(successionOf(s.winner), s.isOurs)
+}
+
+// afterRide searches the rows, once a decided head has passed all that the write has sent.
+func (s *situation) afterRide() decision {
+	sent := s.first
+	if s.exposure == inDoubt {
+		sent = s.ballot
+	}
+	switch {
+	case s.decided || s.winner.Lineage[0].Above(sent):
+		return decision{move: searchRows}
+	case s.step == promising:
+		return decision{move: decideWinner}
+	}
+	return decision{move: startRound}
+}
+
+// lastDecided returns the origin of the latest head that is known to have won.
+func (s *situation) lastDecided() record.Ballot {
+	if s.decided {
+		return s.winner.Origin
+	}
+	return s.winner.Lineage[0]
 }
 
 // byDecidedLineage is for a write in doubt on a busy key, where it may never see a confirmed winner.

@@ -58,6 +58,9 @@ func (w *writer) bidInLine(q question) (t *findings, won bool, err error) {
 	switch {
 	case errors.Is(err, errAgain) && q.bid.Insists && announced:
 		w.turnKept = q.ballot
+	case err == nil && q.bid.Rides && w.mayStoreRow(t, q.ballot):
+	case err == nil && w.awaitInviter(t, q.ballot):
+		err = errAgain
 	case !won && len(t.promisers)+t.unheard > 0: // an owner that turns a bid down ends its turn
 		w.withdraw(q.ballot)
 	}

@@ -11,6 +11,9 @@ import (
 
 // pass makes one query, and does what decide makes of the answer.
 func (w *writer) pass() (err error) {
+	if w.inviter != nil {
+		return w.sendRow()
+	}
 	if err := w.joinLine(); err != nil {
 		return err
 	}
@@ -28,6 +31,9 @@ func (w *writer) pass() (err error) {
 	outbid := asked == promising && w.If == nil && errors.Is(err, errBelowPromise)
 	if err != nil && !outbid {
 		return err
+	}
+	if asked == riding {
+		return w.ride(ballot, &t.winner)
 	}
 	w.noteDecided(t)
 	w.heardIn = w.key.Bucket
@@ -57,9 +63,14 @@ func (w *writer) pass() (err error) {
 		return w.commitPlain()
 	case propose:
 		assert.True(!s.late || s.shared != nil || s.place.follows(&t.winner), "a late write replaces nothing from after its place (rule P2)")
-		return w.propose(ballot, &t.winner, s.late)
+		return w.propose(ballot, t, s.late)
 	case decideWinner:
-		return w.decideInTurn(ballot, t.winner)
+		before := w.exposure
+		err = w.decideInTurn(ballot, t.winner)
+		if s.mayHaveRidden() {
+			w.exposure = before // only the rows can tell
+		}
+		return err
 	case backOff:
 		return errBelowPromise
 	case lookBack:
@@ -152,8 +163,12 @@ func (w *writer) askBid(q question) (step, record.Ballot, *findings, error) {
 			return bidding, q.ballot, nil, err
 		}
 	}
+	q.bid.Rides = q.bid.Insists && w.mayRide(q.ballot)
 	w.needRound()
 	t, won, err := w.bidInLine(q)
+	if err == nil && q.bid.Rides && w.mayStoreRow(t, q.ballot) {
+		return riding, q.ballot, t, nil
+	}
 	if won {
 		w.lostBids = 0
 		return promising, q.ballot, t, nil
@@ -177,7 +192,7 @@ func (w *writer) situation(winner *record.Record) situation {
 		late: w.isLate(), place: *w.Place.of(w.key), isCopy: w.Copy,
 		winner: winner, floor: w.floor,
 		versionedFrom: w.versionedFrom(), decided: w.decided != nil && *w.decided == winner.Origin,
-		removal: w.Removal != nil, allLost: w.allLost,
+		removal: w.Removal != nil, allLost: w.allLost, rode: w.rode,
 	}
 }
 
@@ -259,14 +274,16 @@ func (w *writer) commitPlain() error {
 
 // propose is the second half of a round: it commits the write's own value in place of the winner. A value with no
 // lineage tells the writes that it has passed that they were replaced. One with a lineage sends them on top of it.
-func (w *writer) propose(ballot record.Ballot, winner *record.Record, late bool) error {
+func (w *writer) propose(ballot record.Ballot, t *findings, late bool) error {
+	winner := &t.winner
 	if w.versioned() && winner.IsPartial() {
 		w.withdraw(ballot)
 		return errBelowPromise // an owner has left the body out because another has a higher record
 	}
 	w.originate(ballot)
 	if w.versioned() {
-		w.succeed(winner)
+		w.succeed(winner, w.admitted(t, ballot))
+		w.Value.History.Invited = w.invited(t)
 		if late {
 			w.markLate()
 		}

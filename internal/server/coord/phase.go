@@ -17,6 +17,8 @@ import (
 const (
 	// firstTimeout doubles with each call to a server in one phase, so a slow server is heard in the end.
 	firstTimeout = time.Second
+	// riderTimeout is the least for a rider's row, whose answer waits for the next head, and is given only once.
+	riderTimeout = 4 * time.Second
 	// reconsider is how often a phase that is held up asks its failed servers again, or gives way to a newer config.
 	reconsider = 50 * time.Millisecond
 	// outvoteWait is how long a commit that one owner has refused waits for the other two to take it, beyond two usual commits.
@@ -83,6 +85,9 @@ func (o *op) tell(servers []config.ServerID, req wire.Request) {
 func (p *phase) ask(i int) {
 	c, req := &p.calls[i], p.request(i)
 	timeout := firstTimeout << min(c.tries, 4)
+	if req.Commit != nil && !req.Commit.InvitedBy.IsZero() {
+		timeout = max(timeout, riderTimeout)
+	}
 	assert.That(!c.waiting, "server %d is asked again before it has answered, and might count twice", c.server)
 	c.tries++
 	c.waiting = true
@@ -129,7 +134,7 @@ func (p *phase) wait(take func(config.ServerID, *wire.Reply) verdict) error {
 	}
 	problem, satisfied, began := wire.ErrTimeout, false, o.Runtime.Elapsed()
 	o.Peers.Pacer.CountRequest()
-	hedge := o.Peers.QueryHedge()
+	hedge := o.Peers.QueryHedge() + o.extraHedge
 	wake := began + hedge
 	for hedged := false; ; {
 		a, ok := p.box.Take(wake - o.Runtime.Elapsed())

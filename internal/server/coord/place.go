@@ -37,6 +37,8 @@ type Place struct {
 	waited func() time.Duration
 	// savedLately is for SavedLately.
 	savedLately uint64
+	// keepsOwn says that the call's own announcement still stands, for the write to commit under.
+	keepsOwn bool
 
 	mu     sync.Mutex
 	known  standing

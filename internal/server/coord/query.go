@@ -27,11 +27,13 @@ type findings struct {
 	// common is the floor before which the route's owners have had every record, or zero. sawFile is set once any has shown a live one.
 	common  record.WindowNum
 	sawFile bool
+	// lines has what the owners have told a bid that rides.
+	lines []shownLine
 }
 
 // counter returns what a new version must count past. A file from format 1 has a date that is not its counter.
 func (t *findings) counter() uint64 {
-	return max(t.winner.Ballot.Counter, uint64(max(t.winner.Meta.Modified, 0)), t.promise.Counter, t.proposed)
+	return max(t.winner.Ballot.Counter, uint64(max(t.winner.Meta.Modified, 0)), t.promise.Counter, t.proposed, t.winner.LastInvited().Counter)
 }
 
 func (t *findings) add(voter config.Voter, e *record.Entry) {
@@ -162,41 +164,24 @@ type question struct {
 }
 
 func (o *op) query(q question) (*findings, error) {
-	under, key, window := o.under(), o.key, o.window
-	t := &findings{holders: make([]config.Voter, 0, 3)}
-	if !o.chain.IsRestoring() {
-		t.common = o.floor
-	}
+	window, t := o.window, o.newFindings()
 	var room roomVotes
 	err := o.consult(func(spare, best bool) wire.Request {
 		t.unheard++
-		body := q.inline == fromAll || q.inline == fromBest && (best || spare)
-		return wire.Request{Query: &wire.Query{
-			Under: under, Key: key, Inline: body, Intent: q.intent, Ballot: q.ballot,
-			Write: o.dates.write, KnowsEarlier: !o.dates.forgotten, Bid: q.bid,
-			Carry: q.inline == fromAll || q.intent == wire.Promise, Joins: q.joins && o.config.Format >= format.Seven,
-		}}
+		return wire.Request{Query: o.queryFor(&q, q.inline == fromAll || q.inline == fromBest && (best || spare))}
 	}, func(voter config.Voter, r *wire.Reply) {
 		t.unheard--
 		if o.glimpse != nil && voter.Server == o.Peers.Self && t.unheard > 0 {
-			o.glimpse(&record.Entry{Key: key, Record: r.Entries[0].Record})
+			o.glimpse(&record.Entry{Key: o.key, Record: r.Entries[0].Record})
 			o.glimpse = nil
 		}
-		same := func(v config.Voter) bool { return v.Server == voter.Server }
-		t.holders, t.promisers = slices.DeleteFunc(t.holders, same), slices.DeleteFunc(t.promisers, same)
-		if r.Promised {
-			t.promisers = append(t.promisers, voter)
-		}
-		t.addAge(&r.Entries[0].Record, r.Age)
-		t.add(voter, &r.Entries[0])
-		t.proposed = max(t.proposed, r.Proposed)
-		o.dates.hear(r)
+		o.weigh(t, voter, r)
 		room.add(window, voter.Server, !r.NoRoom)
 	}, func() verdict {
 		switch {
 		case q.room && room.inDoubt():
 			return needMore // a write that only one owner took would have no clear outcome
-		case q.confirm && !o.mayShow(t):
+		case q.confirm && !o.mayShow(t) && !o.mayStoreRow(t, q.ballot):
 			return wouldLike
 		}
 		return enough
@@ -204,9 +189,47 @@ func (o *op) query(q question) (*findings, error) {
 	if err == nil && q.room && room.lacking() {
 		err = ErrFull
 	}
+	o.conclude(&q, t, err)
+	return t, err
+}
+
+func (o *op) newFindings() *findings {
+	t := &findings{holders: make([]config.Voter, 0, 3)}
+	if !o.chain.IsRestoring() {
+		t.common = o.floor
+	}
+	return t
+}
+
+func (o *op) queryFor(q *question, body bool) *wire.Query {
+	return &wire.Query{
+		Under: o.under(), Key: o.key, Inline: body, Intent: q.intent, Ballot: q.ballot,
+		Write: o.dates.write, KnowsEarlier: !o.dates.forgotten, Bid: q.bid,
+		Carry: q.inline == fromAll || q.intent == wire.Promise, Joins: q.joins && o.config.Format >= format.Seven,
+	}
+}
+
+// weigh takes one owner's answer to a query, in place of any that it has given before.
+func (o *op) weigh(t *findings, voter config.Voter, r *wire.Reply) {
+	same := func(v config.Voter) bool { return v.Server == voter.Server }
+	t.holders, t.promisers = slices.DeleteFunc(t.holders, same), slices.DeleteFunc(t.promisers, same)
+	if r.Promised {
+		t.promisers = append(t.promisers, voter)
+	}
+	t.lines = slices.DeleteFunc(t.lines, func(l shownLine) bool { return same(l.voter) })
+	if r.Line != nil {
+		t.lines = append(t.lines, shownLine{voter, r.Line})
+	}
+	t.addAge(&r.Entries[0].Record, r.Age)
+	t.add(voter, &r.Entries[0])
+	t.proposed = max(t.proposed, r.Proposed)
+	o.dates.hear(r)
+}
+
+// conclude ends a query.
+func (o *op) conclude(q *question, t *findings, err error) {
 	if err == nil && o.place != nil {
-		o.hear(&q, t)
+		o.hear(q, t)
 	}
 	o.counter = max(o.counter, t.counter())
-	return t, err
 }

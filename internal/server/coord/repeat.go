@@ -42,9 +42,9 @@ func (c *Coordinator) FindWork(ref Ref, id record.WriteID) (work Work, err error
 	}
 	head, ours := &work.Present, func(b record.Ballot) bool { return b.Write == id && !b.IsZero() }
 	known := append([]record.Ballot{head.VersionID()}, successionOf(head)...)
-	if !slices.ContainsFunc(known, ours) && head.History != nil && len(head.Lineage) == keptLineage {
+	if !slices.ContainsFunc(known, ours) && head.History != nil && (len(head.Lineage) == keptLineage || !head.History.Rode.IsZero()) {
 		first := record.Ballot{Window: read.versionedFrom()}
-		if known, err = c.newOp(ByID(read.key)).versionsSince(first, record.RowsOf(read.key.Name)); err != nil {
+		if known, err = c.newOp(ByID(read.key)).versionsBetween(first, head.Origin, record.RowsOf(read.key.Name)); err != nil {
 			return Work{}, err
 		}
 	}

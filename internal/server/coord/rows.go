@@ -12,7 +12,7 @@ import (
 func (w *writer) searchRows(s *situation) error {
 	o := w.newOp(ByID(w.key))
 	o.pinned, o.ownWindow, o.sent = true, w.ownWindow, w.sent
-	ids, err := o.versionsSince(s.first, o.key.Row(s.first).Name)
+	ids, err := o.versionsBetween(s.first, s.lastDecided(), o.key.Row(s.first).Name)
 	if err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func (w *writer) findEarlierAttempt(refusal error) error {
 	if refusal == nil || !mayBeRetry || w.chain == nil || head == nil || head.History == nil || len(head.Lineage) < keptLineage {
 		return refusal
 	}
-	ids, err := w.newOp(ByID(w.key)).versionsSince(record.Ballot{Window: w.versionedFrom()}, record.RowsOf(w.key.Name))
+	ids, err := w.newOp(ByID(w.key)).versionsBetween(record.Ballot{Window: w.versionedFrom()}, head.Origin, record.RowsOf(w.key.Name))
 	ours := slices.IndexFunc(ids, func(id record.Ballot) bool { return id.Write == w.id })
 	if ours < 0 {
 		return cmp.Or(err, refusal)
@@ -41,15 +41,16 @@ func (w *writer) findEarlierAttempt(refusal error) error {
 	return nil
 }
 
-// versionsSince returns the ids, from a ballot on, of all versions that decided heads have made, removed or not.
+// versionsBetween returns the ids, from a ballot on, of all versions that a decided head and those before it have made, removed or not.
 // It reads pages until it has passed the name end. If the op is pinned, an owner refuses if it may have forgotten a
 // removed one (rule 7).
-func (o *op) versionsSince(least record.Ballot, end string) (ids []record.Ballot, _ error) {
+func (o *op) versionsBetween(least, decided record.Ballot, end string) (ids []record.Ballot, _ error) {
+	var void []record.Ballot
 	// A version passes from the head to a row, so the head is read first. It may yet lose, and its carry may be on no
 	// other owner. But all that it names, except a version of its own, is from decided heads (rule V4).
 	err := o.run(func() error {
 		t, err := o.query(question{inline: fromAll})
-		ids = t.winner.Inherited()
+		ids, void = t.winner.Inherited(), slices.Concat(t.winner.Head().Void, t.winner.Head().Voided)
 		return err
 	})
 	if err != nil {
@@ -60,8 +61,11 @@ func (o *op) versionsSince(least record.Ballot, end string) (ids []record.Ballot
 	entries, err := l.entriesUpTo(end)
 	for _, e := range entries {
 		ids = append(ids, record.ParseName(e.Key.Name).Version().ID)
+		if e.Record.IsVoid() { // another owner may still show the row
+			void = append(void, ids[len(ids)-1])
+		}
 	}
-	return slices.DeleteFunc(ids, least.Above), err
+	return slices.DeleteFunc(ids, func(id record.Ballot) bool { return least.Above(id) || id.Above(decided) || slices.Contains(void, id) }), err
 }
 
 // rowsPerSearch is the size of a page. A busy key makes about as many versions in a second.

@@ -97,11 +97,14 @@ func (w *writer) versionBid(q *question) {
 	if w.isHeard() && (w.lostBids >= choosyBids || w.exposure == inDoubt || !w.stray.IsZero()) {
 		q.bid = &wire.Bid{NeedsRoom: q.room, Insists: true}
 	}
+	if w.rode && w.exposure == inDoubt && w.lostBids < choosyBids {
+		q.bid.Before = w.first // once a head has followed, the rows tell the outcome with no promise
+	}
 }
 
 // noteDecided is rule V4. A plain write from before versioning may yet replace a file that is merely confirmed.
 func (w *writer) noteDecided(t *findings) {
-	if !w.versioned() || !t.confirmed(w.window) {
+	if !w.versioned() || !t.confirmed(w.window) && !w.isAcknowledged(t.lines, t.winner.Ballot) {
 		return
 	}
 	if !t.winner.HasVersion() || t.winner.Ballot.Window >= w.chain.VersionedFrom {
@@ -126,8 +129,8 @@ func (w *writer) decideWinner(ballot record.Ballot, winner record.Record) error 
 	return errAgain
 }
 
-// succeed makes the value, which has its ballot, the head that follows the winner.
-func (w *writer) succeed(winner *record.Record) {
+// succeed makes the value, which has its ballot, the head that follows the winner and some of its riders.
+func (w *writer) succeed(winner *record.Record, admitted []record.Ballot) {
 	origin := w.Value.Origin
 	w.replaced = nil
 	if r := w.Removal; r != nil {
@@ -147,7 +150,7 @@ func (w *writer) succeed(winner *record.Record) {
 		w.noteTenure(winner, r.Heir)
 		return
 	}
-	w.Value.History = winner.Adding(origin, w.mode())
+	w.Value.History = winner.Adding(origin, w.mode(), admitted...)
 	if w.Copy {
 		h := w.Value.History
 		h.CopyOf, h.CopiedAfter, h.HasCopies = w.Placing.CopyOf, w.Placing.CopiedAfter, true
@@ -156,6 +159,9 @@ func (w *writer) succeed(winner *record.Record) {
 	}
 	w.Value.MarkCarriedSecond()
 	w.noteTenure(winner, nil)
+	if len(admitted) > 0 {
+		w.Value.Carried().History.Tenure.Until = admitted[0].Date()
+	}
 	w.version = w.Value.History.Ref(origin)
 	assert.True(w.version.Null == (origin.Attempt&nullMark != 0), "an origin's mark is not that of its window")
 }

@@ -1,6 +1,12 @@
 package lifecycle
 
-import "baton.example/baton/internal/proto/record"
+import (
+	"slices"
+
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/server/coord"
+)
 
 const (
 	// A head is left to its writer for ownerPasses, and to the owner in charge for anyPasses.
@@ -13,6 +19,12 @@ type finisher struct {
 	Options
 	// passes counts those in a row that have found each.
 	passes map[record.Key]int
+}
+
+// isBusy reports whether a key's head has just invited riders. Its next head is on its way, and a round would only hold that up.
+func (f *finisher) isBusy(k record.Key) bool {
+	head, err := f.Owner.Store.Get(k, false)
+	return err == nil && len(head.Record.Riders()) > 0 && f.Files.Records.Within(coord.Patience/4, config.Time(head.Record.Origin.Date()))
 }
 
 func (f *finisher) pass() error {
@@ -29,7 +41,7 @@ func (f *finisher) pass() error {
 		return len(passes) < mostUnfinished
 	})
 	f.passes = passes
-	writeEach(f.Options, due, func(k record.Key) {
+	writeEach(f.Options, slices.DeleteFunc(due, f.isBusy), func(k record.Key) {
 		_ = f.Files.Finish(k) // a later pass tries again
 		_ = f.Files.CountOnce(k)
 	})

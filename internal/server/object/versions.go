@@ -318,11 +318,11 @@ func eachRow(
 	})
 }
 
-// Finish buries the rows of the versions that a key's head has removed (rule V7). It is safe at any time.
+// Finish buries the rows of the versions that a key's head has removed, and voids its riders (rule V7). It is safe at any time.
 func (s *Service) Finish(k record.Key) error {
 	_, err := s.Records.Put(coord.ByID(k),
 		coord.Write{Removal: new(coord.Removal), If: func(head *record.Record) error {
-			if !head.IsUnfinished() {
+			if !head.NeedsNextHead() {
 				return errFinished
 			}
 			return nil

@@ -33,6 +33,13 @@ type admission struct {
 	synced *records.Ticket // the answer waits for this
 	// floorSince is a time at which the request's floor had been reached.
 	floorSince time.Duration
+	// wrote says that the request has queued a batch, and wroteAt when.
+	wrote   bool
+	wroteAt time.Duration
+	// rides says that the request is a bid which has not waited for its turn, since a head has invited it.
+	// behind is then that head.
+	rides  bool
+	behind wire.Acceptance
 }
 
 func (a admission) reply() *wire.Reply {
@@ -127,6 +134,11 @@ func (o *Owner) ownedBeforeBoot(r *config.Route) bool {
 // enter admits a request and, in the same step, queues the batch that write returns, if any. write may still refuse it.
 // It returns once all that the request may see or has written is synced.
 func (o *Owner) enter(u wire.Under, key record.Key, write func(*admission) *records.Batch) (admission, error) {
+	return o.await(o.queue(u, key, write))
+}
+
+// queue is the first half of enter, and await the second.
+func (o *Owner) queue(u wire.Under, key record.Key, write func(*admission) *records.Batch) admission {
 	how := serve
 	if key == record.MetersKey(key.Bucket) {
 		how = inspect // or keeping count of a bucket's traffic would add to it
@@ -136,14 +148,20 @@ func (o *Owner) enter(u wire.Under, key record.Key, write func(*admission) *reco
 	a := o.admit(u, how)
 	if a.Status == wire.OK && write != nil {
 		if b := write(&a); b != nil {
-			began := o.Runtime.Elapsed()
-			defer func() { o.syncs.Observe(o.Runtime.Elapsed() - began) }()
+			a.wrote, a.wroteAt = true, o.Runtime.Elapsed()
 			a.synced = o.Store.Submit(*b)
 		}
 	}
 	o.mu.Unlock()
+	return a
+}
+
+func (o *Owner) await(a admission) (admission, error) {
 	if a.Status != wire.OK {
 		return a, nil
+	}
+	if a.wrote {
+		defer func() { o.syncs.Observe(o.Runtime.Elapsed() - a.wroteAt) }()
 	}
 	return a, a.synced.Wait()
 }

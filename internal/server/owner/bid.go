@@ -15,6 +15,9 @@ func (o *Owner) answerBid(q *wire.Query, look *wire.Reply) *wire.Reply {
 	if !o.hasTurn(q) {
 		return look
 	}
+	if q.Bid.Rides && slices.Contains(look.Entries[0].Record.Riders(), q.Ballot) {
+		return look // the head has come before the bid, or by a repair. The turn lasts until the row comes.
+	}
 	if !grants(q, look) {
 		o.Withdraw(&wire.Withdraw{Route: q.Under.Route, Ballot: q.Ballot})
 		return look
@@ -27,6 +30,9 @@ func (o *Owner) answerBid(q *wire.Query, look *wire.Reply) *wire.Reply {
 		e.Promise = record.Ballot{} // as it was then. Or the write would spend a round on deciding that head.
 	}
 	reply.Promised = true
+	if q.Bid.Rides {
+		reply.Line = o.showLine(q)
+	}
 	return reply
 }
 
@@ -78,10 +84,11 @@ type rivalries [1 << 12]atomic.Int64
 func (r *rivalries) of(subject uint64) *atomic.Int64 { return &r[subject%uint64(len(r))] }
 
 func (o *Owner) noteRivals(p *proposals, subject uint64, write record.WriteID) {
-	if slices.ContainsFunc(p.open, func(other proposal) bool {
-		return other.subject == subject && other.ballot.Write != write && !other.over.IsOpen()
-	}) {
-		o.rivalries.of(subject).Store(int64(o.Runtime.Elapsed() + shunFor))
+	for _, other := range p.of(subject) {
+		if other.ballot.Write != write && !other.over.IsOpen() {
+			o.rivalries.of(subject).Store(int64(o.Runtime.Elapsed() + shunFor))
+			return
+		}
 	}
 }
 

@@ -37,12 +37,15 @@ func (p *proposals) refuses(subject uint64, write record.WriteID, now time.Durat
 // isCrowdedFor is false for a write that has a place in the line already.
 func (p *proposals) isCrowdedFor(subject uint64, write record.WriteID, now time.Duration) bool {
 	var waits time.Duration
+	seats := record.MostInvited // the saves that the next round takes at once are no crowd
 	writes := make([]record.WriteID, 0, crowdWrites+1)
 	for i := range p.open {
 		switch q := &p.open[i]; {
 		case q.subject != subject || !q.holdsPlace(now):
 		case q.ballot.Write == write:
 			return false
+		case q.isWaiting() && q.waiter.Bid != nil && q.waiter.Bid.Rides && seats > 0:
+			seats--
 		case q.isWaiting():
 			waits += now - q.joined
 			if len(writes) <= crowdWrites && !slices.Contains(writes, q.ballot.Write) {

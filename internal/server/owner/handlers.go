@@ -6,6 +6,7 @@ import "baton.example/baton/internal/proto/wire"
 func (o *Owner) Register(m *wire.Mux) {
 	m.On(wire.KindQuery, func(req *wire.Request) *wire.Reply { return o.queryInTurn(req.Query, turnFor(req)) })
 	m.On(wire.KindCommit, func(req *wire.Request) *wire.Reply { return o.Commit(req.Commit) })
+	m.On(wire.KindMany, o.Many)
 	m.On(wire.KindWithdraw, func(req *wire.Request) *wire.Reply { return o.Withdraw(req.Withdraw) })
 	m.On(wire.KindList, func(req *wire.Request) *wire.Reply { return o.List(req.List, req.Left) })
 	m.On(wire.KindScan, func(req *wire.Request) *wire.Reply { return o.Scan(req.Scan) })

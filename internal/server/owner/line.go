@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/proto/record"
@@ -134,7 +135,7 @@ func (p *proposals) endsAhead(subject uint64, ballot record.Ballot) (first, last
 // heirOf returns the ballot of a bid that waits just behind a commit and will be granted, or else zero. Its promise
 // shares the commit's sync, which doubles what a line can take. The caller holds the lock.
 func (o *Owner) heirOf(c *wire.Commit, p *proposals) (none record.Ballot) {
-	if c.Record.History == nil {
+	if c.Record.History == nil || record.IsRow(c.Key.Name) || len(c.Record.Riders()) > 0 {
 		return none
 	}
 	subject, committed := subjectOf(c.Key), c.Record.Ballot
@@ -165,10 +166,12 @@ func (o *Owner) tellLine(c *wire.Commit) {
 	subject := subjectOf(c.Key)
 	o.withProposals(c.Under.Route, func(p *proposals) {
 		for i := range p.open {
-			if q := &p.open[i]; q.subject == subject && !q.behind.ballot.Above(c.Record.Ballot) {
-				q.behind = acceptance{c.Record.Ballot, c.Under.Window}
+			if q := &p.open[i]; q.subject == subject && !q.behind.Ballot.Above(c.Record.Ballot) {
+				q.behind = wire.Acceptance{Ballot: c.Record.Ballot, Window: c.Under.Window}
+				_, q.invited = slices.BinarySearchFunc(c.Record.Riders(), q.ballot, record.Ballot.Compare)
 			}
 		}
+		p.endRides(subject, c)
 	})
 }
 
@@ -177,7 +180,7 @@ func (o *Owner) tellLine(c *wire.Commit) {
 func (o *Owner) hasAccepted(q *wire.Query, head *record.Record) (has bool) {
 	o.withProposals(q.Under.Route, func(p *proposals) {
 		own := p.find(q.Ballot)
-		has = own != nil && own.behind == acceptance{head.Ballot, q.Under.Window}
+		has = own != nil && own.behind == wire.Acceptance{Ballot: head.Ballot, Window: q.Under.Window}
 	})
 	return has
 }

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -52,7 +53,9 @@ type proposal struct {
 	// waiter is that query.
 	waiter *wire.Query
 	// behind is the key's highest commit that this owner has accepted since the proposal came.
-	behind acceptance
+	behind wire.Acceptance
+	// invited says that that head has the proposal among its riders. promised says that a rider's row has brought its promise.
+	invited, promised bool
 }
 
 // isAheadOf reports whether a round must wait for the proposal.
@@ -75,14 +78,9 @@ type proposals struct {
 	// ended stands for the ballots last committed or withdrawn. That news can overtake the query that proposes one.
 	ended recent[ending]
 	// writtenBack has the last records that this owner has accepted from others than their writers.
-	writtenBack recent[acceptance]
+	writtenBack recent[wire.Acceptance]
 	crowding    crowding
-}
-
-// acceptance is a commit that an owner has synced, with no higher promise.
-type acceptance struct {
-	ballot record.Ballot
-	window record.WindowNum
+	rides       []*ride
 }
 
 // recent is the last keptEnds values that were added.
@@ -107,13 +105,17 @@ const everyWindow record.WindowNum = math.MaxUint32
 func endOf(v record.Ballot) uint64 { return v.Counter ^ uint64(v.Write) }
 
 // highest returns the highest counter that may have been proposed for a subject, in a ballot that is not the asker's own.
-func (p *proposals) highest(subject uint64, own func(record.Ballot) bool) uint64 {
-	return max(p.overflow.Counter, p.highestOpen(subject, own))
+func (p *proposals) highest(subject uint64, ofPart bool, own func(record.Ballot) bool) uint64 {
+	spilled := p.overflow.Counter
+	if !ofPart {
+		spilled = p.files.bound(subject)
+	}
+	return max(spilled, p.highestOpen(subject, own))
 }
 
 func (p *proposals) highestOpen(subject uint64, own func(record.Ballot) bool) (counter uint64) {
-	for _, other := range p.open {
-		if other.subject == subject && !own(other.ballot) {
+	for _, other := range p.of(subject) {
+		if !own(other.ballot) {
 			counter = max(counter, other.ballot.Counter)
 		}
 	}
@@ -122,32 +124,69 @@ func (p *proposals) highestOpen(subject uint64, own func(record.Ballot) bool) (c
 
 // add remembers a proposal. It takes the place of the same attempt's earlier one.
 func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, keptIn record.WindowNum, now time.Duration) {
-	sameAttempt := func(q proposal) bool {
-		return q.subject == subject && q.ballot.Write == v.Write && q.ballot.Attempt == v.Attempt
+	next := proposal{subject: subject, ofPart: ofPart, ballot: v, keptIn: keptIn, over: new(env.Latch), joined: now, heard: now}
+	if i := p.indexOf(subject, v); i >= 0 {
+		last := &p.open[i]
+		if earlier := v.Above(last.ballot) || v == last.ballot && keptIn > last.keptIn; !earlier {
+			last.heard = now
+			return
+		}
+		if v == last.ballot {
+			next.behind, next.invited = last.behind, last.invited
+		}
+		last.over.Open()
+		p.open = slices.Delete(p.open, i, i+1)
 	}
-	earlier := func(q proposal) bool { return v.Above(q.ballot) || v == q.ballot && keptIn > q.keptIn }
-	if i := slices.IndexFunc(p.open, sameAttempt); i >= 0 && !earlier(p.open[i]) {
-		p.open[i].heard = now
-		return
-	}
-	p.drop(sameAttempt)
 	if v.Attempt != 0 {
 		p.endReservations(subject, v.Write) // the attempt holds the write's place in the line from now on
 	}
 	if len(p.open) >= maxProposals {
 		p.spill(now)
 	}
-	over := new(env.Latch)
-	if slices.ContainsFunc(p.ended, func(e ending) bool { return e.ballot == endOf(v) && e.window >= keptIn }) {
-		over.Open()
+	if slices.ContainsFunc(p.ended, func(e ending) bool { return e.ballot == endOf(v) && e.window >= keptIn }) || p.hasOvertaken(subject, v) {
+		next.over.Open()
 	}
-	p.open = append(p.open, proposal{subject: subject, ofPart: ofPart, ballot: v, keptIn: keptIn, over: over, joined: now, heard: now})
+	p.open = append(p.open, next)
+}
+
+// hasOvertaken reports whether a ballot is a reservation's, and an attempt under it has come first.
+func (p *proposals) hasOvertaken(subject uint64, v record.Ballot) bool {
+	if v.Attempt != 0 {
+		return false
+	}
+	for _, q := range p.of(subject) {
+		if q.inLine && q.ballot.Write == v.Write && q.ballot.Counter >= v.Counter {
+			return true
+		}
+	}
+	return false
+}
+
+// indexOf returns the place of the proposal that an attempt has made, or -1.
+func (p *proposals) indexOf(subject uint64, attempt record.Ballot) int {
+	for i, q := range p.of(subject) {
+		if q.ballot.Write == attempt.Write && q.ballot.Attempt == attempt.Attempt {
+			return i
+		}
+	}
+	return -1
+}
+
+// of yields a subject's proposals. It copies none, since every write passes hundreds of others' several times.
+func (p *proposals) of(subject uint64) iter.Seq2[int, *proposal] {
+	return func(yield func(int, *proposal) bool) {
+		for i := range p.open {
+			if p.open[i].subject == subject && !yield(i, &p.open[i]) {
+				return
+			}
+		}
+	}
 }
 
 // endReservations stops rounds from waiting for a write's reservations. One that was hedged has left two.
 func (p *proposals) endReservations(subject uint64, write record.WriteID) {
-	for _, q := range p.open {
-		if q.subject == subject && q.ballot.Write == write && q.ballot.Attempt == 0 {
+	for _, q := range p.of(subject) {
+		if q.ballot.Write == write && q.ballot.Attempt == 0 {
 			q.over.Open()
 		}
 	}
@@ -155,8 +194,8 @@ func (p *proposals) endReservations(subject uint64, write record.WriteID) {
 
 // endTurns stops rounds from waiting for any of a write's proposals. Later writes still count past them.
 func (p *proposals) endTurns(subject uint64, write record.WriteID) {
-	for _, q := range p.open {
-		if q.subject == subject && q.ballot.Write == write {
+	for _, q := range p.of(subject) {
+		if q.ballot.Write == write {
 			q.over.Open()
 		}
 	}
@@ -198,31 +237,31 @@ func (p *proposals) spill(now time.Duration) {
 // ahead returns something that a round must wait for, which is another attempt's lower proposal, or nil.
 // heard is when the last of their turns counts as begun.
 func (p *proposals) ahead(subject uint64, ballot record.Ballot) (over *env.Latch, heard time.Duration) {
-	for _, other := range p.open {
+	for _, other := range p.of(subject) {
 		if other.isAheadOf(subject, ballot) {
+			began := other.heard
 			if other.ballot.Write == ballot.Write {
-				other.heard -= turnWait - twinWait
+				began -= turnWait - twinWait
 			}
-			over, heard = cmp.Or(over, other.over), max(heard, other.heard)
+			over, heard = cmp.Or(over, other.over), max(heard, began)
 		}
 	}
 	return over, heard
 }
 
 // drop forgets the proposals that match.
-func (p *proposals) drop(match func(proposal) bool) {
-	p.open = slices.DeleteFunc(p.open, func(q proposal) bool {
-		if !match(q) {
-			return false
+func (p *proposals) drop(match func(*proposal) bool) {
+	for i := len(p.open) - 1; i >= 0; i-- {
+		if match(&p.open[i]) {
+			p.open[i].over.Open()
+			p.open = slices.Delete(p.open, i, i+1)
 		}
-		q.over.Open()
-		return true
-	})
+	}
 }
 
 // dropBefore forgets what was proposed before a floor. Every new ballot has a higher window than those.
 func (p *proposals) dropBefore(floor record.WindowNum) {
-	p.drop(func(q proposal) bool { return max(q.ballot.Window, q.keptIn) < floor })
+	p.drop(func(q *proposal) bool { return max(q.ballot.Window, q.keptIn) < floor })
 	if p.overflow.Window < floor {
 		p.overflow, p.files = record.Ballot{}, spilledFiles{}
 	}
@@ -230,7 +269,7 @@ func (p *proposals) dropBefore(floor record.WindowNum) {
 
 func (p *proposals) clone() proposals {
 	files := spilledFiles{p.files.highest, maps.Clone(p.files.lastSecond)}
-	return proposals{slices.Clone(p.open), p.overflow, files, slices.Clone(p.ended), slices.Clone(p.writtenBack), p.crowding}
+	return proposals{slices.Clone(p.open), p.overflow, files, slices.Clone(p.ended), slices.Clone(p.writtenBack), p.crowding, nil}
 }
 
 // hearProposal notes what an admitted query proposes, and returns the highest counter that others have proposed.
@@ -253,7 +292,7 @@ func (o *Owner) hearProposal(q *wire.Query, a *admission) uint64 {
 		a.Status = wire.Crowded
 		return 0
 	}
-	highest := a.held.proposals.highest(subject, func(v record.Ballot) bool { return v == q.Ballot })
+	highest := a.held.proposals.highest(subject, record.IsPart(q.Key.Name), func(v record.Ballot) bool { return v == q.Ballot })
 	if !q.Ballot.IsZero() {
 		o.noteRivals(&a.held.proposals, subject, q.Ballot.Write)
 	}
@@ -304,7 +343,8 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			if !waited {
 				proposed, deadline = highest, heard+turn // what was left behind long ago has had its turn
 			}
-			if outbid(q, proposed) || o.shuns(q) {
+			a.behind, a.rides = a.held.proposals.invitation(q)
+			if outbid(q, proposed) || o.shuns(q) || a.rides {
 				ahead = nil
 			}
 			if ahead != nil && formsLine(q, a) {
@@ -408,7 +448,7 @@ func (o *Owner) committed(route config.RouteID, k record.Key, v record.Ballot, u
 		if record.IsPart(k.Name) {
 			p.endTurns(subjectOf(k), v.Write)
 		}
-		p.drop(func(q proposal) bool {
+		p.drop(func(q *proposal) bool {
 			awaited := q.ballot.Write == v.Write && q.keptIn <= under
 			return q.subject == subject && !q.ballot.Above(v) && (awaited || q.over.IsOpen())
 		})
@@ -421,7 +461,7 @@ func (o *Owner) accepted(c *wire.Commit, refused bool) (accepted bool) {
 	if !refused && !c.WriteBack {
 		return true
 	}
-	this := acceptance{c.Record.Ballot, c.Under.Window}
+	this := wire.Acceptance{Ballot: c.Record.Ballot, Window: c.Under.Window}
 	o.withProposals(c.Under.Route, func(p *proposals) {
 		if refused {
 			accepted = slices.Contains(p.writtenBack, this)

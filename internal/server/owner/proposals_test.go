@@ -74,7 +74,7 @@ func TestProposalsAreBoundedAndNoneIsLost(t *testing.T) {
 		t.Fatalf("%d proposals are kept", n)
 	}
 	for i := range uint64(keys) {
-		if got := held.proposals.highest(subjectOf(key(fmt.Sprint(i))), func(record.Ballot) bool { return false }); got <= i {
+		if got := held.proposals.highest(subjectOf(key(fmt.Sprint(i))), false, func(record.Ballot) bool { return false }); got <= i {
 			t.Fatalf("key %d shows the proposal %d", i, got)
 		}
 	}

@@ -16,7 +16,7 @@ func (o *Owner) Query(q *wire.Query) *wire.Reply {
 
 func (o *Owner) queryInTurn(q *wire.Query, turn turns.Turn) *wire.Reply {
 	reply := o.query(q, turn)
-	if q.Bid != nil && reply.Status == wire.OK {
+	if q.Bid != nil && reply.Status == wire.OK && reply.Line == nil {
 		return o.answerBid(q, reply)
 	}
 	return reply
@@ -35,10 +35,17 @@ func (o *Owner) query(q *wire.Query, turn turns.Turn) *wire.Reply {
 			return nil
 		})
 	}
+	if a.rides {
+		bare := *q // a rider follows no head of its own, and so needs no body
+		bare.Inline, bare.Carry, q = false, false, &bare
+	}
 	return o.read(q.Under, a, err, func(reply *wire.Reply) error {
 		reply.Proposed, reply.Rival = proposed, o.rival(q)
 		e, err := o.lookUp(q, turn)
 		reply.Entries, reply.NoRoom, reply.Age = []record.Entry{e}, o.Store.Full(), o.age(&e, q.Under.Floor, &a)
+		if a.rides {
+			reply.Line = &wire.Line{Invites: true, Accepted: []wire.Acceptance{a.behind}}
+		}
 		if q.Intent != wire.Look && e.Record.Ballot.Write == q.Ballot.Write {
 			o.committed(q.Under.Route, q.Key, e.Record.Ballot, e.Record.Stamp) // the commit has overtaken this query
 		}
@@ -70,16 +77,24 @@ func (o *Owner) read(u wire.Under, a admission, err error, fill func(*wire.Reply
 }
 
 // Commit acknowledges once the record, or a higher one, is synced.
-func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
+func (o *Owner) Commit(c *wire.Commit) *wire.Reply { return o.queueCommit(c)() }
+
+// queueCommit returns a function that waits for the commit's answer.
+func (o *Owner) queueCommit(c *wire.Commit) func() *wire.Reply {
 	givingWay := isEssential(c) && o.Store.AwaitEssentialRoom()
-	a, err := o.enter(c.Under, c.Key, func(a *admission) *records.Batch {
+	a := o.queue(c.Under, c.Key, func(a *admission) *records.Batch {
 		if !a.counts {
 			return nil // its Since tells the coordinator that this is no acknowledgement
 		}
 		o.noteChange(c.Key)
 		entry := record.Entry{Key: c.Key, Record: c.Record, Promise: o.heirOf(c, &a.held.proposals)}
-		return &records.Batch{Commit: &entry, Essential: isEssential(c), ForReads: c.WriteBack}
+		return &records.Batch{Merge: a.held.proposals.promiseToLast(c), Commit: &entry, Essential: isEssential(c), ForReads: c.WriteBack}
 	})
+	return func() *wire.Reply { return o.answerCommit(c, a, givingWay) }
+}
+
+func (o *Owner) answerCommit(c *wire.Commit, queued admission, givingWay bool) *wire.Reply {
+	a, err := o.await(queued)
 	if givingWay && errors.Is(err, records.ErrFull) {
 		err = records.ErrBusy // so the coordinator sends it again
 	}
@@ -88,6 +103,11 @@ func (o *Owner) Commit(c *wire.Commit) *wire.Reply {
 	}
 	if a.Status != wire.OK || !a.counts {
 		return a.reply()
+	}
+	if !c.InvitedBy.IsZero() {
+		reply := a.reply()
+		reply.Line = &wire.Line{Accepted: o.awaitAdmission(c)}
+		return reply
 	}
 	if !a.synced.Refused() {
 		o.tellLine(c)

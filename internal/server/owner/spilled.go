@@ -10,7 +10,7 @@ import (
 const maxSpilled = 1 << 14
 
 // spilledFiles keeps the dates of the files' proposals that did not fit into a route's list. Every new ballot counts
-// past all of them, so only those of the latest second can share its date. Those are kept by key.
+// past the start of their latest second, so only those of that second can share its date. Those are kept by key.
 type spilledFiles struct {
 	highest    uint64                    // counter
 	lastSecond map[uint64]record.WriteID // by subject, and 0 if a key has had several.
@@ -30,6 +30,15 @@ func (s *spilledFiles) add(subject uint64, b record.Ballot) {
 		b.Write = 0
 	}
 	s.lastSecond[subject] = b.Write
+}
+
+// bound returns a counter that is no lower than any of a subject's. Unless that has one in the latest second, a new
+// ballot from the clock passes it, however many other keys are being written.
+func (s *spilledFiles) bound(subject uint64) uint64 {
+	if _, found := s.lastSecond[subject]; found || len(s.lastSecond) == maxSpilled {
+		return s.highest
+	}
+	return secondOf(s.highest) * uint64(time.Second)
 }
 
 // rival returns a counter in the latest second if another write to the subject may have been spilled in it, or 0.

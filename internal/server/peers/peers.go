@@ -158,6 +158,9 @@ func errandOf(req *wire.Request) wire.Errand {
 	if q := req.Query; q != nil && q.Intent == wire.Turn && (q.Bid == nil || q.Bid.Insists) {
 		return wire.Anything
 	}
+	if c := req.Commit; c != nil && !c.InvitedBy.IsZero() {
+		return wire.Anything // it waits for the next head
+	}
 	return req.Kind().Errand()
 }
 

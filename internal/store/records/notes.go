@@ -67,8 +67,11 @@ func (t *txn) noteDisplaced(k record.Key, loser, winner *record.Record) {
 	for i, b := range loser.Blobs {
 		n.Blobs[i] = b.ID
 	}
-	if record.IsRow(k.Name) { // only a removal that is decided takes a row's place (rule V10)
-		n.State, n.Key = record.Swept, k.OfBytes()
+	if record.IsRow(k.Name) {
+		n.Key = k.OfBytes()
+	}
+	if winner.IsBurial() { // only a removal that is decided buries a row (rule V10). A voided rider may use its blobs again.
+		n.State = record.Swept
 	}
 	t.addNote(&n)
 }

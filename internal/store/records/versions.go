@@ -19,9 +19,9 @@ func (t *txn) mergeCarry(head *record.Entry, body place, seq record.Seq) record.
 // indexVersions is replace's part for a head or a row.
 func (t *txn) indexVersions(k record.Key, old, next *entryRow) {
 	switch {
-	case next.Record.IsUnfinished(), t.countsTwice(k, next):
+	case next.Record.NeedsNextHead(), t.countsTwice(k, next):
 		t.put(unfinished.key(k), &missingRow{next.Seq})
-	case old.Record.IsUnfinished(), old.Record.MayCountTwice() && !record.Internal(k.Name):
+	case old.Record.NeedsNextHead(), old.Record.MayCountTwice() && !record.Internal(k.Name):
 		t.delete(unfinished.key(k))
 	case !record.IsRow(k.Name), old.Record.Ballot == next.Record.Ballot:
 	default:
