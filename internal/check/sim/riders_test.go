@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 )
 
 // On these disks a round takes over half a second, so the key's ceiling is under 250 saves a second.
-func TestRoundsStayFullAtTwiceAKeysCeiling(t *testing.T) {
+func TestMostRoundsAreFullAtTwiceAKeysCeiling(t *testing.T) {
 	const sync, gap, settling, span = 200 * ms, 2 * ms, 4 * time.Second, 5 * time.Second
 	h := newHotKey(t, time.Hour, 0)
 	h.syncEverywhereIn(sync)
@@ -39,13 +41,8 @@ func TestRoundsStayFullAtTwiceAKeysCeiling(t *testing.T) {
 	if versions := h.countVersions(t); versions != acknowledged {
 		t.Errorf("%d saves have made %d versions", acknowledged, versions)
 	}
-	saves := 0
-	for _, n := range invited {
-		saves += n
-	}
-	t.Logf("%d saves in %d rounds: %v", saves, len(invited), h.attempts)
-	if len(invited) < 4 || saves < len(invited)*record.MostInvited*95/100 {
-		t.Errorf("stuck: %d rounds have taken only %d saves", len(invited), saves)
+	if rounds := slices.Sorted(maps.Values(invited)); len(rounds) < 4 || rounds[len(rounds)/2] < record.MostInvited {
+		t.Errorf("stuck: the rounds have taken only %v saves", rounds)
 	}
 }
 

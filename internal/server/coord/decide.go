@@ -196,6 +196,8 @@ func (s *situation) afterRide() decision {
 		return decision{move: searchRows}
 	case s.step == promising:
 		return decision{move: decideWinner}
+	case s.step == looking && s.promise.Above(s.winner.Ballot) && !s.chose(s.promise):
+		return decision{move: giveWay} // its head will show the winner decided, and a bid would cut the line in two
 	}
 	return decision{move: startRound}
 }
