@@ -55,7 +55,7 @@ func TestABucketsBulkDeletesShareAPool(t *testing.T) {
 	for i := range pooledKeys / 2 / parallelDeletes {
 		held = append(held, f.open(f.signed(http.MethodPost, "/files?delete", deletionOfMany(fmt.Sprint("held", i, "/"), parallelDeletes)), 0))
 	}
-	for range held { // each is one page
+	for range pooledKeys / 2 {
 		<-entered
 	}
 

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,6 +61,17 @@ func (h *hooked) Stage(_ access.Caller, w object.Write) (object.Staged, error) {
 func (h *hooked) Write(_ access.Caller, w object.Write) (record.Ballot, error) {
 	return s3test.Write(h.write, w, record.Meta{})
 }
+
+func (h *hooked) DeleteAll(c access.Caller, writes []object.Write) ([]record.Ballot, []error) {
+	origins, errs := make([]record.Ballot, len(writes)), make([]error, len(writes))
+	var all sync.WaitGroup
+	for i, w := range writes {
+		all.Go(func() { origins[i], errs[i] = h.Write(c, w) })
+	}
+	all.Wait()
+	return origins, errs
+}
+
 func (h *hooked) Read(_ access.Caller, r object.Read) (*object.File, error) { return h.read(r) }
 
 func (h *hooked) FindWork(c access.Caller, bucket, key string, id record.WriteID) (coord.Work, error) {
