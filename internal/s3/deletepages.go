@@ -46,7 +46,7 @@ func keysAt(files []keyToDelete, places []int) (keys []string) {
 
 // deletePage notes the outcome of each of a page's deletes.
 func (q *request) deletePage(files []keyToDelete, writes []object.Write, places []int, done []deleted, failures []error) {
-	q.Spend(turns.Work(len(places) / admission.PagedKeysPerRead))
+	q.Spend(turns.Work(len(places)) * admission.Key)
 	page := make([]object.Write, len(places))
 	for n, i := range places {
 		page[n] = writes[i]

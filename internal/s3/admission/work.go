@@ -8,8 +8,6 @@ const (
 	Write turns.Work = 3
 	// Key is one of a DeleteObjects.
 	Key turns.Work = 1
-	// PagedKeysPerRead is how many of those cost as much as a read, if they share their messages.
-	PagedKeysPerRead = 2
 	// RecordsPerRead is how many records of a listing cost as much as a read.
 	RecordsPerRead = 32
 	bytesPerRead   = 32 << 10
