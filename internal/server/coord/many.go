@@ -135,7 +135,7 @@ func ReserveAll(deletes []Delete, call string) (_ []Reservation, err error) {
 // A delete fails by itself if its query has.
 func TakePlaces(deletes []Delete) error {
 	members := announcers(deletes, "")
-	together(members, announceAll, func(m *member) error { return m.TakePlace(Ref{m.bucket, m.key}, m.Place, PassRivals) })
+	together(members, announceAll, func(m *member) error { return m.TakePlace(Named(m.bucket, m.key.Name), m.Place, PassRivals) })
 	for _, m := range members {
 		if m.ended {
 			m.Place.savedLately, m.Place.keepsOwn, m.err = m.savedLately(), true, lateUnless(!m.Place.standing().ballot.IsZero())
