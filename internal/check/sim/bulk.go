@@ -60,7 +60,8 @@ func (s *sim) bulkRequest(n *node, of *key) bool {
 		}
 		reserved, err := co.ReserveDeletes(access.Caller{}, of.Bucket, names)
 		for i, c := range calls {
-			if writes[i].Reserved = &reserved[i]; err != nil {
+			writes[i].Reserved = &reserved[i]
+			if err != nil {
 				s.answerWrite(c, record.Ballot{}, err)
 			}
 		}

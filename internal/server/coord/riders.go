@@ -70,7 +70,8 @@ func (w *writer) admitted(t *findings, ballot record.Ballot) []record.Ballot {
 	stored := make([]bool, len(ids))
 	var unproven []int
 	for i, id := range ids {
-		if stored[i] = w.window.Votes(t.holdersOfRow(id)) >= config.Quorum; !stored[i] {
+		stored[i] = w.window.Votes(t.holdersOfRow(id)) >= config.Quorum
+		if !stored[i] {
 			unproven = append(unproven, i)
 		}
 	}

@@ -44,7 +44,8 @@ func (s *Service) DeleteAll(c access.Caller, writes []Write) ([]record.Ballot, [
 	for i, req := range writes {
 		p := s.Gate.PassTo(c, access.Write, req.Key)
 		w := p.Gated(coord.Write{Abandoned: req.Abandoned, Reserved: req.Reserved, Place: req.Place})
-		if rooms[i] = s.Quotas.Charge(record.Key{Bucket: bucket.ID, Name: req.Key}, quota.Delete); !c.Unmetered {
+		rooms[i] = s.Quotas.Charge(record.Key{Bucket: bucket.ID, Name: req.Key}, quota.Delete)
+		if !c.Unmetered {
 			w.HasRoom = rooms[i].Confirm // for a marker, if versioning has just been enabled
 		}
 		deletes[i] = coord.Delete{Records: p.Records, Ref: coord.Named(req.Bucket, req.Key), Write: w}

@@ -21,7 +21,8 @@ func (o *Owner) Many(req *wire.Request) *wire.Reply {
 		if answer.Status != wire.OK {
 			return answer
 		}
-		if size += answer.Msgsize(); size > mostAnswerBytes {
+		size += answer.Msgsize()
+		if size > mostAnswerBytes {
 			return &wire.Reply{Since: answer.Since}
 		}
 		answers = append(answers, answer)
