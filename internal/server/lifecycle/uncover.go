@@ -16,12 +16,26 @@ const rowsPerStep = 512
 // A program of format 5 may have taken their marker for a lone one.
 type uncoverer struct {
 	Options
-	// searched has this server's places among each bucket's owners, as of its last whole search.
-	searched map[record.BucketID][]place
+	// searched has this server's homePlaces in each bucket, as of its last whole search.
+	searched map[record.BucketID][]int
+}
+
+// homePlaces returns a server's index among the owners of each route, or -1 where it is none or stands in.
+// Another owner's loan changes nothing: that owner searches its own keys when it is back, or its successor does.
+// So a redeploy does not have every row read again for each loan and each hand-back.
+func homePlaces(cfg *config.Config, b *config.Bucket, self config.ServerID) (indexes []int) {
+	for _, ref := range b.Routes {
+		r, index := cfg.Route(ref.ID), -1
+		if !r.Borrows(self) {
+			index = placeIn(r, self).index
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
 }
 
 func (u *uncoverer) pass() (err error) {
-	cfg, searched := u.Feed.Current(), map[record.BucketID][]place{}
+	cfg, searched := u.Feed.Current(), map[record.BucketID][]int{}
 	for _, id := range u.Owner.Held() {
 		r := cfg.Route(id)
 		if r == nil || r.VersionedFrom == 0 || cfg.Site.Standby {
@@ -31,7 +45,7 @@ func (u *uncoverer) pass() (err error) {
 		if _, met := searched[b.ID]; met || b.Restoring {
 			continue
 		}
-		places := basisOf(cfg, b, u.Owner.Self).places
+		places := homePlaces(cfg, b, u.Owner.Self)
 		if !slices.Equal(places, u.searched[b.ID]) {
 			if failure := u.search(cfg, b.ID); failure != nil {
 				err, places = failure, nil

@@ -11,8 +11,8 @@ const (
 	// mostWriters is enough for the rate to depend on the cores, and not on how long a sync takes.
 	mostWriters = 128
 	// Each write is charged to the pacer as writeCost, writesPerPause at a time. So a server with no core to spare
-	// starts 500 a second, and one with idle cores more.
-	writeCost, writesPerPause = 200 * time.Microsecond, 8
+	// starts at most 800 a second, and one with idle cores more.
+	writeCost, writesPerPause = 125 * time.Microsecond, 8
 )
 
 // writers runs the writes of one pass side by side, whichever buckets they are for. One task starts them and waits for them.
