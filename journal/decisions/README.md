@@ -18,6 +18,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [One scan mechanism, with digests first and cursors that survive restarts](scans-and-cursors.md)
 - [Background work takes idle cores, and records are copied in runs](background-work-on-idle-cores.md)
 - [Moving millions of records](moving-millions-of-records.md)
+- [Work that grew with what is stored: markers, expiry, absences and redeploys](work-that-grew-with-the-store.md)
 - [Repair's cost follows the changes](repair-follows-the-changes.md)
 - [Forgetting costs in proportion to garbage, and marks cost nothing](forgetting-in-proportion-to-garbage.md)
 - [One cluster time](one-cluster-time.md)

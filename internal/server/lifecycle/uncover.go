@@ -16,22 +16,18 @@ const rowsPerStep = 512
 // A program of format 5 may have taken their marker for a lone one.
 type uncoverer struct {
 	Options
-	// searched has this server's homePlaces in each bucket, as of its last whole search.
+	// searched has this server's homePlace in each route of a bucket, as of its last whole search.
 	searched map[record.BucketID][]int
 }
 
-// homePlaces returns a server's index among the owners of each route, or -1 where it is none or stands in.
+// homePlace returns a server's index among a route's owners, or -1 if it is none or stands in.
 // Another owner's loan changes nothing: that owner searches its own keys when it is back, or its successor does.
 // So a redeploy does not have every row read again for each loan and each hand-back.
-func homePlaces(cfg *config.Config, b *config.Bucket, self config.ServerID) (indexes []int) {
-	for _, ref := range b.Routes {
-		r, index := cfg.Route(ref.ID), -1
-		if !r.Borrows(self) {
-			index = placeIn(r, self).index
-		}
-		indexes = append(indexes, index)
+func homePlace(r *config.Route, self config.ServerID) int {
+	if r.Borrows(self) {
+		return -1
 	}
-	return indexes
+	return placeIn(r, self).index
 }
 
 func (u *uncoverer) pass() (err error) {
@@ -45,7 +41,10 @@ func (u *uncoverer) pass() (err error) {
 		if _, met := searched[b.ID]; met || b.Restoring {
 			continue
 		}
-		places := homePlaces(cfg, b, u.Owner.Self)
+		var places []int
+		for _, ref := range b.Routes {
+			places = append(places, homePlace(cfg.Route(ref.ID), u.Owner.Self))
+		}
 		if !slices.Equal(places, u.searched[b.ID]) {
 			if failure := u.search(cfg, b.ID); failure != nil {
 				err, places = failure, nil
