@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"baton.example/baton/client"
 	"baton.example/baton/client/shared/extension"
@@ -15,6 +16,9 @@ import (
 
 // Wasted pushes feed an overload. So no more than one upload in wasteCost may waste its own, after a burst of mostWasted.
 const wasteCost, mostWasted = 10, 20
+
+// stalledGrace is more than the grace that full links cause. Beyond it the gateway's own link stalls, and has no room for pushes.
+const stalledGrace = time.Second
 
 // bodyKey finds the *body of a client's request in its context.
 type bodyKey struct{}
@@ -77,11 +81,13 @@ func (s *Shared) newPusher(r *http.Request) *pusher {
 		c, _ := s.pick(holder, cluster) // which dials for later uploads
 		return c == nil || !c.TakesPushes()
 	})
-	if len(ready) < len(p.holders) || !s.pushTrust.Allows() {
+	if len(ready) < len(p.holders) || !s.mayPush() {
 		return nil
 	}
 	return p
 }
+
+func (s *Shared) mayPush() bool { return s.own.Grace() <= stalledGrace && s.pushTrust.Allows() }
 
 func (p *pusher) Read(b []byte) (int, error) {
 	n, err := p.ReadCloser.Read(b)
