@@ -152,3 +152,29 @@ func TestAListSharesAnyRange(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestABlockThatIsALittleLargerDoesToo(t *testing.T) {
+	const size = 100 * PageSize
+	for wanted, reused := range map[int]bool{size + 4*PageSize: false, size: true, size * 7 / 8: true, size * 3 / 4: false} {
+		pool := NewPool(2 * size)
+		pool.Get(size).Release()
+		b := pool.Get(wanted)
+		if got := pool.Stats(); b.Len() != wanted || (got.Reused > 0) != reused || reused && b.Footprint() < size {
+			t.Errorf("asked for %d bytes, it gives %d of %d, and has %+v", wanted, b.Len(), b.Footprint(), got)
+		}
+	}
+}
+
+func TestScratchBuffersComeInFewSizes(t *testing.T) {
+	pool, sizes := NewPool(0), map[int]bool{}
+	for n := 1; n <= 1<<20+PageSize; n += 1 + n/7 {
+		b := pool.Scratch(n)
+		sizes[b.Footprint()] = true
+		if b.Len() != n || b.Footprint() > 2*n+2*PageSize {
+			t.Errorf("asked for %d bytes, it gives %d of %d", n, b.Len(), b.Footprint())
+		}
+	}
+	if len(sizes) > 9 {
+		t.Errorf("the sizes are %v", sizes)
+	}
+}

@@ -11,6 +11,8 @@ const (
 	PageSize = 4096
 	// classBits gives sixteen sizes of block to each doubling, so that a block wastes at most a sixteenth.
 	classBits = 4
+	// A block that is up to one part in roomierShare larger does too, rather than fresh memory that has to be cleared.
+	roomierShare = 4
 )
 
 // Pool hands out Buffers, and keeps some of the memory that comes back. It is safe for concurrent use.
@@ -52,6 +54,15 @@ func (p *Pool) Get(n int) Buffer {
 	return Buffer{b.memory[:n:n], b.newReference()}
 }
 
+// Scratch is Get for bytes that nobody keeps for long. Its blocks come in few sizes, so that many of one size are at
+// hand, and are up to twice as large as they need be.
+func (p *Pool) Scratch(n int) Buffer {
+	if n == 0 {
+		return Buffer{}
+	}
+	return p.Get(1<<bits.Len(uint(max(n-PageSize, 1)-1))+PageSize).Slice(0, n)
+}
+
 // Copy returns a Buffer with the same bytes as data.
 func (p *Pool) Copy(data []byte) Buffer {
 	b := p.Get(len(data))
@@ -80,15 +91,19 @@ func (p *Pool) take(n int) *block {
 	return &block{memory: allocate(size), pool: p}
 }
 
-// reuse returns the block of a size that was freed last, which is the likeliest to be in a processor's cache, or nil.
-func (p *Pool) reuse(size int) *block {
+// reuse returns a block of the least size that will do, or nil. The one that was freed last is the likeliest to be in
+// a processor's cache.
+func (p *Pool) reuse(least int) *block {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	list := p.idle[size]
-	if len(list) == 0 {
-		p.stats.Allocated += int64(size)
-		return nil
+	size := least
+	for len(p.idle[size]) == 0 {
+		if size = blockSize(size + 1); size > least+least/roomierShare {
+			p.stats.Allocated += int64(least)
+			return nil
+		}
 	}
+	list := p.idle[size]
 	last := len(list) - 1
 	b := list[last]
 	list[last] = nil

@@ -142,7 +142,7 @@ func (b *stripes) shardsAt(from, size int) (shards [][]byte) {
 func (h *Holder) encodeAll(c *config.Group, jobs []job, size int) (*stripes, error) {
 	b := &stripes{heads: make([][]wire.PieceHead, len(c.Holders))}
 	for range c.Holders {
-		b.payloads = append(b.payloads, h.Runtime.Buffers().Get(size))
+		b.payloads = append(b.payloads, h.Runtime.Buffers().Scratch(size))
 	}
 	var failure error
 	filled := 0
