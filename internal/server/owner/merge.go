@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
@@ -125,12 +127,17 @@ func (o *Owner) PassOver(id config.RouteID, source config.ServerID, from, to rec
 
 // SaveCursors writes the cursors that have moved, which shortens the scans after a restart.
 func (o *Owner) SaveCursors() {
-	for _, id := range pace.Paced(o.Store.Pacer, pace.Chore, o.Held()) {
+	const together = 32 // routes, which share a frame of the journal and its seal
+	for _, ids := range pace.Paced(o.Store.Pacer, pace.Chore, slices.Collect(slices.Chunk(o.Held(), together))) {
 		o.mu.Lock()
-		if h := o.held.Get(id); h != nil && h.cursorsMoved {
-			// Nothing waits for this write, so it must not become h.saved and hold up queries.
-			o.Store.Submit(records.Batch{Values: []records.Value{h.value()}})
-			h.cursorsMoved = false
+		var moved records.Batch
+		for _, id := range ids {
+			if h := o.held.Get(id); h != nil && h.cursorsMoved {
+				moved.Values, h.cursorsMoved = append(moved.Values, h.value()), false
+			}
+		}
+		if len(moved.Values) > 0 {
+			o.Store.Submit(moved) // Nothing waits for this write, so it must not become h.saved and hold up queries.
 		}
 		o.mu.Unlock()
 	}

@@ -13,6 +13,8 @@ const (
 	pageKeys = 256
 	// walkShare is the least ratio of the pause between two walks over the uploads to the time spent reading the index.
 	walkShare = 100
+	// bucketPause is added to that pause for each bucket, since most have no upload, and each costs a search of the index.
+	bucketPause = 10 * time.Millisecond
 )
 
 // forgetPass drops the tombstones and promises from before each route's floor (rule 7). It acts on the config as it stood
@@ -61,19 +63,19 @@ func (r *Reclaimer) tidyPass() func() error {
 			}
 		}
 		slices.Sort(buckets)
-		whole, reading := true, time.Duration(0)
+		whole, pause := true, time.Duration(0)
 		for _, bucket := range slices.Compact(buckets) {
 			w := &uploadWalk{Reclaimer: r}
 			if err := w.walk(bucket); err != nil {
 				r.Log.Debug("uploads kept for now", "bucket", bucket, "error", err)
 				whole = false
 			}
-			reading += w.reading
+			pause += walkShare*w.reading + bucketPause
 		}
 		if whole {
 			r.tidied.Store(int64(began))
 		}
-		ended, rest = r.Owner.NoteClock(), min(walkShare*reading, cfg.Settings.LongestGrace())
+		ended, rest = r.Owner.NoteClock(), min(pause, cfg.Settings.LongestGrace())
 		return nil
 	}
 }
