@@ -70,11 +70,11 @@ func (s sighting) isHeardByController(hearsController bool) bool {
 	return s.silence >= unreachedAfter && hearsController
 }
 
-// mayBeDead returns the silent servers that nobody is known to hear. Their routes add nothing to this server's lag:
+// mayBeDead returns those of the silent servers that nobody is known to hear. Their routes add nothing to this server's lag:
 // the peers, who may not have called them yet, would serve those routes no better.
-func mayBeDead(others []sighting, hearsController bool) (ids []config.ServerID) {
-	for _, s := range others {
-		if s.silence >= silentAfter && !s.answersOthers && !s.isHeardByController(hearsController) {
+func mayBeDead(silent []sighting, hearsController bool) (ids []config.ServerID) {
+	for _, s := range silent {
+		if !s.answersOthers && !s.isHeardByController(hearsController) {
 			ids = append(ids, s.ID)
 		}
 	}
@@ -99,12 +99,10 @@ func lagsOf(others []sighting, own time.Duration, hearsController bool) (told []
 }
 
 // routeLag is the mean lag that silent servers cause, over the routes that have a quorum of owners which are not down.
-func routeLag(cfg *config.Config, down []config.ServerID, others []sighting) time.Duration {
+func routeLag(cfg *config.Config, down []config.ServerID, unanswering []sighting) time.Duration {
 	silent := map[config.ServerID]bool{}
-	for _, s := range others {
-		if s.silence >= silentAfter {
-			silent[s.ID] = true
-		}
+	for _, s := range unanswering {
+		silent[s.ID] = true
 	}
 	served, lost := 0, 0
 	for r := range cfg.Routes() {

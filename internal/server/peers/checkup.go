@@ -2,6 +2,7 @@ package peers
 
 import (
 	"cmp"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -25,6 +26,10 @@ const (
 	neighbours = 3
 	// secondOpinionAfter is how long the nearest has to answer before the others are pinged too.
 	secondOpinionAfter = lagSlack / 4
+	// peersSampled bounds the servers whose lags a checkup compares with its own.
+	peersSampled = 64
+	// scatter is Knuth's multiplier. Servers often join their zones in turn, so equal steps could meet one zone alone.
+	scatter = 2654435761
 )
 
 // trial is one measurement of this server's lag.
@@ -62,7 +67,10 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 			own[i] = t.lag(now)
 		}
 		p.lag.Store(uint32(wire.LagOf(own.told())))
-		limit := lagLimit(lagsOf(p.sightings(cfg, down), own.told(), p.HearsController()))
+		limit := lagSlack
+		if slices.Max(own) >= secondOpinionAfter { // or else no limit would change anything
+			limit = lagLimit(lagsOf(p.sample(cfg, down), own.told(), p.HearsController()))
+		}
 		aside := stepsAside(p.aside.Load(), own, limit)
 		switch was := p.aside.Swap(aside); {
 		case aside && !was:
@@ -80,12 +88,12 @@ func (p *Peers) CheckUp(log *slog.Logger, stopped func() bool) {
 // try pings the neighbours, and waits a little for the first answer. A later one still counts.
 // It needs no ping if a query has just been answered quickly.
 func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerID, allSlow bool) *trial {
-	others := p.sightings(cfg, down)
-	t := &trial{due: due, least: routeLag(cfg, slices.Concat(down, mayBeDead(others, p.HearsController())), others)}
-	if routeLag(cfg, down, others) > 0 {
-		p.askAboutSilent(cfg, others)
+	silent, near := p.silent(cfg, down), p.neighbours(cfg, down)
+	t := &trial{due: due, least: routeLag(cfg, slices.Concat(down, mayBeDead(silent, p.HearsController())), silent)}
+	if routeLag(cfg, down, silent) > 0 {
+		p.askAboutSilent(near, silent)
 	}
-	if len(others) == 0 {
+	if len(near) == 0 {
 		t.answered.Store(int64(due)) // there is nobody to make way for
 	}
 	if took, recent := p.lastQuery(); recent && took < secondOpinionAfter && t.least == 0 {
@@ -93,7 +101,7 @@ func (p *Peers) try(due time.Duration, cfg *config.Config, down []config.ServerI
 		return t
 	}
 	var answered env.Latch
-	for i, s := range nearest(cfg.Server(p.Self), others) {
+	for i, s := range near {
 		if i == 1 && (allSlow || answered.Wait(p.Runtime, secondOpinionAfter)) {
 			break
 		}
@@ -131,21 +139,65 @@ func (p *Peers) rest(alert, mayIdle bool) (due time.Duration) {
 	return due
 }
 
-func (p *Peers) sightings(cfg *config.Config, down []config.ServerID) (others []sighting) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	others = make([]sighting, 0, len(p.known)+neighbours)
-	for s := range cfg.Servers() {
-		if s.ID == p.Self || s.Leaves != 0 || slices.Contains(down, s.ID) {
-			continue
-		}
-		if k := p.known[s.ID]; k != nil {
-			others = append(others, sighting{s, k.silence, k.lag.Duration(), k.answersOthers})
-		} else if len(others) < neighbours { // a new server may have called nobody yet
-			others = append(others, sighting{Server: s})
+// sightings yields one in step of the servers after this one, by id and round again, unless they are down or leaving.
+// Only the first few may be unknown here, since a new server may have called nobody yet.
+func (p *Peers) sightings(cfg *config.Config, down []config.ServerID, step int) iter.Seq[sighting] {
+	return func(yield func(sighting) bool) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for i, seen := 0, 0; i*step+step < cfg.ServerCount(); i++ {
+			ahead := i*step + int(uint32(i)*scatter>>16)%step
+			s := cfg.Server(config.ServerID((int(p.Self)+ahead)%cfg.ServerCount() + 1))
+			k := p.known[s.ID]
+			if s.Leaves != 0 || k == nil && seen >= neighbours || slices.Contains(down, s.ID) {
+				continue
+			}
+			seen++
+			if !yield(sightingOf(s, k)) {
+				return
+			}
 		}
 	}
-	return others
+}
+
+func sightingOf(s *config.Server, k *peer) sighting {
+	if k == nil {
+		return sighting{Server: s}
+	}
+	return sighting{s, k.silence, k.lag.Duration(), k.answersOthers}
+}
+
+// sample returns up to peersSampled of the others, from all over the fleet.
+func (p *Peers) sample(cfg *config.Config, down []config.ServerID) []sighting {
+	return slices.Collect(p.sightings(cfg, down, (cfg.ServerCount()+peersSampled-1)/peersSampled))
+}
+
+// silent returns those of the others that are not counted on.
+func (p *Peers) silent(cfg *config.Config, down []config.ServerID) (silent []sighting) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for s, k := range p.debtors(cfg) {
+		if k.silence >= silentAfter && s.Leaves == 0 && !slices.Contains(down, s.ID) {
+			silent = append(silent, sightingOf(s, k))
+		}
+	}
+	return silent
+}
+
+// neighbours looks no further once it has enough that none could be nearer.
+func (p *Peers) neighbours(cfg *config.Config, down []config.ServerID) []sighting {
+	var others []sighting
+	self, best := cfg.Server(p.Self), 0
+	for s := range p.sightings(cfg, down, 1) {
+		others = append(others, s)
+		if s.silence == 0 && s.Zone == self.Zone {
+			best++
+		}
+		if best == neighbours {
+			break
+		}
+	}
+	return nearest(self, others)
 }
 
 // nearest returns the neighbours of a server: those that answer, in its zone if it can, and then the next by id.

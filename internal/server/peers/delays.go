@@ -18,6 +18,8 @@ const (
 	lately = time.Second
 )
 
+type endedQuery struct{ took, at time.Duration }
+
 type delay struct {
 	server string
 	errand wire.Errand
@@ -75,9 +77,11 @@ func (p *Peers) RoundTrip() time.Duration {
 	now := p.Runtime.Elapsed()
 	var took []time.Duration
 	p.mu.Lock()
-	for _, k := range p.known {
-		if k.queryEnded > max(now-lately, 0) {
-			took = append(took, k.queryTook)
+	for id, q := range p.lastQueries {
+		if q.at > now-lately {
+			took = append(took, q.took)
+		} else {
+			delete(p.lastQueries, id)
 		}
 	}
 	p.mu.Unlock()

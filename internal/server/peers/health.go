@@ -83,8 +83,8 @@ func (p *Peers) asked(id config.ServerID, e wire.Errand) (began time.Duration, w
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k := p.peer(id)
-	if id != p.Self {
-		k.unansweredSince = cmp.Or(k.unansweredSince, now)
+	if id != p.Self && k.unansweredSince == 0 {
+		k.unansweredSince, p.owing[id] = now, k
 	}
 	if e != wire.Anything {
 		k.calls[e].Begin(now)
@@ -108,13 +108,14 @@ func (p *Peers) answered(id config.ServerID, kind wire.Kind, e wire.Errand, bega
 		k.room, k.full = reply.Room, reply.Status == wire.Full || reply.Room <= 0
 	}
 	if e == wire.ReadingRecords && id != p.Self && (result == useful || result == failed && k.lastAnswer > began) {
-		k.queryTook, k.queryEnded = now-began, now
+		p.lastQueries[id] = endedQuery{took: now - began, at: now}
 	}
 	if reply != nil && id != p.Self {
 		k.lastAnswer = now
 		p.hearsay.note(reply.From)
 		p.lastAnswer, k.unansweredSince, k.silence, k.pinged = now, 0, 0, 0
 		k.answersOthers, k.queried = false, 0
+		delete(p.owing, id)
 		if e == wire.ReadingRecords && result == useful {
 			p.queries.Observe(now - began)
 			p.queryTook, p.queryEnded = now-began, now

@@ -49,9 +49,11 @@ func (l *links) Send(_ string, req *wire.Request, timeout time.Duration, done fu
 	})
 }
 
-func withLinks(t *testing.T, test func(*links)) {
+func withLinks(t *testing.T, test func(*links)) { withLinksAmong(t, 6, test) }
+
+func withLinksAmong(t *testing.T, servers config.ServerID, test func(*links)) {
 	var d config.Delta
-	for i := range config.ServerID(6) {
+	for i := range servers {
 		d.Boots = append(d.Boots, config.Boot{Name: fmt.Sprint("s", i+1)})
 	}
 	for i := range config.ServerID(8) {
@@ -132,4 +134,41 @@ func TestFewCallsAreHedgedWhenAllWaitsAreLongAndUneven(t *testing.T) {
 	if hedged > calls/50 {
 		t.Errorf("%d calls of %d were hedged", hedged, calls)
 	}
+}
+
+func TestACheckupLooksAtFewOfALargeFleet(t *testing.T) {
+	const servers, zones = 12 * peersSampled, 3
+	withLinksAmong(t, servers, func(l *links) {
+		l.cut = []config.ServerID{3, 500}
+		env.Sleep(l.process, time.Second) // since a time of zero stands for none
+		for id := config.ServerID(2); id <= servers; id++ {
+			l.ping(id, time.Hour)
+		}
+		for range 5 {
+			env.Sleep(l.process, watchEvery)
+			l.watch()
+		}
+		ids := func(all []sighting) (ids []config.ServerID) {
+			for _, s := range all {
+				ids = append(ids, s.ID)
+			}
+			return ids
+		}
+		cfg, down := l.Newest.Current(), []config.ServerID{4}
+		if got := ids(l.silent(cfg, down)); !slices.Equal(got, l.cut) || len(l.owing) != len(l.cut) {
+			t.Errorf("%v are silent, and %d owe an answer", got, len(l.owing))
+		}
+		if got := ids(l.neighbours(cfg, down)); !slices.Equal(got, []config.ServerID{2, 5, 6}) {
+			t.Errorf("its neighbours are %v", got)
+		}
+		sample := ids(l.sample(cfg, down))
+		var inTurn, inBlocks [zones]int // as zones would be dealt
+		for _, id := range sample {
+			inTurn[id%zones]++
+			inBlocks[(id-1)*zones/servers]++
+		}
+		if least := min(slices.Min(inTurn[:]), slices.Min(inBlocks[:])); len(sample) > peersSampled || least < peersSampled/4 {
+			t.Errorf("it compares itself with %v", sample)
+		}
+	})
 }

@@ -10,8 +10,7 @@ import (
 
 // askAboutSilent has the nearest neighbour ping the servers that are silent here, and notes which of them answer it.
 // It does not block.
-func (p *Peers) askAboutSilent(cfg *config.Config, others []sighting) {
-	near := nearest(cfg.Server(p.Self), others)
+func (p *Peers) askAboutSilent(near, others []sighting) {
 	if len(near) == 0 || near[0].silence >= silentAfter {
 		return
 	}

@@ -59,7 +59,11 @@ type Peers struct {
 
 	mu    sync.Mutex
 	known map[config.ServerID]*peer
-	named []config.ServerID // by the controller, as unfit
+	// owing has those of the known whose unansweredSince is set, so that no regular task goes through a whole fleet.
+	owing map[config.ServerID]*peer
+	// lastQueries has, for a second or more, the last query that each server answered, or let time out while it answered other calls.
+	lastQueries map[config.ServerID]endedQuery
+	named       []config.ServerID // by the controller, as unfit
 	// watched is when silences were last counted, and lastAnswer when any other server last answered.
 	watched, lastAnswer time.Duration
 	hearsay             hearsay
@@ -80,9 +84,8 @@ type peer struct {
 	answersOthers bool
 	queried       time.Duration
 	// downSince is since when the controller has said that it is down, or zero.
-	downSince time.Duration
-	// queryTook and queryEnded describe the last query that it answered, or let time out while it answered other calls.
-	queryTook, queryEnded, lastAnswer time.Duration
+	downSince  time.Duration
+	lastAnswer time.Duration
 	// room and full are what it last said to a copy.
 	room int64
 	full bool
@@ -91,6 +94,7 @@ type peer struct {
 // New returns Peers that know nobody yet.
 func New(o Options) *Peers {
 	p := &Peers{Options: o, known: map[config.ServerID]*peer{}, wanted: o.Runtime.NewSignal()}
+	p.owing, p.lastQueries = map[config.ServerID]*peer{}, map[config.ServerID]endedQuery{}
 	p.queries.Least, p.fetches.Least = leastQueryHedge, leastFetchHedge
 	return p
 }

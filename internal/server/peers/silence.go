@@ -1,6 +1,8 @@
 package peers
 
 import (
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,9 +35,8 @@ func (p *Peers) watch() {
 	p.mu.Lock()
 	if step := min(now-p.watched, watchStep); step >= watchEvery {
 		p.watched = now
-		for s := range cfg.Servers() {
-			k := p.known[s.ID]
-			if k == nil || k.unansweredSince == 0 || now-k.unansweredSince < watchEvery {
+		for s, k := range p.debtors(cfg) {
+			if k.unansweredSince == 0 || now-k.unansweredSince < watchEvery {
 				continue
 			}
 			k.silence = min(k.silence+step, now-k.unansweredSince)
@@ -50,6 +51,17 @@ func (p *Peers) watch() {
 	p.mu.Unlock()
 	for _, id := range doubted {
 		p.ping(id, pingTimeout)
+	}
+}
+
+// debtors yields the servers that owe an answer, by id. It needs mu.
+func (p *Peers) debtors(cfg *config.Config) iter.Seq2[*config.Server, *peer] {
+	return func(yield func(*config.Server, *peer) bool) {
+		for _, id := range slices.Sorted(maps.Keys(p.owing)) {
+			if s := cfg.Server(id); s != nil && !yield(s, p.owing[id]) {
+				return
+			}
+		}
 	}
 }
 
@@ -68,8 +80,8 @@ func (p *Peers) Unreached() (ids []config.ServerID) {
 	down, cfg := p.Fleet().Down, p.Newest.Current()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for s := range cfg.Servers() {
-		if k := p.known[s.ID]; k != nil && k.silence >= unreachedAfter && p.shouldAnswer(s, down) {
+	for s, k := range p.debtors(cfg) {
+		if k.silence >= unreachedAfter && p.shouldAnswer(s, down) {
 			ids = append(ids, s.ID)
 		}
 	}
