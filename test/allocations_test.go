@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -14,11 +15,13 @@ import (
 	"baton.example/baton/internal/ops/local"
 )
 
-// The bounds are for three servers together, and about half above what a call takes. With -v the test prints that.
+// The bounds are for three servers together, and a quarter to a half above what a call takes. With -v the test prints that.
 // One payload that misses the pool, on any server, takes a call of 300 KB far past its bound.
 func TestTheAllocationsOfEachCall(t *testing.T) {
 	share(t)
-	const bucket, rounds, calls = "counted", 4, 100
+	const bucket, rounds, calls = "counted", 6, 100
+	// Reports, pings and probes allocate up to so much in a millisecond. It is taken off, or slow calls would seem costly.
+	byTheClock := allocations{15, 2_000}
 	c := startCluster(t, local.Options{Servers: 3})
 	u, small, large := c.user("s1"), content(1, 4<<10), content(2, 300_000)
 	must(t, u.createBucket(bucket))
@@ -33,25 +36,27 @@ func TestTheAllocationsOfEachCall(t *testing.T) {
 		most allocations
 		call func(key string) error
 	}{
-		{"conditional PUT of 4 KiB", allocations{800, 125_000}, createSmall},
-		{"PUT of 4 KiB", allocations{500, 95_000}, func(key string) error { return u.put(bucket, key, small) }},
-		{"GET of 4 KiB", allocations{170, 35_000}, func(key string) error { return u.expect(bucket, key, small) }},
-		{"DELETE", allocations{450, 56_000}, func(key string) error { return u.delete(bucket, key) }},
-		{"PUT of 300 KB", allocations{1150, 150_000}, func(key string) error { return u.put(bucket, key, large) }},
-		{"GET of 300 KB", allocations{230, 28_000}, func(key string) error { return u.expect(bucket, key, large) }},
+		{"conditional PUT of 4 KiB", allocations{700, 120_000}, createSmall},
+		{"PUT of 4 KiB", allocations{460, 90_000}, func(key string) error { return u.put(bucket, key, small) }},
+		{"GET of 4 KiB", allocations{155, 33_000}, func(key string) error { return u.expect(bucket, key, small) }},
+		{"DELETE", allocations{415, 51_000}, func(key string) error { return u.delete(bucket, key) }},
+		{"PUT of 300 KB", allocations{1050, 140_000}, func(key string) error { return u.put(bucket, key, large) }},
+		{"GET of 300 KB", allocations{205, 25_000}, func(key string) error { return u.expect(bucket, key, large) }},
 	} {
 		// Work in the background only adds, so the least of several rounds is the calls' own.
-		least := allocations{math.MaxInt, math.MaxInt}
+		least, quickest := allocations{math.MaxInt, math.MaxInt}, math.MaxInt
 		for round := range rounds {
-			earlier, before := c.allocations(), c.allocations()
+			earlier, before, began := c.allocations(), c.allocations(), time.Now()
 			for i := range calls {
 				must(t, step.call(fmt.Sprint(round, "/", i)))
 			}
-			after := c.allocations()
+			after, took := c.allocations(), int(time.Since(began).Milliseconds())
 			// Reading the metrics allocates too.
-			least.objects = min(least.objects, (after.objects-2*before.objects+earlier.objects)/calls)
-			least.bytes = min(least.bytes, (after.bytes-2*before.bytes+earlier.bytes)/calls)
+			least.objects = min(least.objects, after.objects-2*before.objects+earlier.objects)
+			least.bytes = min(least.bytes, after.bytes-2*before.bytes+earlier.bytes)
+			quickest = min(quickest, took)
 		}
+		least = allocations{(least.objects - quickest*byTheClock.objects) / calls, (least.bytes - quickest*byTheClock.bytes) / calls}
 		t.Logf("a %s allocates %+v", step.name, least)
 		if least.objects > step.most.objects || least.bytes > step.most.bytes {
 			t.Errorf("that is more than %+v", step.most)
