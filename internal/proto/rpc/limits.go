@@ -4,7 +4,7 @@ import "baton.example/baton/internal/sys/buffer"
 
 // Limits bound the memory and the descriptors of a Client or a Server.
 type Limits struct {
-	// QueueBytes bounds what waits for one connection. An empty queue takes any frame.
+	// QueueBytes bounds what waits for one connection. A nearly empty queue takes any frame.
 	QueueBytes int64
 	// HandledBytes bounds a Server's requests in progress, with the bytes that they fetch.
 	HandledBytes int64

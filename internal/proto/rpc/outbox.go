@@ -11,6 +11,8 @@ import (
 const (
 	// entryBytes is charged for each frame on top of its contents. It covers the header.
 	entryBytes = 128
+	// A queue with up to one part in emptyShare of its limit takes any frame, or a heartbeat could shut out a snapshot.
+	emptyShare = 128
 	// keptFrames is the longest queue whose memory is kept for reuse.
 	keptFrames = 256
 	// Frames are gathered into one write until it has transferBytes, so that they are still in the processor's cache.
@@ -58,7 +60,7 @@ func (o *outbox) push(f outgoing, limit int64) error {
 	if o.closed {
 		return nil
 	}
-	if queued := o.bytes.Load(); queued > 0 && queued+f.bytes > limit {
+	if queued := o.bytes.Load(); queued > limit/emptyShare && queued+f.bytes > limit {
 		return ErrBusy
 	}
 	o.bytes.Add(f.bytes)

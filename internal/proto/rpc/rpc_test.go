@@ -71,6 +71,20 @@ func TestSizeLimits(t *testing.T) {
 	}
 }
 
+func TestAHeartbeatShutsOutNoFrameThatIsLargerThanItsQueue(t *testing.T) {
+	const limit = 1 << 20
+	var o outbox
+	defer o.close()
+	for i, f := range []struct {
+		bytes int64
+		want  error
+	}{{entryBytes, nil}, {2 * limit, nil}, {2 * limit, ErrBusy}, {entryBytes, ErrBusy}} {
+		if err := o.push(outgoing{bytes: f.bytes}, limit); !errors.Is(err, f.want) {
+			t.Errorf("frame %d, of %d bytes: %v", i, f.bytes, err)
+		}
+	}
+}
+
 func TestSlowHandlerIsNotSilence(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, func(*wire.Request) *wire.Reply {
