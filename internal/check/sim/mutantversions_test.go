@@ -56,6 +56,8 @@ func versionMutants() []scriptedMutant {
 			one("server/coord/pass.go", "s == promising || s == keeping }", "s == promising }")},
 		{"v19-no-bound", sim, "TestAKeyAtTwiceItsCeilingServesThatCeiling", "stuck",
 			one("server/owner/proposals.go", "q.Joins &&", "false &&")},
+		{"v19-any-burst", sim, "TestALineOfSavesIsBoundedEvenInABurst", "stuck",
+			one("server/owner/crowd.go", "return saves >= mostSaves", "return saves < 0")},
 		{"v19-refuse-a-burst", sim, "TestABurstOfUnderASecondIsWaitedOut", "have failed",
 			one("server/owner/crowd.go", "now-p.crowding.began > burstSpan", "true")},
 		{"v19-bound-by-count", sim, "TestALongLineThatMovesRefusesNoSave", "have failed",

@@ -46,6 +46,26 @@ func TestMostRoundsAreFullAtTwiceAKeysCeiling(t *testing.T) {
 	}
 }
 
+// All these saves come before the first round has ended.
+func TestALineOfSavesIsBoundedEvenInABurst(t *testing.T) {
+	const burst = 6 * record.MostInvited
+	h := newHotKey(t, time.Hour, 0)
+	h.syncEverywhereIn(200 * ms)
+	for range burst {
+		h.under++
+		h.outside.Go(func() {
+			_ = h.attempt(coord.Patience, savesOfACrowd()["plain"]) // it counts its failures
+			h.under--
+		})
+		h.Run(ms / 10)
+	}
+	h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
+	refused := h.attempts[coord.ErrKeyBusy.Error()]
+	if versions := h.countVersions(t); len(h.attempts) != 1 || refused < burst/3 || refused > burst*2/3 || versions != 1+burst-refused {
+		t.Errorf("stuck: %d saves have made %d versions, and failed with %v", burst, versions-1, h.attempts)
+	}
+}
+
 func (h *hotKey) countVersions(t *testing.T) (versions int) {
 	h.do(t, h.nodes[0], func(c *session) error {
 		page, err := c.ListVersions(access.Caller{}, "b", object.VersionSelection{Selection: coord.Selection{Limit: 1 << 14}})

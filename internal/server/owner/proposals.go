@@ -71,6 +71,8 @@ func (q *proposal) isAheadOf(subject uint64, ballot record.Ballot) bool {
 // write's query meets the proposal on at least one owner. They also let rounds take turns.
 type proposals struct {
 	open []proposal
+	// inLines is how many of them held a place in a line at the last count.
+	inLines int
 	// overflow stands for all the proposals that did not fit. It has their highest window and their highest counter.
 	overflow record.Ballot
 	// files are those of them that are not of parts. Those of parts stay, and so overflow under any load.
@@ -140,7 +142,7 @@ func (p *proposals) add(subject uint64, ofPart bool, v record.Ballot, keptIn rec
 	if v.Attempt != 0 {
 		p.endReservations(subject, v.Write) // the attempt holds the write's place in the line from now on
 	}
-	if len(p.open) >= maxProposals {
+	if len(p.open) >= maxProposals+p.inLines {
 		p.spill(now)
 	}
 	if slices.ContainsFunc(p.ended, func(e ending) bool { return e.ballot == endOf(v) && e.window >= keptIn }) || p.hasOvertaken(subject, v) {
@@ -211,6 +213,7 @@ func (p *proposals) spill(now time.Duration) {
 			kept++
 		}
 	}
+	p.inLines = kept
 	if len(p.open) < kept+maxProposals {
 		return
 	}
@@ -269,7 +272,7 @@ func (p *proposals) dropBefore(floor record.WindowNum) {
 
 func (p *proposals) clone() proposals {
 	files := spilledFiles{p.files.highest, maps.Clone(p.files.lastSecond)}
-	return proposals{slices.Clone(p.open), p.overflow, files, slices.Clone(p.ended), slices.Clone(p.writtenBack), p.crowding, nil}
+	return proposals{slices.Clone(p.open), p.inLines, p.overflow, files, slices.Clone(p.ended), slices.Clone(p.writtenBack), p.crowding, nil}
 }
 
 // hearProposal notes what an admitted query proposes, and returns the highest counter that others have proposed.

@@ -3,13 +3,14 @@ package env
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // Latch is an event that happens once and that any number of tasks can wait for. The zero value has not happened.
 type Latch struct {
 	mu      sync.Mutex
-	open    bool
+	open    atomic.Bool // set under mu
 	waiters []Signal
 }
 
@@ -17,7 +18,8 @@ type Latch struct {
 func (l *Latch) Open() {
 	l.mu.Lock()
 	waiters := l.waiters
-	l.open, l.waiters = true, nil
+	l.open.Store(true)
+	l.waiters = nil
 	l.mu.Unlock()
 	for _, w := range waiters {
 		w.Notify()
@@ -25,16 +27,12 @@ func (l *Latch) Open() {
 }
 
 // IsOpen reports whether Open has been called.
-func (l *Latch) IsOpen() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.open
-}
+func (l *Latch) IsOpen() bool { return l.open.Load() }
 
 // Wait reports whether the latch opened before the timeout.
 func (l *Latch) Wait(rt Runtime, timeout time.Duration) bool {
 	l.mu.Lock()
-	if l.open {
+	if l.IsOpen() {
 		l.mu.Unlock()
 		return true
 	}
@@ -47,5 +45,5 @@ func (l *Latch) Wait(rt Runtime, timeout time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiters = slices.DeleteFunc(l.waiters, func(w Signal) bool { return w == signal })
-	return l.open
+	return l.IsOpen()
 }
