@@ -122,7 +122,7 @@ func TestTheFaultTestsBusiestKeyFailsNoCallOnSlowDisks(t *testing.T) {
 // The key gets about as many saves as its disks take syncs, and each that times out is sent again.
 func TestTheFaultTestsBusiestKeyFailsNoCallOnSlowerDisks(t *testing.T) {
 	var broken error
-	for seed := uint64(0); seed < 20 && broken == nil; seed++ {
+	for seed := uint64(0); seed < 150 && broken == nil; seed++ {
 		h := newHotKey(t, 3*time.Second, seed)
 		h.load(15*time.Second, 400*ms)
 		h.awaitOrFail(t, "the last call", func() bool { return h.under == 0 })

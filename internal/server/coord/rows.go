@@ -2,6 +2,7 @@ package coord
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"baton.example/baton/internal/proto/config"
@@ -21,6 +22,10 @@ func (w *writer) searchRows(s *situation) error {
 		return nil
 	}
 	w.settle()
+	if w.Reserved != nil && s.mayHaveRidden() {
+		// A decided head has passed the reservation. Another bid would say no more, and would cut the line in two.
+		return fmt.Errorf("%w: %w", ErrNoAttempt, ErrReservationExpired)
+	}
 	w.allLost, w.next = w.Reserved != nil, promising
 	return errAgain
 }
