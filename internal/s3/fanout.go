@@ -20,8 +20,8 @@ const (
 	pooledKeys = 256
 	// fewKeys is the size up to which a call never queues behind large ones.
 	fewKeys = 4
-	// parallelPages is how many of a call's pages are in flight, in place of its keys.
-	parallelPages = 2
+	// pageWidth is how many of a call's keys in flight a page stands for.
+	pageWidth = 16
 )
 
 // keyPool bounds the keys that all DeleteObjects together have in flight. Each is a task and a round that no budget counts,
@@ -69,7 +69,7 @@ func (q *request) awaitFanOut(pool keyPool, b batch, patience time.Duration) (*f
 // run calls doPage for each page, and then doKey for each key, and ends the turn. It starts no more once one has failed or the request has ended.
 func (f *fanOut) run(doPage, doKey func(places []int) error) error {
 	defer f.share.Release()
-	if err := f.each(f.pages, parallelPages, doPage); err != nil {
+	if err := f.each(f.pages, 1+(f.width-1)/pageWidth, doPage); err != nil {
 		return err
 	}
 	return f.each(f.keys, f.width, doKey)
