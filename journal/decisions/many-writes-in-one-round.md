@@ -42,4 +42,30 @@ The rest is mostly messages and garbage. Owners spent 48 µs in all on copying t
 
 Up to 64 keys now share each message, and one task. Each key keeps its own writer, so one that meets anything unusual goes on alone, and no rule changes. Bundling messages beneath unchanged tasks would have served versions too, but would have left the tasks' 130 µs.
 
-**The first build was slower,** at 2,500 keys a second against 5,600. It ran all pages of all calls at once, so that reservations turned late and each key needed a round. And every guess at a ballot failed, since it had to pass all that had spilled from its route's list. Now a call has two pages under way, and a guess has to pass only its own key's. That gave 10,400.
+**The first build was slower,** at 2,500 keys a second against 5,600. It ran all pages of all calls at once, so that reservations turned late and each key needed a round. And every guess at a ballot failed, since it had to pass all that had spilled from its route's list. Now a call has two pages of deletes under way, and a guess has to pass only its own key's. That gave 10,400.
+
+## Figures
+These are single runs on eight cores of a VM whose load was over 100, so they are only indicative. The scripts check only statuses. No run on a quiet machine has been made.
+
+| One versioned key, saves a second | |
+|---|---|
+| Before, as issue 64 has it | 280 |
+| 8 clients; 64; 128; 256 | 248; 1,107 and 1,157; 1,177 to 1,321; 1,266 |
+| Twice that, beside 2,000 calls a second of other teams: the first build | 0, and a third of the others' calls failed |
+| With a bound of 384 on the line | 77% and 40% of the rate alone |
+| And a reservation that has lost ends with no further bid | 79%. The others' p99 rose 9 times. |
+
+**The first build collapsed.** V19 let any burst of one second in, which was now 2,500 saves. That is more than owners remember, and each write costs more in a longer line. The simulator charges nothing for CPU, so only real processes showed it.
+
+| DeleteObjects, keys a second | Before | After |
+|---|---|---|
+| Alone | 5,600 | 10,400 |
+| `3-deletes` | 1,746 | 1,987 and 1,985, where the script's 30,000 files allow 2,000 |
+| Its typical call of eight at a time, s | 3.9 | 2.7 and 2.8 |
+| The others' p99, times calm | 10.8 | 9.1 and 7.9 |
+
+## What stands in the way
+- **2,000 saves a second:** a save costs 1.8 ms of CPU here, all on the key's three owners, which had a core each. The profile is flat. Sending such saves through other servers would take about a quarter off the owners.
+- **Others' waits beside a busy key:** its owners' cores are full, and the front door does not count their work as owners.
+- **Ten times the deletes:** beside other traffic, the owners' shared messages are now 6% of the servers' CPU. Deciding that the blobs are dead takes nearly twice that, key by key.
+- Delete markers and removals of versions still take a round for each key, so `s3/fanout.go` stays.
