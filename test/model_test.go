@@ -19,6 +19,7 @@ const (
 type modelVersion struct {
 	id, etag, tag string
 	body          []byte
+	lock          versionLock
 }
 
 func (v *modelVersion) isFile() bool { return v != nil && v.etag != "" }
@@ -28,6 +29,9 @@ type bucketModel struct {
 	mode    versioning
 	history map[string][]*modelVersion // newest first
 	usedIDs map[string]bool
+	// defaultMode is that of the default retention, in a bucket that has locks.
+	locks       bool
+	defaultMode string
 }
 
 // find returns the current version for an empty id.

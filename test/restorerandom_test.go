@@ -47,7 +47,7 @@ func (c *cluster) restorable(bucket string) (all []string) {
 		must(c.t, err)
 		if v.IsFile() {
 			deleted := newer.Key == v.Key && !newer.IsFile()
-			all = append(all, fmt.Sprintln(v.Key, v.ETag, v.BatonTags, deleted))
+			all = append(all, fmt.Sprintln(v.Key, v.ETag, v.BatonTags, v.BatonLock, deleted))
 		}
 		newer = v
 	}

@@ -81,7 +81,7 @@ func (s *sequence) write(key string, v modelVersion, c writeCondition, send mode
 	default:
 		s.repeatable[key] = append(calls, repeatableCall{}) // the Go client retries by itself
 	}
-	return s.add(key, v)
+	return cmp.Or(s.add(key, v), s.noteDefault(key))
 }
 
 // repeat is the retry of a call whose answer was lost. It changes nothing, and names the same version.
@@ -102,11 +102,12 @@ func (s *sequence) repeat(key string) error {
 
 func (s *sequence) save(key string) error {
 	v, c := s.someFile(), s.someCondition(s.find(key, ""))
-	s.logf("  put %q", key)
+	v.lock = s.someLock()
+	s.logf("  put %q with the lock %+v", key, v.lock)
 	return s.write(key, v, c, func(options ...func(*s3.Options)) (*string, error) {
-		out, err := s.sdk.PutObject(s.ctx, &s3.PutObjectInput{
+		out, err := s.sdk.PutObject(s.ctx, v.lock.onPut(&s3.PutObjectInput{
 			Bucket: &s.bucket, Key: &key, Body: bytes.NewReader(v.body), Tagging: v.tagging(), IfMatch: c.ifMatch, IfNoneMatch: c.ifNoneMatch,
-		}, options...)
+		}), options...)
 		return cmp.Or(out, &s3.PutObjectOutput{}).VersionId, err
 	})
 }
@@ -163,9 +164,12 @@ func (s *sequence) deleteOne(key string) error {
 	if c.ifMatch == nil {
 		c = writeCondition{}
 	}
-	s.logf("  delete %q, version %q", key, id)
+	bypass := s.someBypass()
+	s.logf("  delete %q, version %q, with the bypass %t", key, id, bypass)
 	send := func(options ...func(*s3.Options)) (*string, error) {
-		out, err := s.sdk.DeleteObject(s.ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: &key, VersionId: optional(id), IfMatch: c.ifMatch}, options...)
+		out, err := s.sdk.DeleteObject(s.ctx, &s3.DeleteObjectInput{
+			Bucket: &s.bucket, Key: &key, VersionId: optional(id), IfMatch: c.ifMatch, BypassGovernanceRetention: &bypass,
+		}, options...)
 		return cmp.Or(out, &s3.DeleteObjectOutput{}).VersionId, err
 	}
 	if id == "" {
@@ -178,7 +182,7 @@ func (s *sequence) deleteOne(key string) error {
 	if err == nil {
 		s.removed(key, id)
 	}
-	return outcome(err, c.refusal)
+	return outcome(err, c.refusal, v.refusalOfRemoval(bypass))
 }
 
 func (s *sequence) removed(key, id string) {
@@ -195,14 +199,7 @@ func (s *sequence) deleteMany(string) error {
 			s.logf("  among others, delete %q, version %q", key, id)
 		}
 	}
-	out, err := s.sdk.DeleteObjects(s.ctx, &s3.DeleteObjectsInput{Bucket: &s.bucket, Delete: &types.Delete{Objects: named}})
-	if err != nil {
-		return err
-	}
-	if len(out.Deleted) != len(named) {
-		return fmt.Errorf("%d of %d keys were deleted", len(out.Deleted), len(named))
-	}
-	return s.noteDeleted(out.Deleted)
+	return s.deleteNamed(named)
 }
 
 func (s *sequence) noteDeleted(deleted []types.DeletedObject) (err error) {
@@ -230,7 +227,10 @@ func (s *sequence) retag(key string) error {
 }
 
 // switchMode leaves a bucket without versions so for longer, since it cannot go back.
-func (s *sequence) switchMode(string) error {
+func (s *sequence) switchMode(key string) error {
+	if s.locks {
+		return s.changeDefault(key)
+	}
 	if s.mode == "" && s.random.IntN(2) == 0 {
 		return nil
 	}

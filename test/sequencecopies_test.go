@@ -38,7 +38,7 @@ func (s *sequence) changeSettings(c *cluster) {
 // settingsOf returns the text of each setting that a bucket has.
 func (c *cluster) settingsOf(bucket string) map[string]string {
 	all := map[string]string{}
-	for _, name := range settingNames {
+	for _, name := range append(settingNames, "object-lock") {
 		switch status, answer := send(c.signed("s1", http.MethodGet, bucket+"?"+name, nil)); status {
 		case http.StatusOK:
 			all[name] = answer
@@ -72,6 +72,10 @@ func TestRandomBucketsSurviveTwoSwitchesAndARestore(t *testing.T) {
 	for seed := range 8 {
 		buckets = append(buckets, newSequence(t, seed))
 		must(t, from.user("s1").createBucket(buckets[seed].bucket))
+	}
+	for seed := 8; seed < 11; seed++ {
+		buckets = append(buckets, newSequence(t, seed))
+		buckets[seed].beginLocked(from.user("s1"))
 	}
 	change := func() {
 		for _, s := range buckets {

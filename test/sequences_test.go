@@ -22,18 +22,22 @@ import (
 	"baton.example/baton/internal/proto/api"
 )
 
-var sequences = flag.Int("sequences", 24, "how many seeds TestRandomSequencesFollowTheModel runs")
+var sequences = flag.Int("sequences", 24, "how many seeds TestRandomSequencesFollowTheModel runs, and a third as many with object lock")
 
 // Each seed has a bucket, and makes one call at a time: at a server, through a gateway, or with a Go client that loses answers.
 func TestRandomSequencesFollowTheModel(t *testing.T) {
 	share(t)
 	c := startCluster(t, local.Options{Servers: 4})
 	doors := map[string]user{"s1": c.user("s1"), "s4": c.user("s4"), "gateway": c.user(c.addGateway())}
-	for seed := range *sequences {
+	for seed := range *sequences + *sequences/3 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newSequence(t, seed)
 			s.moveTo(c, doors)
-			must(t, s.doors["s1"].createBucket(s.bucket))
+			if seed < *sequences {
+				must(t, s.doors["s1"].createBucket(s.bucket))
+			} else {
+				s.beginLocked(s.doors["s1"])
+			}
 			if seed%2 == 1 { // a limit that is never reached changes no answer
 				ask[api.Limit](c, "limit", s.bucket, "--calls", "100000", "--bytes", "10GB")
 			}
@@ -128,9 +132,14 @@ func (s *sequence) enter(doors ...string) {
 func (s *sequence) step() error {
 	key, doors := oneOf(s, s.keys...), slices.Sorted(maps.Keys(s.doors))
 	s.enter(doors...)
-	change := oneOf(s, s.save, s.save, s.save, s.copyFile, s.copyFile, s.uploadParts, s.deleteOne, s.deleteOne, s.deleteMany,
-		s.retag, s.repeat, s.repeat, s.switchMode, s.inSession, s.inSession)
-	err := change(key)
+	changes := []func(string) error{
+		s.save, s.save, s.save, s.copyFile, s.copyFile, s.uploadParts, s.deleteOne, s.deleteOne, s.deleteMany,
+		s.retag, s.repeat, s.repeat, s.switchMode, s.inSession, s.inSession,
+	}
+	if s.locks {
+		changes = append(changes, s.relock, s.relock, s.relock, s.relock, s.deleteOne, s.removeMany)
+	}
+	err := oneOf(s, changes...)(key)
 	s.lossy.armed.Store(false)
 	if err != nil {
 		return err
@@ -192,6 +201,9 @@ func (s *sequence) compareFile(key, id string) error {
 	if err != nil || !want.isFile() || !slices.Equal(body, want.body) || *got.ETag != want.etag ||
 		cmp.Or(aws.ToString(got.VersionId), nullVersion) != want.id {
 		return errors.Join(err, fmt.Errorf("got %d bytes with the ETag %s as version %q", len(body), *got.ETag, aws.ToString(got.VersionId)))
+	}
+	if lock, err := s.lockOf(s.bucket, key, id); err != nil || lock != want.lock {
+		return errors.Join(err, fmt.Errorf("got the lock %+v, want %+v", lock, want.lock))
 	}
 	tags, err := s.sdk.GetObjectTagging(s.ctx, &s3.GetObjectTaggingInput{Bucket: &s.bucket, Key: &key, VersionId: optional(id)})
 	if err != nil {

@@ -61,8 +61,12 @@ func (s *sequence) inSession(key string) error {
 		}, m.refusal("s3:PutObject", key))
 	}
 	named := []types.ObjectIdentifier{{Key: &key, VersionId: optional(id)}}
-	out, err := u.sdk.DeleteObjects(s.ctx, &s3.DeleteObjectsInput{Bucket: &s.bucket, Delete: &types.Delete{Objects: named}})
-	switch refusal := m.refusal("s3:DeleteObject"+byID, key); {
+	out, err := u.sdk.DeleteObjects(s.ctx, &s3.DeleteObjectsInput{Bucket: &s.bucket, Delete: &types.Delete{Objects: named}, BypassGovernanceRetention: new(true)})
+	refusal := m.refusal("s3:DeleteObject"+byID, key)
+	if id != "" {
+		refusal = cmp.Or(refusal, s.find(key, id).refusalOfRemoval(false))
+	}
+	switch {
 	case err != nil:
 		return err
 	case refusal == "" && len(out.Deleted) == 1:

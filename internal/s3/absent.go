@@ -51,9 +51,6 @@ func absentSettings() []operation {
 		if on == onKey {
 			op.params = []string{spec.VersionParam}
 		}
-		if selector == "object-lock" { // mc asks before it uploads
-			op.need = access.Find
-		}
 		return op
 	}
 	return []operation{
@@ -62,7 +59,6 @@ func absentSettings() []operation {
 		read("GetBucketAcl", onBucket, "acl", (*request).getACL),
 		read("GetBucketLogging", onBucket, "logging", fixed("BucketLoggingStatus", "")),
 		read("GetBucketNotificationConfiguration", onBucket, "notification", fixed("NotificationConfiguration", "")),
-		read("GetObjectLockConfiguration", onBucket, "object-lock", unset("ObjectLockConfigurationNotFoundError")),
 		read("GetBucketOwnershipControls", onBucket, "ownershipControls",
 			fixed("OwnershipControls", "<Rule><ObjectOwnership>"+ownerEnforced+"</ObjectOwnership></Rule>")),
 		read("GetBucketReplication", onBucket, "replication", unset("ReplicationConfigurationNotFoundError")),

@@ -29,6 +29,7 @@ type source struct {
 // authorize is the gate between a request and its operation. It is also the only place that reads a copy's source,
 // so an operation can name no bucket but those that have passed here.
 func (q *request) authorize(op *operation) error {
+	q.caller.Bypass = q.bypass() // a presigned URL's parameters are headers by now
 	need := op.need
 	if need == access.Download && q.Query.Has(spec.VersionParam) {
 		need = access.Read

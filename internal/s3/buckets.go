@@ -70,6 +70,9 @@ func (q *request) createBucket() error {
 			return err
 		}
 	}
+	if q.caller.Locks, err = q.asksForLocks(); err != nil {
+		return err
+	}
 	act := q.Backend.CreateBucket
 	switch q.Query.Get(extension.RestoreParam) {
 	case extension.RestoreBegin:

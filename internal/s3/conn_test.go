@@ -37,7 +37,7 @@ func TestContinueComesEvenForAnEmptyBodyButNotForARefusal(t *testing.T) {
 			t.Errorf("%q: %d, then %d", body, interim.status, final.status)
 		}
 	}
-	if got := f.open(f.signed(http.MethodPut, "/files/k?retention", "content", "Expect: 100-continue"), 7).reply(); got.code != "NotImplemented" {
+	if got := f.open(f.signed(http.MethodPut, "/files/k?torrent", "content", "Expect: 100-continue"), 7).reply(); got.code != "NotImplemented" {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -28,7 +28,7 @@ func (q *request) sharesDeletion() bool { return q.R.Header[extension.Reservatio
 
 // doubtIfShared is for the outcome of one delete in a DeleteObjects.
 func (q *request) doubtIfShared(err error) error {
-	holdsForAll := errors.Is(err, access.ErrNoDestroy)
+	holdsForAll := errors.Is(err, access.ErrNoDestroy) || errors.Is(err, record.ErrLocked)
 	if err != nil && q.sharesDeletion() && !holdsForAll {
 		return &sharedRefusal{err}
 	}

@@ -106,7 +106,9 @@ func (q *request) serveListing(op *operation) error {
 		}
 	}
 	ofFiles, tags := op.need == access.List && op.selector != spec.UploadsParam, q.wantsTags()
-	unshown := func(h record.Header) bool { return ofFiles && !checksum.Is(h) && (!tags || !h.IsOfTags()) }
+	unshown := func(h record.Header) bool {
+		return ofFiles && !checksum.Is(h) && (!tags || !h.IsOfTags() && !h.IsLock())
+	}
 	q.caller.Listing = func(f *coord.Listed) error {
 		q.bill.listed++
 		r := &f.Record

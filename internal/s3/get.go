@@ -175,6 +175,7 @@ func (d *download) send(file *object.File, body blob.Stream, overrides []record.
 		metadata.Show(&d.Exchange, file.Meta.Headers)
 		metadata.Show(&d.Exchange, overrides)
 		d.setTags(file.Meta.Tags())
+		d.setLock(file.Meta.Lock())
 	}
 	if d.Header(checksum.ModeHeader) == "ENABLED" {
 		d.setChecksum(d.checksum(&file.Record, status), file.Meta)

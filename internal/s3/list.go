@@ -83,7 +83,7 @@ func (f fileForm) appendFile(b []byte, key spec.ExactText, r *record.Record) []b
 		b = appendSource(b, r)
 	}
 	if f.tags && f.element != "Contents" {
-		b = appendTenure(b, r)
+		b = appendLock(appendTenure(b, r), r.Meta.Lock())
 	}
 	if f.owner != nil {
 		b = concat.Append(b, "<Owner><ID>", f.owner.ID, "</ID><DisplayName>", f.owner.DisplayName, "</DisplayName></Owner>")

@@ -46,10 +46,11 @@ func operations() []operation {
 	conditions := []string{"If-Match", "If-None-Match"}
 	reservation := []string{extension.ReservationHeader}
 	writeConditions := slices.Concat(conditions, reservation)
-	putHeaders := slices.Concat(digests, writeConditions)
+	lock := []string{spec.LockModeHeader, spec.LockDateHeader, spec.LegalHoldHeader}
+	putHeaders := slices.Concat(digests, writeConditions, lock)
 	readHeaders := append(cond.Own().All(), "Range", "If-Range", checksum.ModeHeader)
 	sourceHeaders := append(cond.OnSource().All(), spec.CopySourceHeader)
-	copyHeaders := slices.Concat(sourceHeaders, writeConditions, []string{directiveHeader, checksum.AlgorithmHeader})
+	copyHeaders := slices.Concat(sourceHeaders, writeConditions, lock, []string{directiveHeader, checksum.AlgorithmHeader})
 	completeHeaders := slices.Concat(digests, writeConditions, []string{checksum.TypeHeader, objectSizeHeader})
 	partNumber := []string{spec.PartNumberParam}
 	version := []string{spec.VersionParam}
@@ -73,6 +74,14 @@ func operations() []operation {
 			(*request).putObjectTagging, version, digests},
 		{"DeleteObjectTagging", onKey, http.MethodDelete, "tagging", access.Write,
 			(*request).deleteObjectTagging, version, nil},
+		{"GetObjectRetention", onKey, http.MethodGet, "retention", access.Read, (*request).getRetention, version, nil},
+		{"PutObjectRetention", onKey, http.MethodPut, "retention", access.Write, (*request).putRetention, version, digests},
+		{"GetObjectLegalHold", onKey, http.MethodGet, "legal-hold", access.Read, (*request).getLegalHold, version, nil},
+		{"PutObjectLegalHold", onKey, http.MethodPut, "legal-hold", access.Write, (*request).putLegalHold, version, digests},
+		{"GetObjectLockConfiguration", onBucket, http.MethodGet, "object-lock", access.Find, // mc asks before it uploads
+			(*request).getLockConfiguration, nil, nil},
+		{"PutObjectLockConfiguration", onBucket, http.MethodPut, "object-lock", access.Administer,
+			(*request).putLockConfiguration, nil, digests},
 		{"GetBucketTagging", onBucket, http.MethodGet, "tagging", access.Read,
 			(*request).getBucketTagging, nil, nil},
 		{"PutBucketTagging", onBucket, http.MethodPut, "tagging", access.Administer,
@@ -108,13 +117,13 @@ func operations() []operation {
 			partNumber, slices.Concat(digests, reservation)},
 		{"AbortMultipartUpload", onKey, http.MethodDelete, spec.UploadIDParam, access.Write, (*request).abortUpload, nil, nil},
 		{"BatonReserve", onKey, http.MethodPost, extension.ReserveParam, access.Write, (*request).reserve,
-			[]string{spec.UploadsParam, spec.UploadIDParam, spec.PartNumberParam, spec.VersionParam}, conditions},
+			[]string{spec.UploadsParam, spec.UploadIDParam, spec.PartNumberParam, spec.VersionParam}, slices.Concat(conditions, lock)},
 		{"BatonReserve", onCopy, http.MethodPost, extension.ReserveParam, access.Write, (*request).reserve,
-			[]string{spec.UploadIDParam, spec.PartNumberParam}, slices.Concat(conditions, sourceHeaders, []string{copyRangeHeader})},
+			[]string{spec.UploadIDParam, spec.PartNumberParam}, slices.Concat(conditions, sourceHeaders, lock, []string{copyRangeHeader})},
 		{"CompleteMultipartUpload", onKey, http.MethodPost, spec.UploadIDParam, access.Write, (*request).completeUpload,
 			nil, completeHeaders},
 		{"CreateMultipartUpload", onKey, http.MethodPost, spec.UploadsParam, access.Write, (*request).createUpload,
-			nil, []string{checksum.AlgorithmHeader, checksum.TypeHeader, extension.ReservationHeader}},
+			nil, slices.Concat(reservation, lock, []string{checksum.AlgorithmHeader, checksum.TypeHeader})},
 		{"UploadPartCopy", onCopy, http.MethodPut, spec.UploadIDParam, access.Write, (*request).copyPart,
 			partNumber, slices.Concat(sourceHeaders, reservation, []string{copyRangeHeader})},
 		{"CopyObject", onCopy, http.MethodPut, "", access.Write, (*request).copyObject, nil, copyHeaders},
@@ -148,14 +157,15 @@ func operations() []operation {
 		{"ListObjects", onBucket, http.MethodGet, "", access.List, (*request).listObjectsV1,
 			slices.Concat(listParams, []string{"marker"}), nil},
 		{"HeadBucket", onBucket, http.MethodHead, "", access.Find, (*request).headBucket, nil, nil},
-		{"CreateBucket", onBucket, http.MethodPut, "", access.Administer, (*request).createBucket, nil, digests},
+		{"CreateBucket", onBucket, http.MethodPut, "", access.Administer, (*request).createBucket,
+			nil, slices.Concat(digests, []string{bucketLockHeader})},
 		{"DeleteBucket", onBucket, http.MethodDelete, "", access.Administer, (*request).deleteBucket, nil, nil},
 		{"BatonReserve", onBucket, http.MethodPost, extension.ReserveParam, access.WriteSome, (*request).reserveByBody,
 			[]string{"delete"}, digests},
 		{"DeleteObjects", onBucket, http.MethodPost, "delete", access.WriteSome, (*request).deleteObjects,
 			nil, slices.Concat(digests, reservation)},
 		{"PostObject", onBucket, http.MethodPost, "", access.Write, (*request).postObject,
-			nil, slices.Concat(digests, reservation)},
+			nil, slices.Concat(digests, reservation, lock)},
 		{"BatonChanges", onService, http.MethodPost, extension.ChangesParam, access.SignIn, (*request).runPass,
 			nil, digests},
 		{"BatonResync", onService, http.MethodPost, extension.ResyncParam, access.SignIn, (*request).listForResync,

@@ -31,7 +31,7 @@ func TestAFloodOfFailuresIsCountedAndHidesNoOtherLine(t *testing.T) {
 		for range flood {
 			f.do(http.MethodPut, "/files/private-name", "x")
 		}
-		f.do(http.MethodPut, "/files/private-name?retention", "x")
+		f.do(http.MethodPut, "/files/private-name?torrent", "x")
 		f.do(http.MethodGet, "/files/absent", "")
 		time.Sleep(time.Second)
 		f.do(http.MethodPut, "/files/private-name", "x")

@@ -10,6 +10,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/format"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
 	"baton.example/baton/internal/s3/sts"
@@ -66,6 +67,10 @@ var policyNeeds = map[string]policyNeed{
 	"GetObjectAcl":            {sts.GetObjectACL, sts.GetObjectVersionACL},
 	"PutObjectAcl":            {sts.PutObjectACL, sts.PutObjectVersionACL},
 	"DeleteObject":            {sts.DeleteObject, sts.DeleteObjectVersion},
+	"GetObjectRetention":      {current: sts.GetObjectRetention},
+	"PutObjectRetention":      {current: sts.PutObjectRetention},
+	"GetObjectLegalHold":      {current: sts.GetObjectLegalHold},
+	"PutObjectLegalHold":      {current: sts.PutObjectLegalHold},
 	"PutObject":               {current: sts.PutObject},
 	"PostObject":              {current: sts.PutObject},
 	"CopyObject":              {current: sts.PutObject},
@@ -140,7 +145,7 @@ func (q *request) permitSession(op *operation) error {
 
 // permitSideEffects judges what a write does by its headers. As in S3, to compare an ETag is to read.
 func (q *request) permitSideEffects(op *operation, name string) error {
-	var source, tags, condition error
+	var source, tags, retention, hold, condition error
 	if from := q.source; from != nil && from.version.IsZero() {
 		source = q.permit(sts.GetObject, from.bucket, from.key)
 	} else if from != nil {
@@ -149,10 +154,16 @@ func (q *request) permitSideEffects(op *operation, name string) error {
 	if op.writes() && q.Header(tagsHeader) != "" {
 		tags = q.permit(sts.PutObjectTagging, q.Bucket, name)
 	}
+	if op.writes() && q.Header(spec.LockModeHeader) != "" {
+		retention = q.permit(sts.PutObjectRetention, q.Bucket, name)
+	}
+	if op.writes() && q.Header(spec.LegalHoldHeader) == record.HoldOn.String() {
+		hold = q.permit(sts.PutObjectLegalHold, q.Bucket, name)
+	}
 	if match := q.Header("If-Match"); op.writes() && match != "" && match != "*" {
 		condition = q.permit(sts.GetObject, q.Bucket, name)
 	}
-	return cmp.Or(source, tags, condition)
+	return cmp.Or(source, tags, retention, hold, condition)
 }
 
 // permitDeletion judges one key of a DeleteObjects.

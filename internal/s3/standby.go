@@ -14,6 +14,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/s3/payload"
 	"baton.example/baton/internal/s3/s3err"
@@ -288,6 +289,9 @@ func (q *request) editCopiedVersions() error {
 	var edit api.VersionEdit
 	if err := q.readJSON(maxEditBytes, &edit); err != nil {
 		return err
+	}
+	if edit.Retag != nil && !edit.Judged && q.config.Format >= format.Seven {
+		return s3err.InvalidArgument("A worker of 0.6.0 would drop the version's lock. Replace it.")
 	}
 	if len(edit.Remove) > record.MostGone {
 		return s3err.InvalidArgument(fmt.Sprintf("One call removes at most %d versions.", record.MostGone))

@@ -124,11 +124,18 @@ func (q *request) putObjectTagging() error {
 func (q *request) deleteObjectTagging() error { return q.retag("", http.StatusNoContent) }
 
 func (q *request) retag(tags record.Tags, status int) error {
+	return q.changeVersion(status, func(file object.Read) (record.VersionRef, error) {
+		return q.Backend.SetTags(q.caller, file, tags)
+	})
+}
+
+// changeVersion serves a change of the tags or the lock of the version that the request names.
+func (q *request) changeVersion(status int, change func(object.Read) (record.VersionRef, error)) error {
 	asked, err := q.versionAsked()
 	if err != nil {
 		return err
 	}
-	version, err := q.Backend.SetTags(q.caller, object.Read{Bucket: q.Bucket, Key: q.Key, Version: asked}, tags)
+	version, err := change(object.Read{Bucket: q.Bucket, Key: q.Key, Version: asked})
 	if err != nil {
 		return q.explainMarker(err, asked)
 	}

@@ -91,12 +91,8 @@ func (q *request) latestBucket() (*config.Bucket, error) {
 	return q.bucketIn(cfg, access.Read)
 }
 
-// getBucketVersioning needs no control plane. A change of mode fences the owners, whom HeadBucket asks.
 func (q *request) getBucketVersioning() error {
-	if err := q.Backend.HeadBucket(q.caller, q.Bucket); err != nil {
-		return err
-	}
-	b, err := q.bucketIn(q.Backend.Config(), access.Find)
+	b, err := q.currentBucket()
 	if err != nil {
 		return err
 	}

@@ -251,3 +251,4 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [Sessions that are stored nowhere](sessions.md)
 - [Limits and meters](limits-and-meters.md)
 - [Many writes in one round](many-writes-in-one-round.md)
+- [Object lock](object-lock.md)

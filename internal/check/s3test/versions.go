@@ -3,6 +3,7 @@ package s3test
 import (
 	"errors"
 
+	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/object"
@@ -35,4 +36,19 @@ func (b *Backend) ListVersions(c access.Caller, bucket string, s object.VersionS
 			object.Version{Listed: f, Ref: record.VersionRef{Null: true}, Latest: true, Place: record.VersionRef{ID: f.Record.VersionID()}})
 	}
 	return page, err
+}
+
+// EnableLocks refuses, since the fake has no versions.
+func (*Backend) EnableLocks(access.Caller, string, config.DefaultRetention) error {
+	return config.ErrLockNeedsVersions
+}
+
+// SetRetention is never reached, since no bucket has locks.
+func (*Backend) SetRetention(access.Caller, object.Read, record.Retention) (none record.VersionRef, _ error) {
+	return none, config.ErrLockNeedsVersions
+}
+
+// SetLegalHold is as SetRetention.
+func (*Backend) SetLegalHold(access.Caller, object.Read, record.LegalHold) (none record.VersionRef, _ error) {
+	return none, config.ErrLockNeedsVersions
 }

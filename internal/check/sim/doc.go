@@ -24,6 +24,7 @@
 //     TestTraceVersions.
 //   - TestBulkDeletes: TestSeeds and TestVersions, with deletes of several keys that share messages. TestTraceBulkDeletes.
 //   - TestRiders: TestVersions, with crowds of saves that share rounds. TestTraceRiders.
+//   - TestLocks: TestVersions, with clients that lock the versions which others remove. TestTraceLocks.
 //   - TestFeed: TestSeeds, TestStandIns, TestRedeploys and TestVersions, with a consumer of the change feed.
 //     TestTraceFeed.
 //   - TestStandby: Two clusters, with workers that pause, resyncs, switches and forced promotions. No disk is lost, and no
@@ -61,6 +62,7 @@
 //   - floor, fence: The floor's owners agree on all before it, and no server takes anything from a window that it has
 //     fenced.
 //   - uploads, abandoned: An upload has every acknowledged part, and a write whose client has gone undoes nothing.
+//   - locks: No version is removed, or read without its lock, unless a client may have lifted that.
 //   - versions: Each answer about versions fits the chain of decided heads at some instant of its call.
 //   - feed: What a consumer has of each key was its value at some instant since the key's resolved time.
 //   - standby: A standby serves no client, has each write from before its resolved time, and in the end shows the same

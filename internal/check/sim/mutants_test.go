@@ -36,6 +36,8 @@ func (m mutant) hunter() (test string, run simulation) {
 		return "^TestPasses$", sim.RunPasses
 	case strings.HasPrefix(m.name, "push-"):
 		return "^TestPushes$", sim.RunPushes
+	case strings.HasPrefix(m.name, "lock-"):
+		return "^TestLocks$", sim.RunLocks
 	case m.checks == teams:
 		return "^TestTeams$", sim.RunTeams
 	case strings.HasPrefix(m.name, "redeploy-"):
@@ -81,7 +83,7 @@ func hunts() (all []hunt) {
 		all = append(all, hunt{m.name, "check/sim", m.edits, m.catch})
 	}
 	for _, m := range slices.Concat(scriptedMutants(), groupMutants(), mirrorMutants(), bidMutants(),
-		keyMutants(), encryptionMutants(), versionMutants(), feedMutants(), standbyMutants(), gatewayMutants(), latePushMutants()) {
+		keyMutants(), encryptionMutants(), versionMutants(), feedMutants(), standbyMutants(), gatewayMutants(), latePushMutants(), lockMutants()) {
 		all = append(all, hunt{m.name, m.dir, m.edits, m.catch})
 	}
 	return all

@@ -35,7 +35,7 @@ func RunRiders(seed uint64, trace io.Writer) Result {
 
 // crowdRequest may begin several saves of a key at once, and reports whether it has.
 func (s *sim) crowdRequest(k *key) bool {
-	if s.Seed < crowdSeeds || s.versioned(k.Key) == nil || !s.mayWrite(k) || !s.Chance(0.25) {
+	if s.Seed%lockedSeeds < crowdSeeds || s.versioned(k.Key) == nil || !s.mayWrite(k) || !s.Chance(0.25) {
 		return false
 	}
 	s.writes -= 2

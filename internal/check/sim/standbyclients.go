@@ -190,7 +190,7 @@ func (p *pair) describeVersion(on *session, v *object.Version) (string, error) {
 	} else if err != nil {
 		return "", err
 	}
-	line += " " + string(file.Meta.Tags())
+	line += fmt.Sprint(" ", file.Meta.Tags(), " hold ", file.Meta.Lock().Hold)
 	body, err := bytesOf(file)
 	return fmt.Sprintf("%s: %x", line, crc32.ChecksumIEEE(body)), err
 }

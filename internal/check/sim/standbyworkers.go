@@ -27,15 +27,16 @@ func asWorker() access.Caller { return access.Caller{Worker: true, Unmetered: tr
 
 // following is the workers of one term. They copy each key by the product's code. The loop around that is their own.
 type following struct {
-	pair      *pair
-	from, to  *sim
-	term      config.Version
-	trust     api.Trust
-	lastBreak config.Version
-	hasLost   bool
-	ofSource  config.Break // as far as the workers know
-	cleared   config.Version
-	released  bool // an operator has let every differing copy go
+	pair       *pair
+	from, to   *sim
+	term       config.Version
+	trust      api.Trust
+	lastBreak  config.Version
+	acceptedAt config.Version
+	hasLost    bool
+	ofSource   config.Break // as far as the workers know
+	cleared    config.Version
+	released   bool // an operator has let every differing copy go
 
 	started, stopped bool
 	checkpoint       []byte
@@ -156,7 +157,7 @@ func (f *following) copy(key string, pauses func(writes bool) bool) error {
 		release := func(*record.Record) bool { return f.released }
 		outcome = standby.Attempt{
 			Sites: c, Runtime: p.outside, Release: release, Break: f.lastBreak, HasLost: f.hasLost,
-			OfSource: f.ofSource, Cleared: f.cleared,
+			OfSource: f.ofSource, Cleared: f.cleared, AcceptedAt: f.acceptedAt, Calendar: f.to.config.Calendar,
 			Resolved: p.outside.Now().Add(f.resolved - f.to.clock()),
 		}.Copy()
 		p.Logf("a copy of %s (paused: %v) ends: %v", key, c.hasPaused, outcome)

@@ -26,6 +26,7 @@ type versionedKey struct {
 	listed          []object.Version // by the last listing
 	heads           map[record.Ballot]*sentHead
 	sightings       []sighting
+	lockCalls       []*lockCall
 }
 
 type sentHead struct {
@@ -204,6 +205,9 @@ func (s *sim) checkVersions() error {
 		return nil
 	}
 	for _, name := range s.keys[:s.files] {
+		if err := s.checkLocksOf(s.versioned(name.Key)); err != nil {
+			return fmt.Errorf("%w: %s: %w", Locks, name.Name, err)
+		}
 		if err := s.checkVersionsOf(s.versioned(name.Key)); err != nil {
 			return fmt.Errorf("%w: %s: %w", Versions, name.Name, err)
 		}

@@ -72,6 +72,9 @@ func (s *sim) watchVersions() {
 		pCurrent: world.Pick(s.World, 0, 0.5, 0.9), pSuspend: world.Pick(s.World, 0, 0,
 			0.5), keys: map[string]*versionedKey{},
 	}
+	if s.hasLocks() {
+		v.pRequest, v.pSuspend = 0.7, 0
+	}
 	for _, k := range s.keys[:s.files] {
 		v.keys[k.Name] = &versionedKey{key: k, heads: map[record.Ballot]*sentHead{}}
 	}
@@ -86,9 +89,12 @@ func (s *sim) beginVersioning() {
 			s.Logf("set lifecycle rules: %v", co.SetLifecycle(access.Caller{}, filesBucket, rules))
 		})
 	}
-	if v := s.versioning; v != nil && (s.isDrill || s.Chance(0.5)) {
+	if v := s.versioning; v != nil && (s.isDrill || s.hasLocks() || s.Chance(0.5)) {
 		s.switchMode(s.coordinator(nil))
 		s.await("enabling versioning", refusalLimit, func() bool { return v.switches[0].end != 0 })
+	}
+	if s.hasLocks() {
+		s.enableLocks()
 	}
 }
 
@@ -108,6 +114,8 @@ func (s *sim) versionRequest(n *node, name *key) bool {
 		return false
 	case len(v.switches) == 0 || s.Chance(0.05+v.pSuspend/3):
 		s.switchMode(n)
+	case len(k.known) > 0 && s.hasLocks() && s.Chance(0.7):
+		s.lockRequest(n, k)
 	case len(k.known) > 0 && s.Chance(v.pRemove):
 		s.removeVersion(n, k, s.pickVersion(k, v.pCurrent))
 	case len(k.known) > 0 && s.Chance(0.5):
@@ -178,6 +186,7 @@ func (s *sim) removeVersion(n *node, k *versionedKey, ref record.VersionRef) {
 		s.Logf("%s: remove %s of %s", n.name, refText(ref), k.Name)
 		_, err := co.RemoveVersion(access.Caller{}, object.Removal{Bucket: filesBucket, Key: k.Name, Version: ref})
 		s.Logf("%s: remove %s of %s: %v", n.name, refText(ref), k.Name, err)
+		s.reachIf(removalRefused, errors.Is(err, record.ErrLocked))
 		if err != nil {
 			return
 		}

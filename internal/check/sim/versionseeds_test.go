@@ -29,3 +29,11 @@ func TestBulkDeletes(t *testing.T) {
 }
 
 func TestTraceBulkDeletes(t *testing.T) { trace(t, sim.RunBulkDeletes) }
+
+const lockSeeds = 300
+
+func TestLocks(t *testing.T) {
+	runSeeds(t, sim.RunLocks, seedsOr(lockSeeds), sim.ExpectedOfLocks(), "TestTraceLocks")
+}
+
+func TestTraceLocks(t *testing.T) { trace(t, sim.RunLocks) }

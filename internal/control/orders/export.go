@@ -95,6 +95,10 @@ func (d *Draft) ImportBucket(order *api.Bucket) (*api.Imported, error) {
 			return nil, err
 		}
 	}
+	// So does the lock, since a rule would remove the versions that it had yet to protect.
+	if err := d.importLock(b, order, result, takes); err != nil {
+		return nil, fmt.Errorf("the bucket %s does not take its object lock: %w", b.Name, err)
+	}
 	if lifecycle {
 		d.Delta.SetLifecycle(d.Config, b, order.Lifecycle, d.Now)
 	}
@@ -141,6 +145,28 @@ func (d *Draft) importTagsAndAccess(
 		}
 	}
 	return nil
+}
+
+func (d *Draft) importLock(
+	b *config.Bucket, order *api.Bucket, result *api.Imported, takes func(what config.Removable, name string, has bool) bool,
+) error {
+	switch {
+	case !order.Locks, !b.Locks && !takes(config.WholeBucket, "object lock", false):
+		return nil
+	case d.Delta.OptionsOf(b).Versioning != record.Enabled:
+		result.Left = append(result.Left, "the bucket "+b.Name+" gets no object lock, since its versioning is not enabled")
+		return nil
+	}
+	retention := b.Retention
+	if retention != order.Retention && takes(config.ItsRetention, "default retention", retention.Mode != 0) {
+		retention = order.Retention
+	} else if b.Locks {
+		return nil
+	}
+	if err := d.checkKnowsRemovals(order.Term, "a setting of "+b.Name, b.Name); err != nil {
+		return err
+	}
+	return d.Routes.ImportLock(b, retention)
 }
 
 func (d *Draft) importVersioning(b *config.Bucket, mode record.Versioning) error {

@@ -9,6 +9,7 @@ import (
 
 	"baton.example/baton/internal/control/core"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 )
@@ -49,6 +50,9 @@ func (d *Draft) ChangeBucket(req *wire.BucketChange) *wire.Reply {
 	}
 	if req.Action == wire.SetVersioning {
 		return d.setOnce(b, req, d.setVersioning)
+	}
+	if req.Action == wire.SetLock && req.From != nil {
+		return d.setOnce(b, req, d.setLock)
 	}
 	if req.Action == wire.EndRestore {
 		d.Delta.ChangeOptions(b, config.NotExported, func(o *config.Options) { o.Restoring = false })
@@ -223,6 +227,8 @@ func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Re
 		return &wire.Reply{Status: wire.Conflict}
 	case req.Versioning == b.Versioning:
 		return &wire.Reply{}
+	case b.Locks:
+		return &wire.Reply{Status: wire.Conflict, Problem: wire.LockNeedsVersions}
 	case req.Versioning == record.Suspended && b.Restoring:
 		return core.NotReady("the bucket's versioning cannot be suspended until its restore has ended")
 	case !d.Timed:
@@ -233,6 +239,45 @@ func (d *Draft) setVersioning(b *config.Bucket, req *wire.BucketChange) *wire.Re
 	d.Delta.ChangeOptions(b, config.NotExported, func(o *config.Options) { o.Versioning = req.Versioning })
 	d.renewAll(routes)
 	return &wire.Reply{}
+}
+
+// setLock is rule K4. An import may have enabled versioning in the same draft, which has renewed the routes.
+func (d *Draft) setLock(b *config.Bucket, req *wire.BucketChange) *wire.Reply {
+	routes, next := OfBucket(d.Config, b), d.Delta.OptionsOf(b)
+	next.Locks, next.Retention = true, req.From.Retention
+	switch err := b.CheckLock(&next, d.Config.Format); {
+	case errors.Is(err, config.ErrLockNeedsVersions):
+		return &wire.Reply{Status: wire.Conflict, Problem: wire.LockNeedsVersions}
+	case err != nil:
+		return wire.Fail(err)
+	case b.Locks && b.Retention == next.Retention:
+		return &wire.Reply{}
+	case !d.Timed:
+		return nil
+	case slices.ContainsFunc(routes, func(r *config.Route) bool { return len(r.Windows) >= maxChainToClose }):
+		return core.NotReady("the bucket's object lock cannot be changed until its handovers complete")
+	}
+	of := config.ItsRetention
+	if !b.Locks { // a restore turns locks on, and its import must still bring the default
+		of = config.NotExported
+	}
+	d.Delta.ChangeOptions(b, of, func(o *config.Options) { *o = next })
+	if next.Versioning == b.Versioning {
+		d.renewAll(routes)
+	}
+	return &wire.Reply{}
+}
+
+// ImportLock is SetLock for a draft that may have changed the bucket already.
+func (d *Draft) ImportLock(b *config.Bucket, retention config.DefaultRetention) error {
+	if d.Delta.OptionsOf(b).Versioning == b.Versioning && d.claimsAny(OfBucket(d.Config, b)) {
+		return errors.New("it is being changed: import again")
+	}
+	reply := d.setLock(b, &wire.BucketChange{From: &config.Options{Retention: retention}})
+	if reply == nil {
+		return core.ErrUnmeasured
+	}
+	return problemOf(reply)
 }
 
 // renewAll fences the writes that go by a bucket's earlier settings.
@@ -248,6 +293,8 @@ func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.R
 	switch {
 	case name == "":
 		return wire.Fail(errors.New("a bucket needs a name"))
+	case req.Locks && d.Config.Format < format.Seven:
+		return wire.Fail(config.ErrLockNeedsSeven)
 	case d.Config.Created(name, token):
 		return &wire.Reply{}
 	case d.Config.BucketNamed(name) != nil:
@@ -273,7 +320,7 @@ func (d *Draft) createBucket(req *wire.BucketChange, token config.Token) *wire.R
 		return core.NotReady("a new bucket needs three servers besides those that are being redeployed")
 	}
 	d.created[name] = true
-	bucket := config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token, Tags: req.Tags}
+	bucket := config.NewBucket{Name: name, Created: d.Now, Owners: owners, Token: token, Tags: req.Tags, Locks: req.Locks}
 	bucket.Restoring = req.Action == wire.BeginRestore
 	if bucket.Restoring {
 		bucket.Snapshot = req.Snapshot

@@ -31,7 +31,7 @@ func (d *Draft) RenewAfter(b *config.Bucket, after config.Version) error {
 // isTheSources reports whether a request would change what a standby takes from its source alone.
 // A worker deletes buckets as a client does, since only the servers can tell that one is empty.
 func isTheSources(req *wire.BucketChange) bool {
-	settings := []wire.BucketAction{wire.BeginRestore, wire.SetCORS, wire.SetLifecycle, wire.SetOption, wire.SetVersioning}
+	settings := []wire.BucketAction{wire.BeginRestore, wire.SetCORS, wire.SetLifecycle, wire.SetOption, wire.SetVersioning, wire.SetLock}
 	return slices.Contains(settings, req.Action) || req.Action == wire.CreateBucket && req.Name != config.StandbyBucket
 }
 
@@ -54,6 +54,9 @@ func (d *Draft) CarryBucket(from api.CarriedBucket) error {
 	}
 	if b.Restoring && !options.Restoring { // the mode may change only once the restore has ended
 		options.Versioning = b.Versioning
+	}
+	if err := b.CheckLock(&options, d.Config.Format); err != nil {
+		return fmt.Errorf("bucket %s: %w", b.Name, err)
 	}
 	if mode := options.Versioning; mode != b.Versioning {
 		if reply := d.setVersioning(b, &wire.BucketChange{Versioning: mode}); reply == nil || reply.Status != wire.OK {

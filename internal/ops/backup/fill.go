@@ -32,6 +32,8 @@ type filling struct {
 	unfinished atomic.Bool
 	// enableVersioning comes before the first key with a history. From then on the bucket takes no write but a restore's.
 	enableVersioning func() error
+	// enableLocks follows that, before the first version with a lock.
+	enableLocks func() error
 }
 
 func (f *filling) run(ctx context.Context, portions []portion) {
@@ -50,6 +52,7 @@ func (f *filling) begin(ctx context.Context) (err error) {
 		}
 		return f.Cluster.EnableVersioning(ctx, f.bucket.Name)
 	})
+	f.enableLocks = sync.OnceValue(func() error { return f.Cluster.EnableLocks(ctx, f.bucket.Name) })
 	switch f.state, err = f.Cluster.RestoreState(ctx, f.bucket.Name); {
 	case err != nil:
 		return fmt.Errorf("asking the cluster about the bucket: %w", err)

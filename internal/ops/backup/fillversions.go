@@ -13,6 +13,7 @@ import (
 	"baton.example/baton/client/shared/extension"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/record"
 )
 
 var (
@@ -25,7 +26,9 @@ var (
 )
 
 // hasHistory reports whether an entry needs a bucket with versioning. Without that it would become the null version.
-func (e *entry) hasHistory() bool { return len(e.Older) > 0 || e.Version != "" }
+func (e *entry) hasHistory() bool { return len(e.Older) > 0 || e.Version != "" || e.hasLock() }
+
+func (e *entry) hasLock() bool { return e.Lock != record.Lock{} }
 
 // keepsETag reports whether a restore gives a file the same one.
 func (e *entry) keepsETag() bool { return md5In(e.ETag) != nil || e.Parts != nil }
@@ -152,6 +155,9 @@ type replay struct {
 func (f *filling) writeHistory(ctx context.Context, e *entry, present listed, buffer *bytes.Buffer) {
 	r := &replay{filling: f, key: e.Key, versions: e.versions(), buffer: buffer, on: present.tip()}
 	err := f.enableVersioning()
+	if err == nil && slices.ContainsFunc(r.versions, func(v entry) bool { return v.hasLock() }) {
+		err = f.enableLocks()
+	}
 	if err == nil && present.Key != "" { // it may have been listed before the bucket had versioning
 		err = r.catchUp(ctx)
 	}
@@ -294,6 +300,10 @@ func (f *filling) nameOlderTags(ctx context.Context, e *entry, present listed) {
 		if slices.ContainsFunc(saved[v.ID], func(want *entry) bool { return f.hasLostTags(want, v.Look(), v.BatonChanged) }) {
 			f.failFile(ctx, api.File{Bucket: f.bucket.Name, Key: e.Key, Version: v.ID},
 				fmt.Errorf("its version %s has older tags than the snapshot's: put them again", v.ID))
+		}
+		if slices.ContainsFunc(saved[v.ID], func(want *entry) bool { return want.Lock != v.BatonLock && v.BatonChanged < want.Changed }) {
+			f.failFile(ctx, api.File{Bucket: f.bucket.Name, Key: e.Key, Version: v.ID},
+				fmt.Errorf("its version %s has an older lock than the snapshot's: set that again", v.ID))
 		}
 	}
 }

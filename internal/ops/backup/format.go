@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/record"
 )
 
 // vaultFormat is the version of everything in this file.
@@ -158,6 +159,8 @@ type entry struct {
 	// Version is its id in the cluster, unless that is null. A Marker is a delete marker, and has no bytes.
 	Version string `json:"version,omitempty"`
 	Marker  bool   `json:"marker,omitempty"`
+	// Lock is as the listing has shown it.
+	Lock record.Lock `json:"lock,omitzero"`
 	// Older has the noncurrent versions of a current one, oldest first.
 	Older []entry `json:"older,omitempty"`
 }
@@ -176,6 +179,7 @@ func (e *entry) look() remote.Look {
 
 func (e *entry) header() (http.Header, error) {
 	values, err := url.ParseQuery(e.Headers)
+	remote.AddLock(http.Header(values), e.Lock)
 	return http.Header(values), err
 }
 

@@ -117,6 +117,7 @@ func (f *filling) restoreKey(ctx context.Context, w remote.Write, e *entry, buff
 	case lost.Exists():
 		// The headers were not lost, and may be newer than the snapshot's.
 		w.Header = lost.Headers(remote.IsStored)
+		maps.Copy(w.Header, lost.Headers(remote.IsOfLock))
 		saved, err := e.header()
 		if err != nil {
 			return err

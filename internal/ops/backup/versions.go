@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"baton.example/baton/internal/ops/remote"
+	"baton.example/baton/internal/proto/record"
 )
 
 // versions returns those of a current entry, oldest first.
@@ -78,6 +79,7 @@ type wantedVersion struct {
 	id      string
 	look    remote.Look
 	changed int64
+	lock    record.Lock
 	// found is its entry, if the vault has that.
 	found *entry
 }
@@ -106,7 +108,7 @@ func (h *historyCopy) match(file listed) (missing Count) {
 		h.wanted = []wantedVersion{{look: file.Look, changed: file.Changed}}
 	}
 	for _, v := range slices.Backward(file.versions) {
-		h.wanted = append(h.wanted, wantedVersion{id: v.ID, look: v.Look(), changed: v.BatonChanged})
+		h.wanted = append(h.wanted, wantedVersion{id: v.ID, look: v.Look(), changed: v.BatonChanged, lock: v.BatonLock})
 	}
 	h.known = byVersion(h.reusable)
 	for i := range h.wanted {
@@ -118,6 +120,10 @@ func (h *historyCopy) match(file listed) (missing Count) {
 			w.found = &entry{Key: h.key, Version: w.lastingID(), Marker: true, Changed: w.changed}
 		case at >= 0:
 			w.found = same[at]
+			if w.found.Lock != w.lock {
+				w.found = new(*w.found)
+				w.found.Lock, w.found.Changed = w.lock, w.changed
+			}
 		default:
 			missing = missing.plus(Count{1, w.look.Size})
 		}
@@ -192,7 +198,7 @@ func (h *historyCopy) copyVersion(ctx context.Context, w *wantedVersion, current
 	case e == nil: // a newer version may have taken its place
 		h.outdated = h.outdated || current && w.id != "" || w.id == remote.NullVersion
 	default:
-		e.Version, e.Changed = w.lastingID(), w.changed
+		e.Version, e.Changed, e.Lock = w.lastingID(), w.changed, w.lock
 		e.Unripe = e.Unripe && e.Version == "" // no later file gets the same id
 		h.copied[e.Version] = h.copied[e.Version] || copied
 		// Another null version is a newer one, and belongs above the rest.

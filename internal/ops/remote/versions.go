@@ -17,6 +17,7 @@ import (
 
 	"baton.example/baton/client/shared/sigv4"
 	"baton.example/baton/internal/proto/record"
+	"baton.example/baton/internal/s3/spec"
 )
 
 // Version is a file or a delete marker in a listing of versions.
@@ -37,6 +38,7 @@ type Version struct {
 	// BatonWritten is its date in Unix nanoseconds. BatonChanged is later if it has been retagged, or made current again.
 	BatonWritten, BatonChanged int64
 	BatonTenure                Tenure
+	BatonLock                  record.Lock
 }
 
 // Tenure is a record.Tenure. Cut is only in a key's current version: when the key last lost a version, or got its first.
@@ -223,6 +225,30 @@ func (s *Store) EnableVersioning(ctx context.Context, bucket string) error {
 	body := strings.NewReader("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
 	_, err := s.Ask(ctx, Call{http.MethodPut, bucket, "", url.Values{"versioning": {""}}, nil, body})
 	return err
+}
+
+// EnableLocks does nothing to a bucket that has object lock, whose default must stay.
+func (s *Store) EnableLocks(ctx context.Context, bucket string) error {
+	if has, err := s.HasObjectLock(ctx, bucket); has || err != nil {
+		return err
+	}
+	body := strings.NewReader("<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
+	_, err := s.Ask(ctx, Call{http.MethodPut, bucket, "", url.Values{"object-lock": {""}}, nil, body})
+	return err
+}
+
+// IsOfLock reports whether the header of this canonical name is part of a version's lock.
+func IsOfLock(name string) bool { return strings.HasPrefix(name, "X-Amz-Object-Lock-") }
+
+// AddLock has a write bring a lock.
+func AddLock(to http.Header, l record.Lock) {
+	if l.Mode != 0 {
+		to.Set(spec.LockModeHeader, l.Mode.String())
+		to.Set(spec.LockDateHeader, l.Date())
+	}
+	if l.Hold != 0 {
+		to.Set(spec.LegalHoldHeader, l.Hold.String())
+	}
 }
 
 // StoredWith returns the headers that a version was written with.

@@ -39,12 +39,15 @@ type Attempt struct {
 	Cleared  config.Version
 	Resolved time.Time
 	Reopen   func() error
+
+	AcceptedAt config.Version
+	Calendar   *config.Calendar
 }
 
 func (p Pair) attempt(ctx context.Context, j job) Attempt {
 	return Attempt{
 		Sites: overS3{p, ctx, j}, Runtime: env.Real(0), Release: j.Release, Break: j.Break, HasLost: j.HasLost,
-		OfSource: j.OfSource, Cleared: j.Cleared, Resolved: j.Resolved, Reopen: j.Reopen,
+		OfSource: j.OfSource, Cleared: j.Cleared, Resolved: j.Resolved, Reopen: j.Reopen, AcceptedAt: j.AcceptedAt, Calendar: j.Calendar,
 	}
 }
 

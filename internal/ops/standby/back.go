@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -88,6 +89,11 @@ func (p Pair) Rejoin(ctx context.Context, say func(string)) (*Stranded, error) {
 		if err := r.run(ctx, places, from); err != nil {
 			return nil, err
 		}
+		if r.strandsLock.Load() { // to the old site, the other has then gone back (rule K5)
+			if err := p.To.Admin.AcceptBreak(to, from); err != nil {
+				return nil, p.To.failure(err)
+			}
+		}
 		if err := p.release(ctx, to, from); err != nil {
 			return nil, err
 		}
@@ -117,6 +123,8 @@ type rescue struct {
 	// lost has the files and versions whose bytes the promoted site has lost.
 	lost         map[api.File]bool
 	createBucket func() error
+	// strandsLock is set by a lock in force that the promoted site lacks.
+	strandsLock atomic.Bool
 }
 
 func (r *rescue) run(ctx context.Context, places [partitions]saved, promoted *config.Config) error {
@@ -279,6 +287,9 @@ func (r *rescue) rescueVersions(ctx context.Context, bucket, key string) error {
 	}
 	return r.old.eachVersion(ctx, bucket, key, func(v remote.Version) error {
 		file := remote.Read{Bucket: bucket, Key: key, Version: v.ID}
+		if theirs := has[v.ID].BatonLock; theirs.Join(v.BatonLock, r.demoted.Calendar.Moment()) != theirs {
+			r.strandsLock.Store(true)
+		}
 		switch theirs, known := has[v.ID]; {
 		case !v.IsFile() && v.IsLatest && (!known || theirs.IsFile()): // a null marker has the id of the file that it replaced
 			return r.noteDelete(ctx, bucket, key)

@@ -39,6 +39,9 @@ type job struct {
 	Release func(present *record.Record) bool
 	// Break is the standby's config version at its last break, or when it last accepted one of the source.
 	Break config.Version
+	// AcceptedAt and Calendar are the standby's, and say which of its locks it keeps (rule K5).
+	AcceptedAt config.Version
+	Calendar   *config.Calendar
 	// HasLost is as in an owedFile.
 	HasLost bool
 	// OfSource is the source's break, as far as the worker knows, and Resolved is the partition's resolved time.

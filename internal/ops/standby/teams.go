@@ -217,6 +217,10 @@ func (t *teams) matchBuckets(d *differences) {
 		if matches && t.awaitsVersions(b, copied) {
 			b, t.EndedRestores = stillRestoring(b), append(t.EndedRestores, b.ID)
 		}
+		if matches && copied.Locks && !b.Locks { // the source has gone back, and object lock never ends
+			b = new(*b)
+			b.Locks, b.Versioning = true, record.Enabled
+		}
 		options := carriedOptions(b)
 		removed := t.removalsToCarry(b)
 		lacksRemovals := removed != nil && !slices.Equal(removed, t.Standby.RemovalsOf(b.Name))
@@ -232,10 +236,17 @@ func (t *teams) matchBuckets(d *differences) {
 		}
 	}
 	for b := range t.Standby.Buckets() {
-		if b.Name != config.StandbyBucket && !isCopy(b, t.Source.BucketNamed(b.Name)) {
+		if b.Name != config.StandbyBucket && !isCopy(b, t.Source.BucketNamed(b.Name)) && !t.keepsLocked(b) {
 			t.Gone = append(t.Gone, b)
 		}
 	}
+}
+
+// keepsLocked reports whether the source has lost a bucket with object lock, and not deleted it. The standby then leaves
+// it as it is (rule K5).
+func (t *teams) keepsLocked(b *config.Bucket) bool {
+	isLost := t.Source.BucketNamed(b.Name) == nil && t.Source.RecordsRemovals() && !t.Source.HasRemoved(config.WholeBucket, b.Name)
+	return b.Locks && isLost && t.Break != config.Broken
 }
 
 // findRevocations comes first, so that nothing holds up a revocation.

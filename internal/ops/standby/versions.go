@@ -39,12 +39,20 @@ type versionCopy struct {
 	head   *remote.Original // the source's
 	// unless is the Source for which head came without its bytes.
 	unless record.Source
+	// copiedAfter is for the heads that it writes.
+	copiedAfter uint64
 	record.Histories
 	sourceTenures
 }
 
+func (a Attempt) onVersions(slot *remote.Slot) *versionCopy {
+	c := &versionCopy{Attempt: a, slot: slot, copiedAfter: uint64(a.Break)}
+	c.Unproven, c.At = slot.Present.Head().CopiedAfter < uint64(a.AcceptedAt), a.Calendar.Moment()
+	return c
+}
+
 func (a Attempt) copyVersions(slot *remote.Slot) error {
-	c := versionCopy{Attempt: a, slot: slot}
+	c := a.onVersions(slot)
 	if !slot.Present.Lost {
 		c.unless = slot.Present.Source()
 	}
@@ -184,8 +192,11 @@ func (*versionCopy) list(next pager, head *record.Record, since int64) (versions
 }
 
 func (c *versionCopy) carryOut(plan record.VersionPlan) error {
+	if plan.KeepsLocks { // so that the key stays unproven
+		c.copiedAfter = c.slot.Present.Head().CopiedAfter
+	}
 	for _, v := range plan.Retag {
-		if _, err := c.Edit(c.slot, api.VersionEdit{Retag: &v}); err != nil {
+		if _, err := c.Edit(c.slot, api.VersionEdit{Retag: &v, Judged: true}); err != nil {
 			return err
 		}
 	}
@@ -203,7 +214,7 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 			return err
 		}
 	}
-	if err := c.remove(plan.Clear, record.Ballot{}); err != nil {
+	if err := c.remove(plan.Clear, record.Ballot{}, true); err != nil {
 		return err
 	}
 	for _, hole := range plan.Fill {
@@ -212,7 +223,7 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 		}
 	}
 	var whole record.Ballot
-	if !plan.Kept {
+	if !plan.Kept && !plan.KeepsLocks {
 		whole = c.State.Origin
 	}
 	var lost error
@@ -224,7 +235,7 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 		if len(batch) == 0 {
 			batch = c.readBatch(plan.Append[i:], i == 0)
 		}
-		placing := record.Placing{Null: v.Null, CopiedAfter: uint64(c.Break)}
+		placing := record.Placing{Null: v.Null, CopiedAfter: c.copiedAfter}
 		isLast := i == len(plan.Append)-1 && len(plan.Remove) == 0
 		if isLast {
 			placing.CopyOf = whole
@@ -240,7 +251,7 @@ func (c *versionCopy) carryOut(plan record.VersionPlan) error {
 	if len(plan.Remove) == 0 {
 		return c.edit(api.VersionEdit{Placing: record.Placing{CopyOf: whole}})
 	}
-	return cmp.Or(c.remove(plan.Remove, whole), lost)
+	return cmp.Or(c.remove(plan.Remove, whole, !c.Unproven), lost)
 }
 
 // proveReplaceable reads the source's bytes of each version that is about to be cleared and copied again. They may be
@@ -367,7 +378,7 @@ func (c *versionCopy) fill(hole record.Hole) error {
 	if !original.Record.HasVersion() {
 		return remote.ErrChanged
 	}
-	original.Record.Place(record.Placing{Null: hole.Null, CopiedAfter: uint64(c.Break), Fills: id, Tenure: original.Record.Head().Tenure})
+	original.Record.Place(record.Placing{Null: hole.Null, CopiedAfter: c.copiedAfter, Fills: id, Tenure: original.Record.Head().Tenure})
 	awaiting := c.slot.Present.Origin
 	c.isOurs = func(present *record.Record) bool {
 		return present.Head().Covers(id) && present.Head().CopyOf.IsZero() && slices.Index(present.Lineage, awaiting) == 0
@@ -375,11 +386,11 @@ func (c *versionCopy) fill(hole record.Hole) error {
 	return c.Transfer(c.slot, original)
 }
 
-// remove takes the oldest first, so the current version changes only once.
-func (c *versionCopy) remove(versions []record.Listed, whole record.Ballot) error {
+// remove takes the oldest first, so the current version changes only once. judged is as in an api.VersionEdit.
+func (c *versionCopy) remove(versions []record.Listed, whole record.Ballot, judged bool) error {
 	left := len(versions)
 	for batch := range slices.Chunk(versions, record.MostGone) {
-		var edit api.VersionEdit
+		edit := api.VersionEdit{Judged: judged}
 		for _, v := range batch {
 			edit.Remove = append(edit.Remove, v.ID)
 		}
@@ -398,7 +409,7 @@ func (c *versionCopy) edit(edit api.VersionEdit) error {
 	if err := c.reserveNext(); err != nil {
 		return err
 	}
-	edit.Placing.CopiedAfter = uint64(c.Break)
+	edit.Placing.CopiedAfter = c.copiedAfter
 	if !edit.Placing.CopyOf.IsZero() { // the two heads then have the same version
 		edit.Placing.Tenure = c.ofHead
 	}
@@ -409,7 +420,7 @@ func (c *versionCopy) edit(edit api.VersionEdit) error {
 
 // dropVersions removes every version of a key whose bucket the source has deleted.
 func (a Attempt) dropVersions(slot *remote.Slot) error {
-	c := versionCopy{Attempt: a, slot: slot}
+	c := a.onVersions(slot)
 	versions, err := c.list(c.StandbyVersions, &slot.Present, 0)
-	return errors.Join(err, c.remove(versions, record.Ballot{}))
+	return errors.Join(err, c.remove(versions, record.Ballot{}, !c.Unproven))
 }

@@ -21,10 +21,12 @@ type Versions struct {
 
 // VersionEdit changes a standby's key on a reservation, and adds no version.
 type VersionEdit struct {
-	// Retag, when set, gives a version its source's tags. Nothing else is done then, and the reservation stays good.
+	// Retag, when set, gives a version its source's tags and lock. Nothing else is done then, and the reservation stays good.
 	Retag *record.Listed
 	// Remove has at most record.MostGone ids.
 	Remove []record.Ballot
+	// Judged says that the worker has heeded the locks of those versions (rule K5), so that none refuses the edit.
+	Judged bool `json:",omitempty"`
 	// Placing is for the last head.
 	Placing record.Placing
 }

@@ -150,6 +150,9 @@ type Bucket struct {
 	PublicBlock *config.PublicBlock `json:"public_access_block,omitempty"`
 	Limit       Limit               `json:"limit,omitzero"`
 
+	Locks     bool                    `json:"object_lock,omitempty"`
+	Retention config.DefaultRetention `json:"default_retention,omitzero"`
+
 	// Term is only in an order to import, and is the export's.
 	Term config.Term `json:"term,omitempty"`
 }
@@ -159,6 +162,7 @@ func BucketOf(b *config.Bucket) Bucket {
 	described := Bucket{Quota: Quota{Bucket: b.Name, MaxBytes: b.Quota.Bytes, MaxFiles: b.Quota.Files}}
 	described.Versioning, described.Lifecycle = b.Versioning, b.Lifecycle
 	described.Tags, described.PublicBlock, described.Limit = b.Tags, b.PublicBlock, Limit(b.Limit)
+	described.Locks, described.Retention = b.Locks, b.Retention
 	if b.Policy != nil {
 		described.Policy = b.Policy.Text
 	}

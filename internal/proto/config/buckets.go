@@ -81,9 +81,13 @@ func (e *editor) createBucket(n NewBucket) error {
 	}
 	e.LastBucket++
 	e.LastRoute++
+	options, versionedFrom := Options{Restoring: n.Restoring, Snapshot: n.Snapshot, Tags: n.Tags}, record.WindowNum(0)
+	if n.Locks {
+		options.Locks, options.Versioning, versionedFrom = true, record.Enabled, 1
+	}
 	e.addBucket(&Bucket{
 		ID: e.LastBucket, Name: n.Name, Created: n.Created, Token: n.Token, Routes: []RouteRef{{ID: e.LastRoute}},
-		Options: Options{Restoring: n.Restoring, Snapshot: n.Snapshot, Tags: n.Tags}, CopyOf: n.CopyOf,
+		Options: options, CopyOf: n.CopyOf,
 	})
 	if n.Restoring {
 		e.forgetRemovals(n.Name)
@@ -92,10 +96,12 @@ func (e *editor) createBucket(n NewBucket) error {
 		ID: e.LastRoute, Born: e.Version, Span: record.Span{Bucket: e.LastBucket, To: 1<<64 - 1}, Settled: 1, AllPulled: 1,
 		Windows: []Window{{
 			Num: 1, Start: n.Created, Owners: n.Owners, FixedAt: e.Version, OpenEra: e.OpenEra, Standby: e.Site.Standby,
+			Versioning: options.Versioning,
 		}},
+		VersionedFrom: versionedFrom,
 	})
 	e.changed = append(e.changed, e.LastRoute)
-	return e.checkOwners(n.Owners)
+	return errors.Join(e.checkOwners(n.Owners), new(Options).CheckLock(&options, e.Format))
 }
 
 func (c *Config) addBucket(b *Bucket) {

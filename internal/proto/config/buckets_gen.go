@@ -3,6 +3,7 @@
 package config
 
 import (
+	"baton.example/baton/internal/proto/record"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -10,8 +11,8 @@ import (
 func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -60,6 +61,14 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Limit == (Limit{}) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Locks == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
+	if z.Retention == (DefaultRetention{}) {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -196,6 +205,20 @@ func (z *Bucket) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0x92)
 			o = msgp.AppendInt64(o, z.Limit.Calls)
 			o = msgp.AppendInt64(o, z.Limit.Bytes)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Locks"
+			o = append(o, 0xa5, 0x4c, 0x6f, 0x63, 0x6b, 0x73)
+			o = msgp.AppendBool(o, z.Locks)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Retention"
+			o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendUint8(o, uint8(z.Retention.Mode))
+			o = msgp.AppendInt32(o, z.Retention.Days)
+			o = msgp.AppendInt32(o, z.Retention.Years)
 		}
 	}
 	return
@@ -539,6 +562,56 @@ func (z *Bucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Locks":
+			z.Locks, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Locks")
+				return
+			}
+		case "Retention":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
+			for zb0015 > 0 {
+				{
+					var zb0016 uint8
+					zb0016, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Retention", "Mode")
+						return
+					}
+					z.Retention.Mode = record.LockMode(zb0016)
+				}
+				if zb0015--; zb0015 == 0 {
+					break
+				}
+				z.Retention.Days, bts, err = msgp.ReadInt32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retention", "Days")
+					return
+				}
+				if zb0015--; zb0015 == 0 {
+					break
+				}
+				z.Retention.Years, bts, err = msgp.ReadInt32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retention", "Years")
+					return
+				}
+				if zb0015--; zb0015 == 0 {
+					break
+				}
+				for ; zb0015 > 0; zb0015-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -576,7 +649,7 @@ func (z *Bucket) Msgsize() (s int) {
 	} else {
 		s += z.PublicBlock.Msgsize()
 	}
-	s += 6 + 1 + msgp.Int64Size + msgp.Int64Size
+	s += 6 + 1 + msgp.Int64Size + msgp.Int64Size + 6 + msgp.BoolSize + 10 + 1 + msgp.Uint8Size + msgp.Int32Size + msgp.Int32Size
 	return
 }
 

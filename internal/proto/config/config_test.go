@@ -16,7 +16,7 @@ func history() []Delta {
 	settings, first, second := DefaultSettings(), Owners{1, 2, 3}, Owners{4, 2, 3}
 	return []Delta{
 		{Settings: &settings, Boots: []Boot{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}, {Name: "s4"}}},
-		{CreateBuckets: []NewBucket{{"a", 10, first, 0, false, "", "", 0}, {"b", 10, first, 0, false, "", "", 0}, {"c", 10, first, 0, false, "", "", 0}}},
+		{CreateBuckets: []NewBucket{{"a", 10, first, 0, false, "", "", 0, false}, {"b", 10, first, 0, false, "", "", 0, false}, {"c", 10, first, 0, false, "", "", 0, false}}},
 		{
 			PutPlans: []Plan{{ID: 1, Handovers: []Handover{{record.Span{Bucket: 1, To: 1<<64 - 1}, first, second}}}, {ID: 2}},
 			Plan:     []Planning{{1, Planned{Plan: 1, Start: 20, Owners: second}}, {1, Planned{Plan: 1, Start: 90, Owners: first}}},
@@ -72,7 +72,7 @@ func TestApplyRefuses(t *testing.T) {
 	for name, d := range map[string]Delta{
 		"a negative setting":            {Settings: &Settings{RenewEvery: time.Hour, Grace: -1}},
 		"a server with no name":         {Boots: []Boot{{}}},
-		"a bucket name in use":          {CreateBuckets: []NewBucket{{"a", 0, Owners{1, 2, 3}, 0, false, "", "", 0}}},
+		"a bucket name in use":          {CreateBuckets: []NewBucket{{"a", 0, Owners{1, 2, 3}, 0, false, "", "", 0, false}}},
 		"an owner named twice":          {Fix: []Fix{{Route: 1, Owners: Owners{1, 2, 2}}}},
 		"an unknown owner":              {Plan: []Planning{{1, Planned{Owners: Owners{1, 2, 5}}}}},
 		"a deleted route":               {Fix: []Fix{{Route: 3, Owners: Owners{1, 2, 3}}}},

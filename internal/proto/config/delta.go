@@ -110,6 +110,7 @@ type NewBucket struct {
 	Snapshot  string      `msg:",omitempty"`
 	Tags      record.Tags `msg:",omitzero"`
 	CopyOf    Time        `msg:",omitempty"`
+	Locks     bool        `msg:",omitempty"` // from format 7
 }
 
 // Progress names a window that has reached a state.

@@ -3526,8 +3526,8 @@ func (z Leaving) Msgsize() (s int) {
 func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Token == 0 {
 		zb0001Len--
@@ -3548,6 +3548,10 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.CopyOf == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Locks == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3594,6 +3598,11 @@ func (z *NewBucket) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "CopyOf"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x79, 0x4f, 0x66)
 			o = msgp.AppendInt64(o, int64(z.CopyOf))
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Locks"
+			o = append(o, 0xa5, 0x4c, 0x6f, 0x63, 0x6b, 0x73)
+			o = msgp.AppendBool(o, z.Locks)
 		}
 	}
 	return
@@ -3697,6 +3706,12 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.CopyOf = Time(zb0006)
 			}
+		case "Locks":
+			z.Locks, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Locks")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3711,7 +3726,7 @@ func (z *NewBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NewBucket) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 5 + z.Tags.Msgsize() + 7 + msgp.Int64Size
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 8 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (3 * (msgp.Uint32Size)) + 6 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.StringPrefixSize + len(z.Snapshot) + 5 + z.Tags.Msgsize() + 7 + msgp.Int64Size + 6 + msgp.BoolSize
 	return
 }
 

@@ -9,7 +9,8 @@ import (
 	"baton.example/baton/internal/proto/record"
 )
 
-//msgp:vartuple Quota Limit CORSRule
+//msgp:replace record.LockMode with:uint8
+//msgp:vartuple Quota Limit CORSRule DefaultRetention
 
 // Options are all that can be set on a bucket. A new setting is one more field here.
 type Options struct {
@@ -32,6 +33,9 @@ type Options struct {
 
 	// Limit is from format 7.
 	Limit Limit `msg:",omitempty"`
+	// These are from format 7 too. Locks says that versions can be locked, and is never cleared.
+	Locks     bool             `msg:",omitempty"`
+	Retention DefaultRetention `msg:",omitempty"`
 }
 
 // Quota limits what a bucket holds. Zero is no limit.
@@ -39,6 +43,13 @@ type Quota struct{ Bytes, Files int64 }
 
 // Limit is what a bucket may use each second, in the whole cluster. Zero is no limit.
 type Limit struct{ Calls, Bytes int64 }
+
+// DefaultRetention is what a bucket gives each new version that brings none. It has Days or Years, or is zero.
+type DefaultRetention struct {
+	Mode  record.LockMode `json:"mode"`
+	Days  int32           `json:"days,omitempty"`
+	Years int32           `json:"years,omitempty"`
+}
 
 // Check returns why a cluster of some format cannot have the limit.
 func (l Limit) Check(level format.Level) error {
@@ -72,7 +83,7 @@ func (o *Options) lacks(what Removable) bool {
 	return what == ItsQuota && o.Quota == (Quota{}) || what == ItsCORS && len(o.CORS) == 0 ||
 		what == ItsLifecycle && len(o.Lifecycle) == 0 || what == ItsTags && o.Tags == "" ||
 		what == ItsPolicy && o.Policy == nil || what == ItsPublicBlock && o.PublicBlock == nil ||
-		what == ItsLimit && o.Limit == (Limit{})
+		what == ItsLimit && o.Limit == (Limit{}) || what == ItsRetention && o.Retention == (DefaultRetention{})
 }
 
 // OptionsChange replaces a bucket's options.
@@ -103,7 +114,7 @@ func (d *Delta) ChangeOptions(b *Bucket, of Removable, set func(*Options)) {
 // ReplaceOptions adds a change of all of a bucket's options. Those that it loses count as removed.
 func (d *Delta) ReplaceOptions(b *Bucket, o Options) {
 	d.Options = append(d.Options, OptionsChange{Bucket: b.ID, Options: o, Of: WholeBucket})
-	for _, what := range []Removable{ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock, ItsLimit} {
+	for _, what := range []Removable{ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock, ItsLimit, ItsRetention} {
 		if o.lacks(what) && !b.lacks(what) {
 			d.Options = append(d.Options, OptionsChange{Bucket: b.ID, Options: o, Of: what})
 		}
@@ -131,5 +142,5 @@ func (e *editor) editOptions(id record.BucketID, of Removable, set func(*Options
 	if b.lacks(of) {
 		e.rememberRemoved(of, b.Name)
 	}
-	return errors.Join(b.Quota.check(), b.Limit.Check(e.Format))
+	return errors.Join(b.Quota.check(), b.Limit.Check(e.Format), old.CheckLock(&b.Options, e.Format))
 }

@@ -3,6 +3,7 @@
 package config
 
 import (
+	"baton.example/baton/internal/proto/record"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -211,6 +212,72 @@ func (z *CORSRule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z DefaultRetention) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Mode))
+	o = msgp.AppendInt32(o, z.Days)
+	o = msgp.AppendInt32(o, z.Years)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DefaultRetention) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mode")
+				return
+			}
+			z.Mode = record.LockMode(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Days, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Days")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Years, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Years")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DefaultRetention) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Int32Size + msgp.Int32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Limit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -267,8 +334,8 @@ func (z Limit) Msgsize() (s int) {
 func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Quota == (Quota{}) {
 		zb0001Len--
@@ -309,6 +376,14 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Limit == (Limit{}) {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Locks == false {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Retention == (DefaultRetention{}) {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -413,6 +488,20 @@ func (z *Options) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0x92)
 			o = msgp.AppendInt64(o, z.Limit.Calls)
 			o = msgp.AppendInt64(o, z.Limit.Bytes)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Locks"
+			o = append(o, 0xa5, 0x4c, 0x6f, 0x63, 0x6b, 0x73)
+			o = msgp.AppendBool(o, z.Locks)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Retention"
+			o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendUint8(o, uint8(z.Retention.Mode))
+			o = msgp.AppendInt32(o, z.Retention.Days)
+			o = msgp.AppendInt32(o, z.Retention.Years)
 		}
 	}
 	return
@@ -661,6 +750,56 @@ func (z *Options) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Locks":
+			z.Locks, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Locks")
+				return
+			}
+		case "Retention":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
+			for zb0009 > 0 {
+				{
+					var zb0010 uint8
+					zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Retention", "Mode")
+						return
+					}
+					z.Retention.Mode = record.LockMode(zb0010)
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Retention.Days, bts, err = msgp.ReadInt32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retention", "Days")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Retention.Years, bts, err = msgp.ReadInt32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retention", "Years")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -698,7 +837,7 @@ func (z *Options) Msgsize() (s int) {
 	} else {
 		s += z.PublicBlock.Msgsize()
 	}
-	s += 6 + 1 + msgp.Int64Size + msgp.Int64Size
+	s += 6 + 1 + msgp.Int64Size + msgp.Int64Size + 6 + msgp.BoolSize + 10 + 1 + msgp.Uint8Size + msgp.Int32Size + msgp.Int32Size
 	return
 }
 

@@ -25,13 +25,14 @@ const (
 	ItsPolicy      Removable = "policy"
 	ItsPublicBlock Removable = "public access block"
 	ItsLimit       Removable = "limit"
+	ItsRetention   Removable = "default retention"
 )
 
 // everyRemovable returns all that the config's format knows, but NotExported.
 func (c *Config) everyRemovable() []Removable {
 	all := []Removable{WholeBucket, ItsQuota, ItsCORS, ItsLifecycle, ItsTags, ItsPolicy, ItsPublicBlock}
 	if c.Format >= format.Seven {
-		all = append(all, ItsLimit)
+		all = append(all, ItsLimit, ItsRetention)
 	}
 	return all
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/sys/env"
 )
@@ -35,24 +36,38 @@ type state struct {
 	config   *config.Config
 	snapshot func() []byte // encodes it once, however many ask
 	replaced env.Latch
+	// stepped is the Runtime.Elapsed since which the feed has had the config's calendar.
+	stepped time.Duration
 }
 
-func newState(c *config.Config) *state { return &state{config: c, snapshot: sync.OnceValue(c.Encode)} }
+func (f *Feed) newState(c *config.Config) *state {
+	s := &state{config: c, snapshot: sync.OnceValue(c.Encode), stepped: f.rt.Elapsed()}
+	if old := f.state.Load(); old != nil && old.config.Calendar.Moment() == c.Calendar.Moment() {
+		s.stepped = old.stepped
+	}
+	return s
+}
 
 // New returns a feed that starts at c.
 func New(rt env.Runtime, c *config.Config) *Feed {
 	f := &Feed{rt: rt}
-	f.state.Store(newState(c))
+	f.state.Store(f.newState(c))
 	return f
 }
 
 // Current returns the newest config.
 func (f *Feed) Current() *config.Config { return f.state.Load().config }
 
+// MomentAt returns the present, given the cluster's time. It counts on from the calendar's last step by the monotonic clock.
+func (f *Feed) MomentAt(now config.Time) record.Moment {
+	s := f.state.Load()
+	return s.config.MomentAt(now, f.rt.Elapsed()-s.stepped)
+}
+
 // Publish makes next the current config. delta led to it, or is nil if it came as a snapshot.
 func (f *Feed) Publish(next *config.Config, delta []byte) {
 	f.mu.Lock()
-	old := f.state.Swap(newState(next))
+	old := f.state.Swap(f.newState(next))
 	if delta == nil {
 		f.recent, f.bytes = nil, 0
 	} else {

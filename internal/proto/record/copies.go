@@ -2,6 +2,8 @@ package record
 
 import "slices"
 
+//msgp:ignore Listed Histories VersionPlan Hole
+
 // This file says what a standby must do to have the versions of its source (rule S7). It sends nothing, and reads no clock.
 
 // Placing is what the copy of a version takes from its source's head.
@@ -51,6 +53,7 @@ type Listed struct {
 	Tags       Tags
 	Size       int64
 	Null, Lost bool
+	Lock       Lock `json:",omitzero"`
 }
 
 // Listed describes one of this head's versions.
@@ -58,7 +61,7 @@ func (h History) Listed(version *Record) Listed {
 	id := version.VersionID()
 	return Listed{
 		ID: id, Source: version.Source(), Tags: version.Meta.Tags(), Size: version.Size,
-		Null: id == h.Null, Lost: version.Lost,
+		Null: id == h.Null, Lost: version.Lost, Lock: version.Meta.Lock(),
 	}
 }
 
@@ -74,6 +77,9 @@ type Histories struct {
 	Intact bool
 	// Released reports whether an operator has let one of the standby's versions go.
 	Released func(Listed) bool
+	// Unproven says that the source may have gone back since it last had all of the standby's locks. At is the present.
+	Unproven bool
+	At       Moment
 }
 
 // VersionPlan has the steps that make a standby's key equal to its source's, in their order. Each list is oldest first.
@@ -89,6 +95,8 @@ type VersionPlan struct {
 	Remove []Listed
 	// Kept says that the key will still differ, by rule S4.
 	Kept bool
+	// KeepsLocks says that the standby has a lock in force which the source lacks, and may not have lifted (rule K5).
+	KeepsLocks bool
 }
 
 // Hole is one of the source's versions, and its place among the standby's ids. The worker draws the place's Write.
@@ -104,10 +112,18 @@ func (h *Histories) Plan() (p VersionPlan) {
 		wanted[v.Source.Origin] = v
 	}
 	var newest, pinned int64 // the dates of the standby's newest version, and of the newest that must stay where it is
+	var locked int64         // that of the newest whose lock is kept
 	for _, v := range h.Have {
 		original, isWanted := wanted[v.Source.Origin]
 		mayGo := h.Intact && !original.Lost
-		switch {
+		switch lock := original.Lock.Join(v.Lock, h.At); {
+		case lock != original.Lock && (h.Unproven || !h.Intact):
+			p.KeepsLocks, locked = true, v.Date()
+			p.Kept = p.Kept || !mayGo || isWanted && v.Lost
+			if h.Intact && isWanted && v.Source.Before(original.Source) {
+				original.ID, original.Lock = v.ID, lock
+				p.Retag = append(p.Retag, original)
+			}
 		case !isWanted:
 			mayGo = h.showsRemoval(v)
 			p.Kept = p.Kept || !mayGo
@@ -138,6 +154,8 @@ func (h *Histories) Plan() (p VersionPlan) {
 			p.Kept = true
 		case p.fill(h.Have, h.Want[i:], held):
 			return p
+		case v.Date() <= locked:
+			p.Kept = true
 		default:
 			isOlder := func(other Listed) bool { return other.Date() < v.Date() }
 			p.Append, p.Clear = h.Want[i:], slices.DeleteFunc(slices.Clone(h.Have), isOlder)

@@ -190,6 +190,8 @@ const (
 	SetOption
 	// RenewRoutes names no bucket. It asks for new floors ahead of their time (rules F5 and Q5).
 	RenewRoutes
+	// SetLock is from format 7. It turns object lock on, and takes the default retention of From.
+	SetLock
 )
 
 // HasToken reports whether an action needs a Token to take effect only once.
@@ -223,6 +225,8 @@ type BucketChange struct {
 	Floors []config.Progress `msg:",omitempty"`
 	// Awaited comes with RenewRoutes. Writes are waiting, so a plan that is near is no reason to do without.
 	Awaited bool `msg:",omitempty"`
+	// Locks is from format 7, and comes with CreateBucket.
+	Locks bool `msg:",omitempty"`
 }
 
 // The Problems that a sender acts on.
@@ -233,6 +237,8 @@ const (
 	CallPassed = "a later call has changed the bucket"
 	// PolicyBlocked comes with Conflict, and stands for config.ErrPolicyBlocked.
 	PolicyBlocked = "the policy is blocked"
+	// LockNeedsVersions comes with Conflict, and stands for config.ErrLockNeedsVersions.
+	LockNeedsVersions = "object lock needs versioning"
 	// WriteInDoubt comes with NotLeader: the change may be in the ledger all the same.
 	WriteInDoubt = "the ledger did not confirm the change"
 )

@@ -174,8 +174,8 @@ func (z BucketAction) Msgsize() (s int) {
 func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.CORS == nil {
 		zb0001Len--
@@ -205,8 +205,12 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Locks == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -325,6 +329,11 @@ func (z *BucketChange) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Awaited"
 			o = append(o, 0xa7, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Awaited)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "Locks"
+			o = append(o, 0xa5, 0x4c, 0x6f, 0x63, 0x6b, 0x73)
+			o = msgp.AppendBool(o, z.Locks)
 		}
 	}
 	return
@@ -508,6 +517,12 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Awaited")
 				return
 			}
+		case "Locks":
+			z.Locks, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Locks")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -522,7 +537,7 @@ func (z *BucketChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BucketChange) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 9 + z.ClosedAt.Msgsize() + 5 + msgp.ArrayHeaderSize
+	s = 3 + 7 + msgp.Uint8Size + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 9 + z.ClosedAt.Msgsize() + 5 + msgp.ArrayHeaderSize
 	for za0001 := range z.CORS {
 		s += z.CORS[za0001].Msgsize()
 	}
@@ -540,7 +555,7 @@ func (z *BucketChange) Msgsize() (s int) {
 	for za0003 := range z.Floors {
 		s += z.Floors[za0003].Msgsize()
 	}
-	s += 8 + msgp.BoolSize
+	s += 8 + msgp.BoolSize + 6 + msgp.BoolSize
 	return
 }
 

@@ -102,12 +102,12 @@ func withoutAWSChunked(encoding string) string {
 	return strings.TrimSpace(strings.Join(kept, ","))
 }
 
-// Show sets a file's stored headers on the response, but for its checksum and its tags.
+// Show sets a file's stored headers on the response, but for its checksum, its tags and its lock.
 func Show(x *transport.Exchange, headers []record.Header) {
 	for _, h := range headers {
 		if isMetadata(h) {
 			x.Set(h.Name, inASCII(h.Value))
-		} else if !checksum.Is(h) && !h.IsOfTags() {
+		} else if !checksum.Is(h) && !h.IsOfTags() && !h.IsLock() {
 			x.Set(h.Name, h.Value)
 		}
 	}

@@ -34,6 +34,10 @@ const (
 	ListBucketMultipartUploads
 	// FindBucket stands for the calls that show only that a bucket exists. Whatever Reaches a bucket allows them too.
 	FindBucket
+	GetObjectRetention
+	PutObjectRetention
+	GetObjectLegalHold
+	PutObjectLegalHold
 
 	// Listings are the actions whose resource is a bucket, and which have a prefix.
 	Listings = ListBucket | ListBucketVersions | ListBucketMultipartUploads
@@ -53,6 +57,9 @@ var actionNamed = map[string]Actions{
 	"s3:listbucket": ListBucket, "s3:listbucketversions": ListBucketVersions,
 	"s3:listbucketmultipartuploads": ListBucketMultipartUploads,
 	"s3:listallmybuckets":           FindBucket, "s3:getbucketlocation": FindBucket, "s3:getbucketversioning": FindBucket,
+	"s3:getbucketobjectlockconfiguration": FindBucket,
+	"s3:getobjectretention":               GetObjectRetention, "s3:putobjectretention": PutObjectRetention,
+	"s3:getobjectlegalhold": GetObjectLegalHold, "s3:putobjectlegalhold": PutObjectLegalHold,
 	// In S3 these add nothing without s3:GetObject, which is all that Baton asks for.
 	"s3:getobjectattributes": FindBucket, "s3:getobjectversionattributes": FindBucket,
 }

@@ -54,6 +54,10 @@ type Caller struct {
 	Snapshot string
 	// Tags are those of the bucket that the caller creates.
 	Tags record.Tags
+	// Locks says that the bucket which it creates has object lock.
+	Locks bool
+	// Bypass says which locks yield to it.
+	Bypass record.Bypass
 	// Abandoned is as in a coord.Write, and InLine as in a coord.Coordinator.
 	Abandoned func() bool
 	InLine    func()
@@ -171,7 +175,8 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 		return p.Allows(bucket, Write)
 	}
 	p.Caller.Keeps.guard(&w)
-	w.OthersFirst, w.Restores = p.Caller.Warrant != nil, p.Caller.restores()
+	w.Bypass = p.Bypass()
+	w.OthersFirst, w.Restores = p.Caller.Warrant != nil, p.Caller.Restores()
 	w.Outlasted = p.Caller.Outlasted != nil && p.Caller.Outlasted()
 	if !p.MayDestroy() {
 		w.Under = requireVersions
@@ -184,6 +189,14 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 
 // MayDestroy reports whether the caller may remove a version, or write where that replaces one.
 func (p *Pass) MayDestroy() bool { return p.Caller.Key == nil || !p.Caller.Key.NoDestroy }
+
+// Bypass is the caller's, unless its key may not destroy.
+func (p *Pass) Bypass() (none record.Bypass) {
+	if !p.MayDestroy() {
+		return none
+	}
+	return p.Caller.Bypass
+}
 
 // CheckKeepsVersions refuses a caller that may not destroy, unless a bucket's versioning is enabled. It is for uploads
 // and parts, whose records are in no mode. The write of their file goes by its own window.

@@ -51,8 +51,8 @@ func (k Keeping) guard(w *coord.Write) {
 	}
 }
 
-// restores reports whether the caller's write puts a file back. In a bucket that is in use, only such a write KeepsOlder.
-func (c Caller) restores() bool { return c.Fills || c.Keeps == KeepsOlder }
+// Restores reports whether the caller's write puts a file back. In a bucket that is in use, only such a write KeepsOlder.
+func (c Caller) Restores() bool { return c.Fills || c.Keeps == KeepsOlder }
 
 // RestoresVersions reports whether a bucket, which may be nil, is its restore's alone. Each key's old versions are
 // current in turn then, and anybody else's write would end up among them.

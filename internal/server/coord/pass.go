@@ -204,6 +204,11 @@ func (w *writer) check(d decision, winner *record.Record) error {
 			return err
 		}
 	}
+	if d.move == propose && w.versioned() {
+		if err := w.spareLocked(winner); err != nil {
+			return err
+		}
+	}
 	if d.askDeletes {
 		return w.ruleOutDelete()
 	}

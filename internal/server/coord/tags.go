@@ -8,10 +8,12 @@ import (
 	"baton.example/baton/internal/sys/assert"
 )
 
-// Retag is a change of one version's tags. It keeps the version's origin.
+// Retag is a change of one version's tags, or of its lock. It keeps the version's origin.
 type Retag struct {
 	Key  record.Key
 	Tags record.Tags
+	// Lock is nil if the version keeps its own.
+	Lock *record.Lock
 	// Seen is the version, as the call has read it in time.
 	Seen *record.Record
 	// Allowed is asked before the tags are sent. Its error is the change's.
@@ -49,9 +51,12 @@ func (r *Retag) apply(version *record.Record, ballot record.Ballot) {
 	assert.True(version.Live && version.Source() == r.Seen.Source(),
 		"tags replace only those that their call has seen in time (rule T2)")
 	ballot = cmp.Or(r.Copy, ballot)
-	if r.InTime != nil && r.InTime() {
+	switch {
+	case r.Lock != nil:
+		version.Meta.Relock(r.Tags, *r.Lock, ballot)
+	case r.InTime != nil && r.InTime():
 		version.Meta.RetagInTime(r.Tags, ballot)
-	} else {
+	default:
 		version.Meta.Retag(r.Tags, ballot)
 	}
 	r.sent, r.last = append(r.sent, ballot.Counter), version.Meta
@@ -88,7 +93,11 @@ func (w *writer) noteWin(origin record.Ballot, winner *record.Record) {
 }
 
 // IsFollowedBy reports whether a version has its tags from a change that was made after this one had won.
+// A change of the lock has only handed on the tags that it found, which may have been a lost rival's.
 func (r *Retag) IsFollowedBy(version *record.Record) bool {
+	if version.Meta.WasRelocked() && version.Meta.Tags() != r.Tags {
+		return false
+	}
 	return !r.wonBy.IsZero() && !r.wonBy.Above(version.Ballot) && version.Meta.RetaggedAt() >= r.wonBy.Counter
 }
 

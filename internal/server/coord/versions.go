@@ -156,6 +156,7 @@ func (w *writer) succeed(winner *record.Record, admitted []record.Ballot) {
 		h.CopyOf, h.CopiedAfter, h.HasCopies = w.Placing.CopyOf, w.Placing.CopiedAfter, true
 	} else {
 		w.Value.Meta.Modified = origin.Date()
+		w.lockNew(origin)
 	}
 	w.Value.MarkCarriedSecond()
 	w.noteTenure(winner, nil)

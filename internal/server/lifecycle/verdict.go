@@ -65,6 +65,15 @@ func (p *policy) untilExpiry(r *config.LifecycleRule, date int64) time.Duration 
 	return env.Forever
 }
 
+// untilUnlocked keeps a locked version out of a removal, which would be refused as a whole (rule K1).
+func (p *policy) untilUnlocked(version *record.Record) time.Duration {
+	lock := version.Meta.Lock()
+	if lock.Hold == record.HoldOn {
+		return env.Forever // lifting it changes the key
+	}
+	return time.Duration(min(lock.Left(p.calendar.Moment()), env.Forever.Milliseconds())) * time.Millisecond
+}
+
 // aborts reports whether an upload has been open for too long.
 func (p *policy) aborts(u record.Upload) bool {
 	return slices.ContainsFunc(p.rulesOn(u.File), func(r *config.LifecycleRule) bool {
@@ -121,7 +130,7 @@ func (v *verdict) see(r *record.Record) bool {
 		return matters || len(v.on) > 0 && r.IsMarker()
 	}
 	v.noncurrent++
-	if v.isDue(until) {
+	if v.isDue(max(until, v.untilUnlocked(r))) {
 		v.remove = append(v.remove, r)
 	}
 	return matters && len(v.remove) < record.MostGone

@@ -1,17 +1,13 @@
 package object
 
 import (
-	"cmp"
+	"errors"
 	"slices"
 
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
-	"baton.example/baton/internal/sys/env"
 )
-
-// rowReaders is how many of a key's rows are read at once.
-const rowReaders = 32
 
 // Removals is a request to remove several versions of a key in one round.
 type Removals struct {
@@ -26,7 +22,7 @@ type Removals struct {
 // Removed says of each version that a round has removed whether it was a delete marker.
 type Removed map[record.Ballot]bool
 
-// RemoveNoncurrent removes those of some versions that are noncurrent. It leaves the others to RemoveVersion.
+// RemoveNoncurrent removes those of some versions that are noncurrent and not locked. It leaves the others to RemoveVersion.
 func (s *Service) RemoveNoncurrent(c access.Caller, req Removals) (removed Removed, _ error) {
 	p := s.Gate.PassTo(c, access.Write, req.Key)
 	if !p.MayDestroy() {
@@ -38,7 +34,8 @@ func (s *Service) RemoveNoncurrent(c access.Caller, req Removals) (removed Remov
 		if err != nil {
 			return err
 		}
-		rows, err := rowsAmong(p.Records, &head, req.IDs)
+		rows, err := p.Records.RowsAmong(&head, req.IDs)
+		rows = slices.DeleteFunc(rows, func(row *record.Record) bool { return checkLock(p, row) != nil })
 		removed = Removed{}
 		if len(rows) == 0 {
 			return err
@@ -53,40 +50,12 @@ func (s *Service) RemoveNoncurrent(c access.Caller, req Removals) (removed Remov
 			}
 			return spareTags(p.Records, place, present, &head, rows...)
 		}
-		return s.removeAll(p.Records, head.Key, w, rows)
+		if err = s.removeAll(p.Records, head.Key, w, rows); errors.Is(err, record.ErrLocked) && !errors.Is(err, coord.ErrIndeterminate) {
+			return errHistoryChanged // one has been locked since, and the others can still go
+		}
+		return err
 	})
 	return removed, err
-}
-
-// rowsAmong returns those noncurrent versions of a head that have any of some ids, newest first.
-func rowsAmong(records *coord.Coordinator, head *record.Entry, ids []record.Ballot) (rows []*record.Record, _ error) {
-	type reading struct {
-		record.Entry
-		err error
-	}
-	var readings []*reading
-	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(ids), record.Ballot.Compare)) {
-		if head.Record.History != nil && head.Record.History.Covers(id) {
-			readings = append(readings, &reading{Entry: record.Entry{Key: head.Key.Row(id)}})
-		}
-	}
-	var err error
-	for batch := range slices.Chunk(readings, rowReaders) {
-		env.Each(records.Runtime, batch, rowReaders, func(r *reading) {
-			r.Entry, r.err = records.Get(coord.ByID(r.Key), false)
-		})
-		for _, r := range batch {
-			err = cmp.Or(err, r.err)
-			if r.Record.HasVersion() {
-				rows = append(rows, &r.Record)
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	slices.Reverse(rows)
-	return rows, nil
 }
 
 // removeAll commits a write as the removal of some versions, none of which has an heir.

@@ -17,8 +17,12 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 	if !p.MayDestroy() {
 		return none, access.ErrNoDestroy
 	}
-	t := &tagging{pass: p, file: file, place: coord.NewPlace(file.Key, p.Waited())}
-	t.Tags, t.Follows = tags, t.follows
+	return (&tagging{Retag: coord.Retag{Tags: tags}, pass: p, file: file}).run()
+}
+
+func (t *tagging) run() (none record.VersionRef, _ error) {
+	p := t.pass
+	t.place, t.Follows = coord.NewPlace(t.file.Key, p.Waited()), t.follows
 	t.InTime = func() bool { return !t.place.IsLate() }
 	t.Allowed = func() error { return p.AllowsWaiting(t.Key.Bucket, access.Write) }
 	err := untilSteady(p.Records, t.try)
@@ -32,12 +36,14 @@ func (s *Service) SetTags(c access.Caller, file Read, tags record.Tags) (none re
 	return t.named, nil
 }
 
-// tagging is one call of SetTags.
+// tagging is one call of SetTags, SetRetention or SetLegalHold.
 type tagging struct {
 	coord.Retag
 	pass  *access.Pass
 	file  Read
 	place *coord.Place
+	// relock is nil for a change of tags.
+	relock Relock
 	// named is Seen, as the head under which it was read names it. A later head's null version may be another.
 	named record.VersionRef
 	// overtaken says that the call has its place just before a save that has been stored.
@@ -58,7 +64,7 @@ func (t *tagging) isOvertakenBy(v *record.Record) bool {
 // follows reports whether the call may go on with a version that has changed since it was read.
 func (t *tagging) follows(v *record.Record) bool {
 	isNamed := t.file.Version.IsZero() || v.VersionID() == t.Seen.VersionID()
-	return v.Live && !t.isOvertakenBy(v) && isNamed && t.mayReplace(v)
+	return v.Live && !t.isOvertakenBy(v) && isNamed && t.mayReplace(v) && t.aimAt(v) == nil
 }
 
 // mayReplace reports whether a version and its tags are from before the call's client can have left.
@@ -71,12 +77,16 @@ func (t *tagging) mayReplace(v *record.Record) bool {
 func (t *tagging) see(v *record.Record) error {
 	switch {
 	case t.Seen != nil && v.Source() == t.Seen.Source(), t.IsIn(v):
-	case t.IsFollowedBy(v), t.IsHiddenBy(v):
+	case t.relock == nil && (t.IsFollowedBy(v) || t.IsHiddenBy(v)):
 		return errFollowed
-	case t.Sent():
+	case t.Sent() && !t.isMetBy(v):
 		return errTagsPassed // it must not take effect twice
 	case !t.mayReplace(v):
 		return coord.ErrLate // its client may have left, and made what it has read
+	default:
+		if err := t.aimAt(v); err != nil {
+			return err
+		}
 	}
 	t.Seen = v
 	return nil
@@ -95,6 +105,9 @@ func (t *tagging) try() (err error) {
 	}
 	v, err := findVersion(records, key, t.file.Version, false)
 	if t.overtaken && !t.Sent() && errors.Is(err, ErrNoSuchVersion) {
+		if t.relock != nil {
+			return coord.ErrLate // the lock would have kept it
+		}
 		return nil // it had the tags for its last instant
 	}
 	if err := cmp.Or(err, v.requireFile()); err != nil {

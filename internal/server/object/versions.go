@@ -159,6 +159,9 @@ func (s *Service) RemoveVersion(c access.Caller, req Removal) (marker bool, _ er
 				return err
 			}
 		}
+		if err := checkLock(p, &v.Record); err != nil {
+			return err
+		}
 		marker = v.Record.IsMarker()
 		if err = s.remove(p.Records, place, &v, w); errors.Is(err, coord.ErrIndeterminate) {
 			// From here on it is about one id, so that it can be repeated.
@@ -209,7 +212,7 @@ func spareTags(records *coord.Coordinator, place *coord.Place, present *record.R
 		for _, v := range versions {
 			ids = append(ids, v.VersionID())
 		}
-		versions, err = rowsAmong(records, &record.Entry{Key: head.Key, Record: *present}, ids)
+		versions, err = records.RowsAmong(&record.Entry{Key: head.Key, Record: *present}, ids)
 	}
 	return cmp.Or(err, place.Spare(head.Key, versions...))
 }
