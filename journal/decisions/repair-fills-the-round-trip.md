@@ -31,6 +31,9 @@ Four such clusters ran side by side, three times. One server was emptied, and th
 | The rate under 5% idle | 32; 33; 20 | 41; 46; 68 | 73; 100; 130 |
 | The rate under 15% idle | 20; 24; 27 | 78; 48; 63 | 62; 151; 123 |
 
+With a relay that delayed calls between servers by 10 ms, on four shared cores beside 200 calls a second, two refills ran at 24 to 38 MB/s before. Now they start at about 30, and reach 57 within 4 s.
+The p99.9 was 92 and 77 ms before, and is 93 and 88.
+
 ### A zone's return
 The same clusters then had a zone paused for 5 s. These are the 6 s from 1 s after its return. No call failed.
 
@@ -52,6 +55,7 @@ These rates are what the passes allow themselves. No run has had a disk of that 
 Among 1,020 servers there are about 10,000 open groups. Each begins an epoch when it widens, which is `code-after`/2 after its first blob, and the controller widens at most 64 every half second.
 That run had `code-after=10s` and files of 4 KB, of which few have a blob. So groups got their first blobs over the whole run, and some dozens were always widening.
 It happens once in a group's life. This is from the code and that run's settings: its config history was not kept.
+Twelve servers with eight such blobs a second did the same in small: up to four of 120 groups were incomplete at a time for 50 s, ever more seldom, and then none.
 
 ## Coding that did not start again
 Three of 120 seeds of three bursts on six full servers ended with copies that were never coded. In each, one server had used most of its spare room, and more than the half that shards may take if their copies are elsewhere.
