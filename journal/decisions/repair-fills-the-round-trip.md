@@ -34,6 +34,11 @@ Four such clusters ran side by side, three times. One server was emptied, and th
 With a relay that delayed calls between servers by 10 ms, on four shared cores beside 200 calls a second, two refills ran at 24 to 38 MB/s before. Now they start at about 30, and reach 57 within 4 s.
 The p99.9 was 92 and 77 ms before, and is 93 and 88.
 
+Twelve servers on three cores, whose idle time other programs took, refilled at 15 MB/s before and 13 after, with a p99.9 of 352 and 363 ms. That is one run each. Such programs make cores count as full, whatever their priority.
+
+**What stands in the way** of 18 TB in a day, or 208 MB/s, on such a machine is CPU. A refill took 1.1 to 1.4 cores more than calm, or 17 to 24 ms for each MB, since five shards are read, decrypted and sent for each.
+That rate would need about four of the six cores, and 70% load leaves 2.3.
+
 ### A zone's return
 The same clusters then had a zone paused for 5 s. These are the 6 s from 1 s after its return. No call failed.
 
