@@ -286,6 +286,33 @@ func TestABadHolderCostsNoWaitAndSoonNoCopy(t *testing.T) {
 	}
 }
 
+// countedDraws counts the random numbers that are drawn, of which a choice of a group takes two.
+type countedDraws struct {
+	env.Runtime
+	draws int
+}
+
+func (c *countedDraws) Uint64() uint64 {
+	c.draws++
+	return c.Runtime.Uint64()
+}
+
+func TestAnUploadChoosesNoGroupWhileItWaitsForSlowHolders(t *testing.T) {
+	draws := func(delay time.Duration) int {
+		r := newRig(t, []config.ServerID{1, 2, 3}, []config.ServerID{4, 5, 6})
+		counted := &countedDraws{Runtime: r.Runtime}
+		r.Runtime = counted
+		for _, h := range r.servers {
+			h.delay = delay
+		}
+		r.mustStore(content(100))
+		return counted.draws
+	}
+	if quick, slow := draws(time.Millisecond), draws(20*lookEvery); quick == 0 || slow != quick {
+		t.Errorf("it draws %d numbers with quick holders, and %d with slow ones", quick, slow)
+	}
+}
+
 // Holders that are silent for long look hung. If all are that slow, moving the blob would only start its wait afresh.
 func TestABlobStaysWithHoldersThatAreOnlySlow(t *testing.T) {
 	r := newRig(t, []config.ServerID{1, 2, 3}, []config.ServerID{4, 5, 6})

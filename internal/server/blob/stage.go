@@ -259,6 +259,12 @@ func (s *staging) take(a peers.Answer) {
 // and otherwise sends again what is missing. Copies that are merely slow are left alone.
 func (s *staging) reconsider() error {
 	cfg := s.Feed.Current()
+	// While holders are slow, a choice judges hundreds of groups. Each waiting upload must not make one at every look.
+	if s.group != nil && s.count(underWay)+s.count(acknowledged) == config.Copies {
+		if present := cfg.Group(s.group.ID); present != nil && !present.Sealed {
+			return nil
+		}
+	}
 	best, fit := s.choose(cfg, s.preferOwn, s.data.Len())
 	switch {
 	case best == nil:
@@ -273,7 +279,6 @@ func (s *staging) reconsider() error {
 	switch {
 	case present == nil || present.Sealed:
 		s.restart(cfg, best)
-	case s.count(underWay)+s.count(acknowledged) == config.Copies:
 	case !rested && s.rounds > hastyMoves && s.fullSince == 0:
 	case fit.unfit < s.judge(present, s.data.Len()).unfit:
 		s.restart(cfg, best)
