@@ -69,7 +69,7 @@ func TestAHolderThatSeemsDownForAMomentDoesNotSlowCodingAfterwards(t *testing.T)
 	r.save(1)
 	r.wait(2 * time.Second)
 	if n := r.count(func(p *world.Packet) bool { return p.Request.ShardRoom != nil }); n > 0 {
-		t.Errorf("stuck: it codes one blob at a time, and has asked for room %d times", n)
+		t.Errorf("stuck: it codes one batch at a time, and has asked for room %d times", n)
 	}
 }
 

@@ -8,12 +8,14 @@ import (
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
+	"baton.example/baton/internal/sys/buffer"
 )
 
 // This file keeps coding going on disks that are short of room, since it frees more than it takes.
 //
 // Copies are then coded early, and a coder's shards may use a part of each disk's reserve. Blobs with only some of their shards
-// free nothing, and could fill that part for good. So among full holders a server codes one blob at a time, and asks them all first.
+// free nothing, and could fill that part for good. So among full holders a server codes one batch at a time, and asks them all first.
+// A batch has several blobs only if each holder has room for such a batch from every server at once.
 
 const (
 	// earlyAge is the most that code-after counts for while the zone of a holder of the copies is short of room.
@@ -53,7 +55,7 @@ func (h *Holder) takesShards(id config.ServerID) bool {
 
 func (h *Holder) noteFullHolder() { h.carefulUntil.Store(int64(h.Runtime.Elapsed() + carefulFor)) }
 
-// isCareful reports whether a group's blobs are coded one at a time.
+// isCareful reports whether a group's holders are asked for room before each batch.
 func (h *Holder) isCareful(c *config.Group) bool {
 	if h.hasFullHolder(c) {
 		h.noteFullHolder()
@@ -61,19 +63,44 @@ func (h *Holder) isCareful(c *config.Group) bool {
 	return h.Runtime.Elapsed() < time.Duration(h.carefulUntil.Load())
 }
 
-// awaitShardRoom returns nil if each holder may be sent shards of this size. The caller calls end once they have been,
+// fittingBatches cuts some copies into batches, which are smaller if the holders lack the room for whole ones.
+func (h *Holder) fittingBatches(c *config.Group, jobs []job) [][]job {
+	for most := h.Batch; ; most = max(most/4, 1) {
+		all := batches(jobs, most, wire.BatchBytes, func(j job) int { return j.shardSize })
+		if len(all) == len(jobs) || !h.isCareful(c) {
+			return all
+		}
+		if h.askForRoom(c, slices.MaxFunc(all, func(a, b []job) int { return h.roomFor(a) - h.roomFor(b) })) == nil {
+			return all
+		}
+	}
+}
+
+// roomFor returns what each holder must have to spare for a batch.
+func (h *Holder) roomFor(batch []job) int {
+	if len(batch) == 1 {
+		return batch[0].shardSize
+	}
+	return (shardBytes(batch) + 2*buffer.PageSize*len(batch)) * h.Peers.Feed.Current().ServerCount() // with headers and padding
+}
+
+// awaitShardRoom returns nil if each holder may be sent a batch's shards. The caller calls end once they have been,
 // whatever the error.
-func (h *Holder) awaitShardRoom(c *config.Group, size int) (end func(), _ error) {
+func (h *Holder) awaitShardRoom(c *config.Group, batch []job) (end func(), _ error) {
 	if !h.isCareful(c) {
 		return func() {}, nil
 	}
 	end = h.codingCarefully.lock(h.Runtime, struct{}{})
-	question := wire.Request{ShardRoom: &wire.ShardRoom{Group: c.ID, Size: size}}
+	return end, h.askForRoom(c, batch)
+}
+
+func (h *Holder) askForRoom(c *config.Group, batch []job) error {
+	question := wire.Request{ShardRoom: &wire.ShardRoom{Group: c.ID, Size: h.roomFor(batch)}}
 	outcomes := make([]error, len(c.Holders))
 	eachIndex(h.Runtime, len(c.Holders), len(c.Holders), func(slot int) {
 		_, outcomes[slot] = h.courier.call(c.Holders[slot], question, fetchTimeout)
 	})
-	return end, cmp.Or(outcomes...)
+	return cmp.Or(outcomes...)
 }
 
 // spareFor keeps half of the spare room for the groups whose copies this server has, since only those give it any back.

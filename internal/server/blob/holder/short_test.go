@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/proto/wire"
 	"baton.example/baton/internal/store/pieces"
 )
 
@@ -20,5 +21,28 @@ func TestShardsThatFreeNothingHereLeaveRoomForThoseThatDo(t *testing.T) {
 	r.wait(aWhile)
 	if store := full.holder.Pieces; store.Room() > 0 || !store.HasSpareRoom(1, 1, pieces.AllSpare) {
 		t.Errorf("stuck: it has %d bytes of room, or none that is spare for a shard of its own copies", store.Room())
+	}
+}
+
+func TestAmongFullHoldersABatchIsAsLargeAsAllServersCouldSendAtOnce(t *testing.T) {
+	const blobs = wire.BatchPieces
+	for name, c := range map[string]struct {
+		free        int64
+		least, most int // batches
+	}{"ample room": {0, 1, 1}, "little room": {2 << 20, 4, blobs}} {
+		r := newWideRig(t, 3, 3, fullSize)
+		r.save(blobs)
+		if c.free > 0 {
+			for _, m := range r.holder(5).disks {
+				m.SetCapacity(m.FolderSize() + c.free)
+			}
+		}
+		r.wait(aWhile)
+		r.forgetSent()
+		r.coder().holder.noteFullHolder()
+		r.saveCoded(0)
+		if got := r.messages(putShards) / 5; got < c.least || got > c.most {
+			t.Errorf("with %s, %d blobs took %d batches", name, blobs, got)
+		}
 	}
 }

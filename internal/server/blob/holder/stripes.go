@@ -29,14 +29,18 @@ type job struct {
 	size, shardSize int
 }
 
+// shardBytes returns what each slot gets of some copies.
+func shardBytes(jobs []job) (size int) {
+	for _, j := range jobs {
+		size += j.shardSize
+	}
+	return size
+}
+
 // codeAll returns nil once this server has none of the copies, but for those of dead blobs and those that it cannot
 // read. It begins no batch once one has failed.
 func (h *Holder) codeAll(c *config.Group, jobs []job) (failure error) {
-	most := h.Batch
-	if len(jobs) > 0 && h.isCareful(c) {
-		most = 1
-	}
-	all := batches(jobs, most, wire.BatchBytes, func(j job) int { return j.shardSize })
+	all := h.fittingBatches(c, jobs)
 	outcomes := env.NewMailbox[error](h.Runtime)
 	var failed atomic.Bool
 	eachIndex(h.Runtime, len(all), codedAtOnce, func(i int) {
@@ -68,11 +72,8 @@ func (h *Holder) codeAll(c *config.Group, jobs []job) (failure error) {
 // sendStripes takes a turn, sends the shards of some copies, and returns the blobs that the holders' answers show to
 // be coded. A blob that has gone is no failure.
 func (h *Holder) sendStripes(c *config.Group, jobs []job) (blobs []record.BlobID, failure error) {
-	size := 0
-	for _, j := range jobs {
-		size += j.shardSize
-	}
-	end, err := h.awaitShardRoom(c, size)
+	size := shardBytes(jobs)
+	end, err := h.awaitShardRoom(c, jobs)
 	defer end()
 	if err != nil {
 		return nil, err
