@@ -29,20 +29,20 @@ Now one task starts up to 128 writes, across runs and buckets, and the pacer cha
 
 Three servers of two cores on tmpfs expire 60,000 empty files, beside 22% PUTs and 78% GETs to other buckets:
 
-| | Before | At a cost of 200 µs |
-|---|---|---|
-| Expired a second, at 30% load | 2,260 to 2,480 | 1,150 to 1,340 |
-| The p99 meanwhile, ms; 2 to 3 when calm | 9 to 11 | 7 |
-| Expired a second, at 70% load | 1,830 to 2,170 | 1,040 to 1,060 |
-| The p99 meanwhile, ms; 7 to 52 when calm | 14 to 35 | 8 to 11 |
+| | Before (six runs) | At a cost of 200 µs | At 125 µs, as built |
+|---|---|---|---|
+| Expired a second, at 30% load | 2,260 to 2,500 | 1,150 to 1,340 | 1,440 to 1,450 |
+| The p99 meanwhile, ms; 2 to 3 when calm | 9 to 11 | 7 | 7 to 9 |
+| Expired a second, at 70% load | 1,830 to 2,170 | 1,040 to 1,060 | 1,400 to 1,420 |
+| The p99 meanwhile, ms; 7 to 52 when calm | 14 to 128 | 8 to 11 | 12 to 15 |
 
-**So where syncs cost nothing, the old code was faster,** and did more harm. With syncs of 10 ms it expired 150 a second beside 1,000 saves, and the new one 948 beside 973 (one run, on four cores of a busy machine).
+**So where syncs cost nothing, the old code was faster,** and did more harm. With syncs of 10 ms and 1,000 saves a second, it expired 190 to 195 a second, and the new one 994 to 1,010.
 
-- **A first cost of 200 µs** left no margin at 70% load, over 930 to 1,100 saves a second. It is now 125 µs. Other chores share the allowance, so a server gets about two thirds of the nominal rate.
+- **A first cost of 200 µs** left no margin at 70% load, over 930 to 1,100 saves a second. Other chores share the allowance, so a server gets under three quarters of the nominal rate.
 - **A floor that grows with the cores** was not built. A day's files fall due at midnight, and a large server would then give a quarter of its cores for hours, to work that has all day.
 - **The metric is how long the oldest file has been due.** The length of a pass would be simpler, but every redeploy would reset it, and it would not show deletes that fail.
 
-An expiry costs about 0.75 ms of CPU in all, which is more than an empty file's save. So where saves alone fill the cores, expiry cannot keep up without taking from them, and the alert says so.
+An expiry costs 0.75 to 1 ms of CPU in all, which is more than an empty file's save. So where saves alone fill the cores, expiry cannot keep up without taking from them, and the alert says so.
 
 ## A range across two parts
 
@@ -69,6 +69,9 @@ On three servers of one core each, on a busy machine, in two runs with 400,000 a
 | An emptied server gains, a second, when idle | 32,500; 32,700 |
 | The same at 70% load | 30,100; 20,000. In the second, other work had overloaded the cores beforehand, and 29% of calls failed. |
 | Catching up after more changes than the log keeps | 7 s; 6 s. In the first, beside a compiler, 5% of calls failed. |
+
+**A refill under load misses its goal** of 100 million records in an hour, or 27,800 a second. On the quiet VM, with two cores a server and 200,000 records, six runs gave 18,000 to 26,300, counting the boot.
+No change here touches that path, though the three runs with these changes were the slower: 18,100 to 18,600. Other measurements shared the VM, and in five runs the load was queueing before the server came back. Up to 10% of calls then failed.
 
 ## A redeploy of sixty servers
 
