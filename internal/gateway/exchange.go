@@ -113,7 +113,7 @@ func (x *exchange) forwardInTurn(out *http.Request, waited time.Duration) (*http
 		return nil, err
 	}
 	if x.lane == readLane {
-		answered, err := x.reads.enter(x.r.Context(), x.bucket, x.queue.behind.Load(), x.options.Client.Grace())
+		answered, err := x.reads.enter(x.r.Context(), x.bucket, x.queue.behind.Load())
 		if err != nil {
 			return nil, err
 		}

@@ -68,7 +68,7 @@ type Gateway struct {
 // New returns a gateway. It contacts no server.
 func New(o Options) (*Gateway, error) {
 	return &Gateway{
-		queue: newQueue(callsPerPass*cores.Count(), cores.NewPass()), reads: newReadWindow(readsPerCore * cores.Count()),
+		queue: newQueue(callsPerPass*cores.Count(), cores.NewPass()), reads: newReadWindow(readsPerCore*cores.Count(), o.Client.Grace),
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
 		answers: newAnswers(), streamed: newStreamed(), sent: newSent(),
 		voucher: o.Client.Voucher(), clock: rand.Uint32(), started: time.Now(),

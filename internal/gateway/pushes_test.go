@@ -8,7 +8,7 @@ import (
 func TestAGatewayPushesOverAFullLinkAndNotOverOneThatStalls(t *testing.T) {
 	for grace, want := range map[time.Duration]bool{0: true, 400 * time.Millisecond: true, 2 * time.Second: false} {
 		own := NewTransport(nil)
-		own.Grace = func() time.Duration { return grace }
+		own.Grace = graceOf(grace)
 		if got := NewShared(own, "", "", 0).mayPush(); got != want {
 			t.Errorf("with a grace of %v, pushing is %v", grace, got)
 		}

@@ -12,6 +12,9 @@ import (
 
 const (
 	readsPerCore = 256
+	// On a link that stalls, a backlog would overflow the queues and make writes late. So beyond fewReads,
+	// the reads under way times the grace stay below readGrace, and the rest wait here.
+	fewReads, readGrace = 64, 128 * stalledGrace
 	// readLease is how long a read counts at most, so that the calls to a route which hangs shut no others out.
 	readLease = 500 * time.Millisecond
 )
@@ -20,16 +23,22 @@ const (
 // the queue would start a whole backlog, whose answers would then overrun the memory.
 //
 // The servers do not see the reads that wait here, and so cannot refuse an overload of them. The window does, by their rule.
-type readWindow struct{ *turns.Queue }
+type readWindow struct {
+	*turns.Queue
+	grace func() time.Duration
+}
 
-func newReadWindow(width int) readWindow {
-	o := turns.Options{Fits: turns.Width(turns.Work(width)), FewWaiters: width, MostWaiters: math.MaxInt32}
-	return readWindow{turns.New(env.Real(0), o)}
+func newReadWindow(width int, grace func() time.Duration) readWindow {
+	fits := func(underWay, _ turns.Work) bool {
+		return underWay < turns.Work(width) && (underWay < fewReads || time.Duration(underWay)*grace() < readGrace)
+	}
+	return readWindow{turns.New(env.Real(0), turns.Options{Fits: fits, FewWaiters: width, MostWaiters: math.MaxInt32}), grace}
 }
 
 // enter returns what to call once the read has its answer. While the gateway is itself behind or needs a grace,
 // the servers may have room, and it refuses nothing.
-func (w readWindow) enter(ctx context.Context, bucket string, behind bool, grace time.Duration) (answered func(), _ error) {
+func (w readWindow) enter(ctx context.Context, bucket string, behind bool) (answered func(), _ error) {
+	grace := w.grace()
 	turn := &turns.Turn{Bucket: extension.KeyHash(bucket), Work: 1, Begun: behind || grace > 0}
 	if !w.TryEnter(turn) {
 		defer context.AfterFunc(ctx, func() { w.Cancel(turn) })()

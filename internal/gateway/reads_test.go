@@ -15,12 +15,26 @@ import (
 
 const width = 16
 
+func graceOf(grace time.Duration) func() time.Duration { return func() time.Duration { return grace } }
+
+func TestTheLongerAGatewaysLinkStallsTheFewerReadsItHasOnIt(t *testing.T) {
+	for grace, want := range map[time.Duration]int{0: 2048, 250 * time.Millisecond: 512, time.Second: 128, time.Minute: 64} {
+		w, started := newReadWindow(2048, graceOf(grace)), 0
+		for w.TryEnter(&turns.Turn{Work: 1}) {
+			started++
+		}
+		if started != want {
+			t.Errorf("with a grace of %v, %d reads start, want %d", grace, started, want)
+		}
+	}
+}
+
 func TestOnlySoManyReadsAwaitAnswersAndNoneCountsForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, answers := newReadWindow(width), make(chan func(), 100)
+		w, answers := newReadWindow(width, graceOf(0)), make(chan func(), 100)
 		for range 2*width + 1 {
 			go func() {
-				if answered, err := w.enter(t.Context(), "b", false, 0); err == nil {
+				if answered, err := w.enter(t.Context(), "b", false); err == nil {
 					answers <- answered
 				}
 			}()
@@ -35,7 +49,7 @@ func TestOnlySoManyReadsAwaitAnswersAndNoneCountsForLong(t *testing.T) {
 		expect(width, width+1)
 		left, leave := context.WithCancel(t.Context())
 		leave()
-		if _, err := w.enter(left, "b", false, 0); !errors.Is(err, turns.ErrCancelled) {
+		if _, err := w.enter(left, "b", false); !errors.Is(err, turns.ErrCancelled) {
 			t.Errorf("a read whose client has left got %v", err)
 		}
 		(<-answers)()
@@ -48,7 +62,7 @@ func TestOnlySoManyReadsAwaitAnswersAndNoneCountsForLong(t *testing.T) {
 // overloadWithReads sends twice what the servers answer, and a few reads of a quiet bucket. It returns the longest of the last waits.
 func overloadWithReads(t *testing.T, behind bool, grace time.Duration) (wait time.Duration, refused int32) {
 	const reads = 5000
-	w, waits := newReadWindow(width), make([]time.Duration, reads)
+	w, waits := newReadWindow(width, graceOf(grace)), make([]time.Duration, reads)
 	var all sync.WaitGroup
 	var refusals atomic.Int32
 	for i := range reads {
@@ -57,7 +71,7 @@ func overloadWithReads(t *testing.T, behind bool, grace time.Duration) (wait tim
 			if i%50 == 0 {
 				bucket = "quiet"
 			}
-			if answered, err := w.enter(t.Context(), bucket, behind, grace); err == nil {
+			if answered, err := w.enter(t.Context(), bucket, behind); err == nil {
 				defer answered()
 				waits[i] = time.Since(began)
 				time.Sleep(2 * width * time.Millisecond)

@@ -240,6 +240,8 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [A gateway reads from the holders](direct-reads.md)
 - [Gateways push uploads to their holders](pushes.md)
 - [A gateway that falls behind](a-gateway-that-falls-behind.md)
+- [A gateway whose own link stalls](a-gateway-whose-link-stalls.md)
+- [A gateway fetches a blob while its record is confirmed](early-passes.md)
 - [Refused events, and the mirror after the cutover](refused-events-and-the-cutover.md)
 - [A bound on a versioned key's line](a-bound-on-a-keys-line.md)
 - [Talking only to the last release](talking-only-to-the-last-release.md)

@@ -42,7 +42,7 @@ No call of the load failed, and no answer was wrong.
 The same happened to a6fdd5b9 in the calm before its move, whose p99.9 was 2,466 ms against 782. So the hosts decide that figure, and the two programs met different ones.
 
 That gateway kept serving, where one of a6fdd5b9 had [collapsed for good](where-the-time-goes-in-format-6.md). But for 15 s its failovers rose to 900 a second, twice its rate of calls, and its longest call took 19 s.
-It uses only 0.6 to 1 core, so the cause may be that stolen vCPUs hold up its threads and its tunnel, and it then blames its servers. That is not traced, and is the next thing to mend for the main job's number.
+It uses only 0.6 to 1 core, so the cause may be that stolen vCPUs hold up its threads and its tunnel, and it then blames its servers. [That has since been repeated on one machine, and mended.](../decisions/a-gateway-whose-link-stalls.md)
 
 ## The tables
 
