@@ -38,3 +38,4 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [An outside check of direct reads, the queues and the upgrade](an-outside-check-of-direct-reads-and-queues.md)
 - [The old door's tests on the new door](the-old-doors-tests-on-the-new-door.md)
 - [What binds the rate with pushes](what-binds-pushes.md)
+- [Pushes, early passes and repair on twelve servers](pushes-and-repair-on-twelve-servers.md)
