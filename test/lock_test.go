@@ -332,6 +332,11 @@ func TestARestoreBringsBackEachLockAndTheDefault(t *testing.T) {
 	must(t, err)
 	must(t, restored.removeVersion(lockedBucket, "ended", ids[0]))
 	isDenied(t, "the removal of a restored version", restored.removeBypassing("k", ids[3]))
+
+	must(t, u.delete(lockedBucket, "k"))
+	ask[backup.Restored](c, "backup", "restore", name, vault, "--bucket", lockedBucket, "--only", tempFile(t, []byte("k\n")))
+	u.expectLock(t, "k", "", versionLock{compliance, 2200, holdOff})
+	u.expectLock(t, "k", old, versionLock{hold: holdOn})
 }
 
 func TestAnImportBringsObjectLockAndNoRemovedDefault(t *testing.T) {
