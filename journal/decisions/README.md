@@ -234,6 +234,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [Coding across blobs](coding-across-blobs.md)
 - [Small blobs keep their copies](small-blobs-keep-their-copies.md)
 - [Shared syncs, a slower scrubber, and what is left of a call's CPU](syncs-scrubbing-and-what-is-left.md)
+- [What is left of a call's CPU](what-is-left-of-a-calls-cpu.md)
 - [Two ways to take bytes past the coordinator that lost](a-diskless-coordinator-and-receipts.md)
 - [A writer keeps a copy itself](a-writer-keeps-a-copy.md)
 - [A gateway's reads share connections](shared-connections.md)
