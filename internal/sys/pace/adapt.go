@@ -1,6 +1,8 @@
 package pace
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"baton.example/baton/internal/sys/env"
@@ -15,6 +17,8 @@ const (
 	shrink    = 0.7
 	// More bytes go under way, by turnsGrowth in each period, while turns take under quickTurn, or slowerBy times as long as usual.
 	turnsGrowth, quickTurn, slowerBy = 0.25, 10 * time.Millisecond, 1.3
+	// fewTurns must have ended before they are judged, which can take several periods.
+	fewTurns = 4
 	// usualPeriods is about how many periods the usual time is the mean of.
 	usualPeriods = 4
 	// The cores are full once less than noneIdle of them has been idle for fullAfter. At 70% of its capacity, a small server
@@ -93,11 +97,18 @@ func (p *Pacer) adapt(room Room) (ended period) {
 			a.boost = a.boost.next(wanted(a), room.Spare)
 			ended, a.spent = period{ended.wanted || wanted(a), ended.goesOn || a.boost > 1}, 0
 		}
-		t.boost = t.boost.next(t.isPrompt() && t.crowded && p.fullCores == 0, turnsGrowth)
+		if mayGrow := t.crowded && p.fullCores == 0; !mayGrow || t.ended >= fewTurns {
+			t.boost = t.boost.next(t.isPrompt() && mayGrow, turnsGrowth)
+			t.took, t.ended = 0, 0
+		}
 		ended.goesOn = ended.goesOn || t.boost > 1
-		t.crowded, t.took, t.ended, p.adapted = false, 0, 0, now
+		t.crowded, p.adapted = t.crowded && t.hasWaiters(), now
 	})
 	return ended
+}
+
+func (t *turns) hasWaiters() bool {
+	return slices.ContainsFunc(t.waiting[:], func(queue []waiter) bool { return len(queue) > 0 })
 }
 
 // isPrompt reports whether this period's turns took about as long as they do at the floor. They wait for the same links, disks
@@ -107,6 +118,7 @@ func (t *turns) isPrompt() bool {
 		return false
 	}
 	mean := t.took / time.Duration(t.ended)
+	t.usual = cmp.Or(t.usual, mean)
 	if t.boost == 1 || mean < t.usual {
 		t.usual += (mean - t.usual) / usualPeriods
 	}

@@ -101,6 +101,32 @@ func TestMoreBytesGoUnderWayUntilTurnsTakeLonger(t *testing.T) {
 	}
 }
 
+// A batch of coding is larger than the floor, and takes longer than a period. Saves go on meanwhile, so it must not rest.
+func TestCodingThatIsBehindKeepsABatchUnderWayAndGetsMore(t *testing.T) {
+	const took, span = 150 * time.Millisecond, 30 * time.Second
+	for room, least := range map[Room]float64{oneFullCore(): 0.95, withSpare(-0.1): 4} {
+		withAdapting(t, room, func(p *Pacer, _ *atomic.Int64) {
+			var batches atomic.Int64
+			coders := env.NewGroup(p.rt)
+			defer coders.Stop()
+			for range 16 {
+				coders.Go(func() {
+					for !coders.Stopped() {
+						done := p.Turn(Work{Class: Upkeep, Bytes: 9 << 20})
+						time.Sleep(took)
+						done()
+						batches.Add(1)
+					}
+				})
+			}
+			time.Sleep(span)
+			if atOnce := float64(batches.Load()) * float64(took) / float64(span); atOnce < least {
+				t.Errorf("with %.2f of the cores idle, %.2f batches are under way", room.Idle, atOnce)
+			}
+		})
+	}
+}
+
 func TestAServerWithNothingToSpareSeldomMeasuresIt(t *testing.T) {
 	withAdapting(t, withSpare(-0.1), func(p *Pacer, measured *atomic.Int64) {
 		compute(p, Chore, 10*time.Second)

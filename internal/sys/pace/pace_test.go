@@ -167,30 +167,3 @@ func TestChoresWaitForPullsButNotTheOtherWayRound(t *testing.T) {
 		t.Fatalf("after a chore's %v, a pull rests %v and a chore %v", first, pull, chore)
 	}
 }
-
-// deferring is a clock whose tasks run when the test says so.
-type deferring struct {
-	*clock
-	tasks []func()
-}
-
-func (d *deferring) Go(f func()) { d.tasks = append(d.tasks, f) }
-
-func TestUpkeepThatExceedsTheAllowanceIsFollowedByARest(t *testing.T) {
-	const took = 10 * time.Millisecond
-	rt := &deferring{clock: &clock{}}
-	p := New(rt)
-	keepBusy(rt.clock, p)
-	batch := Work{Class: Upkeep, Bytes: 4 * busyBytes}
-	startAll(p, 2, batch)
-	rt.now += took
-	p.endTurn(batch, rt.now-took)
-	if p.turns.ofClass[Upkeep] != 0 || len(startAll(p, 1, Work{Class: Repair})) != 1 {
-		t.Fatalf("after the batch, the turns under way by class are %v", p.turns.ofClass)
-	}
-	ended := rt.now
-	rt.tasks[0]()
-	if rest := rt.now - ended; rest != 3*took || p.turns.ofClass[Upkeep] != 1 {
-		t.Errorf("after a rest of %v they are %v", rest, p.turns.ofClass)
-	}
-}

@@ -17,8 +17,6 @@ const (
 	turnBytes = 1 << 20
 	// defaultTurns bounds the turns of a quiet server, and so their memory.
 	defaultTurns = 64
-	// longestOverdraft lets coding go on where the disks are slow for other reasons.
-	longestOverdraft = 250 * time.Millisecond
 	// fullRate is the bytes a second that repair gets for each core, while none is idle. As rebuilt shards they take a tenth of it.
 	fullRate = 8 << 20
 	// starving is how long a class may go without a turn.
@@ -85,7 +83,7 @@ type turns struct {
 	boost boost // of busyBytes
 	// usual is how long a turn takes with no boost.
 	usual time.Duration
-	// In this period: whether work has waited for the allowance, and how long the turns took that have ended.
+	// crowded says that work has waited for the allowance in this period. took is for the turns that have ended, and are yet to be judged.
 	crowded bool
 	took    time.Duration
 	ended   int
@@ -119,22 +117,11 @@ func (p *Pacer) endTurn(w Work, began time.Duration) {
 		if t.crowded {
 			t.took, t.ended = t.took+now-began, t.ended+1
 		}
-		if w.Class == Upkeep && p.holdsBack(now) {
-			p.restClass(Upkeep, overdraft(w, int64(busyBytes*t.boost), now-began))
-		}
 	})
-}
-
-// overdraft is the rest after which a turn that was larger than the allowance has kept to it on average.
-func overdraft(w Work, allowed int64, took time.Duration) time.Duration {
-	return min(took*time.Duration(w.Bytes-allowed)/time.Duration(allowed), longestOverdraft)
 }
 
 // restClass starts no more of a class for a while. The caller holds the lock.
 func (p *Pacer) restClass(class Class, rest time.Duration) {
-	if rest <= 0 {
-		return
-	}
 	p.turns.resting[class]++
 	p.rt.Go(func() {
 		env.Sleep(p.rt, rest)
