@@ -53,7 +53,7 @@ So at 70% the pace of repair makes no difference to that tail, and our guess tha
 ## Coding did not keep up
 Twelve servers on separate machines, at 60% load with a third of their cores idle, kept a backlog of 9 GB for 20 s. They coded about 130 MB/s, and 750 with no load. Earlier builds fell behind at 70% too.
 A batch has up to 9 MiB, and a rest followed it that brought the average down to 2 MiB. With turns of 100 ms that is 11 MB/s of blobs for each server. The allowance could not rise either, since a period in which no turn ended shrank it.
-Both are gone: turns are judged four at a time, and nothing rests. The rest had been added (6553ab62) because writes queued behind a backlog's batches. Disks have had fair queues since, but links have none, so that tail may return.
+Now turns are judged four at a time, nothing rests, and repair does not count a batch of coding against its own allowance. The rest had been added (6553ab62) because writes queued behind a backlog's batches. Disks have had fair queues since, but links have none, so that tail may return.
 
 ## The sweep
 The slow pass took 10 ms for each piece: 35 days for 300 million. It also got only one page each time the first pass had been through all groups, which could make that 60.

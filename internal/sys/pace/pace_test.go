@@ -42,7 +42,7 @@ func TestALowerClassGoesFirstAndNoneStarves(t *testing.T) {
 	for _, w := range moves {
 		p.changeTurns(func(t *turns) { t.count(-1, w) })
 	}
-	if got := p.turns.ofClass; got[Repair] != len(moves)-1 || got[Move] != 0 {
+	if got := p.turns.ofClass; got[Repair] != len(moves) || got[Move] != 0 {
 		t.Errorf("the turns under way by class are %v", got)
 	}
 	c.now += starving
@@ -52,6 +52,18 @@ func TestALowerClassGoesFirstAndNoneStarves(t *testing.T) {
 	}
 	if last := startAll(p, 50, Work{Class: LastCopy, Bytes: pieceSize}); len(last) != 50 {
 		t.Errorf("%d of 50 last copies are being saved", len(last))
+	}
+}
+
+func TestABatchOfCodingHoldsUpNoRepair(t *testing.T) {
+	c := &clock{}
+	alone, beside := New(c), New(c)
+	keepBusy(c, alone)
+	beside.Hear(alone.Throttle())
+	startAll(beside, 2, Work{Class: Upkeep, Bytes: 9 << 20})
+	repair := Work{Class: Repair, Bytes: pieceSize}
+	if got, want := len(startAll(beside, 100, repair)), len(startAll(alone, 100, repair)); got != want {
+		t.Errorf("%d repairs start beside it, and %d alone", got, want)
 	}
 }
 

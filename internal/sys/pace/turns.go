@@ -71,6 +71,7 @@ type waiter struct {
 type turns struct {
 	most    int
 	all     load
+	upkeep  load
 	ofClass [classes]int
 	served  [classes]time.Duration // when each last had a turn under way
 	ofPeer  map[uint64]load
@@ -140,6 +141,9 @@ func (p *Pacer) changeTurns(change func(*turns)) {
 func (t *turns) count(turns int, w Work) {
 	t.all = t.all.plus(turns, w)
 	t.ofClass[w.Class] += turns
+	if w.Class == Upkeep {
+		t.upkeep = t.upkeep.plus(turns, w)
+	}
 	if w.Peer != 0 {
 		t.ofPeer[w.Peer] = t.ofPeer[w.Peer].plus(turns, w)
 	}
@@ -152,7 +156,11 @@ func (p *Pacer) admit(now time.Duration) {
 	for class := range classes {
 		allowed := load{t.most, int64(t.most) * (turnBytes + turnOverhead)}
 		if class != LastCopy && p.holdsBack(now) {
-			allowed.bytes = max(min(int64(busyBytes*t.boost), allowed.bytes), busyBytes)
+			bytes := int64(busyBytes * t.boost)
+			if class != Upkeep {
+				bytes += t.upkeep.bytes // or one batch of coding would stop all repair for as long as it takes
+			}
+			allowed.bytes = max(min(bytes, allowed.bytes), busyBytes)
 		}
 		if outranked {
 			allowed.turns = max(allowed.turns/2, 1)
