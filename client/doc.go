@@ -13,7 +13,7 @@
 // # Routing and failures
 //
 // The client fetches each bucket's routes in the background, and sends a key's calls to one of its owners, unless
-// another is clearly less busy. A wrong choice costs one more hop, and never a wrong answer.
+// all three are far busier than another server. A wrong choice costs one more hop, and never a wrong answer.
 //
 //   - A connection error, a 500, or a 503 other than SlowDown: It tries another server at once, up to five in all.
 //     From the third on, the budget of hedges pays. It avoids the first for 0.1 to 3.2 s, and then until a probe succeeds.

@@ -21,6 +21,9 @@ const (
 	maxServers = 4096
 	// favouritesLead is how many more requests a key's favourite owner may have in flight than the least busy one.
 	favouritesLead = 2
+	// A route's owners are swamped if each has swampedTimes as many requests in flight as another server, and swamped more.
+	// About reliefs servers then help out, and always the same.
+	swamped, swampedTimes, reliefs = 16, 4, 10
 	// quietSpan is how long a server that owes an answer may say nothing to anyone before it is probed.
 	quietSpan = 50 * time.Millisecond
 	// A server is suspect once its probe has taken quietSpan, and then slowerThanWitness times as long as another server's.
@@ -98,11 +101,30 @@ func (p *pool) chooseFor(key string, owners []*server, ruledOut func(*server) bo
 	if key == "" || len(owners) == 0 {
 		return best
 	}
+	if other := p.reliefFor(best, owners, ruledOut); other != nil {
+		return other
+	}
 	favourite := owners[extension.KeyHash(key)%uint64(len(owners))]
 	if !ruledOut(favourite) && favourite.healthy() && favourite.inFlight.Load() <= best.inFlight.Load()+favouritesLead {
 		return favourite
 	}
 	return best
+}
+
+// reliefFor returns a server that is far less busy than a route's least busy owner, or nil. Any server can take a call's bytes.
+// Without this, a bucket that suddenly becomes busy would overload its owners for the seconds that its route takes to split.
+func (p *pool) reliefFor(best *server, owners []*server, ruledOut func(*server) bool) *server {
+	if best == nil || best.inFlight.Load() <= swamped {
+		return nil
+	}
+	p.mu.RLock()
+	all := p.all
+	p.mu.RUnlock()
+	other := leastBusy(all, owners[0].number+rand.IntN(reliefs), func(s *server) bool { return !ruledOut(s) && s.healthy() })
+	if other == nil || best.inFlight.Load() <= swamped+swampedTimes*other.inFlight.Load() {
+		return nil
+	}
+	return other
 }
 
 // choose returns the best server that is not ruled out: a healthy owner, else any healthy server,

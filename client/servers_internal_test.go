@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestSwampedOwnersHaveFewStandIns(t *testing.T) {
+func hundredServers(t *testing.T) *pool {
 	var endpoints []string
 	for i := range 100 {
 		endpoints = append(endpoints, fmt.Sprintf("http://s%d:9000", i))
@@ -14,6 +14,11 @@ func TestSwampedOwnersHaveFewStandIns(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return p
+}
+
+func TestSwampedOwnersHaveFewStandIns(t *testing.T) {
+	p := hundredServers(t)
 	owners := []*server{p.all[7], p.all[40], p.all[99]}
 	for _, s := range owners {
 		s.suspect.Store(true)
@@ -53,5 +58,21 @@ func TestAKeyStaysWithOneOwnerUnlessThatIsBusyOrSick(t *testing.T) {
 	favourite.suspect.Store(true)
 	if choose("k") == favourite {
 		t.Error("it stays with a sick server")
+	}
+}
+
+func TestAFewOtherServersRelieveSwampedOwners(t *testing.T) {
+	p := hundredServers(t)
+	owners, chosen := []*server{p.all[7], p.all[40], p.all[99]}, map[*server]bool{}
+	for calls := 1; calls <= 3000; calls++ {
+		s := p.chooseFor(fmt.Sprint(calls), owners, func(*server) bool { return false })
+		s.inFlight.Add(1)
+		chosen[s] = true
+		if calls <= 48 && len(chosen) > len(owners) {
+			t.Fatalf("call %d left its owners", calls)
+		}
+	}
+	if held := owners[0].inFlight.Load(); held > 750 || len(chosen) > 15 {
+		t.Errorf("an owner has %d calls, and they went to %d servers", held, len(chosen))
 	}
 }
