@@ -37,6 +37,7 @@ func (q *request) atGate(op *operation) admission.Call {
 	case op.lists():
 		c.Line--
 	case op.method == http.MethodGet, op.method == http.MethodHead:
+		c.Waited = q.Watch.Elapsed() // a write may have waited for its body instead
 	case q.R.Method == http.MethodPost && q.Query.Has(extension.ReserveParam):
 		c.Reserves = true
 	default:

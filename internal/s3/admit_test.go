@@ -22,7 +22,7 @@ import (
 type switchedGate struct{ shut atomic.Bool }
 
 func (g *switchedGate) Enter(context.Context, admission.Call) bool { return !g.shut.Load() }
-func (g *switchedGate) Charge(uint64, turns.Work)                  {}
+func (g *switchedGate) Leave(uint64, turns.Work, time.Duration)    {}
 
 func TestAShedUploadStoresNothingAndKeepsItsConnection(t *testing.T) {
 	var g switchedGate
@@ -56,7 +56,7 @@ type notingGate struct {
 	calls []admission.Call
 }
 
-func (g *notingGate) Charge(uint64, turns.Work) {}
+func (g *notingGate) Leave(uint64, turns.Work, time.Duration) {}
 
 func (g *notingGate) Enter(_ context.Context, c admission.Call) bool {
 	g.mu.Lock()

@@ -20,7 +20,7 @@ import (
 type leavingGate chan struct{}
 
 func (leavingGate) Enter(context.Context, admission.Call) bool { return true }
-func (g leavingGate) Charge(uint64, turns.Work)                { g <- struct{}{} }
+func (g leavingGate) Leave(uint64, turns.Work, time.Duration)  { g <- struct{}{} }
 
 // An operation holds its body's share of the budget, and its answer, until it ends.
 func TestAnOperationEndsBeforeASlowClientHasReadItsAnswer(t *testing.T) {

@@ -74,8 +74,8 @@ Going by the age of calls in progress was not built: it would have to tell slow 
 - A download's size is not known at its turn, so a crowd has started before it is seen.
 - A bucket whose large load is usual is no surge, and only takes its turns.
 
-## A stall that passes for an overload (open)
+## A stall that passes for an overload
 
 A queue that grows for a second is refused, also if it grows because the cores were taken away. One cure was tried for a few minutes: wait out, for up to 6 s, any span that serves under 0.9 of what the last span with an empty queue served.
 It mended the two full stalls of `TestAStallRefusesNothingOfALoadThatFits`, and not the one at half speed. Calls at 1.25 of capacity then waited 1.6 s, and a backlog after late peers was refused for longer. It was dropped.
-The door now has four rules (passes, growth, surges and late peers), which suggests that one of them is the wrong one.
+The door now has four rules (passes, growth, surges and late peers), which suggests that one of them is the wrong one. [Two of them were then replaced](a-door-that-goes-by-the-load.md).

@@ -3,6 +3,7 @@
 The code of designs that were tried and not kept. Each applies to the commit of its time, and its entry has the figures.
 
 - [a-gateway-that-refuses-reads.patch](a-gateway-that-refuses-reads.patch): [A door that follows the cores](../decisions/a-door-that-follows-the-cores.md)
+- [floods-and-overloads.patch](floods-and-overloads.patch): [A door that goes by the load](../decisions/a-door-that-goes-by-the-load.md)
 - [busy-versioned-keys.patch](busy-versioned-keys.patch): [The outcome of a versioned write](../decisions/a-longer-lineage-for-versions.md)
 - [coding-that-rests.patch](coding-that-rests.patch): [The goals for waits and CPU: what is met, and why the rest is not](../runs/the-goals-of-waits-and-cpu.md)
 - [encrypting-once.patch](encrypting-once.patch): [Encryption at rest](../decisions/encryption-at-rest.md)

@@ -1,18 +1,23 @@
 package admission_test
 
 import (
-	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/s3/admission"
 	"baton.example/baton/internal/sys/env"
+	"baton.example/baton/internal/sys/turns"
 )
 
 // harmOf floods a calm server. It returns an error if the others' p98, over a span that begins after a lead, has risen by over a half.
 func harmOf(t *testing.T, flood func(*server), lead, span time.Duration) error {
+	return harmBeyond(t, 1.5, flood, lead, span)
+}
+
+func harmBeyond(t *testing.T, times float64, flood func(*server), lead, span time.Duration) error {
 	s, others := newServer(t), reads(0, 100)
 	s.offer(others, 0.1)
 	s.run(10 * second)
@@ -23,7 +28,7 @@ func harmOf(t *testing.T, flood func(*server), lead, span time.Duration) error {
 	if others.refused > 0 {
 		t.Errorf("%d of the others' calls were refused", others.refused)
 	}
-	if others.wait(0.98) > calm*3/2 {
+	if others.wait(0.98).Seconds() > times*calm.Seconds() {
 		return fmt.Errorf("the others' p98 has risen from %v to %v", calm, others.wait(0.98))
 	}
 	return nil
@@ -41,13 +46,27 @@ func TestAFloodOfSmallCallsHarmsNoOtherBucketInItsFirstSecond(t *testing.T) {
 	known.Bug(t, harmOf(t, func(s *server) { s.crowd(reads(1000, 1), 3000) }, 0, second))
 }
 
-func TestNoKindOfFloodHarmsOtherBucketsForGood(t *testing.T) {
+func downloads(s *server) {
+	s.crowd(&team{Call: admission.Call{Line: 1000, Work: admission.Read}, more: 9, lines: 1}, 32)
+}
+
+// A download's size is not known at its turn, so a whole crowd of them starts before it is seen to be a surge.
+func TestAFloodHarmsNoOtherBucketInItsFirstSecond(t *testing.T) {
+	known.Bug(t, harmBeyond(t, 2, downloads, 0, second))
+}
+
+// A small call that falls in behind one download waits for each of its steps, however few of them run.
+func TestAFloodOfDownloadsHarmsOtherBucketsNoMoreThanSmallCallsDo(t *testing.T) {
+	if err := harmBeyond(t, 2, downloads, 3*second, 5*second); err != nil {
+		t.Error(err)
+	}
+	known.Bug(t, harmOf(t, downloads, 3*second, 5*second))
+}
+
+func TestNoKindOfFloodOfSmallCallsHarmsOtherBuckets(t *testing.T) {
 	for name, flood := range map[string]func(*server){
 		"more than fits":       func(s *server) { s.offer(reads(1000, 1), 2) },
 		"thousands of clients": func(s *server) { s.crowd(reads(1000, 1), 3000) },
-		"downloads": func(s *server) {
-			s.crowd(&team{Call: admission.Call{Line: 1000, Work: admission.Read}, more: 9, lines: 1}, 25)
-		},
 		"in bursts": func(s *server) {
 			bursts := reads(1000, 1)
 			s.Go(func() {
@@ -57,7 +76,9 @@ func TestNoKindOfFloodHarmsOtherBucketsForGood(t *testing.T) {
 			})
 		},
 	} {
-		t.Run(name, func(t *testing.T) { known.Bug(t, harmOf(t, flood, 3*second, 5*second)) })
+		if err := harmOf(t, flood, 3*second, 10*second); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 
@@ -96,11 +117,9 @@ func TestAStallRefusesNothingOfALoadThatFits(t *testing.T) {
 			}
 			c.stall(s)
 			s.run(10 * second)
-			var broken error
 			if load.refused > 0 {
-				broken = fmt.Errorf("%d were refused", load.refused)
+				t.Errorf("%d were refused", load.refused)
 			}
-			known.Bug(t, broken)
 		})
 	}
 }
@@ -111,15 +130,50 @@ func TestAnOverloadIsRefusedInItsFirstSecondAndKeepsWaitsShort(t *testing.T) {
 	s.run(3 * second)
 	s.offer(load, 1.3)
 	s.measure(second, load)
-	var broken error
 	if load.refused == 0 {
-		broken = errors.New("nothing was refused in the first second")
+		t.Error("nothing was refused in the first second")
 	}
 	s.measure(5*second, load)
 	if wait := load.wait(0.99); wait > 110*time.Millisecond {
-		broken = errors.Join(broken, fmt.Errorf("the p99 of the next five was %v", wait))
+		t.Errorf("the p99 of the next five was %v", wait)
 	}
-	known.Bug(t, broken)
+}
+
+func TestNothingIsRefusedOnceAnOverloadHasEnded(t *testing.T) {
+	s, load := newServer(t), reads(0, 8)
+	s.offer(load, 0.7)
+	s.Go(func() {
+		for range 3 * capacity {
+			s.burst(load, 1)
+			env.Sleep(s, unit)
+		}
+	})
+	s.run(6 * second) // the last refusals come late
+	refused := load.refused
+	s.freeAt = s.Elapsed() + second/2
+	s.measure(5*second, load)
+	if refused == 0 || load.refused > 0 {
+		t.Errorf("%d were refused in the overload, and %d in a stall after it", refused, load.refused)
+	}
+}
+
+// The server sees only a window of the calls, and so a queue that keeps its length.
+func TestAnOverloadIsRefusedThoughItWaitsInAGateway(t *testing.T) {
+	s, load := newServer(t), reads(0, 500)
+	s.window = turns.New(s, turns.Options{Fits: turns.Width(128), MostWaiters: math.MaxInt})
+	s.offer(load, 0.7)
+	s.run(3 * second)
+	s.freeAt = s.Elapsed() + second
+	s.run(5 * second)
+	if load.refused > 0 {
+		t.Errorf("%d were refused for a stall", load.refused)
+	}
+	s.offer(load, 0.55)
+	s.run(4 * second)
+	s.measure(5*second, load)
+	if load.share(5*second) < 0.95 || load.wait(0.99) > second/2 {
+		t.Errorf("%.2f of capacity was served, and calls waited %v", load.share(5*second), load.wait(0.99))
+	}
 }
 
 func TestSlightAndHeavyOverloadsAreShed(t *testing.T) {

@@ -5,7 +5,7 @@
 // So it starts a little work each time that it has caught up with its sockets, and a call that has started holds nothing here.
 // While most peers answer late, it starts less (backoff.go).
 // The others wait in a turns.Queue, which serves buckets in turn and refuses an overload's excess.
-// Buckets that suddenly become most of the work (surge.go) first wait for spare cores (spare.go).
+// Buckets that suddenly become most of the work (surge.go) first wait until the others would not feel them (restraint.go).
 package admission
 
 import (
@@ -26,7 +26,7 @@ const (
 	patience                = 20 * time.Second
 	// A refusal costs a third of a small call, so clients that retry at once could leave time for nothing else.
 	// Past refusalsPerCore a second, refusals come up to refusalDelay late, which holds back whoever has a bounded number of calls.
-	refusalsPerCore = 500
+	refusalsPerCore = 800
 	refusalDelay    = 2 * time.Second
 )
 
@@ -39,6 +39,8 @@ type Call struct {
 	Reserves bool
 	// Begun says that the call has had a turn, so that an overload does not refuse it.
 	Begun bool
+	// Waited is how long it has queued before it came here, as in a gateway whose window of reads is full.
+	Waited time.Duration
 	// Rerouted says that its route is changing hands. Clients then bring a bucket's whole load to its new owners at once,
 	// and that is no surge.
 	Rerouted bool
@@ -47,9 +49,10 @@ type Call struct {
 // Machine is what a gate knows of the cores and the peers.
 type Machine struct {
 	Cores int
-	// Pass is as from cores.NewPass, and Spare as in pace.Cores.
-	Pass  func()
-	Spare func() float64
+	// Pass is as from cores.NewPass.
+	Pass func()
+	// Used returns the CPU time so far, for each core that the process may use.
+	Used func() time.Duration
 	// RoundTrip, if set, is as in peers.Peers.
 	RoundTrip func() time.Duration
 }
@@ -65,7 +68,7 @@ type Gate struct {
 	// So reservations do not wait behind other calls.
 	calls, reservations lane
 	surges              surges
-	spare               spare
+	restraint           restraint
 
 	refusalGap time.Duration
 	mu         sync.Mutex
@@ -83,7 +86,7 @@ func New(rt env.Runtime, m Machine) *Gate {
 	g := &Gate{rt: rt, perPass: turns.Work(workPerPass * cores), pass: m.Pass, refusalGap: time.Second / time.Duration(refusalsPerCore*cores)}
 	g.backoff.roundTrip = m.RoundTrip
 	g.surges.least = leastRate * float64(cores) * tick.Seconds()
-	g.spare.init(rt, m, &g.surges.yielded)
+	g.restraint.init(rt, m, &g.surges)
 	for _, l := range g.lanes() {
 		l.left.Store(int64(g.perPass))
 		fits := func(_, next turns.Work) bool { return g.take(l, next) }
@@ -119,22 +122,27 @@ func (g *Gate) awaitPass() {
 
 // Enter waits for a call's turn, and reports whether it may run.
 func (g *Gate) Enter(ctx context.Context, c Call) bool {
-	l := &g.calls
-	if c.Reserves {
-		l = &g.reservations
-	} else if g.surges.count(c, g.rt.Elapsed()) {
-		g.spare.await(ctx, c)
-	}
-	if c.Reserves && g.calls.Refuses(c.Line) || !await(ctx, l.Queue, c, patience) { // a write that is refused by its reservation sends no body
+	if !g.admit(ctx, c) {
 		env.Sleep(g.rt, g.delayRefusal())
 		return false
 	}
 	return true
 }
 
+func (g *Gate) admit(ctx context.Context, c Call) bool {
+	turn := turns.Turn{Bucket: c.Line, Work: c.Work, Begun: c.Begun, Expected: c.Rerouted, Waited: c.Waited}
+	if c.Reserves { // a write that is refused by its reservation sends no body
+		return !g.calls.Refuses(c.Line) && !g.restraint.refuses(c.Line) && await(ctx, g.reservations.Queue, turn)
+	}
+	if g.surges.count(c, g.rt.Elapsed()) && !g.restraint.await(ctx, c) {
+		return false
+	}
+	return await(ctx, g.calls.Queue, turn)
+}
+
 // await ends a turn as soon as it has begun.
-func await(ctx context.Context, q *turns.Queue, c Call, patience time.Duration) bool {
-	turn := turns.Turn{Bucket: c.Line, Work: c.Work, Begun: c.Begun, Patience: patience}
+func await(ctx context.Context, q *turns.Queue, turn turns.Turn) bool {
+	turn.Patience = patience
 	if !q.TryEnter(&turn) {
 		waiting := new(turn)
 		defer context.AfterFunc(ctx, func() { q.Cancel(waiting) })()
@@ -146,14 +154,16 @@ func await(ctx context.Context, q *turns.Queue, c Call, patience time.Duration) 
 	return true
 }
 
-// Charge counts the work that a call has done since its last turn.
-func (g *Gate) Charge(line uint64, more turns.Work) {
-	if more == 0 {
-		return
+// Leave ends a call that has run. It counts the work that the call has done since its last turn.
+// took is the time since it came, or zero if that says nothing of the server, as for a long transfer.
+func (g *Gate) Leave(line uint64, more turns.Work, took time.Duration) {
+	if more > 0 {
+		g.calls.Charge(line, more)
 	}
-	g.calls.Charge(line, more)
 	if g.surges.add(line, more) {
-		g.spare.charge(more)
+		g.restraint.owed.Add(int64(more))
+	} else if took > 0 {
+		g.restraint.judge(took)
 	}
 }
 

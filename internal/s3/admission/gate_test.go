@@ -120,9 +120,9 @@ func TestAFloodGetsWhatIsSpareAndDoesNotDoubleTheOthersWaits(t *testing.T) {
 		s.run(second / 5)
 		for _, span := range []time.Duration{second, 40 * second} {
 			s.measure(span, others, flood)
-			if others.wait(0.9) > 2*calm || flood.refused > 0 || flood.share(span) < 0.25 {
+			if others.wait(0.98) > 2*calm || flood.refused > 0 || flood.share(span) < 0.25 {
 				t.Errorf("%s: over %v, the others' waits went from %v to %v. The flood had %.2f of capacity, and %d refused",
-					name, span, calm, others.wait(0.9), flood.share(span), flood.refused)
+					name, span, calm, others.wait(0.98), flood.share(span), flood.refused)
 			}
 		}
 	}

@@ -28,9 +28,10 @@ type server struct {
 	w    *world.World
 	gate *admission.Gate
 
-	freeAt, worked, lookedAt time.Duration
-	peers                    func() time.Duration
-	roundTrip                time.Duration // of most peers
+	freeAt, worked time.Duration
+	peers          func() time.Duration
+	roundTrip      time.Duration // of most peers
+	window         *turns.Queue  // of a gateway, if calls come through one
 }
 
 func newServer(t *testing.T) *server {
@@ -38,7 +39,8 @@ func newServer(t *testing.T) *server {
 	t.Cleanup(w.Close)
 	s := &server{Process: w.NewProcess("s1"), t: t, w: w, peers: func() time.Duration { return time.Millisecond }}
 	s.gate = admission.New(s, admission.Machine{
-		Cores: 1, Pass: func() { s.compute(unit / 100) }, Spare: s.spare, RoundTrip: func() time.Duration { return s.roundTrip },
+		Cores: 1, Pass: func() { s.compute(unit / 100) }, Used: func() time.Duration { return s.worked },
+		RoundTrip: func() time.Duration { return s.roundTrip },
 	})
 	return s
 }
@@ -46,13 +48,6 @@ func newServer(t *testing.T) *server {
 func (s *server) compute(d time.Duration) {
 	s.freeAt, s.worked = max(s.freeAt, s.Elapsed())+d, s.worked+d
 	env.Sleep(s, s.freeAt-s.Elapsed())
-}
-
-// spare asks for half of the core to be idle.
-func (s *server) spare() float64 {
-	busy := float64(s.worked) / float64(s.Elapsed()-s.lookedAt+1)
-	s.worked, s.lookedAt = 0, s.Elapsed()
-	return 0.5 - busy
 }
 
 func (s *server) run(d time.Duration) {
@@ -81,6 +76,12 @@ func reads(first uint64, lines int) *team {
 func (s *server) call(by *team) {
 	c, began := by.Call, s.Elapsed()
 	c.Line += s.w.Uint64N(uint64(by.lines))
+	if s.window != nil {
+		turn := turns.Turn{Work: 1, Begun: true}
+		assert.True(s.window.Await(turn) == nil, "a gateway refuses nothing")
+		defer s.window.Leave(&turn)
+		c.Waited = s.Elapsed() - began
+	}
 	if !s.gate.Enter(context.Background(), c) {
 		assert.True(!c.Begun, "an overload refuses no call that has begun")
 		by.refused++
@@ -90,7 +91,7 @@ func (s *server) call(by *team) {
 		s.compute(time.Duration(by.work()) * unit / steps)
 		env.Sleep(s, s.peers())
 	}
-	s.gate.Charge(c.Line, by.more)
+	s.gate.Leave(c.Line, by.more, s.Elapsed()-began)
 	by.waits = append(by.waits, s.Elapsed()-began)
 }
 

@@ -44,10 +44,12 @@ type surges struct {
 	}
 	// least is the work for each tick that is never a surge.
 	least float64
-	// The tick ends when it is due, or once one line has had the sudden work. A crowd could fill the cores in less than a tick.
+	// The tick ends when it is due, or once the sudden work has run out. A crowd could fill the cores in less than a tick.
 	due, sudden atomic.Int64
-	// yielded is set while the surges wait for spare cores, and get by with that. Their work then does not become usual.
-	yielded atomic.Bool
+	// held is set while the surges are made to wait. Their work then does not become usual.
+	held atomic.Bool
+	// usual is the work that the surging lines usually have, for each second.
+	usual atomic.Int64
 
 	mu     sync.Mutex
 	habits [habitSlots]habit
@@ -56,7 +58,7 @@ type surges struct {
 // count reports whether a call is part of a surge.
 func (s *surges) count(c Call, now time.Duration) bool {
 	slot := &s.slots[c.Line%habitSlots]
-	isSudden := slot.work.Load() > s.sudden.Load() && !slot.surging.Load()
+	isSudden := !slot.surging.Load() && s.sudden.Add(-int64(c.Work)) < 0
 	if due := s.due.Load(); (int64(now) >= due || isSudden) && s.due.CompareAndSwap(due, int64(now+tick)) {
 		s.endTick(min(time.Duration(due), now), now)
 	}
@@ -65,6 +67,19 @@ func (s *surges) count(c Call, now time.Duration) bool {
 	}
 	return s.add(c.Line, c.Work)
 }
+
+// adopt makes the present surges usual.
+func (s *surges) adopt() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.habits {
+		if s.slots[i].surging.Swap(false) {
+			s.habits[i].usual = max(s.habits[i].usual, s.habits[i].recent)
+		}
+	}
+}
+
+func (s *surges) has(line uint64) bool { return s.slots[line%habitSlots].surging.Load() }
 
 // add is count for work that has been done.
 func (s *surges) add(line uint64, work turns.Work) bool {
@@ -78,7 +93,7 @@ func (s *surges) endTick(due, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var all habit
-	toRecent, toUsual, yielded := min(ticks/recentTicks, 1), min(ticks/usualTicks, 1), s.yielded.Load()
+	toRecent, toUsual, isHeld := min(ticks/recentTicks, 1), min(ticks/usualTicks, 1), s.held.Load()
 	for i := range s.habits {
 		h, slot := &s.habits[i], &s.slots[i]
 		var work float64
@@ -86,7 +101,7 @@ func (s *surges) endTick(due, now time.Duration) {
 			work, h.heard = float64(slot.work.Swap(0))/ticks, due
 		}
 		h.recent = fade(h.recent, work, toRecent)
-		if !yielded || !slot.surging.Load() {
+		if !isHeld || !slot.surging.Load() {
 			h.usual = fade(h.usual, work, toUsual)
 		}
 		all.recent, all.usual = all.recent+h.recent, all.usual+h.usual
@@ -121,8 +136,11 @@ func (s *surges) judge(all habit, now time.Duration) {
 			slot.surging.Store(false)
 		}
 	}
+	usual := 0.0
 	for _, i := range risen {
 		slot := &s.slots[i]
+		usual += s.habits[i].usual
 		slot.surging.Store(othersCall && (theirs > max(all.recent/2, s.least) || slot.surging.Load()))
 	}
+	s.usual.Store(int64(usual / tick.Seconds()))
 }

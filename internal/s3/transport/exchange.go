@@ -34,7 +34,9 @@ type Exchange struct {
 	port    *Port
 	w       http.ResponseWriter
 	conn    net.Conn
-	call    admission.Call         // as it came to the gate
+	call    admission.Call // as it came to the gate
+	came    time.Time
+	isLong  atomic.Bool            // it has taken further turns
 	owed    atomic.Int64           // the work that it has done since its last turn
 	arrival *arrival.Request       // nil unless the request is a write
 	tail    func() ([]byte, error) // reads the tail that follows the body, if one does

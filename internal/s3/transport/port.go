@@ -16,7 +16,6 @@ import (
 	"baton.example/baton/internal/s3/spool"
 	"baton.example/baton/internal/sys/cores"
 	"baton.example/baton/internal/sys/env"
-	"baton.example/baton/internal/sys/pace"
 	"baton.example/baton/internal/sys/turns"
 )
 
@@ -34,7 +33,9 @@ type Limits struct {
 
 // DefaultLimits has a new Gate. roundTrip is as in admission.Machine.
 func DefaultLimits(roundTrip func() time.Duration) Limits {
-	machine := admission.Machine{Cores: cores.Count(), Pass: cores.NewPass(), Spare: new(pace.Cores).Spare, RoundTrip: roundTrip}
+	limit := cores.Limit()
+	used := func() time.Duration { return time.Duration(float64(cores.Used()) / limit) }
+	machine := admission.Machine{Cores: cores.Count(), Pass: cores.NewPass(), Used: used, RoundTrip: roundTrip}
 	return Limits{
 		Header: 20 * time.Second, Idle: time.Minute, KeepAlive: 2 * time.Minute,
 		BodyBytes: 512 << 20, Admission: 20 * time.Second, Prompt: 200 * time.Millisecond,
@@ -45,7 +46,7 @@ func DefaultLimits(roundTrip func() time.Duration) Limits {
 // Gate is an admission.Gate.
 type Gate interface {
 	Enter(context.Context, admission.Call) bool
-	Charge(line uint64, more turns.Work)
+	Leave(line uint64, more turns.Work, took time.Duration)
 }
 
 // budgets bound the memory of bodies in one direction, uploads or downloads. Slow clients have a separate budget, so that quick

@@ -11,7 +11,7 @@ import (
 
 // TakeTurn waits at the gate. If it reports true, EndTurn must follow, and otherwise Shed.
 func (x *Exchange) TakeTurn(c admission.Call) bool {
-	x.call = c
+	x.call, x.came = c, time.Now()
 	x.Watch.Enter(StepQueue)
 	if !x.port.limits.Gate.Enter(x.R.Context(), c) {
 		return false
@@ -26,6 +26,7 @@ func (x *Exchange) Spend(work turns.Work) {
 		return
 	}
 	if owed := turns.Work(x.owed.Swap(0)); owed > 0 {
+		x.isLong.Store(true)
 		x.port.limits.Gate.Enter(x.R.Context(), admission.Call{Line: x.call.Line, Rerouted: x.call.Rerouted, Work: owed, Begun: true}) // it is too late to refuse
 	}
 }
@@ -33,7 +34,13 @@ func (x *Exchange) Spend(work turns.Work) {
 func (x *Exchange) owe(work turns.Work) turns.Work { return turns.Work(x.owed.Add(int64(work))) }
 
 // EndTurn charges the bucket for the last of the request's work.
-func (x *Exchange) EndTurn() { x.port.limits.Gate.Charge(x.call.Line, turns.Work(x.owed.Load())) }
+func (x *Exchange) EndTurn() {
+	more, took := turns.Work(x.owed.Load()), time.Since(x.came)
+	if x.isLong.Load() || x.call.Work+more > admission.Stride {
+		took = 0
+	}
+	x.port.limits.Gate.Leave(x.call.Line, more, took)
+}
 
 // AwaitShare takes a part of a budget, in any unit. It fails with SlowDown.
 func (x *Exchange) AwaitShare(b *budget.Budget, group string, amount int64, patience time.Duration) (budget.Share, error) {

@@ -63,10 +63,12 @@ func (s *lines) lineOf(bucket uint64) *line {
 		heap.Push(&s.byStart, l)
 	}
 	if l.turns.Len() == 0 { // the caller fixes the heap
-		l.done = max(l.done, s.clock-float64(s.waiting/lead))
+		l.done = max(l.done, s.earliest())
 	}
 	return l
 }
+
+func (s *lines) earliest() float64 { return s.clock - float64(s.waiting/lead) }
 
 func (s *lines) add(t *Turn) {
 	l := &s.urgent
@@ -121,7 +123,7 @@ func (s *lines) next() *Turn {
 func (s *lines) serve(t *Turn) {
 	if !t.Urgent {
 		s.clock = max(s.clock, t.line.start()) + float64(t.Work)/float64(len(s.of))
-		t.line.done += float64(t.Work)
+		t.line.done = max(t.line.done, s.earliest()) + float64(t.Work)
 	}
 	s.remove(t)
 }

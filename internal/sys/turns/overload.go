@@ -1,51 +1,94 @@
 package turns
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
-	// LongWait is how long an overloaded queue is kept.
-	LongWait = 200 * time.Millisecond
-	// span is how often a queue is judged. An overload takes two to show.
-	span, calm = 500 * time.Millisecond, 2 * time.Second
-	// A queue has grown once it has gained this fraction of LongWait. Less may be chance.
-	growth = 3
+	// LongWait is the least that a queue takes before it counts as overloaded. It is then kept at shortWait,
+	// until it has had slack for calm.
+	LongWait, shortWait, calm = 200 * time.Millisecond, 60 * time.Millisecond, time.Second
+	// A queue is overloaded once it has grown for riseFor under a load that has risen, or for stallFor under any.
+	riseFor, stallFor = 700 * time.Millisecond, 6 * time.Second
+	// span is how often a queue is judged. Rates are means over a few of them.
+	span, spansInMean = 100 * time.Millisecond, 5
+	// usualKept is the least that a span leaves of the usual rate, so that neither a lull nor the start of a stall counts for much.
+	usualKept = 0.97
+	// A queue that has gained less than this fraction of a span's arrivals may have done so by chance.
+	growth = 16
 )
 
-// overload tells too much load from other causes of a long queue. The backlog after a stall drains, and the queue of many clients
-// that each wait for their answer keeps its length. Both are waited out.
-// So a queue is overloaded only once it has been long for a whole span, has stayed so, and has grown beyond its length in that span.
-// That ends once it has refused nothing for calm.
-type overload struct {
-	// These describe the present span.
-	began             time.Duration
-	served            Work
-	shortest, longest Work
+// tally is what a queue has seen in one span.
+type tally struct {
+	began time.Duration
+	// Of the turns that had to wait. Only unexpected work can be a rise.
+	turns               int
+	waited              time.Duration
+	arrived, unexpected Work
 
-	long         Work // what took LongWait in the last span
-	stood        Work // the longest queue in the first of the spans that have had only long ones, or zero
-	isOverloaded bool
-	refusedAt    time.Duration
+	served            Work
+	wasEmpty, wasFull bool
 }
 
-func (o *overload) hasExcess(waiting Work) bool { return o.isOverloaded && waiting > o.long }
+// overload tells too much load from the other causes of a long queue, which are waited out.
+//
+// The backlog after a pause drains, and the queue of many clients that each wait for their answer keeps its length. So only a queue
+// that keeps growing counts. In a stall it grows too, but under the load that has just been served. So that is borne for longer.
+type overload struct {
+	tally
+	// rate is the work served each second, and usual that in the spans in which the queue was empty.
+	rate, usual float64
+	// These count from when the queue was last empty. upstream is the part of it that waits elsewhere, as in a gateway.
+	// surplus is the queue that the resource would have if it served at the usual rate.
+	longest, upstream, surplus float64
+	grownFor                   time.Duration
 
-// see is told the queue's length whenever that is about to grow, or has shrunk.
+	isOverloaded bool
+	strainedAt   time.Duration
+}
+
+func (o *overload) hasExcess(waiting Work) bool {
+	return o.isOverloaded && float64(waiting)+o.upstream > o.rate*shortWait.Seconds()
+}
+
+func (o *overload) count(t *Turn, isFull bool) {
+	o.turns++
+	o.waited += t.Waited
+	o.arrived += t.Work
+	if !t.Expected {
+		o.unexpected += t.Work
+	}
+	o.wasFull = o.wasFull || isFull
+}
+
+// see is told the queue's length whenever a turn comes, or waiters have started.
 func (o *overload) see(now time.Duration, waiting Work) {
-	o.shortest, o.longest = min(o.shortest, waiting), max(o.longest, waiting)
-	lasted := now - o.began
-	if lasted < span {
+	o.wasEmpty = o.wasEmpty || waiting == 0
+	if now-o.began >= span {
+		o.judge(now, float64(waiting))
+		o.tally = tally{began: now}
+	}
+}
+
+// judge ends a span. One that has lasted longer, because the process was idle or paused, has no more weight than any other.
+func (o *overload) judge(now time.Duration, waiting float64) {
+	seconds := (now - o.began).Seconds()
+	served := float64(o.served) / seconds
+	o.rate += (served - o.rate) / spansInMean
+	upstream := max(o.usual, o.rate) * o.waited.Seconds() / float64(max(o.turns, 1))
+	o.surplus += float64(o.unexpected) + upstream - o.upstream - o.usual*seconds
+	o.upstream = upstream
+	length := waiting + upstream
+	if o.wasEmpty {
+		o.longest, o.surplus, o.grownFor = length, 0, 0
+		o.usual = max(o.usual+(served-o.usual)/spansInMean, o.usual*usualKept)
+	} else {
+		o.strainedAt = now
+	}
+	o.isOverloaded = o.isOverloaded && now-o.strainedAt < calm
+	if length <= o.longest+float64(o.arrived)/growth && !o.wasFull {
+		o.grownFor = max(o.grownFor-span/spansInMean, 0) // slowly, since a resource may serve in batches
 		return
 	}
-	next := overload{began: now, shortest: waiting, longest: waiting, refusedAt: o.refusedAt}
-	if lasted < 2*span { // or else there was no queue, or the process was paused
-		next.long = Work(float64(o.served) * float64(LongWait) / float64(lasted))
-		if o.shortest > next.long {
-			next.stood = cmp.Or(o.stood, o.longest)
-		}
-		next.isOverloaded = o.isOverloaded && now-o.refusedAt < calm || next.stood > 0 && waiting > next.stood+next.long/growth
-	}
-	*o = next
+	o.longest, o.grownFor = length, o.grownFor+span
+	hasRisen, isLong := o.surplus > length/2, length > o.rate*LongWait.Seconds()
+	o.isOverloaded = o.isOverloaded || isLong && (o.grownFor >= stallFor || hasRisen && o.grownFor >= riseFor)
 }

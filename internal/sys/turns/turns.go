@@ -2,7 +2,7 @@
 //
 // Without one, a bucket that sends much work delays everybody, and an overload builds a queue that outlasts its clients.
 // So buckets are served in turn by the work done (lines.go), and a long queue that keeps growing refuses its excess (overload.go).
-// While nobody waits, a turn costs two uncontended locks, and neither allocates nor reads a clock.
+// While nobody waits, a turn costs two uncontended locks and a look at the clock, and allocates nothing.
 package turns
 
 import (
@@ -51,16 +51,20 @@ type Turn struct {
 	Urgent bool
 	// Begun work belongs to a call that has had a turn already. It waits like any other, but only a full queue refuses it.
 	Begun bool
+	// Expected work is known to come suddenly and to pass, so a queue that it causes is borne like that of a stall.
+	Expected bool
+	// Waited is how long it has queued before it came here.
+	Waited time.Duration
 	// Patience is how long it may wait. Zero is for ever.
 	Patience time.Duration
 
-	started  bool
-	err      error
-	line     *line // nil unless it waits
-	place    *list.Element
-	arrived  float64 // on the lines' clock
-	deadline time.Duration
-	decided  env.Signal
+	started bool
+	err     error
+	line    *line // nil unless it waits
+	place   *list.Element
+	arrived float64 // on the lines' clock
+	joined  time.Duration
+	decided env.Signal
 }
 
 // Queue is safe for concurrent use.
@@ -157,6 +161,7 @@ func (q *Queue) startAtOnce(t *Turn) bool {
 	if t.err != nil || q.lines.waiters > 0 || !q.o.Fits(q.underWay, t.Work) {
 		return false
 	}
+	q.overload.see(q.rt.Elapsed(), 0)
 	q.start(t)
 	return true
 }
@@ -179,7 +184,7 @@ func (q *Queue) refuses(bucket uint64) bool {
 	if q.lines.waiters < q.o.FewWaiters || !q.overload.hasExcess(q.lines.waiting) || q.lines.hasLongerThan(bucket) {
 		return false
 	}
-	q.overload.refusedAt = q.rt.Elapsed()
+	q.overload.strainedAt = q.rt.Elapsed()
 	return true
 }
 
@@ -187,11 +192,13 @@ func (q *Queue) refuses(bucket uint64) bool {
 func (q *Queue) join(t *Turn) bool {
 	now := q.rt.Elapsed()
 	q.overload.see(now, q.lines.waiting)
+	isFull := q.lines.waiters >= q.o.MostWaiters || q.o.MostWaiting > 0 && q.lines.waiting >= q.o.MostWaiting
+	q.overload.count(t, isFull)
 	switch {
 	case t.err != nil, t.Urgent:
 	case !t.Begun && q.refuses(t.Bucket):
 		t.err = ErrRefused
-	case q.lines.waiters < q.o.MostWaiters && (q.o.MostWaiting == 0 || q.lines.waiting < q.o.MostWaiting):
+	case !isFull:
 	case q.lines.hasLongerThan(t.Bucket):
 		q.drop(q.lines.longest.last(), ErrRefused)
 	default:
@@ -200,7 +207,7 @@ func (q *Queue) join(t *Turn) bool {
 	if t.err != nil {
 		return false
 	}
-	t.deadline, t.decided = now+t.Patience, q.rt.NewSignal()
+	t.joined, t.decided = now, q.rt.NewSignal()
 	q.lines.add(t)
 	return true
 }
@@ -212,8 +219,13 @@ func (q *Queue) startWaiters() {
 	now := q.rt.Elapsed()
 	for q.lines.waiters > 0 {
 		t := q.lines.next()
-		if t.Patience != 0 && now >= t.deadline {
+		if t.Patience != 0 && now-t.joined >= t.Patience {
 			q.drop(t, ErrExpired)
+			continue
+		}
+		// An overload has queued far more than is kept by the time that it shows.
+		if !t.Begun && !t.Urgent && now-t.joined > LongWait && q.refuses(t.Bucket) {
+			q.drop(t, ErrRefused)
 			continue
 		}
 		if !q.o.Fits(q.underWay, t.Work) {
