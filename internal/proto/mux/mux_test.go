@@ -244,9 +244,10 @@ func TestARevokedKeyLosesItsConnectionAtItsNextMessage(t *testing.T) {
 	if n, err := io.Copy(io.Discard, download); err == nil {
 		t.Errorf("a download got all its %d bytes", n)
 	}
-	if err := <-p.served; !errors.Is(err, ErrUntrusted) || !p.client.Closed() {
+	if err := <-p.served; !errors.Is(err, ErrUntrusted) {
 		t.Errorf("the connection ends with %v", err)
 	}
+	p.eventually("the gateway sees it end", p.client.Closed) // the download's reset may come first
 }
 
 func TestAServerThatStopsFinishesItsAnswers(t *testing.T) {
