@@ -67,8 +67,15 @@ type Gateway struct {
 
 // New returns a gateway. It contacts no server.
 func New(o Options) (*Gateway, error) {
+	q := newQueue(callsPerPass*cores.Count(), cores.NewPass())
+	graceOfLink := func() time.Duration {
+		if q.behind.Load() {
+			return 0 // the cores are short, and a narrow window would give the reads' share of them to writes
+		}
+		return o.Client.Grace()
+	}
 	return &Gateway{
-		queue: newQueue(callsPerPass*cores.Count(), cores.NewPass()), reads: newReadWindow(readsPerCore*cores.Count(), o.Client.Grace),
+		queue: q, reads: newReadWindow(readsPerCore*cores.Count(), graceOfLink),
 		options: o, memory: newBudget(o.Memory), buffers: buffer.NewPool(o.Memory / 8),
 		answers: newAnswers(), streamed: newStreamed(), sent: newSent(),
 		voucher: o.Client.Voucher(), clock: rand.Uint32(), started: time.Now(),
