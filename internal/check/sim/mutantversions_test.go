@@ -80,7 +80,7 @@ func versionMutants() []scriptedMutant {
 		{"v4-carry-unversioned", sim, noCarry, wrong,
 			one(round, "t.winner.Ballot.Window >= w.chain.VersionedFrom", "true")},
 		{"v4-one-promise", sim, "TestAHeadThatIsDecidedFirstGetsASecondPromise", "no promise", one(round,
-			"w.decided, w.next = &winner.Origin, promising", "ballot.Attempt += 2; w.attempt += 2; if true { return w.propose(ballot, &winner, false) }")},
+			"w.decided, w.next = &winner.Origin, promising", "ballot.Attempt += 2; w.attempt += 2; if true { return w.propose(ballot, &findings{winner: winner}, false) }")},
 		{"v5-own-row", sim, noCarry, wrong,
 			one(batch, "seq = t.mergeCarry(e, rowBody, seq)", `seq = t.mergeCarry(e, rowBody, seq)
 			own := record.Entry{Key: e.Key.Row(e.Record.Origin), Record: e.Record}
