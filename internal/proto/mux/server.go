@@ -81,16 +81,18 @@ type session struct {
 // Serve answers the calls of a connection whose handshake is over, until that ends. It is TCP, or TLS on a *cork.Conn.
 func (s *Server) Serve(ctx context.Context, conn net.Conn, host Host) error {
 	c := &session{Host: host, server: s, out: newOutbox(conn), remote: conn.RemoteAddr().String(), streams: map[callID]*stream{}}
-	defer c.out.close()
 	if secure, ok := conn.(*tls.Conn); ok {
 		c.tls = new(secure.ConnectionState())
 	}
 	if !s.enter(c) {
+		c.out.close()
 		return nil
 	}
 	defer s.leave(c)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// Before the handlers learn of it: a reset would fail a call that a broken connection lets the gateway send again.
+	defer c.out.close()
 	return c.read(ctx, bufio.NewReader(conn))
 }
 
