@@ -286,12 +286,16 @@ func TestASharedConnectionCountsAmongAServers(t *testing.T) {
 	if status, _ := h.ask(h.proof(id, secretOf(id), "")); status != http.StatusSwitchingProtocols {
 		t.Fatalf("the upgrade got %d", status)
 	}
-	var idle handshake
+	ends := make(chan error, limit)
 	for range limit - 1 {
-		idle = c.dial(address)
+		idle := c.dial(address)
+		c.must(idle.conn.SetReadDeadline(time.Now().Add(15 * time.Second))) // it may wait for a header for 20 s
+		go func() {
+			_, err := idle.answers.ReadByte()
+			ends <- err
+		}()
 	}
-	c.must(idle.conn.SetReadDeadline(time.Now().Add(15 * time.Second))) // it may wait for a header for 20 s
-	if _, err := idle.answers.ReadByte(); os.IsTimeout(err) {
+	if os.IsTimeout(<-ends) { // once the oldest is closed the server has room, so the others may stay
 		t.Error("no idle connection is closed")
 	}
 }
