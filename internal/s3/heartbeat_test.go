@@ -203,10 +203,13 @@ func TestACopyStopsWhenItsClientHasGone(t *testing.T) {
 // the new version, and whether that has begun early.
 func versionOfLongCopy(t *testing.T, silence time.Duration, headers ...string) (header, trailer string, early bool) {
 	ends := make(chan struct{})
-	time.AfterFunc(2*transport.HeartbeatEvery, func() { close(ends) })
+	end := sync.OnceFunc(func() { close(ends) })
 	f := start(t, func(f *fixture) {
 		f.limits.Silence = silence
 		f.backend.read = func(object.Read) (*object.File, error) {
+			if silence > transport.HeartbeatEvery && headers == nil { // any other client hears early, which ends the copy
+				time.AfterFunc(2*transport.HeartbeatEvery, end)
+			}
 			return fileOf(record.Record{Live: true, Size: drippingSize, Meta: record.Meta{ETag: drippingETag}}, dripping{ends}), nil
 		}
 		f.backend.write = func(w object.Write) (object.Staged, error) {
@@ -219,6 +222,7 @@ func versionOfLongCopy(t *testing.T, silence time.Duration, headers ...string) (
 		return d
 	})
 	response, err := f.server.Client().Do(f.signed(http.MethodPut, "/files/copy", "", append(headers, "X-Amz-Copy-Source: files/source")...))
+	end()
 	if got := f.reply(response, err); !strings.Contains(got.body, "<CopyObjectResult") {
 		t.Fatalf("got %d %s", got.status, got.body)
 	}
