@@ -172,13 +172,19 @@ func TestOnlyACallerWhoMayReadOldVersionsGetsAnEarlyPass(t *testing.T) {
 	a := startArchive(t, 6, config.NewCode(3, 3))
 	gateway := a.addGateway()
 	a.changeSetting(http.MethodPut, codedBucket+"?policy", policyToDownload(codedBucket, "*"))
-	a.awaitDirect(gateway, len(a.files["0"]), func() {
-		for i := 0; i < 40; i += 4 { // those of one blob
-			fetch(fmt.Sprint(a.Process(gateway).Endpoint, "/", codedBucket, "/", i))
+	session := a.user(gateway).in(a.beginSession("s1", policyAllowing(codedBucket+"/*", "s3:GetObject")))
+	for who, read := range map[string]func(key string){
+		"the public": func(key string) { fetch(a.Process(gateway).Endpoint + "/" + codedBucket + "/" + key) },
+		"a session":  func(key string) { must(t, session.expect(codedBucket, key, a.files[key])) },
+	} {
+		a.awaitDirect(gateway, len(a.files["0"]), func() {
+			for i := 0; i < 40; i += 4 { // those of one blob
+				read(fmt.Sprint(i))
+			}
+		})
+		if early := a.gatewayMetric(gateway, "early_downloads_total"); early > 0 {
+			t.Fatalf("%s has had %d early passes", who, early)
 		}
-	})
-	if early := a.gatewayMetric(gateway, "early_downloads_total"); early > 0 {
-		t.Fatalf("the public has had %d early passes", early)
 	}
 	a.eventually(func() error { // another owner's answer may come before the server's own
 		a.readAll(gateway)

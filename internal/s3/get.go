@@ -18,6 +18,7 @@ import (
 	"baton.example/baton/internal/s3/metadata"
 	"baton.example/baton/internal/s3/s3err"
 	"baton.example/baton/internal/s3/spec"
+	"baton.example/baton/internal/s3/sts"
 	"baton.example/baton/internal/s3/transport"
 	"baton.example/baton/internal/server/blob"
 	"baton.example/baton/internal/server/object"
@@ -78,7 +79,8 @@ func (q *request) getObject() error {
 // so the caller must have the right to read those (rule G7).
 func (d *download) asRead() object.Read {
 	read := object.Read{ToOpen: d.R.Method == http.MethodGet, Sealer: d.Sealer()}
-	if read.ToOpen && read.Sealer != nil && !d.ranged && d.part == 0 && d.conditions == (cond.Read{}) && !d.isPublicsOnly() {
+	wantsAll := read.ToOpen && !d.ranged && d.part == 0 && d.conditions == (cond.Read{})
+	if wantsAll && read.Sealer != nil && !d.isPublicsOnly() && d.policy().Allows(sts.GetObjectVersion, d.Bucket, d.Key) {
 		read.Early = d
 	}
 	return read
