@@ -28,7 +28,7 @@ func (q *request) sharesDeletion() bool { return q.R.Header[extension.Reservatio
 
 // doubtIfShared is for the outcome of one delete in a DeleteObjects.
 func (q *request) doubtIfShared(err error) error {
-	holdsForAll := errors.Is(err, access.ErrNoDestroy) || errors.Is(err, record.ErrLocked)
+	holdsForAll := errors.Is(err, access.ErrNoDestroy) // a lock does not: it may be set or lifted between two attempts
 	if err != nil && q.sharesDeletion() && !holdsForAll {
 		return &sharedRefusal{err}
 	}
