@@ -66,7 +66,7 @@ func (j *job) checkNoVersionsLeft(ctx context.Context) error {
 // It also goes by the files that runs have read, since a key may be shown their locks and not the bucket's.
 func (j *job) checkLocks(ctx context.Context) error {
 	known, err := j.state.buckets().get(j.bucket)
-	if err != nil || j.gone || j.fromBaton || j.Restore || known.WithoutLocks {
+	if err != nil || j.gone || j.Restore || known.WithoutLocks {
 		return err
 	}
 	if !known.Locked {

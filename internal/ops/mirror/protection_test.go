@@ -30,6 +30,10 @@ func TestLocksAreNamedUntilTheirLossIsAccepted(t *testing.T) {
 			s.setSetting("object-lock", "<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled></ObjectLockConfiguration>")
 		},
 		"of a file": func(s *fake) { s.save("a", plain("a").with("X-Amz-Object-Lock-Legal-Hold", "ON")) },
+		"in Baton": func(s *fake) {
+			s.baton = true
+			s.save("a", plain("a").with("X-Amz-Object-Lock-Legal-Hold", "ON"))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := newMove(t, "a")
