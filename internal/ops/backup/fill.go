@@ -187,7 +187,7 @@ func (f *filling) visit(ctx context.Context, e *entry, present listed) {
 
 // compare accounts for a key of a bucket that is in use.
 func (f *filling) compare(ctx context.Context, e *entry, present listed) {
-	f.nameOlderTags(ctx, e, present)
+	f.nameLostChanges(ctx, e, present)
 	switch {
 	case f.isOwn() && present.stopsShortOf(e), present.servesOneOf(e.Older),
 		e.Marker && present.Exists() && e.isLaterThan(present.Listed):

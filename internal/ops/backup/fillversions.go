@@ -289,15 +289,15 @@ func (f *filling) hasLostTags(e *entry, has remote.Look, changed int64) bool {
 	}
 }
 
-// nameOlderTags is for the versions that are not current at the cluster.
-func (f *filling) nameOlderTags(ctx context.Context, e *entry, present listed) {
-	if len(present.versions) < 2 {
+// nameLostChanges names each version whose lock has gone back, and each noncurrent one whose tags have.
+func (f *filling) nameLostChanges(ctx context.Context, e *entry, present listed) {
+	if present.versions == nil {
 		return
 	}
 	saved := byVersion([]*entry{e})
 	saved[remote.NullVersion] = saved[""]
-	for _, v := range present.versions[1:] {
-		if slices.ContainsFunc(saved[v.ID], func(want *entry) bool { return f.hasLostTags(want, v.Look(), v.BatonChanged) }) {
+	for i, v := range present.versions {
+		if i > 0 && slices.ContainsFunc(saved[v.ID], func(want *entry) bool { return f.hasLostTags(want, v.Look(), v.BatonChanged) }) {
 			f.failFile(ctx, api.File{Bucket: f.bucket.Name, Key: e.Key, Version: v.ID},
 				fmt.Errorf("its version %s has older tags than the snapshot's: put them again", v.ID))
 		}

@@ -39,8 +39,8 @@ func (r *restoration) restoreSelected(ctx context.Context) error {
 		switch {
 		case !r.Shard.has(file.Key):
 		case file.Version != "":
-			r.fail(ctx, file.Bucket, file.Key, fmt.Errorf("its version %s is not current, and cannot be put back "+
-				"beneath newer ones: restore the bucket into another cluster to get it", file.Version))
+			r.fail(ctx, file.Bucket, file.Key, fmt.Errorf("its version %s cannot be put back in its place: "+
+				"restore the bucket into another cluster to get it", file.Version))
 		default:
 			keys[file.Bucket] = append(keys[file.Bucket], file.Key)
 			r.expect(Count{Files: 1})
