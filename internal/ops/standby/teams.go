@@ -183,11 +183,12 @@ func sameTeams(earlier, later *config.Config) bool {
 
 // isCopy reports whether a standby's bucket is, or can become, equal to the source's. Either may be nil.
 // Versioning cannot be turned off, so a bucket is made anew if the source has lost the change that turned it on.
+// One with object lock cannot be, so it keeps its versioning (rule K5).
 func isCopy(own, source *config.Bucket) bool {
 	if own == nil || source == nil || own.Identity() != source.Identity() {
 		return false
 	}
-	return source.Versioning != record.Unversioned || own.Versioning == record.Unversioned
+	return source.Versioning != record.Unversioned || own.Versioning == record.Unversioned || own.Locks
 }
 
 // carriedOptions encodes a bucket's. They include a restore's mark, so that it goes on at whichever site serves.

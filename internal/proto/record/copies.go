@@ -113,12 +113,19 @@ func (h *Histories) Plan() (p VersionPlan) {
 	}
 	var newest, pinned int64 // the dates of the standby's newest version, and of the newest that must stay where it is
 	var locked int64         // that of the newest whose lock is kept
+	want := h.Want
 	for _, v := range h.Have {
 		original, isWanted := wanted[v.Source.Origin]
 		mayGo := h.Intact && !original.Lost
 		switch lock := original.Lock.Join(v.Lock, h.At); {
 		case lock != original.Lock && (h.Unproven || !h.Intact):
 			p.KeepsLocks, locked = true, v.Date()
+			if v.Null { // another null version would replace it, so that is copied under its id
+				want = slices.Clone(want)
+				for i := range want {
+					want[i].Null = false
+				}
+			}
 			p.Kept = p.Kept || !mayGo || isWanted && v.Lost
 			if h.Intact && isWanted && v.Source.Before(original.Source) {
 				original.ID, original.Lock = v.ID, lock
@@ -147,18 +154,18 @@ func (h *Histories) Plan() (p VersionPlan) {
 			pinned = v.Date()
 		}
 	}
-	for i, v := range h.Want {
+	for i, v := range want {
 		switch {
 		case held[v.Source.Origin], v.Lost && v.Date() < newest:
 		case v.Date() <= pinned:
 			p.Kept = true
-		case p.fill(h.Have, h.Want[i:], held):
+		case p.fill(h.Have, want[i:], held):
 			return p
 		case v.Date() <= locked:
 			p.Kept = true
 		default:
 			isOlder := func(other Listed) bool { return other.Date() < v.Date() }
-			p.Append, p.Clear = h.Want[i:], slices.DeleteFunc(slices.Clone(h.Have), isOlder)
+			p.Append, p.Clear = want[i:], slices.DeleteFunc(slices.Clone(h.Have), isOlder)
 			p.Remove = slices.DeleteFunc(p.Remove, func(other Listed) bool { return !isOlder(other) })
 			return p
 		}

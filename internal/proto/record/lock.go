@@ -158,7 +158,11 @@ func (l Lock) Join(other Lock, m Moment) Lock {
 	if other.Hold == HoldOn {
 		l.Hold = HoldOn
 	}
-	if other.Left(m) > 0 && (other.Mode > l.Mode || other.Until > l.Until) {
+	switch {
+	case other.Left(m) <= 0:
+	case l.Left(m) <= 0: // its mode binds nobody any more
+		l.Retention = other.Retention
+	case other.Mode > l.Mode || other.Until > l.Until:
 		l.Retention = Retention{max(l.Mode, other.Mode), max(l.Until, other.Until), max(l.Due, other.Due)}
 	}
 	return l
