@@ -39,3 +39,4 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [The old door's tests on the new door](the-old-doors-tests-on-the-new-door.md)
 - [What binds the rate with pushes](what-binds-pushes.md)
 - [Pushes, early passes and repair on twelve servers](pushes-and-repair-on-twelve-servers.md)
+- [Object lock from outside](object-lock-from-outside.md)
