@@ -1,7 +1,7 @@
 # Object lock from outside
 
 Somebody who wrote none of it tried to make any path remove a locked version, weaken a lock or give a wrong answer, on real processes at 8a29df80. A model wrote the checks.
-No path removed a locked version or its bytes. Five faults were found and fixed, each with a test that fails without its fix.
+No path removed a version or its bytes before its lock's date. Five faults were found and fixed, each with a test that fails without its fix.
 
 ## What was promised
 
@@ -41,6 +41,8 @@ The first fix has a cost. A hedged DeleteObjects that meets a lock gets 500 if o
 | Abandoned calls | A lifting, a shortening, a removal or a change of tags went to a paused server or a gateway, and its client then locked the version: 312 times. Five locks were undone, all through a gateway whose connection stayed open and whose client waited only 0.3 s. That is the [known limit](../../docs/reference/guarantees.md#writes-that-their-clients-gave-up). |
 | Links and forms | An added header, field or parameter gave no bypass, and set or lifted no lock. |
 | Rules, quotas and uploads | Rules left the held versions among 1,200, and a held null version. A bucket over its quota took holds. Repeating, aborting or copying a completed upload harmed nothing. |
+| Keys and sessions | Of six kinds of key and two sessions, only the admin's key had the bypass. Readers and no-destroy keys lifted no hold. |
+| The AWS CLI and rewind | Uploads, copies and a rewind got the default, and `rb --force` removed no version. |
 | The workers' calls | The root could use none at a primary. |
 | The roll from 0.6.0 | Locks were refused until format 7. Old null versions then took holds, and an upload that had stayed open got the default. |
 | A rotation, and clocks ten minutes ahead | No retention ended, even by being extended. |
@@ -52,6 +54,7 @@ The first fix has a cost. A hedged DeleteObjects that meets a lock gets 500 if o
 - If the primary deletes a bucket in which the standby keeps a hold, the resolved time stops, and only a promotion lets anybody lift that hold.
 - Of two retentions in force, a standby keeps the stronger mode and the later date, which can bind for longer than either. Keeping only one would lose the other when it ends, since nothing copies the key then.
 - A locked version whose bytes are lost cannot be removed, so the audit fails until its lock ends, even once a restore has put a sound version above it.
+- The calendar overlooks a jump of under a tick. With the clocks five minutes behind, a retention of 120 s ended as soon as they were put right, since its date had then passed. With 14 minutes it held. The manual had promised that no jump ends one early, and now names this case.
 - After a rollback to before a bucket had object lock, `--only` gets 400 for its locked files until `--teams` has run.
 
-Not tried: power cuts, full disks, clocks that go back, the AWS CLI, the Go client, rewind, sessions and no-destroy keys. The last three have the author's tests.
+Not tried: power cuts, full disks, jumps of over 15 minutes, the Go client, and `baton import` but as part of a restore.
