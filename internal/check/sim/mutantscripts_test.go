@@ -48,6 +48,8 @@ func scriptedMutants() []scriptedMutant {
 			one("server/owner/proposals.go", "q.Ballot.Window < q.Under.Window {", "false {")},
 		{"turn-dropped-at-a-floor", "check/sim", "TestAConditionalWriteKeepsItsTurnAtABoundary", "the conditional write",
 			one("server/owner/proposals.go", "max(q.ballot.Window, q.keptIn) < floor", "q.ballot.Window < floor")},
+		{"full-owner-drops-deletes-with-bodies", "check/sim", "TestAnOwnerWhoseReserveIsSpentCatchesUpOnADeleteWithABody", "the delete took",
+			one("server/handover/collect.go", "!hasBody(e) && !e.Record.IsNewFile()", "false")},
 		{"promises-not-pulled", "check/sim", "TestAPullBringsPromises", "history: ", one("server/owner/merge.go", "e.Promise.Window < h.Mark", "true")},
 
 		{"coordinator-waits-for-its-disk", "check/sim", "TestAServerWithAHungDiskCoordinatesByTheNewConfig", "a put took|for their coordinator's disk",

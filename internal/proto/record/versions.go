@@ -101,6 +101,9 @@ func (r *Record) VersionID() (none Ballot) {
 	return none
 }
 
+// IsNewFile reports whether the write that made the record has stored its file. A delete or a removal stores none.
+func (r *Record) IsNewFile() bool { return r.Live && r.VersionID() == r.Origin }
+
 // CurrentSince returns the ballot under which a file last became current. Clients see it rise with each change of the
 // file, and with no removal of another version.
 func (r *Record) CurrentSince() Ballot { return r.VersionID().Max(r.Head().Restored) }

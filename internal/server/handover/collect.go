@@ -262,8 +262,8 @@ func (h *Handover) mergeAll(p *page, places []int, entries [][]record.Entry) err
 }
 
 // mergeWhenFull merges a route's entries without the bodies that two other servers hold. The few others go into the
-// reserve in a pull, which must end, and otherwise wait. Once the reserve is spent, only entries that came without
-// a body go in: the tombstones among them are what will make room.
+// reserve in a pull, which must end, and otherwise wait. Once the reserve is spent, no body goes in, and no new small
+// file. Deletes do, since they are what will make room, even those that came with an old version's body.
 func (h *Handover) mergeWhenFull(p *page, i int, entries []record.Entry) error {
 	l := p.links[i]
 	merge := func(entries []record.Entry, essential bool) error {
@@ -276,6 +276,12 @@ func (h *Handover) mergeWhenFull(p *page, i int, entries []record.Entry) error {
 	}
 	light := slices.Clone(entries)
 	h.dropSharedBodies(p.config.Route(l.assignment.under.Route), p.source.id, light)
+	var unrefusable []record.Entry
+	for n, e := range light {
+		if !hasBody(entries[n]) || !hasBody(e) && !e.Record.IsNewFile() {
+			unrefusable = append(unrefusable, e)
+		}
+	}
 	if !p.request.Pull && slices.ContainsFunc(light, hasBody) {
 		l.diskFull, light = true, slices.DeleteFunc(light, hasBody)
 	}
@@ -283,7 +289,7 @@ func (h *Handover) mergeWhenFull(p *page, i int, entries []record.Entry) error {
 		return err
 	}
 	l.diskFull = true
-	return merge(slices.DeleteFunc(entries, hasBody), false)
+	return merge(unrefusable, false)
 }
 
 func hasBody(e record.Entry) bool { return len(e.Record.Inline)+len(e.Record.CarriedBody()) > 0 }

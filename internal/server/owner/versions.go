@@ -42,8 +42,7 @@ func (o *Owner) fillCarry(head *record.Entry, mayBorrow bool) error {
 // a removal may have an old version's body with it.
 func isEssential(c *wire.Commit) bool {
 	r := &c.Record
-	isNewFile := r.Live && r.VersionID() == r.Origin
-	return c.WriteBack || !isNewFile && len(r.Inline)+len(r.CarriedBody()) > 0
+	return c.WriteBack || !r.IsNewFile() && len(r.Inline)+len(r.CarriedBody()) > 0
 }
 
 // rowNames reports whether one of a key's rows names any of some blobs. A version passes from the head to a row, so the
