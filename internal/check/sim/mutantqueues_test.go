@@ -9,11 +9,10 @@ func queueMutants() []scriptedMutant {
 		owner, owners = "server/owner", "server/owner/turns.go"
 		peers, window = "server/peers", "server/peers/window.go"
 
-		passes  = "TestABucketThatAsksADiskForLittlePassesOneThatAsksForMuch"
-		reads   = "TestReadsOfTheStoreTakeTurnsByBucket"
-		inTurn  = "TestCallsWaitForAWindowInTurn"
-		unfit   = "TestAFullWindowMakesItsServerUnfit"
-		holders = "TestSlowHoldersRefuseWholeBlobsOfTheBucketThatFloodsThem"
+		passes = "TestABucketThatAsksADiskForLittlePassesOneThatAsksForMuch"
+		reads  = "TestReadsOfTheStoreTakeTurnsByBucket"
+		inTurn = "TestCallsWaitForAWindowInTurn"
+		unfit  = "TestAFullWindowMakesItsServerUnfit"
 	)
 	return []scriptedMutant{
 		{"disk-ignores-buckets", disk, passes, "the light bucket waited", one(disks, "uint64(a.Bucket), cmp", "0, cmp")},
@@ -32,7 +31,7 @@ func queueMutants() []scriptedMutant {
 		{"full-owner-is-asked", peers, unfit, "is fit", one("server/peers/health.go", "c += hungAfter", "")},
 		{"flood-shuts-out-commits", "proto/rpc", "TestHandlersAreBounded", "an urgent",
 			one("proto/rpc/server.go", "&& j.request.Urgent()", "&& false")},
-		{"blobs-ignore-buckets", "check/sim", holders, "the light bucket waited|overloaded",
+		{"blobs-ignore-buckets", "check/sim", "TestSlowHoldersRefuseNoBlobOfALightBucketBesideAFlood", "the light bucket got",
 			one("server/blob/window.go", "uint64(s.key.Bucket)", "0")},
 		{"refused-reads-ask-again", "check/sim", "TestSlowOwnersRefuseTheReadsOfTheBucketThatFloodsThem", "was not refused",
 			one("server/coord/phase.go", "c.status == wire.Overloaded && !satisfied", "false")},

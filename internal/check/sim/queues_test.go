@@ -20,12 +20,12 @@ type flood struct {
 	longest                time.Duration
 }
 
-// beside has a light bucket make one call after another during the flood, and returns its longest wait.
-func (f *flood) beside(t *testing.T, s *sim, n *node, gap time.Duration, heavy, light func(name string) func(*session) error) (longest time.Duration) {
-	end := s.Elapsed() + 4*time.Second
+// begin returns when the last call will begin.
+func (f *flood) begin(t *testing.T, s *sim, n *node, gap time.Duration, calls func(name string) func(*session) error) (end time.Duration) {
+	end = s.Elapsed() + 4*time.Second
 	n.process.Go(func() {
 		for ; s.Elapsed() < end; env.Sleep(n.process, gap) {
-			call := heavy(fmt.Sprint(f.begun))
+			call := calls(fmt.Sprint(f.begun))
 			f.begun++
 			s.on(n, func(c *session) {
 				began, err := s.Elapsed(), call(c)
@@ -41,29 +41,40 @@ func (f *flood) beside(t *testing.T, s *sim, n *node, gap time.Duration, heavy, 
 			})
 		}
 	})
+	return end
+}
+
+func (f *flood) awaitEnd(t *testing.T, s *sim) {
+	s.await("the end of the flood", time.Minute, func() bool { return f.served+f.refused == f.begun })
+	succeeds(t, s.Err())
+}
+
+// beside has a light bucket make one call after another during the flood, and returns its longest wait.
+func (f *flood) beside(t *testing.T, s *sim, n *node, gap time.Duration, heavy, light func(name string) func(*session) error) (longest time.Duration) {
+	end := f.begin(t, s, n, gap, heavy)
 	for i := 0; s.Elapsed() < end; i++ {
 		began := s.Elapsed()
 		s.do(t, n, light(fmt.Sprint(i)))
 		longest = max(longest, s.Elapsed()-began)
 	}
-	s.await("the end of the flood", time.Minute, func() bool { return f.served+f.refused == f.begun })
-	succeeds(t, s.Err())
+	f.awaitEnd(t, s)
 	return longest
 }
 
+const answerDelay = 400 * ms
+
 // delayAnswers holds up some answers.
-func (s *sim) delayAnswers(by time.Duration, answers requests) {
+func (s *sim) delayAnswers(answers requests) {
 	s.net.Meddle = func(p *world.Packet) {
 		if p.Reply != nil && answers(p) {
-			p.Delay += by
+			p.Delay += answerDelay
 		}
 	}
 }
 
 func TestSlowHoldersRefuseWholeBlobsOfTheBucketThatFloodsThem(t *testing.T) {
-	const took = 400 * ms
 	s, f := scripted(t, 3, time.Hour, "heavy", "light"), new(flood)
-	s.delayAnswers(took, stages())
+	s.delayAnswers(stages())
 	copies, delay := 0, s.net.Meddle
 	s.net.Meddle = func(p *world.Packet) {
 		delay(p)
@@ -74,7 +85,7 @@ func TestSlowHoldersRefuseWholeBlobsOfTheBucketThatFloodsThem(t *testing.T) {
 	longest := f.beside(t, s, s.nodes[0], 10*ms,
 		func(name string) func(*session) error { return putOf("heavy", name, record.MaxBlobSize) },
 		func(name string) func(*session) error { return putOf("light", name, 20_000) })
-	if longest > 5*took/2 {
+	if longest > 5*answerDelay/2 {
 		t.Errorf("the light bucket waited for %v", longest)
 	}
 	if f.refused < f.begun/4 || f.served < f.begun/4 || copies != 2*f.served {
@@ -82,32 +93,44 @@ func TestSlowHoldersRefuseWholeBlobsOfTheBucketThatFloodsThem(t *testing.T) {
 	}
 }
 
+// The light bucket makes so many calls that luck cannot spare them all.
+func TestSlowHoldersRefuseNoBlobOfALightBucketBesideAFlood(t *testing.T) {
+	s, heavy, light := scripted(t, 3, time.Hour, "heavy", "light"), new(flood), new(flood)
+	s.delayAnswers(stages())
+	heavy.begin(t, s, s.nodes[0], 10*ms, func(name string) func(*session) error { return putOf("heavy", name, record.MaxBlobSize) })
+	end := light.begin(t, s, s.nodes[0], 23*ms, func(name string) func(*session) error { return putOf("light", name, 20_000) })
+	s.Run(end - s.Elapsed())
+	heavy.awaitEnd(t, s)
+	light.awaitEnd(t, s)
+	if light.refused > 0 || light.longest > 5*answerDelay/2 || heavy.refused == 0 {
+		t.Errorf("the light bucket got %+v, beside %+v", *light, *heavy)
+	}
+}
+
 func TestSlowHoldersLetTheFloodsOwnReadsPassAndRefuseNothingAfterIt(t *testing.T) {
-	const took = 400 * ms
 	s, f, later := scripted(t, 3, time.Hour, "heavy"), new(flood), new(flood)
 	s.do(t, s.nodes[0], putOf("heavy", "k", 20_000))
-	s.delayAnswers(took, stages())
+	s.delayAnswers(stages())
 	write := func(name string) func(*session) error { return putOf("heavy", name, record.MaxBlobSize) }
 	read := func(string) func(*session) error { return getOf("heavy", "k") }
-	if longest := f.beside(t, s, s.nodes[0], 10*ms, write, read); longest > took/4 || f.refused == 0 {
+	if longest := f.beside(t, s, s.nodes[0], 10*ms, write, read); longest > answerDelay/4 || f.refused == 0 {
 		t.Errorf("a read waited for %v, beside %+v", longest, *f)
 	}
 	later.beside(t, s, s.nodes[0], 40*ms, write, read)
-	if later.refused > 0 || later.longest > 3*took/2 {
+	if later.refused > 0 || later.longest > 3*answerDelay/2 {
 		t.Errorf("a load that fits then got %+v", *later)
 	}
 }
 
 func TestSlowOwnersRefuseTheReadsOfTheBucketThatFloodsThem(t *testing.T) {
-	const took = 400 * ms
 	s, f := scripted(t, 3, time.Hour, "heavy", "light"), new(flood)
 	s.do(t, s.nodes[0], putOf("light", "k", 1))
 	s.do(t, s.nodes[0], putOf("heavy", "k", 1))
-	s.delayAnswers(took, queries())
+	s.delayAnswers(queries())
 	longest := f.beside(t, s, s.nodes[0], ms/5,
 		func(string) func(*session) error { return getOf("heavy", "k") },
 		func(string) func(*session) error { return getOf("light", "k") })
-	if longest > 5*took/2 {
+	if longest > 5*answerDelay/2 {
 		t.Errorf("the light bucket waited for %v", longest)
 	}
 	if f.refused < f.begun/8 || f.served < f.begun/8 {
