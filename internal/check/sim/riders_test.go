@@ -46,23 +46,25 @@ func TestMostRoundsAreFullAtTwiceAKeysCeiling(t *testing.T) {
 	}
 }
 
-// All these saves come before the first round has ended.
+// All these saves come before the first round has ended. The manual promises a place to 1,024 of them.
 func TestALineOfSavesIsBoundedEvenInABurst(t *testing.T) {
-	const burst = 6 * record.MostInvited
-	h := newHotKey(t, time.Hour, 0)
-	h.syncEverywhereIn(200 * ms)
-	for range burst {
-		h.under++
-		h.outside.Go(func() {
-			_ = h.attempt(coord.Patience, savesOfACrowd()["plain"]) // it counts its failures
-			h.under--
-		})
-		h.Run(ms / 10)
-	}
-	h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
-	refused := h.attempts[coord.ErrKeyBusy.Error()]
-	if versions := h.countVersions(t); len(h.attempts) != 1 || refused < burst/3 || refused > burst*2/3 || versions != 1+burst-refused {
-		t.Errorf("stuck: %d saves have made %d versions, and failed with %v", burst, versions-1, h.attempts)
+	const promised, burst = 1024, 1280
+	for _, kind := range []string{"plain", "reserved"} {
+		h := newHotKey(t, time.Hour, 0)
+		h.syncEverywhereIn(200 * ms)
+		for range burst {
+			h.under++
+			h.outside.Go(func() {
+				_ = h.attempt(coord.Patience, savesOfACrowd()[kind]) // it counts its failures
+				h.under--
+			})
+			h.Run(ms / 10)
+		}
+		h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
+		taken := burst - h.attempts[coord.ErrKeyBusy.Error()]
+		if versions := h.countVersions(t) - 1; len(h.attempts) != 1 || taken < promised || versions != taken {
+			t.Errorf("stuck: %d %s saves have made %d versions, and failed with %v", burst, kind, versions, h.attempts)
+		}
 	}
 }
 

@@ -17,9 +17,9 @@ const (
 	crowdWaits  = 16 * time.Second
 	// burstSpan is how long a crowded line goes on taking writes. A burst that ends within it is waited out.
 	burstSpan = time.Second
-	// mostSaves bounds the saves that share rounds, and the writes that have yet to bid, even in a burst. Such a line is
-	// limited by its owners' cores, and each further write costs those more.
-	mostSaves = 3 * record.MostInvited
+	// A line is also crowded by crowdSaves saves that share rounds, or writes that have yet to bid. Such a line is limited
+	// by its owners' cores, and each further write costs those more. Not even a burst adds to mostSaves of them.
+	crowdSaves, mostSaves = 3 * record.MostInvited, 1024
 )
 
 // crowding is the last run of writes that have found one of a route's lines crowded, with no gap of burstSpan.
@@ -27,35 +27,29 @@ type crowding struct{ began, until time.Duration }
 
 // refuses reports whether a key's line turns a write away.
 func (p *proposals) refuses(subject uint64, write record.WriteID, now time.Duration) bool {
-	if p.isFullFor(subject, write, now) {
-		return true
-	}
-	if !p.isCrowdedFor(subject, write, now) {
+	saves := p.savesBefore(subject, write, now)
+	if saves < crowdSaves && !p.isCrowdedFor(subject, write, now) {
 		return false
 	}
 	if now >= p.crowding.until {
 		p.crowding.began = now
 	}
 	p.crowding.until = now + burstSpan
-	return now-p.crowding.began > burstSpan
+	return now-p.crowding.began > burstSpan || saves >= mostSaves
 }
 
-// isFullFor is false for a write that has a place in the line already.
-func (p *proposals) isFullFor(subject uint64, write record.WriteID, now time.Duration) bool {
-	if len(p.open) < mostSaves {
-		return false
-	}
-	saves := 0
+// savesBefore is zero for a write that has a place in the line already.
+func (p *proposals) savesBefore(subject uint64, write record.WriteID, now time.Duration) (saves int) {
 	for _, q := range p.of(subject) {
 		switch {
 		case !q.holdsPlace(now):
 		case q.ballot.Write == write:
-			return false
+			return 0
 		case q.waiter == nil || q.waiter.Bid != nil && q.waiter.Bid.Rides:
 			saves++
 		}
 	}
-	return saves >= mostSaves
+	return saves
 }
 
 // isCrowdedFor is false for a write that has a place in the line already.

@@ -14,7 +14,8 @@ import (
 
 const (
 	// maxInLine bounds the proposals in a route's lines that it remembers beside maxProposals others.
-	maxInLine = 1024
+	// A line can be longer than mostSaves, by further attempts and by the writes that only this owner has refused.
+	maxInLine = 2 * mostSaves
 	// forsakenAfter is how long an announcement that no bid has followed counts as one of those.
 	forsakenAfter = 5 * time.Second
 )
