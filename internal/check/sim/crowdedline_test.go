@@ -114,3 +114,20 @@ func TestReservedSavesWhoseClientsHaveLeftHoldNobodyUp(t *testing.T) {
 		t.Errorf("stuck: a save takes %v behind those whose clients have left: %v", took, err)
 	}
 }
+
+// So many leave that the owners forget them while their bids still wait.
+func TestALongLineWhoseClientsHaveLeftHoldsNobodyUp(t *testing.T) {
+	const sync = 250 * ms
+	h := newHotKey(t, time.Hour, 0)
+	h.syncEverywhereIn(sync)
+	for range 1500 {
+		h.outside.Go(func() { _ = h.attempt(2*sync, savesOfACrowd()["marker"]) })
+		h.Run(ms)
+	}
+	h.Run(4 * sync)
+	began := h.Elapsed()
+	err := h.try(h.nodes[0], writeK(object.Write{}))
+	if took := h.Elapsed() - began; err != nil || took > 10*sync {
+		t.Errorf("stuck: a save takes %v behind those whose clients have left: %v", took, err)
+	}
+}

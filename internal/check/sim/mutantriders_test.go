@@ -13,6 +13,6 @@ func riderMutants() []mutant {
 		{"rider-takes-a-void-for-its-version", checks, usual, one("server/coord/rows.go", "slices.Contains(void, id)", "len(void) < 0")},
 		{"rider-voided-and-acknowledged", checks, usual, one(heads, " && !slices.Contains(r.History.Void, rider)", "")},
 		{"rider-loses-its-bytes", checks, usual, one("store/records/notes.go", "if winner.IsBurial() {", "if record.IsRow(k.Name) {")},
-		{"rider-beside-its-twin", checks, usual, one(riders, "if differs || isTwin {", "if differs || isTwin && false {")},
+		{"rider-beside-its-twin", checks, usual, one(riders, "if !isTwin {", "if !isTwin || true {")},
 	}
 }

@@ -52,6 +52,8 @@ func (m mutant) hunter() (test string, run simulation) {
 		return "^TestQuotas$", sim.RunQuotas
 	case strings.HasPrefix(m.name, "rider-"):
 		return "^TestRiders$", sim.RunRiders
+	case strings.HasPrefix(m.name, "bulk-"):
+		return "^TestBulkDeletes$", sim.RunBulkDeletes
 	case strings.HasPrefix(m.name, "disks-"):
 		return "^TestDisks$", sim.RunDisks
 	}

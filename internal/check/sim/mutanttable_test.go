@@ -17,7 +17,7 @@ const (
 func mutants() []mutant {
 	return slices.Concat(handoverMutants(), requestMutants(), forgettingMutants(), restartMutants(), multipartMutants(), teamMutants(),
 		redeployMutants(), standInSeedMutants(), downloadMutants(), passMutants(), pushMutants(),
-		diskMutants(), codingSeedMutants(), quotaSeedMutants(), riderMutants(), lockSeedMutants())
+		diskMutants(), codingSeedMutants(), quotaSeedMutants(), riderMutants(), bulkMutants(), lockSeedMutants())
 }
 
 func one(file, from, to string) []edit { return []edit{{file, from, to}} }

@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/server/access"
 	"baton.example/baton/internal/server/coord"
 	"baton.example/baton/internal/server/object"
+	"baton.example/baton/internal/sys/env"
 )
 
 // On these disks a round takes over half a second, so the key's ceiling is under 250 saves a second.
@@ -64,6 +65,56 @@ func TestALineOfSavesIsBoundedEvenInABurst(t *testing.T) {
 		taken := burst - h.attempts[coord.ErrKeyBusy.Error()]
 		if versions := h.countVersions(t) - 1; len(h.attempts) != 1 || taken < promised || versions != taken {
 			t.Errorf("stuck: %d %s saves have made %d versions, and failed with %v", burst, kind, versions, h.attempts)
+		}
+	}
+}
+
+// Every other save has a second attempt, or is held up until it is late. A line that those cut takes a round for each pair.
+func TestTwinsAndLateSavesCutNoLine(t *testing.T) {
+	const sync, saves = 200 * ms, 100
+	for name, odd := range map[string]func(*hotKey, *session) error{
+		"twins": func(h *hotKey, c *session) error {
+			r, err := c.Reserve("b", "k")
+			if err != nil {
+				return err
+			}
+			save := writeK(object.Write{Reserved: &r})
+			h.outside.Go(func() { _ = h.attempt(coord.Patience, func(c *session, _ func() bool) error { return save(c) }) })
+			return save(c)
+		},
+		"late saves": func(_ *hotKey, c *session) error {
+			env.Sleep(c.Records.Runtime, coord.Prompt)
+			if err := writeK(object.Write{})(c); !errors.Is(err, coord.ErrLate) {
+				return err
+			}
+			return nil
+		},
+	} {
+		h := newHotKey(t, time.Hour, 0)
+		h.syncEverywhereIn(sync)
+		h.saveWithoutPause(t, 5*sync, writeK(object.Write{}))
+		began := h.Elapsed()
+		for i := range saves {
+			h.under++
+			h.outside.Go(func() {
+				err := h.attempt(coord.Patience, func(c *session, _ func() bool) error {
+					if i%2 == 1 {
+						return odd(h, c)
+					}
+					return writeK(object.Write{})(c)
+				})
+				if err != nil {
+					t.Errorf("stuck: a save among %s ends with %v", name, err)
+				}
+				h.under--
+			})
+			h.Run(10 * ms)
+		}
+		h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
+		took := h.Elapsed() - began
+		t.Logf("%s: %v", name, took)
+		if took > 20*sync {
+			t.Errorf("stuck: %d saves among %s take %v", saves, name, took)
 		}
 	}
 }

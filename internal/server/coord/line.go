@@ -23,13 +23,25 @@ func (w *writer) joinLine() error {
 	}
 	w.asksAll = true
 	w.attempt |= blindMark
-	ballot, _, err := w.announce(w.id, w.markedAttempt(), question{joins: true})
+	ballot, t, err := w.announce(w.id, w.markedAttempt(), question{joins: true})
+	if err == nil && w.comesTooLate(t) {
+		err = ErrLate
+	}
 	if err != nil {
 		w.withdraw(ballot)
 		return err
 	}
 	w.heardIn, w.turnKept = w.key.Bucket, ballot
 	return nil
+}
+
+// comesTooLate reports whether a late save, which has announced no place, finds a line that has lately shared its rounds.
+// Those ahead of it would have it refused in its turn (rule P2), and until then it would cut the line in two.
+func (w *writer) comesTooLate(t *findings) bool {
+	if !w.isPlainSave() || w.ID != 0 || w.exposure != unsent || !w.isLate() || w.Place.isKept() {
+		return false
+	}
+	return w.Place.standing().own.IsZero() && w.showsLine(t) && w.Within(Patience, config.Time(t.winner.Head().Rode.Date()))
 }
 
 // takeTicket announces the ballot of a bid that may have to wait in line (rule V17), so that it is the write's place.

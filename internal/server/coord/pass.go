@@ -35,6 +35,9 @@ func (w *writer) pass() (err error) {
 	if asked == riding {
 		return w.ride(ballot, &t.winner)
 	}
+	if asked == looking && w.comesTooLate(t) {
+		return ErrLate
+	}
 	w.noteDecided(t)
 	w.heardIn = w.key.Bucket
 	if !inRound { // a round may find the write's own value

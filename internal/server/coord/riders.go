@@ -39,8 +39,11 @@ func (o *op) isAcknowledged(lines []shownLine, ballot record.Ballot) bool {
 func (w *writer) mayRide(ballot record.Ballot) bool {
 	place := w.Place.standing().own
 	place.Attempt = ballot.Attempt
-	plain := w.If == nil && w.Removal == nil && w.Value.Live && w.Value.Manifest == nil && !w.Copy && !w.Restores
-	return plain && ballot == place && !w.hasSent() && w.window.Versioning == record.Enabled && w.config.Format >= format.Seven
+	return w.isPlainSave() && ballot == place && !w.hasSent() && w.window.Versioning == record.Enabled && w.config.Format >= format.Seven
+}
+
+func (w *writer) isPlainSave() bool {
+	return w.If == nil && w.Removal == nil && w.Value.Live && w.Value.Manifest == nil && !w.Copy && !w.Restores
 }
 
 // mayStoreRow reports whether the winner is decided, and has a bid among its riders.
@@ -104,12 +107,13 @@ func (w *writer) invited(t *findings) (ids []record.Ballot) {
 		return nil
 	}
 	for i, id := range t.lines[0].Behind {
-		differs := slices.ContainsFunc(t.lines, func(l shownLine) bool { return len(l.Behind) <= i || l.Behind[i] != id })
-		isTwin := id.Write == w.id || slices.ContainsFunc(ids, func(other record.Ballot) bool { return other.Write == id.Write })
-		if differs || isTwin {
+		if slices.ContainsFunc(t.lines, func(l shownLine) bool { return len(l.Behind) <= i || l.Behind[i] != id }) {
 			break
 		}
-		ids = append(ids, id)
+		isTwin := id.Write == w.id || slices.ContainsFunc(ids, func(other record.Ballot) bool { return other.Write == id.Write })
+		if !isTwin { // the first attempt's row or head ends the turns of all
+			ids = append(ids, id)
+		}
 	}
 	if len(ids) < 2 {
 		return nil

@@ -331,7 +331,7 @@ func keptIn(q *wire.Query) record.WindowNum {
 func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error) {
 	turn := o.turn()
 	var deadline time.Duration
-	var held *env.Latch // set once the query waits in a line
+	var held, over *env.Latch // set once the query waits in a line. over is its proposal's.
 	defer func() {
 		if held != nil {
 			held.Open()
@@ -340,7 +340,7 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 	for waited := false; ; waited = true {
 		var ahead, syncing *env.Latch
 		a, err = o.enter(q.Under, q.Key, func(a *admission) *records.Batch {
-			highest := o.hearProposal(q, a)
+			highest := o.hearProposal(unlessOver(q, over), a)
 			var heard time.Duration
 			ahead, heard = a.held.proposals.ahead(subjectOf(q.Key), q.Ballot)
 			if !waited {
@@ -352,6 +352,9 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 			}
 			if ahead != nil && formsLine(q, a) {
 				held = cmp.Or(held, new(env.Latch))
+				if own := a.held.proposals.find(q.Ballot); own != nil {
+					over = own.over
+				}
 				ahead, deadline = o.standInLine(q, a, held)
 			}
 			if ahead != nil || !a.counts || q.Intent == wire.Turn {
@@ -381,6 +384,16 @@ func (o *Owner) takeTurn(q *wire.Query) (a admission, proposed uint64, err error
 		}
 		ahead.Open() // if it has stalled, no other round waits for it again
 	}
+}
+
+// unlessOver returns a waiting query with no ballot once its turn has ended. Its proposal may have been forgotten since,
+// and would come back to spend a whole turn on a write that has gone.
+func unlessOver(q *wire.Query, over *env.Latch) *wire.Query {
+	if over != nil && over.IsOpen() {
+		q = new(*q)
+		q.Ballot = record.Ballot{}
+	}
+	return q
 }
 
 // lastAnnounced is of the proposal whose turn ends with a latch.
