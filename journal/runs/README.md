@@ -5,6 +5,7 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 ## Checks
 
 - [An outside check of pushes, early passes and hidden markers](an-outside-check-of-pushes-and-early-passes.md)
+- [Shared rounds and bulk deletes from outside](shared-rounds-from-outside.md)
 - [An outside check of format 7's first steps](an-outside-check-of-format-7s-first-steps.md)
 - [Two checks that fail on other seeds](two-checks-that-fail-on-other-seeds.md)
 - [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)

@@ -93,7 +93,12 @@ func TestTwinsAndLateSavesCutNoLine(t *testing.T) {
 		h := newHotKey(t, time.Hour, 0)
 		h.syncEverywhereIn(sync)
 		h.saveWithoutPause(t, 5*sync, writeK(object.Write{}))
-		began := h.Elapsed()
+		heads := map[record.Ballot]bool{}
+		h.net.Meddle = func(p *world.Packet) {
+			if c := p.Request.Commit; c != nil && c.Key.Name == "k" {
+				heads[c.Record.Ballot] = true
+			}
+		}
 		for i := range saves {
 			h.under++
 			h.outside.Go(func() {
@@ -111,10 +116,9 @@ func TestTwinsAndLateSavesCutNoLine(t *testing.T) {
 			h.Run(10 * ms)
 		}
 		h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
-		took := h.Elapsed() - began
-		t.Logf("%s: %v", name, took)
-		if took > 20*sync {
-			t.Errorf("stuck: %d saves among %s take %v", saves, name, took)
+		t.Logf("%s: %d rounds", name, len(heads))
+		if len(heads) > saves/5 {
+			t.Errorf("stuck: %d saves among %s take %d rounds", saves, name, len(heads))
 		}
 	}
 }
