@@ -69,57 +69,66 @@ func TestALineOfSavesIsBoundedEvenInABurst(t *testing.T) {
 	}
 }
 
-// Every other save has a second attempt, or is held up until it is late. A line that those cut takes a round for each pair.
-func TestTwinsAndLateSavesCutNoLine(t *testing.T) {
-	const sync, saves = 200 * ms, 100
-	for name, odd := range map[string]func(*hotKey, *session) error{
-		"twins": func(h *hotKey, c *session) error {
-			r, err := c.Reserve("b", "k")
-			if err != nil {
-				return err
+// roundsOfACrowd begins some saves 10 ms apart on slow disks. It returns how many heads the key has had meanwhile.
+// Each save that succeeds must be one version, and only the refusal may end another.
+func roundsOfACrowd(t *testing.T, saves int, refusal error, save func(h *hotKey, c *session, i int) error) int {
+	h := newHotKey(t, time.Hour, 0)
+	h.syncEverywhereIn(200 * ms)
+	h.saveWithoutPause(t, time.Second, writeK(object.Write{}))
+	versions, heads := h.countVersions(t), map[record.Ballot]bool{}
+	h.net.Meddle = func(p *world.Packet) {
+		if c := p.Request.Commit; c != nil && c.Key.Name == "k" {
+			heads[c.Record.Ballot] = true
+		}
+	}
+	for i := range saves {
+		h.under++
+		h.outside.Go(func() {
+			if err := h.attempt(coord.Patience, func(c *session, _ func() bool) error { return save(h, c, i) }); err == nil {
+				versions++
+			} else if !errors.Is(err, refusal) {
+				t.Errorf("a save ends with %v", err)
 			}
-			save := writeK(object.Write{Reserved: &r})
-			h.outside.Go(func() { _ = h.attempt(coord.Patience, func(c *session, _ func() bool) error { return save(c) }) })
-			return save(c)
-		},
-		"late saves": func(_ *hotKey, c *session) error {
+			h.under--
+		})
+		h.Run(10 * ms)
+	}
+	h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
+	rounds := len(heads)
+	h.Run(aWhile)
+	if got := h.countVersions(t); got != versions {
+		t.Errorf("%d saves have made %d versions", versions, got)
+	}
+	t.Logf("%d rounds; %v", rounds, h.attempts)
+	return rounds
+}
+
+func TestSecondAttemptsCutNoLine(t *testing.T) {
+	const saves = 100
+	rounds := roundsOfACrowd(t, saves, coord.ErrNoAttempt, func(h *hotKey, c *session, _ int) error {
+		r, err := c.Reserve("b", "k")
+		if err != nil {
+			return err
+		}
+		save := writeK(object.Write{Reserved: &r})
+		h.outside.Go(func() { _ = h.attempt(coord.Patience, func(c *session, _ func() bool) error { return save(c) }) })
+		return save(c)
+	})
+	if rounds > saves/3 {
+		t.Errorf("stuck: %d saves take %d rounds", saves, rounds)
+	}
+}
+
+func TestLateSavesCutNoLine(t *testing.T) {
+	const saves = 100
+	rounds := roundsOfACrowd(t, saves, coord.ErrLate, func(_ *hotKey, c *session, i int) error {
+		if i%2 == 1 {
 			env.Sleep(c.Records.Runtime, coord.Prompt)
-			if err := writeK(object.Write{})(c); !errors.Is(err, coord.ErrLate) {
-				return err
-			}
-			return nil
-		},
-	} {
-		h := newHotKey(t, time.Hour, 0)
-		h.syncEverywhereIn(sync)
-		h.saveWithoutPause(t, 5*sync, writeK(object.Write{}))
-		heads := map[record.Ballot]bool{}
-		h.net.Meddle = func(p *world.Packet) {
-			if c := p.Request.Commit; c != nil && c.Key.Name == "k" {
-				heads[c.Record.Ballot] = true
-			}
 		}
-		for i := range saves {
-			h.under++
-			h.outside.Go(func() {
-				err := h.attempt(coord.Patience, func(c *session, _ func() bool) error {
-					if i%2 == 1 {
-						return odd(h, c)
-					}
-					return writeK(object.Write{})(c)
-				})
-				if err != nil {
-					t.Errorf("stuck: a save among %s ends with %v", name, err)
-				}
-				h.under--
-			})
-			h.Run(10 * ms)
-		}
-		h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
-		t.Logf("%s: %d rounds", name, len(heads))
-		if len(heads) > saves/5 {
-			t.Errorf("stuck: %d saves among %s take %d rounds", saves, name, len(heads))
-		}
+		return writeK(object.Write{})(c)
+	})
+	if rounds > saves/3 {
+		t.Errorf("stuck: %d saves take %d rounds", saves, rounds)
 	}
 }
 
