@@ -23,6 +23,7 @@ Calls went directly, through a gateway and with the Go client, a third each. Eve
 - It raised two false alarms. A snapshot leaves out a marker that follows a marker. The usage of a split bucket with no quota was `estimated`, and out by one file or one byte.
 - The general checker of histories ran 87,696 calls on 24568b5d. Its one complaint was of two Completes that got 500 through a gateway, in buckets whose mode kept changing. It could not order the calls of two hot keys.
 - 700 fresh seeds of `TestRiders` and 300 of `TestBulkDeletes` passed on 070f57c1. So did the tests of `coord` and `owner` under the race detector. `object` has none.
+- Processes of 070f57c1 under the race detector reported no race. They were so slow that the three keys got only 279 versions.
 
 ## What failed
 **The line's bound of 384 broke the promise of 1,024.** It now only makes a line crowded, and so applies after a second. Owners remember twice the longest line that they admit.
