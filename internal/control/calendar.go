@@ -18,7 +18,7 @@ func (t *controller) stepCalendar(d *core.Draft) {
 	}
 	calendar, tick := d.Config.Calendar, d.Config.Settings.CalendarTick()
 	step := config.CalendarStep{Passed: d.Elapsed - max(t.stepped, t.Began), Now: d.Now}
-	if calendar == nil && hasBuckets(d) || calendar != nil && step.Passed >= tick || calendar.WentBack(step, tick) {
+	if calendar == nil && hasBuckets(d) || calendar != nil && step.Passed >= tick || calendar.WentBack(step, d.Config.CalendarLeeway()) {
 		t.stepped, d.Delta.Calendar = d.Elapsed, &step
 	}
 }

@@ -54,7 +54,7 @@ The first fix has a cost. A hedged DeleteObjects that meets a lock gets 500 if o
 - If the primary deletes a bucket in which the standby keeps a hold, the resolved time stops, and only a promotion lets anybody lift that hold.
 - Of two retentions in force, a standby keeps the stronger mode and the later date, which can bind for longer than either. Keeping only one would lose the other when it ends, since nothing copies the key then.
 - A locked version whose bytes are lost cannot be removed, so the audit fails until its lock ends, even once a restore has put a sound version above it.
-- The calendar overlooks a jump of under a tick. With the clocks five minutes behind, a retention of 120 s ended as soon as they were put right, since its date had then passed. With 14 minutes it held. The manual had promised that no jump ends one early, and now names this case.
+- The calendar overlooks a jump of under a tick. With the clocks five minutes behind, a retention of 120 s ended as soon as they were put right, since its date had then passed. With 14 minutes it held. This has since been fixed: see rule K3.
 - After a rollback to before a bucket had object lock, `--only` gets 400 for its locked files until `--teams` has run.
 
 Not tried: power cuts, full disks, jumps of over 15 minutes, the Go client, and `baton import` but as part of a restore.

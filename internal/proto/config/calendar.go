@@ -77,9 +77,18 @@ func (c *Calendar) CountedFrom(offset Time, tick time.Duration) Time {
 	return cmp.Or(offset, c.Stretches[0].Offset) + Time(c.Counted-tick)
 }
 
+// CalendarLeeway is how far the cluster's time can go back unnoted. A server that has not seen the last step arrive
+// has only the calendar's offset to count a retention by, so it is short from the format that has retentions.
+func (c *Config) CalendarLeeway() time.Duration {
+	if c.Format < format.Seven {
+		return c.Settings.CalendarTick()
+	}
+	return min(c.Settings.CalendarTick(), time.Second)
+}
+
 // WentBack reports whether a step would show that the cluster's time has. c may be nil.
-func (c *Calendar) WentBack(step CalendarStep, tick time.Duration) bool {
-	return c != nil && c.jump(step) < -tick
+func (c *Calendar) WentBack(step CalendarStep, leeway time.Duration) bool {
+	return c != nil && c.jump(step) < -leeway
 }
 
 func (c *Calendar) jump(step CalendarStep) time.Duration {
@@ -87,12 +96,12 @@ func (c *Calendar) jump(step CalendarStep) time.Duration {
 }
 
 // after returns the calendar that follows c, which may be nil, by a step.
-func (c *Calendar) after(step CalendarStep, tick time.Duration) *Calendar {
+func (c *Calendar) after(step CalendarStep, tick, leeway time.Duration) *Calendar {
 	if c == nil {
 		return &Calendar{Stretches: []Stretch{{Offset: step.Now}}}
 	}
 	next := &Calendar{Counted: c.Counted + step.Passed, Stretches: c.Stretches}
-	if jump := c.jump(step); jump.Abs() > tick {
+	if jump := c.jump(step); jump > tick || jump < -leeway {
 		s := Stretch{next.Counted, step.Now - Time(next.Counted)}
 		if jump < 0 {
 			s.From = c.Counted // it may have been at any point of the step
@@ -110,6 +119,6 @@ func (e *editor) stepCalendar(step *CalendarStep) error {
 	if step == nil {
 		return nil
 	}
-	e.Calendar = e.Calendar.after(*step, e.Settings.CalendarTick())
+	e.Calendar = e.Calendar.after(*step, e.Settings.CalendarTick(), e.CalendarLeeway())
 	return require(e.Format >= format.Five && step.Passed >= 0, "the calendar needs format 5, and only goes on")
 }

@@ -27,7 +27,7 @@ func TestTheCalendarMakesNoFileOlderThanItIs(t *testing.T) {
 			} else if draw.Float64() < pJump {
 				now, elapsed = now+Time(jump), elapsed+jump
 			}
-			c, files = c.after(CalendarStep{passed, now}, tick), append(files, file{now, elapsed})
+			c, files = c.after(CalendarStep{passed, now}, tick, time.Second), append(files, file{now, elapsed})
 			cutoff := c.Cutoff(span, tick)
 			for _, f := range files {
 				age := elapsed - f.written

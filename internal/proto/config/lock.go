@@ -58,12 +58,14 @@ const stepTransit = time.Second
 // That wait counts for at most two ticks, since a controller that takes over does not count the gap before it.
 func (c *Config) MomentAt(now Time, waited time.Duration) record.Moment {
 	m := c.Calendar.Moment()
-	if c.Calendar == nil {
-		m.Offset = now.Std().UnixMilli()
-	} else {
-		m.Counted += (min(waited, 2*c.Settings.CalendarTick()) + stepTransit).Milliseconds()
-	}
 	m.Now = now.Std().UnixMilli()
+	if c.Calendar == nil {
+		m.Offset = m.Now
+		return m
+	}
+	m.Counted += min(waited, 2*c.Settings.CalendarTick()).Milliseconds()
+	m.Offset = min(m.Offset, m.Now-m.Counted) // the time may have gone back since the step
+	m.Counted += stepTransit.Milliseconds()
 	return m
 }
 
