@@ -253,6 +253,30 @@ func TestARetentionEndsOnTime(t *testing.T) {
 	s.do(t, n, removing(v))
 }
 
+// The server that sets the retention has not seen the calendar's last step arrive.
+func TestAJumpBackShortensNoRetentionAtARestartedServer(t *testing.T) {
+	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour}, "b")
+	var v record.VersionRef
+	n, other := s.nodes[0], s.nodes[1]
+	for _, call := range []func(*session) error{enabling, locking(config.DefaultRetention{}), saving("k", "1", 1, &v)} {
+		s.do(t, n, call)
+	}
+	s.Run(2 * time.Minute)
+	s.kill(n)
+	s.boot(n)
+	s.Run(aWhile)
+	s.setAllClocks(-time.Minute)
+	s.Run(aWhile)
+	s.do(t, n, retainingFor(v, 40*time.Second))
+	s.setAllClocks(0)
+	s.Run(38 * time.Second)
+	if err := s.try(other, removing(v)); !errors.Is(err, record.ErrLocked) {
+		t.Errorf("the lock has refused nothing: the call ends with %v", err)
+	}
+	s.Run(3 * time.Second)
+	s.do(t, other, removing(v))
+}
+
 func TestARuleRemovesTheVersionsAroundALockedOne(t *testing.T) {
 	s := newLockScene(t)
 	day, v := s.config.Settings.DayLength(), s.save("1", "2", "3", "4")
