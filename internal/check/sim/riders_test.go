@@ -49,7 +49,7 @@ func TestMostRoundsAreFullAtTwiceAKeysCeiling(t *testing.T) {
 
 // All these saves come before the first round has ended. The manual promises a place to 1,024 of them.
 func TestALineOfSavesIsBoundedEvenInABurst(t *testing.T) {
-	const promised, burst = 1024, 1280
+	const promised, most, burst = 1024, 1040, 1280
 	for _, kind := range []string{"plain", "reserved"} {
 		h := newHotKey(t, time.Hour, 0)
 		h.syncEverywhereIn(200 * ms)
@@ -63,7 +63,7 @@ func TestALineOfSavesIsBoundedEvenInABurst(t *testing.T) {
 		}
 		h.awaitOrFail(t, "the last save", func() bool { return h.under == 0 })
 		taken := burst - h.attempts[coord.ErrKeyBusy.Error()]
-		if versions := h.countVersions(t) - 1; len(h.attempts) != 1 || taken < promised || versions != taken {
+		if versions := h.countVersions(t) - 1; len(h.attempts) != 1 || taken < promised || taken > most || versions != taken {
 			t.Errorf("stuck: %d %s saves have made %d versions, and failed with %v", burst, kind, versions, h.attempts)
 		}
 	}

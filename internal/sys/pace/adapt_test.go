@@ -70,8 +70,8 @@ func TestMoreBytesGoUnderWayUntilTurnsTakeLonger(t *testing.T) {
 		roundTrip, onLink, mostQueue time.Duration
 		leastUsed                    float64
 	}{
-		{50 * time.Millisecond, time.Millisecond, 15 * time.Millisecond, 0.8},      // the floor would use a tenth
-		{2 * time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond, 0.9}, // the floor queues 60 ms
+		{50 * time.Millisecond, time.Millisecond, 15 * time.Millisecond, 0.8},     // the floor would use a tenth
+		{2 * time.Millisecond, 10 * time.Millisecond, 90 * time.Millisecond, 0.9}, // the floor queues 60 ms
 	} {
 		withAdapting(t, withSpare(-0.1), func(p *Pacer, _ *atomic.Int64) {
 			link, copiers := &resource{}, env.NewGroup(p.rt)
@@ -104,7 +104,7 @@ func TestMoreBytesGoUnderWayUntilTurnsTakeLonger(t *testing.T) {
 // A batch of coding is larger than the floor, and takes longer than a period. Saves go on meanwhile, so it must not rest.
 func TestCodingThatIsBehindKeepsABatchUnderWayAndGetsMore(t *testing.T) {
 	const took, span = 150 * time.Millisecond, 30 * time.Second
-	for room, least := range map[Room]float64{oneFullCore(): 0.95, withSpare(-0.1): 4} {
+	for room, want := range map[Room][2]float64{oneFullCore(): {0.95, 1.05}, withSpare(-0.1): {4, 8}} {
 		withAdapting(t, room, func(p *Pacer, _ *atomic.Int64) {
 			var batches atomic.Int64
 			coders := env.NewGroup(p.rt)
@@ -120,7 +120,7 @@ func TestCodingThatIsBehindKeepsABatchUnderWayAndGetsMore(t *testing.T) {
 				})
 			}
 			time.Sleep(span)
-			if atOnce := float64(batches.Load()) * float64(took) / float64(span); atOnce < least {
+			if atOnce := float64(batches.Load()) * float64(took) / float64(span); atOnce < want[0] || atOnce > want[1] {
 				t.Errorf("with %.2f of the cores idle, %.2f batches are under way", room.Idle, atOnce)
 			}
 		})
