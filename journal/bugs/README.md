@@ -2,7 +2,7 @@
 
 A K number is the bug's place in the list of those that testers found in 0.3.0. The testers are models. [The limits and contradictions of its manual](limits-and-contradictions.md) have a page of their own.
 
-"Open" in a title was true when the entry was written. The [known issues](../../README.md#known-issues) list what is open now.
+"Open" in a title was true when the entry was written. The [known issues](../../docs/reference/known-issues.md) list what is open now.
 
 ## Backups, restores and the mirror
 

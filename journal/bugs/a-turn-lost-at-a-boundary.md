@@ -33,5 +33,5 @@ The mutants `turn-dropped-at-a-boundary` and `turn-dropped-at-a-floor` keep both
 
 These come from reading the code, and no run has shown them.
 
-- Between its first commit and its second announcement, a write has no turn at an owner that accepted the record. A rival's promise and a plain write that both fit into that gap still hide the outcome. So the [known issue](../../README.md#known-issues) stays.
+- Between its first commit and its second announcement, a write has no turn at an owner that accepted the record. A rival's promise and a plain write that both fit into that gap still hide the outcome. So the [known issue](../../docs/reference/known-issues.md) stays.
 - If the second commit overtakes its announcement by over 32 commits of the route, rounds on that key wait for 250 ms, once. The stored record cannot tell the owner, since it keeps its first stamp.

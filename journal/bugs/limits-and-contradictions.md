@@ -1,7 +1,7 @@
 # The limits and contradictions of 0.3.0's manual
 
 A tester (a model) listed 40 limits in the manual of 0.3.0, and the places where its pages disagreed. A developer (a model) then read each against today's manual, tests and code. Nothing was run for this alone.
-A limit that excuses one fault, or the manual's own steps, is a bug. Where two pages disagree, the stronger promise stands. An **open** bug is in the [known issues](../../README.md#known-issues).
+A limit that excuses one fault, or the manual's own steps, is a bug. Where two pages disagree, the stronger promise stands. An **open** bug is in the [known issues](../../docs/reference/known-issues.md).
 
 ## Limits
 

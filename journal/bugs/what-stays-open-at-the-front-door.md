@@ -1,6 +1,6 @@
 # Seven bugs at the front door that stay open, or are none
 
-Each was looked at again by a model. The [known issues](../../README.md#known-issues) name the tests.
+Each was looked at again by a model. The [known issues](../../docs/reference/known-issues.md) name the tests.
 
 **An upload with an attempt in doubt goes beneath a rival.** Take two runs. In one, the silent server has stored nothing. In the other it has stored the upload, a reader has seen it, and the rival has replaced it. Without versions a plain save keeps nothing of what it replaces, so the client and the owners have the same state in both. To go on top would make the second run's write take effect twice. That leaves going beneath, which is a valid order of two overlapping calls, or failing in doubt at each failover on a busy key. A fix needs plain saves to record what they replace.
 
