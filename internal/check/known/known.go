@@ -1,4 +1,4 @@
-// Package known runs the tests of bugs that are still open. The README's known issues list each.
+// Package known runs the tests of bugs that are still open. The README and docs/reference/known-issues.md list each.
 package known
 
 import "testing"
