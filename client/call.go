@@ -69,7 +69,7 @@ func (k *call) run() (*http.Response, error) {
 		return nil, errNoServer
 	}
 	k.winner = k.race()
-	if k.pending > 0 && isWrite(k.request) && (!k.winner.succeeded() || k.winner.speaksForItself()) && !k.winner.final() {
+	if k.pending > 0 && isWrite(k.request) && !k.winnerSpeaksForAll() {
 		k.awaitOtherAttempts()
 	}
 	k.dismissLosers()
@@ -184,6 +184,11 @@ func (k *call) collect(a *attempt) {
 	}
 }
 
+// winnerSpeaksForAll reports whether no other attempt of a write can change what the caller is told.
+func (k *call) winnerSpeaksForAll() bool {
+	return k.winner.final() || k.winner.succeeded() && !k.winner.speaksForItself()
+}
+
 // awaitOtherAttempts runs after one attempt of a write has been refused. Another that has sent its whole body may still
 // succeed. Cancelling it would leave the outcome unknown, so we wait a little for its answer.
 func (k *call) awaitOtherAttempts() {
@@ -200,6 +205,8 @@ func (k *call) awaitOtherAttempts() {
 			k.collect(a)
 			if a.succeeded() || a.final() {
 				k.winner = a
+			}
+			if k.winnerSpeaksForAll() {
 				return
 			}
 		case <-patience:

@@ -15,8 +15,8 @@ func TestClocksThatGoBackAndArePutRightShortenNoRetention(t *testing.T) {
 		for _, isNoted := range []bool{false, true} {
 			c := &Config{Format: format.Seven, Calendar: &Calendar{Stretches: []Stretch{{Offset: start}}}}
 			now, waited := start+Time(since-back), since
-			if step := (CalendarStep{since, now}); isNoted { // the server needs no count of its own
-				c.Calendar, waited = c.Calendar.after(step, c.Settings.CalendarTick(), c.CalendarLeeway()), 0
+			if isNoted { // the server needs no count of its own
+				c.Calendar, waited = c.Calendar.after(CalendarStep{since, now}, c.Settings.CalendarTick(), c.CalendarLeeway()), 0
 			}
 			asked := record.Retention{Mode: record.Compliance, Until: now.Std().Add(length).UnixMilli()}
 			r := asked.SetAt(c.MomentAt(now, waited))
