@@ -33,6 +33,9 @@ In each run the last read of 200 held versions was forged. The checker caught 19
 
 The first fix has a cost. A hedged DeleteObjects that meets a lock gets 500 if one attempt has not answered, as with any other refusal. In the last run above, on cores that were saturated, that was 63 of about 2,300 removals. Before the fix it was none.
 
+Much of that was another bug, which the random sequences then met on a healthy cluster. With three attempts under way, the gateway stopped waiting at the second answer, and took the third to be in doubt.
+It now hears them all. With a hedge forced after 0.3 ms, 6 of 16 sequences with locks failed before that, and none of 32 after. The saturated run was not repeated.
+
 ## What held
 
 | Crossing | What ran |
