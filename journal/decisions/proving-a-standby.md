@@ -33,7 +33,7 @@ It has no jitter, and drops packets only when its queue is full. The S3 calls ha
 
 ## The goals
 
-[Performance](../../docs/reference/performance.md#events-and-a-standby) has the command. The machine was an idle 32-vCPU AMD EPYC VM. Events were timed at `291c1584`, the rest at `bc857757`, and switches at both. The two sizes took turns.
+[Performance](../runs/figures-up-to-0.6.0.md#events-and-a-standby) has the command. The machine was an idle 32-vCPU AMD EPYC VM. Events were timed at `291c1584`, the rest at `bc857757`, and switches at both. The two sizes took turns.
 Each run measures its capacity anew. The loads at `bc857757` were 3,933, 6,039 and 5,640 calls a second of 300 KB, and 15,335, 15,780 and 13,389 of 12 KB. The host held the vCPUs back by about 365 s in the first run of 300 KB and the second of 12 KB, which are the worst.
 
 | | Goal | 300 KB, 1,000 buckets | 12 KB, 2,500 buckets | Verdict |

@@ -3,7 +3,7 @@
 ## The problem
 With 22% PUTs of 300 KB on six servers, an operation took 2,140 µs of server CPU, and on Ceph about 4,470. The goal was a quarter of Ceph's, and four times its rate on 8 cores.
 **Both are missed:** it takes 0.36 of Ceph's CPU, and does [2.9 times its rate on 8 cores](#against-ceph-on-8-cores).
-An operation now takes 0.36 of Ceph's CPU, where 0.2.0 takes 0.48, and the rate is 29% higher than 0.2.0's. [The manual](../../docs/reference/performance.md#sustained-load) has the runs.
+An operation now takes 0.36 of Ceph's CPU, where 0.2.0 takes 0.48, and the rate is 29% higher than 0.2.0's. [The manual](../runs/figures-up-to-0.6.0.md#sustained-load) has the runs.
 
 All figures are from 32-vCPU AMD EPYC VMs with one virtio disk, ext4 and Linux 7.3. They have no hardware counters, so profiles are from `perf record -a -g -e cpu-clock`.
 "The load" is this command, on `baton up --set grace=2s`:

@@ -26,11 +26,13 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [The goals of scale, and what the sizing rests on](the-goals-of-scale.md)
 - [What format 6's fixes cost together](what-format-6s-fixes-cost.md)
 - [Past runs: single parts](runs-of-single-parts.md)
+- [Past runs: the manual's figures up to 0.6.0](figures-up-to-0.6.0.md)
 - [Past runs: soaks, power cuts and other checkers](runs-of-the-checks.md)
 - [The main job at full size: where the time goes](where-the-time-goes-in-format-6.md)
 - [Twelve servers in turns: where the time goes](twelve-servers-in-turns.md)
 - [Direct reads on twelve servers](direct-reads-on-twelve-servers.md)
 - [Four hard cases, with all the new queues in place](hard-cases-with-the-new-queues.md)
+- [The hard cases against 0.6.0, on a quiet machine](hard-cases-against-0.6.0.md)
 - [The main job at full size, with direct reads: where the time goes](sixty-servers-with-direct-reads.md)
 - [The main job among millions of records](a-fleet-of-real-size.md)
 - [A second reading of the changed tests](a-second-reading-of-changed-tests.md)

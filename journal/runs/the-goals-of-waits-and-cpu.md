@@ -121,5 +121,5 @@ Half of that load on two cores of a busy machine failed 165 transfers of 14,657,
 | `old` | Old | 4,006; 4,029; 3,896 | 245; 277; 248 | 461; 447; 444 |
 | | New | 3,032; 2,803; 3,132 | 181; 153; 199 | 371; 346; 362 |
 
-[The sustained load](../../docs/reference/performance.md#sustained-load) on `1ea898c5` gave 8,309, 9,821 and 8,876 calls a second, at 1,699, 1,683 and 1,781 µs, with a p99.9 of 349, 76 and 85.
+[The sustained load](../runs/figures-up-to-0.6.0.md#sustained-load) on `1ea898c5` gave 8,309, 9,821 and 8,876 calls a second, at 1,699, 1,683 and 1,781 µs, with a p99.9 of 349, 76 and 85.
 `deee2d4` once had 9,750 at 1,735 µs, and 0.2.0 had 7,540 at 2,291, on another VM. So **this load shows no gain** from the work on the hot path. Its servers use about half of the cores.
