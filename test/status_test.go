@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"baton.example/baton/internal/ops/admin"
@@ -48,8 +49,20 @@ func TestStatusCountsEveryDiskAndNamesOneThatIsFullOrBad(t *testing.T) {
 		return nil
 	})
 
-	hog := fmt.Sprintf("/proc/%d/root%s/hog", c.PID("s1"), second)
-	must(t, os.WriteFile(hog, make([]byte, c.shown("s1").Disks[1].Free-2*mib), 0o600))
+	// Status shows a server's last report, and third copies may have come since. So the kernel says what is free.
+	c.awaitComplete()
+	disk := fmt.Sprintf("/proc/%d/root%s", c.PID("s1"), second)
+	var free int64
+	c.eventually(func() error {
+		var space syscall.Statfs_t
+		must(t, syscall.Statfs(disk, &space))
+		free = int64(space.Bavail) * space.Bsize
+		if shown := c.shown("s1").Disks[1].Free; shown < free-2*mib || shown > free+2*mib {
+			return fmt.Errorf("the second disk has %d bytes free, and shows %d", free, shown)
+		}
+		return nil
+	})
+	must(t, os.WriteFile(disk+"/hog", make([]byte, free-2*mib), 0o600))
 	c.eventuallyPrints("status", second+" on s1 is full")
 
 	c.kill("s2")
