@@ -1,7 +1,7 @@
 // Command baton-lab takes the measurements in the docs that `baton bench` and `baton demo` cannot.
 //
 // baton-lab fleet runs the load of an old fleet through gateways, and shows where the time goes: see docs/reference/fleet.md.
-// baton-lab large fills servers with millions of records, and runs the main job on them: see docs/reference/large.md.
+// baton-lab large fills servers with millions of records, and runs the main job on them: see cmd/baton-lab/large/README.md.
 //
 // # Stores side by side
 //

@@ -227,6 +227,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [Laying out the code](laying-out-the-code.md)
 - [Making the paths plain](making-the-paths-plain.md)
 - [Arranging the manual by reader](arranging-the-manual.md)
+- [What each release changed](what-each-release-changed.md)
 - [Carrying out the manual as a new operator](carrying-out-the-manual.md)
 
 ## Format 7

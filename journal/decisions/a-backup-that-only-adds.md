@@ -56,3 +56,9 @@ The export's comparisons, about 230 lines, are gone, and so are [the mirror's gu
 The servers still answer the marks of 0.4.0's mirror, so that the old daily job stays as safe as it was during an upgrade. They can go with the next format.
 
 It has run with MinIO, SeaweedFS, `rclone serve s3` and a second Baton as the vault. It has not run against AWS, on several machines, or with over 301 buckets.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/backup.md](../../docs/operate/backup.md).
+
+One transfer copies all the versions of a key, and holds their list in memory.

@@ -58,3 +58,9 @@ A second reader (a model) found no way to refuse a write that may take effect, a
 
 `TestNoCallOnABusyVersionedKeyStalls` failed with `-shift 114`, for another reason. A save whose commit a boundary had cut in two announced its ballot again, and learnt from the answer that it had won. It ended without giving up that turn, so the line waited for it to run out.
 Now every step that holds a turn gives it up. The test passes on shifts 100 to 220, and `TestASaveThatLearnsItsOutcomeAfterABoundaryHoldsNobodyUp` has the case.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [internals/versions.md](../../docs/internals/versions.md).
+
+Rule V19 also says: A late save with no place is refused at once if it finds a line on a key that has had riders (V20) in the last 20 s. Rule P2 would refuse it in its turn anyway.

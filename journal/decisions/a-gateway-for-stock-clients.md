@@ -97,3 +97,11 @@ A reviewer (a model) read the code after the fault tests had passed.
 - **A held-back body looked fresh until its first read**, and the gateway judges a reservation before it reads. The tests' bodies fitted into a socket, where the kernel's date hid this. `TestABodyThatWasHeldUpIsLateBeforeItsFirstRead`
 - **The reservation of a call on a bucket needed only a valid key**, and its answer showed whether the bucket existed. That operation is outside the table over which the tests of rights range. `TestAReservationDoesNotTellAStrangerThatABucketExists`
 - **A server's pulse could not see a gateway's pause**, and a dated upload was late while its client was still sending. [Both are fixed](a-pause-in-mid-body.md).
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/gateway.md](../../docs/operate/gateway.md).
+
+To send a body again, a gateway must keep it. It uses an eighth of its memory limit for that, 1 GiB at most, and one bucket gets up to half. The limit is `GOMEMLIMIT`, or else 80% of its cgroup's or machine's memory. Downloads and uploads' copies take a quarter as much again. No call waits for memory.
+
+It takes one connection for each 256 KiB of its limit, and 8,192 at most. When it is full, it closes idle and unauthenticated ones.

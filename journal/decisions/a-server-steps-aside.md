@@ -78,3 +78,11 @@ Rests that grew with the lag, up to a second, were tried in three forms. Each le
 
 A server with clients sends about 30 pings a second, and an idle one sends one. Each message has one more byte. The two old tests took 161 lines, and the new rules take 330.
 A server with a narrow link and no delay is well again once its clients have left, so it comes and goes about once a second. `TestAServerWithANarrowLinkStaysAside` shows that, and is expected to fail. A hold that grows with each return was not tried.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/deploy.md](../../docs/operate/deploy.md).
+
+A server with a bad link or a starved CPU would slow down every client that it gets. So if it takes four times as long as its peers to run and to hear from others, and 20 ms more, it fails `/-/ready` on its S3 port within half a second, and balancers avoid it. If all servers are slow, none steps aside.
+
+It still serves the calls that reach it, and answers 503 within 3 s if it cannot reach their owners. A write that it has already sent on waits up to 20 s for its outcome. The server is ready again about a second after the cause has gone.

@@ -50,3 +50,11 @@ do not fit beside the old ones.
 As first planned, that proof was wrong. After a salvage the other owners do hold everything that the route still has, while the
 damaged store may hold the writes that were given up. The write-off leaves the config when the route completes, so a server that
 polls can miss it. The config now marks a server that was ever written off, and such a server deletes nothing by itself.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/disks.md](../../docs/operate/disks.md).
+
+A damaged record store may hold a last copy, so it is moved to `DIR/store.damaged`. You can delete it once `baton wait --until complete` has returned. The server does so when the disk fills or half of `erase-within` has passed, if two other servers hold all of it.
+
+A damaged index of pieces is rebuilt at the next start, which reads the whole disk.

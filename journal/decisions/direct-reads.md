@@ -52,3 +52,23 @@ So the sum falls by a fifth to a quarter. But [the gateway's own cost of a large
 ## What went wrong
 **A download that moved to another server could get wrong bytes.** The body kept what a `Read` had left of a shard, and `Lend` passed over that. The Go client reads to skip what the first server has sent meanwhile, and then lends.
 The simulator did not see it, since it puts a body together by code of its own. Another developer (a model) met it under a limit on bytes, within minutes. The body now has one position, and `TestDirectDownloadsThatMoveBetweenServersHaveTheRightBytes` showed the bug in one run of two.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [internals/gateway.md](../../docs/internals/gateway.md).
+
+The server sends the bytes itself:
+
+- for a blob that the range covers only in part, since a pass would show the bytes around a signed range;
+- where passes would cost more than they save, as for a small read, or one whose blobs the server has at hand;
+- for a hot file of up to 4 MiB, which it caches, or every gateway would fetch and decode it;
+- for a file that is flagged as lost or is from format 1, since only a server can look for its bytes.
+
+| When | The gateway |
+|---|---|
+| It cannot get the first blob | Repeats the request without passes. After five such failures in a row, it tries passes for only one download in 50. |
+| It cannot get a later blob, has no memory for it, or the pass has expired | Has the open call send all the rest |
+| The download's server fails | Resumes at another, with passes again |
+| A holder is late | Asks another, out of its budget for hedges |
+| The whole GET is late | Hedges to another server without passes, in case only this gateway cannot reach the holders |
+| Shards have sound checksums, but do not fit each other | Decodes from others, and tells the holder of the wrong one, which checks and replaces it |

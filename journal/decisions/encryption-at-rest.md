@@ -102,3 +102,20 @@ The last check found that `restore/07` failed again. 0.4.0 creates its stores be
 A server now empties plain folders, and creates them again, if none has a label, no disk has ever had a piece, and the open store has no entry or value. One trace of use in any folder keeps them all.
 The first try asked whether the log's head was zero. It never is, since a run does not count from there.
 Renaming the folders aside was rejected: it would keep nothing, and a plain store that is set aside counts against the cluster's encryption.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/encryption.md](../../docs/operate/encryption.md).
+
+### How it works
+
+| What | Cipher | Its key |
+|---|---|---|
+| A piece's bytes | CTR, checked by the sums in its header | Random for each write, and kept in that header |
+| A piece's header, a record, a small file's bytes | GCM | Derived by HKDF from the folder's key and 24 random bytes, for one use |
+| A file of the records' index | CTR | Random, and sealed in its first page |
+| A folder's key | GCM | Derived likewise from each active secret |
+| The config on a control member, and `unwritten.log*` | GCM | Random for each write, and wrapped under each active secret |
+| The spool of slow transfers | CTR | Random, and only in memory |
+
+The journal has [the design and its cost](encryption-at-rest.md), and [a review of the keys and nonces](encryption-review.md).

@@ -64,3 +64,26 @@ Loss of power was not measured: on one machine a killed server resets its connec
 
 `baton bench --client routing --swappers 24` shows the same with one command, but its writers race, so their waits are mostly for each other.
 `go test ./test -run TheGoClientTakes -v` checks the history under each fault.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [reference/client.md](../../docs/reference/client.md).
+
+If a plain PUT's body takes over 20 ms, the client reserves again at its end, so that the file is ordered after the writes that came meanwhile. It sends the body again if one came while the body was on the network.
+
+These writes are handled differently:
+
+| Write | What the client does |
+|---|---|
+| Its reservation has expired twice, it has taken over a minute, or its body cannot be read again | It sends the write once, to one server, which can hold it until the deadline if it pauses. The reservation outlasts handovers, and is renewed after the body. Such a PUT that is left in doubt ends no sooner than 1.05 s after its last byte. |
+| Its body is not an `io.ReaderAt` and `io.Seeker`, or has a checksum other than CRC32 over TLS | It does not hedge. If the server falls silent or the reservation ends, it rewinds the body and sends it again, which uses none of the SDK's retries. |
+| An abort, a DeleteObjects, a call on a bucket, or the CompleteMultipartUpload of a busy key | It sends the cluster's time in place of a reservation, by which a server knows a late call. One that is left in doubt takes at least 1.05 s, even if it is cancelled. |
+
+These hold at format 7, and go with [internals/gateway.md](../../docs/internals/gateway.md).
+
+A write's place has these special cases:
+
+ - A removal by version id undoes no save, so it takes a late reservation too.
+- A server stores an upload's bytes while it waits for the reservation or date that follows them, unless the write has a condition or may exceed a quota.
+- For a Go client's upload that is sent only once, a server may renew the reservation within 1 s of the last one that it got.
+- A copy or slow upload should be dated at its end. So if its reservation is old and no other write has come, it takes a new ballot by a round.

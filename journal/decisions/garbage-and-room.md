@@ -43,3 +43,11 @@ The record store compacted at any cost only below 1.5 times its reserve, which i
 Between the two, nothing freed the garbage. On large disks the gap was from 4.7% to 5% free.
 
 We printed the free space at the end of that test. Eight runs ended with 48.5 to 60 MiB, and two of them were stuck. With the threshold at 1.75 times the reserve, six runs all ended with 59 to 60 MiB.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/disks.md](../../docs/operate/disks.md).
+
+The first disk holds the records. Once the records take more of that disk than is free, new files of over 512 bytes go to the other disks, in pages of 4 KiB.
+
+A disk with under 64 free inodes counts as full.

@@ -41,3 +41,11 @@ All of the 260 still pass. Of the 29 more, 21 are forms. Some form tests that ex
 mc, s3cmd, s5cmd and pyarrow run in `TestMoreClients`. **DuckDB and s3fs-fuse have not been run**, only requests like theirs. DuckDB reads S3 through an extension that it downloads,
 and it refuses conda-forge's build of that extension because it is unsigned.
 A later try met the same refusal with conda-forge's DuckDB 1.5.1, and left its check of signatures on. PyPI's `duckdb` could not be installed on that machine.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [reference/s3.md](../../docs/reference/s3.md).
+
+An XML body may be in UTF-8, US-ASCII or ISO-8859-1. It gets `MalformedXML` if it has an unknown or repeated element, an attribute, an empty number, or text after its end.
+
+A copy onto itself, also of `?versionId=null`, replaces only the value that it read. It gets 503 if other writes beat it four times.

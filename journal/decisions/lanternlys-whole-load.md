@@ -58,3 +58,11 @@ Two runs at 44,800 a second (`--rate 329` and `--rate 371`), which is 72% of tha
 Every promise held. The storm does not show in the p99.9. The move was complete about when the power went, so the two hardly overlapped.
 Each call that failed was a download that the client took from a server that seemed silent, and could not go on with, since the file had been replaced meanwhile.
 The client [no longer does that](routing-client.md#a-download-whose-file-is-replaced).
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [reference/fleet.md](../../docs/reference/fleet.md).
+
+Each server gets `GOMAXPROCS` of 4, or its share of the cores if that is more. `--env GOMAXPROCS=` lets it choose. `--meanwhile COMMAND` runs a profiler during the measurement.
+
+To time a dead server's rebuild, give `load` enough `--cold-files`, each of which leaves 0.54 MB in the fleet. Kill a server during the paced load, and give `operate` a `--drain-at` some seconds later and no `--move-at`.

@@ -3,7 +3,7 @@
 ## The problem
 
 A team could not be kept to a rate or billed for traffic. A limit was to hold for the whole cluster within a tenth over 10 s, for 40,000 buckets, with no round trip, and without the control plane. Totals were never to fall.
-[The manual](../../docs/internals/limits.md) has the design that stands, and its figures.
+[The manual](../../docs/internals/limits.md) has the design that stands.
 
 ## Limits
 
@@ -71,3 +71,28 @@ Counting a hedged call once: leaving out attempts whose client has hung up, as `
 - With no round trip, a server cannot tell the first call of a flood from a lone call. A burst on N idle servers passes N calls, which at 5 a second on 60 is 12 s of the limit.
 - A DeleteObjects and a copy are not paced, so one that is worth over a second of its limit breaks the tenth in that span.
 - If all 40,000 buckets were past their limits at once, a banker would send its rations every 0.6 s. That was not measured, and nor was any of this on separate machines.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [internals/limits.md](../../docs/internals/limits.md).
+
+In fake time, on 60 servers with links of under 1 ms. The range is that of every span of 10 s in 25 s, from the first call on, over 20 seeds:
+
+    go test ./internal/server/limit -v -seeds 20 -bench Call
+
+| Limit a second | Offered | Share of the limit that passed |
+|---|---|---|
+| 1,000 calls | 3,000, on one server, on all, or shifting every 1.5 s | 0.98 to 1.06 |
+| 100 calls | 10,000 on all | 0.95 to 1.07 |
+| 200 calls | 300 and 6,000 in turn | 0.91 to 1.07 |
+| 5 calls | 20 or 500 on all, or 50 on one | 0.92 to 1.08 |
+| 5,000 calls | 1,000, of which one in a hundred deletes 1,000 keys | 0.91 to 1.08 |
+| 10 MB | Files of 50 MB on all, or one of 1 GB | 0.95 to 1.07 |
+| 500 calls | 5,000 on all, and the banker is killed or paused (one seed) | 0.97 to 1.08 |
+
+With 40,000 buckets limited to 100 calls, 115,000 calls a second, and ten buckets far past their limits, each server sends 205 messages a second. With no calls it sends none.
+Both limits of a call take 1.4 µs of CPU in all among those buckets, and 0.03 µs without a limit (three cores of a busy machine).
+
+To a gateway a paced transfer looks like a slow server. So servers refuse hedges while the bucket is rationed, and `Baton-Paced` tells the gateway not to move a download for a pause alone. A gateway reads a blob from its holders only if that is at most a tenth of a second of the limit.
+
+A write is judged at its reservation, and charged when it is sent. Any client can claim that a request belongs to a call that has passed, so such requests are refused too once the debt is 2 s.

@@ -45,3 +45,10 @@ with a unique ending would make MD5 cheap, but then a store that mixed up the ch
 
 Under Zipf traffic most writes land on hot keys, where the next write hides a lost one within milliseconds. So a quarter
 of the PUTs go to a key of their own, which the final read-back must find.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [reference/bench.md](../../docs/reference/bench.md).
+
+A third of the PUTs replace the oldest cold file. Cold GETs skip the youngest third, which may not be coded yet. The other PUTs replace the recent files before those are due for coding.
+Raise both counts with the rate and with `code-after`. `--zipf` spreads the files, and only buckets that get one are created.

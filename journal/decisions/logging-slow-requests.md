@@ -18,3 +18,9 @@ The cost is a few readings of the clock for each request. It was not measured.
 
 **The metrics that came later** were shaped by their number of series. One for each pair of servers would be a million at 1,000 servers, so each server names only its slowest peer for each kind of call.
 The time spent queueing is a counter, whose rate is the queue's mean length; a gauge would miss the bursts between two scrapes. The busiest buckets appear by id, since the monitoring port has no authentication.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/monitoring.md](../../docs/operate/monitoring.md).
+
+The last two kinds tell you who destroyed a file, so they are never omitted, at any `--log-level`. Lift your supervisor's rate limit on logs, as the shipped unit does. If the log is stuck and 32,768 lines or 8 MiB wait, the server refuses deletes with `SlowDown`. Waiting lines outlast a stop or a crash in `unwritten.log*` in the first `--dir`, unless that disk is full or stuck too. The next start logs them, some perhaps twice. Lines whose write fails in another way are only counted.

@@ -66,3 +66,27 @@ Out of Baton the mirror destroys nothing, since the old daily job would otherwis
 
 `history.go`, `undone.go`, `place.go`, `stranger.go`, `store.go` and `version.go` are gone, with the lineages and births of the plan. Of the package's 2,221 lines about 1,870 were deleted, and it now has about 1,610.
 Its S3 client is `ops/remote`, which the backup shares. About 1,060 lines of tests on real processes went with the guesses. The rules are tested on a store in memory, in 3 s, and have 15 mutants.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/move-in.md](../../docs/operate/move-in.md).
+
+Another store must heed conditional writes to be a destination. A run tries them on a file `.baton-mirror-probe`.
+
+| The source's ETag is | The bytes are checked | The copy keeps the ETag |
+|---|---|---|
+| The file's MD5, also under `AES256` | Against it | Up to 5 GiB |
+| Made of parts that the store shows by number | Against it | If S3 allows those parts' sizes |
+| Anything else, as under KMS | By a second download | No |
+
+Most messages say what to do. These need more:
+
+| It says | Do this |
+|---|---|
+| `kept`, though nobody else has written | The state is new, or the answer to a copy was lost. Use the earlier state, or the flag that the message names. `--accept-revival` also brings back files that the apps have deleted. |
+| `has object locks` | The files are copied without them. Lock the copies yourself, or give the apps [`--no-destroy` keys](../../docs/operate/teams.md). Add `--accept-loss` once. |
+| `do not match its ETag` | Download the file and look at it. If it is damaged, mend or delete it in the old store. Add `--opaque-etags` only if it is sound. |
+| `left it out of its listing` | Run again. If the store hides the key for good, add `--accept-loss`. |
+| `lists this key, and has no file under it` | The store's listing misspells a key, or its index is stale. Rename or delete the file there. |
+| `writing: 400 ...` | The file is past one of Baton's [limits](../../docs/reference/s3.md#limits). Change it in the old store. |
+| `has not kept the header`, `MetadataTooLarge` | That destination cannot hold the file as it is. Change the header at the source. |

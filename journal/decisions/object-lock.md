@@ -59,3 +59,16 @@ A model wrote them all.
 | `TestLocks` | It catches the mutant that judges only before the round. A third of its seeds have crowds of saves that share rounds. |
 
 The cost of a lock to a save or a removal was not timed.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [reference/s3.md](../../docs/reference/s3.md).
+
+| Call | Gets |
+|---|---|
+| Removing a locked version, shortening a retention, or changing its mode | 403 `AccessDenied`. DeleteObjects names that version, and deletes the rest. |
+| A lock in a bucket without object lock | 400 `InvalidRequest` |
+| A date that has passed | 400 `InvalidArgument` |
+| A default of under a day or over 100 years | 400 `InvalidRetentionPeriod` |
+| Turning object lock on without versioning, or before format 7. Suspending versioning afterwards. | 409 `InvalidBucketState` |
+| Reading a retention or a hold that was never set | 404 `NoSuchObjectLockConfiguration` |

@@ -15,3 +15,9 @@ A window is a loan if a later step hands back something already moved. So a move
 Handing back needs the old owners after the floor has dropped them, so the config keeps each plan's handovers, for 256 plans and 500,000 routes.
 With them, a plan of 10,000 routes on 60 servers is a change of 329 KB, and one of 50,000 routes on 1,000 servers is 2.4 MB
 (`go test -run '^$' -bench Controller ./internal/control`).
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/moves.md](../../docs/operate/moves.md).
+
+A route can have 16 moves pending, and a server cannot borrow a route while it lends or borrows it in another loan.

@@ -45,3 +45,18 @@ Reading small bodies first would save the request too. But a gateway would then 
 - A gateway pushes also while most servers answer it late. With the servers' links full, round trips took 20 to 70 ms, and that is when pushes gain. Its backlog and the answers tell it when its own link is the slow one.
 - A pool's share is by connection, since many gateways have one key.
 - Pushes have connections of their own, since a frame of 1 MiB would hold up reservations. That is reasoning, and not a measurement.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [internals/gateway.md](../../docs/internals/gateway.md).
+
+If a push is wrong, finds no room or is late, the server sends the bytes (G6). It waits 20 to 300 ms for a late one. That wait is not held against the holder and takes no room in the server's queues, so a slow gateway delays only its own uploads. Pushes have connections of their own, or reads would wait behind them.
+
+Nothing is pushed:
+
+- for a body of up to 32 KiB, where it would cost more than it saves;
+- for a body of over 4 MiB, since a bulk transfer would get only a third of its gateway's link;
+- for an upload that has no reservation, is not kept in the gateway's memory, or goes to a second server;
+- while the gateway's connection to a holder is missing or backed up, or its own link stalls.
+
+After 20 wasted pushes in a row, the gateway pushes only one upload in ten. A refused upload counts as no waste, or one client could stop the others' pushes.

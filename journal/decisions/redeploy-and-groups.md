@@ -48,3 +48,13 @@ redeploy never ended. Both now begin in the same step.
   The controller's answer to each report now names the servers that are down or full.
 - Three mutants of the routes' proof had been caught through lost blobs. Groups now guard those, and a hunt of four minutes caught none of the three. Scripts now check that the proof is
   waited for, which does not show that safety needs it. It still covers inline bodies that a full owner lacks; its merging of logs may be needless.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/redeploy.md](../../docs/operate/redeploy.md).
+
+A batch waits while the cluster cannot spare it: during the repair of its groups, or while it may have the last copies after a salvage or a restore. If two servers have more shards of a blob than its code can lose, add servers first.
+
+The redeploy first restarts the servers that share no group with the dead one. If that is still down then, and has been for 30 s, the controller replaces it, and the redeploy goes on.
+
+The redeploy stops if a zone is down, or if a server dies after its restart, since the new program may be the cause. It watches the first batch for 10 s before it stops a second.

@@ -26,3 +26,9 @@ Nothing is lost by setting aside, so a wrong guess costs only order, which the s
 
 A new state has no record to compare with, so there the sign is a bucket that has files already.
 Until the apps' first write nothing tells the two sides of the cutover apart, and that stays a known issue.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/events.md](../../docs/operate/events.md).
+
+After any other failure, one bad event must not hold up the rest. The command finds the events at fault, names them in its log, and goes on. It keeps them in `--state`, and posts them about every 10 s, until the webhook takes them or a later event of their file, or their bucket is deleted.

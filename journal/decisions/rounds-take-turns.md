@@ -24,3 +24,13 @@ With all three, eight runs had no failure in 2,400 plain and 4,034 conditional w
 - **Copying the blob under a new id and writing again.** A write that provably lost cannot name its blob again, since owners may have dropped it as
   superseded. With turns, that takes a stall of 250 ms, so such a write is refused instead: 409 if it is conditional, and 503 if not.
 - **A longer lineage.** It would help only writers that have been overtaken 16 times, and every record would pay for it.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [internals/versions.md](../../docs/internals/versions.md).
+
+Rule V17 also says:
+
+  - A plain save, and any other write that must wait, first announces its ballot. If that ends in time, it is the write's place ([rule P1](../../docs/internals/records.md#late-writes)).
+  - A write keeps its position for a second round, and in a later window of the same owners until the floor passes it. It gives it up for good once its client has gone.
+  - Of the attempts under one reservation the latest goes first, since the others may be on a paused server. A commit ends the turns of all.

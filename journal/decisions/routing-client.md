@@ -102,3 +102,21 @@ But a server keeps the old content for a download that is under way. The client 
 - *Starting again at the first `Read`* needs no buffer, but the caller has the old length and ETag by then.
 
 A larger download still fails if its server dies and its file is replaced. The tests are in `test/routing/download_test.go`; the run on 190 machines was not repeated.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [reference/client.md](../../docs/reference/client.md).
+
+- After a connection error, a 500 or a 503, it tries another server, up to five in all.
+- After `SlowDown` it holds that bucket's calls near the rate that was accepted, and refuses the rest itself.
+- If an answer is among the slowest 2%, and has taken 10 ms, it **hedges**: it asks a second server too. `NoHedges` turns that off.
+- Hedges, and attempts after two failures, may add a tenth to the calls and bytes of first attempts. Slow answers can use only half of that budget. Leaving a dead server is free.
+- It probes a server that keeps a call idle for 50 ms. Transfers move if that server does not answer, or has [stepped aside](../../docs/operate/deploy.md#a-server-steps-aside). Uploads of over 1 MiB are hedged only then.
+- Listings, other documents and downloads of up to 1 MiB are read into memory before the call returns, so they are hedged to their last byte.
+- A larger download that breaks or stalls resumes on another server, and waits 30 s if none sends the rest. It fails if the file has been replaced and its version is not kept.
+
+The client may be the slow part itself. While it is short of CPU, or most probes take over 50 ms, it hedges only away from a server that lags behind the others. It blames no server for time that it has lost itself, and on a slow link waits four times the probes' delay longer.
+
+The client keeps to the first cluster that it reaches, and avoids an address that has passed to another.
+Once no server of its cluster serves clients, it changes to that cluster's promoted standby, if any endpoint leads there, or else to the cluster of most of its endpoints.
+It also leaves a deposed primary whose servers still answer, if none is ready or no file has been served for 10 s. It goes back only once that site has been promoted again.

@@ -62,3 +62,11 @@ Keying the tables by hash, and not by name, took the 0.79% from 0.86%, which is 
 
 The probes mostly wake threads, which a profile does not attribute. Idle servers with and without them, side by side, took 10.4 to 11.1 and 9.0 to 9.2 ms of CPU a second. So they cost 0.15% of one core.
 For these servers, which had half a core each, that adds up to 0.3%: the total is 0.6% unwatched, and 0.7 to 1.1% while `top` runs.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/monitoring.md](../../docs/operate/monitoring.md).
+
+In `baton top`: A refusal is a status of 400, 403, 411 or 5xx. A p99 is right to within a factor of two. A bucket or key with under a thousandth of a server's calls can be counted too low.
+
+`baton trace` shows slow calls and refusals. Every 20 s each server keeps up to 64 of either, and at most 8 of one bucket.

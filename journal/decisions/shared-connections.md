@@ -78,3 +78,32 @@ Such a download is now asked for again on a connection of its own. Deciding befo
 
 `TestTheProgramNeverRecoversFromAPanic` forbade every `recover`, since net/http had the only one that was wanted. A call on a shared connection does not pass through net/http.
 With no `recover` there, a bug that one GET can reach would end a server for each attempt of the gateway. So the test now allows exactly one, in `mux/httpserver.go`. It logs every panic, and knows no `http.ErrAbortHandler`, so a panic is still no way to return. A second reader (a model) calls that a narrow easing: the test does not say where in that file the `recover` is, or that it logs.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [internals/gateway.md](../../docs/internals/gateway.md).
+
+The gateway proves its access key in a handshake, and the server checks for each message that the key still holds. A server that shares no connections answers with no challenge.
+
+    GET /-/live    Upgrade: baton-mux/1    →  200, Baton-Challenge: RANDOM, Baton-Cluster: NAME
+    GET /-/live    Upgrade: baton-mux/1
+                   Baton-Proof: KEY MAC    →  101
+
+The MAC covers the challenge, so that it cannot be replayed. It covers the cluster's name, since a restored copy has the same keys. And it covers the TLS session, so that one server cannot use the proof at another.
+
+A call is then one message, and a stream of bytes in answer. [`frame.go`](../../internal/proto/mux/frame.go) lists the kinds of frame. A malformed one closes the connection.
+
+    kind: uint8 | call: uint64 | length: uint32 | count: uint32 | payload
+
+| Danger | Rule |
+|---|---|
+| A slow client fills the connection | A server sends only what a call has credit for. It treats a call without credit as [any slow client](../../docs/internals/load.md#memory). |
+| Slow clients fill the gateway | Credit comes from one pool, of which long downloads get half. |
+| A small download gets no credit, and would be lost with its server if its file is replaced | It is asked for again on a connection of its own, whose socket takes the bytes. |
+| A small answer waits behind large ones | Small frames go first. While 512 KiB are on their way, new calls take a second connection. |
+| A paused gateway holds a server's memory | No handler waits for the socket. Once the queue is full, the server reads no more requests. |
+| A gateway takes all of a server's connections | Each call counts as a connection of its client's key. |
+| A revocation ends all of a gateway's shared connections at once | A call whose answer has not begun is sent again, on a connection of its own. |
+| A connection dies silently | The gateway retires it after 1.5 s of silence. Its calls are hedged but go on waiting, since a paused server may be the only one that still has a replaced file. |
+
+While a gateway's own machine or link is slow, it lengthens all its timeouts by a [grace](../../client/grace.go). Otherwise it would answer a full link with more requests.

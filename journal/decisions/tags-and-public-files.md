@@ -40,3 +40,15 @@ A policy becomes a list of names and prefixes, and anything else is refused by n
 - OpenTofu 1.11.5 with the AWS provider 6.46.0 created, changed and destroyed a tagged bucket with versioning, a policy, a public access block and a tagged file, directly and through a gateway. Each plan after an apply was empty. This is not in CI.
 - Of [ceph/s3-tests](../runs/runs-of-the-checks.md#cephs3-tests), the 288 that passed before still do. Of 40 on tags, the public access block and a policy's status, 18 pass. Those on lifecycle rules and logging were left out.
   Of the other 22, 14 need a policy that does more than publish, and 5 need ACLs or their error codes. Three want a status for a bucket with no policy, where Baton answers `NoSuchBucketPolicy` as before.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/public.md](../../docs/operate/public.md).
+
+mc's policy also has `s3:GetBucketLocation` and `s3:ListBucket`. Baton stores that pair, and grants neither.
+
+So that strangers cannot shut out your apps, a server or gateway that runs out of connections cuts public downloads back to half of them.
+
+These hold at format 7, and go with [reference/s3.md](../../docs/reference/s3.md).
+
+| `Baton-Tags: wanted`, signed | A GET or HEAD returns the tags in `X-Amz-Tagging`, and a listing in `BatonTags`. A listing also gives `BatonSource`, which names a version with its tags, and `BatonWritten` and `BatonChanged` in Unix nanoseconds. The latter is later if the version was retagged or made current again. A listing of versions adds [`BatonTenure`](../../docs/internals/versions.md). |

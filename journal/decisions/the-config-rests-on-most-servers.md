@@ -59,3 +59,19 @@ The change deleted 567 lines of the product, with the members' tips and verdicts
 
 **Tests.** `TestEveryMachineRebootsAndTwoServersStayDead`, `TestTheConfigChangesWithoutAZoneAndOneMoreServerButNotTwo`, `TestMembersBeginWithMostServers`, `TestServersThatVouchIncludeOneThatHasNotedEachVersion`, and those of `planeMutants`.
 The simulator has a stand-in for the ledger, so the rule is tested on real members, and its overlap on every layout of five servers.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/troubleshooting.md](../../docs/operate/troubleshooting.md).
+
+"Half" and "most" count every zone the same if there are three or more. Otherwise they count every host the same if there are three or more, and otherwise every server.
+
+| Down | The config changes | Members that restart together begin again |
+|---|---|---|
+| One zone of three | Yes | Yes |
+| That, and one more server | If its zone has two or more | If its zone has three or more |
+| The smaller of two zones | Yes | Yes |
+| One of two equal zones, or of two hosts | Yes | No |
+| The larger of two zones | No | No |
+
+Both columns also need most of the control members. With two zones, one zone has most members, so its loss stops the control plane.

@@ -53,3 +53,13 @@ More gained nothing here, so the default was 256 until [a faster load](proving-a
 - After a planned switch the former primary is listed in full, though it is known to be equal. Until that ends there is no switching back.
 - `rejoin` cannot tell a stranded file from one that the promoted site had and has replaced. Once the change logs no longer reach back to the promotion, it saves all of those too, and names no plain delete. It never names a removed version.
 - A partition that changes hands begins its large files again.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/standby.md](../../docs/operate/standby.md).
+
+`kept` names up to 1,000 files for each eighth of the buckets. `kept_files` counts them all.
+
+Without versions, a file whose tags change is copied whole again.
+
+An audit at the standby finds rot there. That and `usage` also count the workers' bucket, `baton_standby`.

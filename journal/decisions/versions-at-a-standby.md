@@ -46,3 +46,13 @@ Workers pause before any call, and many wake only once the standby has caught up
 
 The seeds found no fault in the product. Every mutant is caught by a script, so that a reshuffle of the seeds cannot let one through.
 One mutant survived at first: it put an old version on top, and the comparison listed in pages of three, whose marker passed over the misplaced version. The comparison now also lists in one page.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [internals/standby.md](../../docs/internals/standby.md).
+
+Rule S7 mends a history in these ways:
+
+  - A row with lost bytes gets new ones in place, under the window of a reservation. A lost multipart file is removed, which leaves a hole.
+  - To fill a hole beneath newer versions, one head **awaits** an id between its neighbours', and the next head carries the copy as that row. Any other next head removes the id, so the row of a fill that lost is never shown.
+  - If no id is free, the worker reads the newer versions at the source, removes them, and copies them again. It withdraws the partition's resolved time before any such removal.

@@ -33,7 +33,7 @@ Rows with no head would make a GET step over removed versions. A head that point
 - Each of the model's 31 switches for V1 to V12 has a mutant (`mutantversions_test.go`). Thirteen are caught by a table of the pure decisions, and not by a loss in the simulator.
 - A reviewer (a model) compared 6,400 calls by boto3 on six real servers with a model of S3, under splits, moves and two wiped servers, and found nothing lost or wrong.
 - The fault matrix and three tests of outages have three versioned buckets beside their load, under the same limits. Every acknowledged write must be listed in the end, and no removed one.
-- Of 886 tests of ceph/s3-tests, six at a time against `baton up --servers 3 --set lifecycle-day=10s`, 349 passed. They include all the 288 that passed before but `list_buckets_paginated`, which passes alone. [The manual](../../docs/operate/versions.md#differences-from-ceph) lists those on versions that fail.
+- Of 886 tests of ceph/s3-tests, six at a time against `baton up --servers 3 --set lifecycle-day=10s`, 349 passed. They include all the 288 that passed before but `list_buckets_paginated`, which passes alone. [A table below](#differences-from-ceph) lists those on versions that fail.
 - A deleted file of 5.5 GB in 41 parts was rewound in 16 s, on three cores and in memory, with its ETag. A second rewind took 30 ms and copied nothing. The first code copied in ranges of 5 GiB, which gave another ETag, so every rewind copied the file again. Copying in the file's own parts also removed the path that only such sizes took.
 
 ## A busy key
@@ -139,3 +139,26 @@ The worst ratio is 1.07, so that goal is met. The test first compared with one k
 
 - **A hot versioned key gives out first under overload.** Three clusters shared three cores of a crowded machine, and syncs stalled for up to 1.2 s. A key with three saves a second was then refused for 9 s, and keys without versions for 3 s. Its rounds are serial, and each late save spends one to be refused. One round for all the saves that wait would end that.
 - With 2 of 12 other seeds, the busy key's longest save is still 251 to 288 ms. Some bids start again in the new window, for no known reason.
+
+## Details that the manual leaves out
+
+These hold at format 7, and go with [operate/versions.md](../../docs/operate/versions.md).
+
+### Differences from Ceph
+
+These tests of ceph/s3-tests concern versions or rules, and fail. Those of bucket logging fail too.
+
+| Tests | Why |
+|---|---|
+| `lifecycle_expiration_*tags*`, `lifecycle_expiration_size_*`, `lifecycle_transition_set_invalid_date` | Such rules get 501. |
+| `versioned_object_acl*` | ACLs that grant anything are refused. |
+| `versioning_concurrent_multi_object_delete`, `bucket_list_return_data_versioning` | They create their bucket again, which gets 409. |
+| `delete_object*_if_match_size`, `delete_object*_if_match_last_modified_time` | A delete takes no condition on a size or a date. |
+| `delete_object*_current_if_match` | `If-Match` on an absent file gets 404, and they want 204 or 412. |
+| `delete_marker_nonversioned`, `delete_marker_expiration` | They want `x-amz-delete-marker: false`. Baton sends that header only when it is true. |
+
+These hold at format 7, and go with [internals/versions.md](../../docs/internals/versions.md).
+
+But the lifecycle rules of 0.5.0 could leave rows under a head with no version. So DeleteBucket first looks for such rows, and so does an owner that takes over keys, except on loan. It covers them with a marker that replaces no null version.
+
+Rule V18 has one exception. A bucket whose chain already has 16 windows is not renewed. The change then waits 2 s, within which a rule's write must have compared configs.

@@ -1,6 +1,6 @@
 # The main job among millions of records
 
-Every earlier run of the main job had under ten records on each route. These have 50,000, made by [`baton-lab large`](../../docs/reference/large.md), at `5d5cfa71`. [The fixes](../decisions/moving-millions-of-records.md) came later.
+Every earlier run of the main job had under ten records on each route. These have 50,000, made by [`baton-lab large`](../../cmd/baton-lab/large/README.md), at `5d5cfa71`. [The fixes](../decisions/moving-millions-of-records.md) came later.
 
 **A call, a boot, a short outage and a redeploy cost about the same among tens of millions of records as among one million. Moving routes is what breaks.**
 Under load a server gains 6,000 to 18,000 records a second, where the goal is 100,000, and no large move under load had settled when it was broken off. In one run 515 calls failed. Every answer was right.
@@ -61,7 +61,7 @@ What the profiles of one server add to [the causes below](#the-causes-that-were-
 
 Six servers on AMD EPYC VMs of 4 vCPUs, one such for the control members, and two of 6 vCPUs for a gateway and load each. Round trips took 3 ms, through tunnels on the VMs' own cores,
 so speeds are low and vary. The host stole 0.1 to 0.7 vCPUs from a server. A file in memory took 7 of each server's 16 GiB, which left about 7 for the page cache.
-The disks had room for only 15 million rows of pieces, where a real server has 300 million. There is one run of each size, by the steps in [the reference](../../docs/reference/large.md#on-many-machines):
+The disks had room for only 15 million rows of pieces, where a real server has 300 million. There is one run of each size, by the steps in [the reference](../../cmd/baton-lab/large/README.md#on-many-machines):
 
     baton-lab fleet init plan --buckets 4000 --cache 32MiB --code-after 5s ...
     baton-lab large prepare plan/cluster.json recipe --buckets 4000 --originals 6000 --files 50000      # or 500

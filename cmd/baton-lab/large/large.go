@@ -1,4 +1,4 @@
-// Package large fills servers with millions of records, and runs the main job on them. See docs/reference/large.md.
+// Package large fills servers with millions of records, and runs the main job on them. See cmd/baton-lab/large/README.md.
 package large
 
 import (

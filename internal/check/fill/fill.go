@@ -1,4 +1,4 @@
-// Package fill makes a fleet with millions of records on each server, in minutes. docs/reference/large.md says what is real in it.
+// Package fill makes a fleet with millions of records on each server, in minutes. cmd/baton-lab/large/README.md says what is real in it.
 //
 // Prepare uploads a few thousand originals to a running cluster, and returns a Recipe. Once the servers have stopped, Fill
 // gives each of them its records, which name the originals' blobs. So every file has bytes, and no piece is made up that a

@@ -1,5 +1,5 @@
 // Package mux carries many calls of a gateway over one connection to a server's S3 port (rule G1).
-// docs/internals/gateway.md has the handshake, the frames and the reasons.
+// docs/internals/gateway.md has the rule, and journal/decisions/shared-connections.md the handshake and the reasons.
 //
 // A call is one message from the gateway, and a stream of bytes in answer. The message's kind says what both mean.
 // It is an HTTP request with no body, or a call to the server's holder.
