@@ -117,5 +117,3 @@ These hold at format 7, and go with [operate/encryption.md](../../docs/operate/e
 | A folder's key | GCM | Derived likewise from each active secret |
 | The config on a control member, and `unwritten.log*` | GCM | Random for each write, and wrapped under each active secret |
 | The spool of slow transfers | CTR | Random, and only in memory |
-
-The journal has [the design and its cost](encryption-at-rest.md), and [a review of the keys and nonces](encryption-review.md).

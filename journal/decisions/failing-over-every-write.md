@@ -83,7 +83,7 @@ These hold at format 7, and go with [internals/gateway.md](../../docs/internals/
 
 A write's place has these special cases:
 
- - A removal by version id undoes no save, so it takes a late reservation too.
+- A removal by version id undoes no save, so it takes a late reservation too.
 - A server stores an upload's bytes while it waits for the reservation or date that follows them, unless the write has a condition or may exceed a quota.
 - For a Go client's upload that is sent only once, a server may renew the reservation within 1 s of the last one that it got.
 - A copy or slow upload should be dated at its end. So if its reservation is old and no other write has come, it takes a new ballot by a round.

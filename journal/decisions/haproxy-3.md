@@ -47,13 +47,3 @@ On 3.2 such a reset has not yet closed the channel when `haproxy.lua` first look
 
 An expected failure that needed a storm's write to meet the paused server is deleted, since one with a stub shows the same wait for certain.
 Three tests timed a resend against limits of 2 and 5 s. They now hold the server for good, and one test adds up the waits in the two files.
-
-## Details that the manual leaves out
-
-These hold at format 7, and go with [operate/deploy.md](../../docs/operate/deploy.md).
-
-Give every server the balancer's name as its `--domain`. If a server then freezes:
-
-- A read moves to another server after 800 ms.
-- A write gets 500 after about 4 s, unless most servers fail their checks.
-- A download that has begun waits for up to 56 s. So does an upload that has had `100 Continue` or has run for 5 s.

@@ -36,16 +36,3 @@ It also showed that a replaced file's parts still count for a moment, which can 
 
 **A bug that it found.** One bucket's count stayed `estimated` for good. The store woke its eraser from inside the transaction that added a void, before the void could be seen,
 so the eraser sometimes went back to sleep, and a dropped route kept its space until the next one.
-
-## Details that the manual leaves out
-
-These hold at format 7, and go with [operate/teams.md](../../docs/operate/teams.md).
-
-Baton [does not guess](../../docs/internals/quotas.md) whether a write fits. The write waits, and gets 503 after 20 s, while:
-
-- other writes under way hold the rest of the room;
-- two owners of one of the bucket's routes are down;
-- the bucket is over a third full, and its owners are catching up after a split, a restart or an outage;
-- the bucket is nearly full, over a third of its servers have recently restarted, and an owner is down.
-
-To end such a wait at once, raise or lift the quota.

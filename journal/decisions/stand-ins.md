@@ -75,9 +75,3 @@ One run of each, at `7bf40900`, on a quiet 32-vCPU AMD EPYC VM. The times are fr
 |---|---|---|---|
 | `baton-lab stand-ins` | 2,000 | 3.1 s | 4, 7 and 8 ms |
 | The same with `--servers 15 --routes 40000 --zone --rate 200` | 40,000 | 5.8 s | 5, 32 and 53 ms |
-
-## Details that the manual leaves out
-
-These hold at format 7, and go with [operate/stand-ins.md](../../docs/operate/stand-ins.md).
-
-Stand-ins go by whether a server's peers reach it, not the controller. In an idle cluster they can take 15 s to notice a cut. Nobody stands in across a cut between two zones that a third still reaches.

@@ -160,5 +160,3 @@ These tests of ceph/s3-tests concern versions or rules, and fail. Those of bucke
 These hold at format 7, and go with [internals/versions.md](../../docs/internals/versions.md).
 
 But the lifecycle rules of 0.5.0 could leave rows under a head with no version. So DeleteBucket first looks for such rows, and so does an owner that takes over keys, except on loan. It covers them with a marker that replaces no null version.
-
-Rule V18 has one exception. A bucket whose chain already has 16 windows is not renewed. The change then waits 2 s, within which a rule's write must have compared configs.
