@@ -16,8 +16,8 @@ import (
 //	lost      somebody has seen the log go further. The disk counts for nothing that came before this boot.
 //	whole     the machine's Tip, or a witness that heard the last process Leave, proves that it has ended and showed no more
 //	          than the disk has. It may be vouched for.
-//	in doubt  neither. Its last writes may be gone, and a silent server may be the only one to know. It is never vouched for,
-//	          and a pull that needs it reads every other owner too.
+//	in doubt  neither. Its last writes may be gone, and a silent server may be the only one to know. A pull that needs it
+//	          reads every other owner too. It is vouched for only on a route that an operator resumes.
 
 const (
 	// witnessWait is how long the disk check waits for servers that may be paused or cut off.

@@ -489,4 +489,5 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 ## Format 7
 
+- [A retention comes out short after an unnoted jump back (open)](a-retention-after-an-unnoted-jump.md)
 - [Two bugs that the full check found](a-split-put-off-a-vouch.md)

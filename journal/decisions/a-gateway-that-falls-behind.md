@@ -50,6 +50,6 @@ In `TestTwoCallsInAHundredAreHedgedThoughMoreWouldGain` that hedged 8.4%. Now th
 
 ## What is left
 
-- With only PUTs on 2,000 keys, so four queued for each key, up to half were refused as held up while the backlog lasted. With 200,000 keys it was 2%. A late write's round seems to expire the reservations that are queued behind it.
+- With only PUTs on 2,000 keys, so four queued for each key, up to half were refused as held up while the backlog lasted. With 200,000 keys it was 2%. A late write's round expires the reservations that are queued behind it, as `TestASaveInAGatewaysBacklogOutlastsTheLateOneBeforeIt` shows.
 - Clients whose timeout is shorter than the queue reconnect each time. With 8,192 of them and 2 s, that took all of half a core. Serving the newest first brought 4 s back to the offered rate, but not above it, and was not measured again once it saw writers hang up.
 - The Go client has the budget, but no queue and no bound on dials: its caller bounds its calls.

@@ -39,8 +39,10 @@ func (c *cluster) signed(method, url string, body io.Reader, headers ...string) 
 }
 
 // send returns the status and body of the answer to a request, or 0 and the error.
-func send(r *http.Request) (int, string) {
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
+func send(r *http.Request) (int, string) { return sendBy(&http.Transport{DisableKeepAlives: true}, r) }
+
+func sendBy(transport http.RoundTripper, r *http.Request) (int, string) {
+	response, err := transport.RoundTrip(r)
 	if err != nil {
 		return 0, err.Error()
 	}

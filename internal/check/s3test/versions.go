@@ -14,8 +14,16 @@ func (*Backend) SetVersioning(access.Caller, string, record.Versioning) error {
 	return errors.ErrUnsupported
 }
 
+// LockedKey refuses the removal of any version by its id.
+const LockedKey = "with-a-lock"
+
 // RemoveVersion finds no version, since each file has only its null one.
-func (*Backend) RemoveVersion(access.Caller, object.Removal) (bool, error) { return false, nil }
+func (*Backend) RemoveVersion(_ access.Caller, r object.Removal) (bool, error) {
+	if r.Key == LockedKey {
+		return false, record.ErrLocked
+	}
+	return false, nil
+}
 
 // RemoveNoncurrent finds none either.
 func (*Backend) RemoveNoncurrent(access.Caller, object.Removals) (object.Removed, error) {

@@ -74,3 +74,24 @@ func TestAConditionalCompleteThatPausesBesideASaveLearnsItsOutcome(t *testing.T)
 	s.until("the Complete's answer", func() bool { return ended })
 	known.Bug(t, only(t, coord.ErrIndeterminate, outcome))
 }
+
+// The first save has got no reservation in time, so it takes a ballot by a round, above the one that the second has reserved.
+func TestASaveInAGatewaysBacklogOutlastsTheLateOneBeforeIt(t *testing.T) {
+	s := newSlowWriter(t)
+	first := s.arrive(s.n, nil)
+	s.Run(2 * time.Second)
+	second := s.arrive(s.n, nil)
+	first.Dated, second.Dated = true, true
+	var reserved coord.Reservation
+	s.do(t, s.n, func(c *session) (err error) {
+		reserved, err = c.Reserve("b", "k")
+		return err
+	})
+	s.Run(2 * time.Second)
+	succeeds(t, s.tryFor(s.n, first, writeK(object.Write{})))
+	err := only(t, coord.ErrReservationExpired, s.try(s.n, writeK(object.Write{Reserved: &reserved})))
+	if err != nil {
+		err = only(t, coord.ErrLate, s.tryFor(s.n, second, writeK(object.Write{})))
+	}
+	known.Bug(t, err)
+}

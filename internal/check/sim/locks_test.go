@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/ops/admin"
 	"baton.example/baton/internal/proto/api"
@@ -275,6 +276,31 @@ func TestAJumpBackShortensNoRetentionAtARestartedServer(t *testing.T) {
 	}
 	s.Run(3 * time.Second)
 	s.do(t, other, removing(v))
+}
+
+// The controller moves the cluster's time back, and cannot write that down. The other servers have counted since the last step.
+func TestAnUnnotedJumpBackShortensNoRetentionAtARestartedServer(t *testing.T) {
+	s := scriptedWith(t, 3, config.Settings{RenewEvery: time.Hour, Grace: time.Second, ReplaceAfter: time.Hour}, "b")
+	var v record.VersionRef
+	n, other := s.nodes[0], s.nodes[1]
+	for _, call := range []func(*session) error{enabling, locking(config.DefaultRetention{}), saving("k", "1", 1, &v)} {
+		s.do(t, n, call)
+	}
+	s.Run(2 * time.Minute)
+	s.kill(n)
+	s.boot(n)
+	s.Run(aWhile)
+	s.stopLedger()
+	s.setAllClocks(-time.Minute)
+	s.Run(aWhile)
+	s.do(t, n, retainingFor(v, 40*time.Second))
+	s.setAllClocks(0)
+	s.Run(2 * aWhile)
+	var broken error
+	if only(t, record.ErrLocked, s.try(other, removing(v))) == nil {
+		broken = errors.New("a version was removed 10 s into a retention of 40 s")
+	}
+	known.Bug(t, broken)
 }
 
 func TestARuleRemovesTheVersionsAroundALockedOne(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +55,22 @@ func TestAVersionThatWasRemovedJustBeforeAPowerCutNeedsNoAccept(t *testing.T) {
 		if err := s.copyNow(); err != nil && strings.Contains(err.Error(), "may have lost it") {
 			broken = err
 		}
+	})
+	known.Bug(t, broken)
+}
+
+// Saves of one key share their rounds, but a worker writes that key's versions one after another.
+func TestAStandbyKeepsUpWithABusyKey(t *testing.T) {
+	var broken error
+	scriptTwoSites(t, true, func(s twoSites) {
+		began := s.Elapsed()
+		env.Each(s.outside, make([]struct{}, 256), 32, func(struct{}) { s.put() })
+		saving := s.Elapsed() - began
+		s.must(s.copyNow())
+		if copying := s.Elapsed() - began - saving; copying > saving {
+			broken = fmt.Errorf("versions that were saved in %v took %v to copy", saving, copying)
+		}
+		s.mustAgree()
 	})
 	known.Bug(t, broken)
 }
