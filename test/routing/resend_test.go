@@ -1,11 +1,14 @@
 package routing
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -89,6 +92,56 @@ func TestAnUploadWithAnAttemptInDoubtGoesBeneathNoWriteFromBeforeItArrived(t *te
 		c.must(err)
 		if got != "new" {
 			err = errors.New("the file holds " + got)
+		}
+		known.Bug(t, err)
+	})
+}
+
+// uploadBesideASave sends a body through a gateway in 500 ms, and saves its key after 250. It returns what the file then holds.
+func (c *cluster) uploadBesideASave(firstReservation time.Duration) string {
+	door := &pipes{address: &net.TCPAddr{}, dialed: make(chan net.Conn), closed: make(chan struct{})}
+	server := &httptest.Server{Listener: door, Config: c.newGatewayOn(c.options.Transport, gateway.MaxKept).Server()}
+	server.Start()
+	defer server.Close()
+	c.injectFirst(1, http.MethodPost, func(_ int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		time.Sleep(firstReservation)
+		front.ServeHTTP(w, r)
+	})
+	const pieces, piece = 10, 10_000
+	r := c.signed(http.MethodPut, "http://localhost/"+bucket+"/k", strings.NewReader(strings.Repeat("n", pieces*piece)))
+	var unsent bytes.Buffer
+	c.must(r.Write(&unsent))
+	conn, err := door.dial()
+	c.must(err)
+	defer conn.Close()
+	began := time.Now()
+	for left := pieces; left >= 0; left-- {
+		time.Sleep(time.Until(began.Add(time.Duration(pieces-left) * 50 * time.Millisecond)))
+		_, err := conn.Write(unsent.Next(unsent.Len() - left*piece))
+		c.must(err)
+		if left == pieces/2 {
+			c.must(c.put("k", strings.NewReader("rival")))
+		}
+	}
+	response, err := http.ReadResponse(bufio.NewReader(conn), r)
+	c.must(err)
+	c.must(response.Body.Close())
+	if response.StatusCode != http.StatusOK {
+		c.Fatalf("the upload got %s", response.Status)
+	}
+	got, err := c.get("k")
+	c.must(err)
+	return got
+}
+
+func TestAnUploadThatAGatewayKeptWaitingIsOrderedByItsLastByte(t *testing.T) {
+	inFakeTimeWith(t, client.Options{NoHedges: true}, func(c *cluster) {
+		if c.uploadBesideASave(0) == "rival" {
+			c.Fatal("an upload that was not kept waiting went beneath the save")
+		}
+		var err error
+		if c.uploadBesideASave(150*time.Millisecond) == "rival" {
+			err = errors.New("the upload got 200, and went beneath a save from 250 ms before its last byte")
 		}
 		known.Bug(t, err)
 	})
