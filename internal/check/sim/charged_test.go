@@ -41,8 +41,9 @@ func TestAPageEndsWhenItsTimeIsUp(t *testing.T) {
 }
 
 // Such an owner fills each of its answers with one deleted file, so a round passes next to nothing.
+// The page takes 5 s, and gets half of the time that a client's page has.
 func TestAnOwnerThatHasMissedDeletesEndsNoPageEarly(t *testing.T) {
-	const deleted = 20
+	const deleted = 1000
 	f := newBigFolder(t, 3)
 	f.store(0, deleted+1, true)
 	f.net.Meddle = func(p *world.Packet) { p.Lost = p.Lost || scans()(p) }
@@ -51,7 +52,7 @@ func TestAnOwnerThatHasMissedDeletesEndsNoPageEarly(t *testing.T) {
 	f.store(0, deleted, false)
 	f.nodes = all
 	f.kill(all[2])
-	f.page(all[0], coord.Selection{Limit: 1, Within: time.Second}, deleted)
+	f.page(all[0], coord.Selection{Limit: 1, Within: 10 * time.Second}, deleted)
 }
 
 func TestAPassThatHasNoMemoryLeavesItsOtherChangesToTheNext(t *testing.T) {
