@@ -49,7 +49,11 @@ func raceSwapsAndDeletes(t *testing.T, bid bool) {
 			}
 		}
 	})
-	s.Run(15 * time.Minute)
+	length := 15 * time.Minute
+	if isPlainRun() {
+		length /= 10
+	}
+	s.Run(length)
 	t.Log(outcomes)
 	if s.Err() != nil || outcomes["won"] == 0 || outcomes["lost"] == 0 || outcomes["deleted"] == 0 || len(outcomes) != 3 {
 		t.Errorf("want only deletes, and writes that won or lost; %v", s.Err())

@@ -84,6 +84,7 @@ func TestRefusalsArePromptBesideATrickleOfDeletes(t *testing.T) {
 
 // The garbage is dealt as if all groups shared it. That shows in about two runs of five.
 func TestRefusalsArePromptBesideATrickleOfDeletesOnSixServers(t *testing.T) {
+	takesMinutes(t)
 	var slow error
 	for offset := time.Duration(0); offset < 210*ms && slow == nil; offset += 7 * ms {
 		s := smallDisksOf(t, 6)

@@ -35,6 +35,17 @@ func scriptedWith(t *testing.T, servers int, settings config.Settings, buckets .
 // A change to the product reshuffles every script as another seed would, so a script must pass at any shift.
 var shift = flag.Uint64("shift", 0, "add this to the seed of every scripted test")
 
+// isPlainRun reports whether the tests run with neither -all nor -run, as under the README's command.
+func isPlainRun() bool {
+	return flag.Lookup("all").Value.String() == "false" && flag.Lookup("test.run").Value.String() == ""
+}
+
+func takesMinutes(t *testing.T) {
+	if isPlainRun() {
+		t.Skip("takes minutes, so it needs -all or -run")
+	}
+}
+
 // newWorld returns a world that is closed with the test. Worlds share nothing, so the test runs beside others.
 func newWorld(t *testing.T, seed uint64) *world.World {
 	harness.Parallel(t)

@@ -288,6 +288,7 @@ func TestOneHoldersSweepFreesEveryMember(t *testing.T) {
 
 // The first pass has found the blob live, so only the slow pass is left to find it.
 func TestTheSweepFindsAFileWhoseReleaseWasLost(t *testing.T) {
+	takesMinutes(t)
 	s, sweep := newSweepScript(t)
 	s.put()
 	a, _, _ := s.owners()

@@ -31,6 +31,7 @@ func TestANoteFindsTheShortTimesInWhichItCanBeTested(t *testing.T) {
 
 // The slow pass comes round at a steady rate, and so may find a floor too young every time.
 func TestTheSlowSweepLeavesANoteIfItsTestIsRefused(t *testing.T) {
+	takesMinutes(t)
 	s, sweep := newSweepScript(t)
 	s.put()
 	a, _, _ := s.owners()
