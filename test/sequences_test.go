@@ -44,9 +44,12 @@ func TestRandomSequencesFollowTheModel(t *testing.T) {
 			s.run(30)
 			halfway := c.totals(s.bucket) // this stores their record, which no listing may show
 			s.run(30)
-			if end := c.totals(s.bucket); end.Calls < halfway.Calls+30 {
-				t.Errorf("the totals went from %+v to %+v", halfway, end)
-			}
+			c.eventually(func() error { // a reading leaves out a server that takes a second to answer
+				if end := c.totals(s.bucket); end.Calls < halfway.Calls+30 {
+					return fmt.Errorf("the totals of %s went from %+v to %+v", s.bucket, halfway, end)
+				}
+				return nil
+			})
 		})
 	}
 }

@@ -74,8 +74,22 @@ func aListingThatFindsNoMemoryEndsWithItsServer(t *testing.T, c *cluster) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
-	if status, body := send(c.signed(http.MethodGet, url+"/"+bucket, nil)); status != 0 {
-		t.Errorf("got %d and %d bytes", status, len(body))
+	// A probe that failed before the gateway had the answer's head would send the call to another server.
+	var begun atomic.Bool
+	broken := c.fault
+	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+		if r.URL.Path == extension.ReadyPath && !begun.Load() {
+			front.ServeHTTP(w, r)
+		} else {
+			broken(id, w, r, front)
+		}
+	})
+	response, err := http.DefaultTransport.RoundTrip(c.signed(http.MethodGet, url+"/"+bucket, nil))
+	c.must(err)
+	defer func() { _ = response.Body.Close() }()
+	begun.Store(true)
+	if body, err := io.ReadAll(response.Body); err == nil {
+		t.Errorf("got %d and %d bytes", response.StatusCode, len(body))
 	}
 }
 

@@ -115,7 +115,7 @@ func goOnFromAnotherServer(t *testing.T, size int) {
 			c.must(c.put("k", strings.NewReader(content)))
 			var victim atomic.Int64
 			c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
-				if victim.CompareAndSwap(0, int64(id)) {
+				if r.Method == http.MethodGet && r.URL.Path == "/"+bucket+"/k" && victim.CompareAndSwap(0, int64(id)) {
 					w = interrupted{w, func() {
 						if event == "pauses" {
 							c.pause()
