@@ -142,9 +142,6 @@ func TestACallsAccountCoversItsWholeWait(t *testing.T) {
 			status, _ := send(request)
 			took := api.Milliseconds(time.Since(began))
 			resuming.Wait()
-			for _, name := range want.paused {
-				c.awaitHealth(name, api.Up) // a trace asks no server that is shown as down
-			}
 			calls := ask[[]api.TracedCall](c, "trace", "--bucket", bucket, "--over", "300ms")
 			i := slices.IndexFunc(calls, func(call api.TracedCall) bool {
 				return call.Status == http.StatusOK && call.Key == "slow" && !call.Abandoned

@@ -28,6 +28,7 @@ var errNoActivity = errors.New("no server has answered: they are down or out of 
 
 // askActivity returns an answer for each server, which is nil if it is down or gave none.
 func (c *Client) askActivity(servers []api.Server, asked wire.Activity) ([]*wire.ActivityReply, error) {
+	servers = doubtOutage(servers, len(servers))
 	up := slices.DeleteFunc(slices.Clone(servers), func(s api.Server) bool { return s.Health == api.Down })
 	replies, answers := c.askAll(up, wire.Request{Activity: &asked}), make([]*wire.ActivityReply, len(servers))
 	for i, s := range servers {

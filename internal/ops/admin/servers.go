@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,10 +19,24 @@ const maxRefusals = 3
 
 // askAny returns the first answer of OK to a request that any server can serve.
 func (c *Client) askAny(servers []api.Server, req wire.Request) (*wire.Reply, error) {
-	return tryEach(servers, func(s api.Server) (*wire.Reply, error) {
+	return tryEach(doubtOutage(servers, maxRefusals), func(s api.Server) (*wire.Reply, error) {
 		req.To = s.ID
 		return wire.Call(c.rt, c.net, s.Address, new(req), attempt)
 	})
+}
+
+// doubtOutage takes some servers not to be down if all are shown so, as they are just after the controller has stalled.
+func doubtOutage(servers []api.Server, some int) []api.Server {
+	if slices.ContainsFunc(servers, func(s api.Server) bool { return s.Health != api.Down }) {
+		return servers
+	}
+	servers = slices.Clone(servers)
+	for i := range servers {
+		if some > 0 && !servers[i].Drained {
+			servers[i].Health, some = api.Unknown, some-1
+		}
+	}
+	return servers
 }
 
 // tryEach asks the servers that are not down in turn, until one says OK or the caller has abandoned its audit.
