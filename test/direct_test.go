@@ -287,10 +287,19 @@ func TestDirectDownloadsThatMoveBetweenServersHaveTheRightBytes(t *testing.T) {
 // The client stalls until its file would have been freed, and the passes that the gateway has have expired.
 func TestADirectDownloadOutlastsItsFile(t *testing.T) {
 	c, gateway, large := startWithALargeFile(t, false)
-	finish := c.beginDirect(gateway, large)
-	must(t, c.user(gateway).put("ink", "large", nil))
-	time.Sleep(11 * time.Second)
-	finish()
+	c.eventually(func() error {
+		resumes := c.gatewayMetric(gateway, "resumes_total")
+		finish := c.beginDirect(gateway, large)
+		must(t, c.user(gateway).put("ink", "large", nil))
+		time.Sleep(11 * time.Second)
+		finish()
+		if c.gatewayMetric(gateway, "resumes_total") == resumes {
+			return nil
+		}
+		must(t, c.user(gateway).put("ink", "large", large))
+		c.awaitShardsOf("ink", "large", config.NewCode(3, 3))
+		return errors.New("the download was late before its file was replaced, and moved, so it has two lines in the log")
+	})
 	c.eventually(func() error {
 		if !slices.ContainsFunc(c.accessLog(), func(l frontend.Access) bool { return l.Operation == "GetObject" && l.Bytes == int64(len(large)) }) {
 			return errors.New("no line of the access log counts each byte once")
