@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -113,6 +114,7 @@ func ownAnswer(r *http.Request, status int, code, message string) *http.Response
 	document := "<Error><Code>" + code + "</Code><Message>" + message + "</Message></Error>"
 	return &http.Response{
 		Status: fmt.Sprint(status, " ", http.StatusText(status)), StatusCode: status, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-		Header: http.Header{}, Request: r, Body: io.NopCloser(strings.NewReader(document)), ContentLength: int64(len(document)),
+		Header:  http.Header{"Content-Length": {strconv.Itoa(len(document))}}, // a gateway may pass it on before a body that never comes
+		Request: r, Body: io.NopCloser(strings.NewReader(document)), ContentLength: int64(len(document)),
 	}
 }
