@@ -21,23 +21,23 @@ func (k *call) mayBeSole(state *writeState) bool {
 	return uploads && (state.once && state.tail != nil || (k.repeatable || k.retried) && !state.placed && !state.uncertain)
 }
 
-// runSole is run for a write, which may have extension.SoleHeader.
-func (k *call) runSole() (*http.Response, error) {
+// runSole is run for a write, which may have extension.SoleHeader. It sends the write once more if the answer
+// has not allowed for another attempt.
+func (k *call) runSole(state *writeState) (*http.Response, error) {
 	response, err := k.run()
-	sole := k.request.Header[extension.SoleHeader] != nil && k.repeatable && hasBody(k.request)
-	if err != nil || !sole || !k.winner.speaksForItself() || !slices.ContainsFunc(k.attempts, k.isRivalOfWinner) {
+	if err != nil || !k.repeatable || !k.winnerHasRival() && !k.expiredInDoubt(state) {
 		return response, err
 	}
 	_ = response.Body.Close()
-	body, err := k.request.GetBody()
-	if err != nil {
-		return nil, err
-	}
 	again := k.afresh()
-	again.request.Body = body
+	if hasBody(k.request) {
+		if again.request.Body, err = k.request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
 	again.request.Header.Del(extension.SoleHeader)
 	if k.sender == nil {
-		again.request.Header.Set(extension.PlacedHeader, "true")
+		again.tellOfDoubt()
 	}
 	response, err = again.run()
 	k.attempts = append(k.attempts, again.attempts...)
@@ -45,6 +45,27 @@ func (k *call) runSole() (*http.Response, error) {
 		k.winner = again.winner
 	}
 	return response, err
+}
+
+// winnerHasRival reports whether a write with extension.SoleHeader has got an answer that another attempt may belie.
+func (k *call) winnerHasRival() bool {
+	sole := k.request.Header[extension.SoleHeader] != nil && hasBody(k.request)
+	return sole && k.winner.speaksForItself() && slices.ContainsFunc(k.attempts, k.isRivalOfWinner)
+}
+
+// expiredInDoubt reports whether a server has given the reservation up, unaware that the write cannot start afresh.
+// A gateway's senders repeat such a write themselves.
+func (k *call) expiredInDoubt(state *writeState) bool {
+	expired := k.sender == nil && state.shared() && k.winner.response.StatusCode == extension.StatusExpired && !k.winner.final()
+	return expired && !state.uncertain && slices.ContainsFunc(k.attempts, (*attempt).uncertain)
+}
+
+// tellOfDoubt is for a write of which an earlier attempt may have taken effect. That one has sent the whole body.
+func (k *call) tellOfDoubt() {
+	k.request.Header.Set(extension.InDoubtHeader, "true")
+	if hasBody(k.request) {
+		k.request.Header.Set(extension.PlacedHeader, "true")
+	}
 }
 
 // waitsInVain reports whether an upload that runSole can send again has only silent servers left to hear from.

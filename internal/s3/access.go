@@ -171,6 +171,7 @@ func (q *request) identify(key *config.Key) {
 		c.Keeps = q.keeping()
 		if q.R.Header[extension.ReservationHeader] != nil {
 			c.Outlasted = func() bool { return q.source != nil || q.dates.HeldUp() }
+			c.InDoubt = q.R.Header[extension.InDoubtHeader] != nil
 		}
 		if step := q.Query.Get(extension.RestoreParam); step != "" {
 			c.Fills, c.Snapshot = step == extension.RestoreFill, q.Query.Get(extension.SnapshotParam)

@@ -224,6 +224,7 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 
 - [The Go client wrote with no reservation (K34)](writes-with-no-reservation.md)
 - [ErrIndeterminate with no fault (K46)](a-hedge-that-was-dropped-too-late.md)
+- [A reservation was given up while an attempt was in doubt (partly open)](a-reservation-given-up-in-doubt.md)
 - [A late reserved attempt undid a later PUT (K57)](a-late-reserved-attempt.md)
 - [A timeout hid that a write might be stored (K74)](a-timeout-that-hid-doubt.md)
 - [A long streamed upload failed at a handover (K81)](a-stream-at-a-handover.md)

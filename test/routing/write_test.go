@@ -16,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"baton.example/baton/client"
+	"baton.example/baton/client/shared/extension"
 )
 
 func tokensOf(arrivals []arrival) (tokens []string) {
@@ -115,10 +116,38 @@ func TestAnExpiredReservation(t *testing.T) {
 			defer c.backend.RaiseFloor()
 			loseTheAnswer(id, w, r, front)
 		})
-		if err := c.put("k", strings.NewReader("new")); !errors.Is(err, client.ErrIndeterminate) || len(c.arrived(http.MethodPut)) != 2 {
+		if err := c.put("k", strings.NewReader("new")); !errors.Is(err, client.ErrIndeterminate) || len(c.arrived(http.MethodPut)) != 3 {
 			t.Errorf("%v after %+v", err, c.arrived(http.MethodPut))
 		}
+		if tokens := slices.Compact(tokensOf(c.arrived(http.MethodPut))); len(tokens) != 1 {
+			t.Errorf("a write in doubt has had the reservations %q", tokens)
+		}
 	})
+	for name, write := range map[string]func(*cluster) error{
+		"a PUT":             func(c *cluster) error { return c.put("k", strings.NewReader("new")) },
+		"a PUT that seeks":  func(c *cluster) error { return c.put("k", seekOnly{strings.NewReader("new")}) },
+		"a conditional PUT": func(c *cluster) error { return c.create("new", "first") },
+		"a DELETE": func(c *cluster) error {
+			_, err := c.sdk.DeleteObject(c.Context(), &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("k")})
+			return err
+		},
+	} {
+		t.Run("is not given up early for "+name+" that may have landed", func(t *testing.T) {
+			c := startWithoutHedges(t)
+			var lost atomic.Bool
+			c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
+				switch {
+				case !isWrite(r), lost.Load() && r.Header[extension.InDoubtHeader] != nil:
+					front.ServeHTTP(w, r)
+				case lost.CompareAndSwap(false, true):
+					loseTheAnswer(id, w, r, front)
+				default:
+					answer(extension.StatusExpired)(id, w, r, front)
+				}
+			})
+			c.must(write(c))
+		})
+	}
 	t.Run("waits for the attempt that a hedge overtook", func(t *testing.T) {
 		c := start(t)
 		var arrivals atomic.Int64

@@ -31,6 +31,9 @@ const (
 	MayRepeatHeader = "Baton-May-Repeat"
 	// OnceHeader comes with a reservation that only one server will ever get. It then outlasts handovers.
 	OnceHeader = "X-Baton-Once"
+	// InDoubtHeader says that another attempt with the reservation may have taken effect, so that the write cannot start
+	// afresh. The server then uses the reservation for as long as the owners take it.
+	InDoubtHeader = "Baton-In-Doubt"
 	// CallHeader has the same random text in all of one write's requests with ReserveParam. They are then not each other's rivals.
 	CallHeader = "Baton-Call"
 	// TailHeader comes with OnceHeader, if it came with the reservation. The body is then followed by TailBytes more, which Content-Length

@@ -27,6 +27,13 @@ func (s *Session) Outlasting() *Session {
 	return s.For(c)
 }
 
+// InDoubt returns the same session for attempts that follow one whose outcome is unknown.
+func (s *Session) InDoubt() *Session {
+	c := s.caller
+	c.InDoubt = true
+	return s.For(c)
+}
+
 // As is For a caller of which only the key is known.
 func (s *Session) As(key *config.Key) *Session { return s.For(access.Caller{Key: key}) }
 

@@ -34,6 +34,10 @@ func gatewayMutants() []scriptedMutant {
 			"the third attempt", one("server/upload/complete.go", "m.reopen(found)", "error(nil)")},
 		{"long-copy-keeps-its-date", "check/sim", "TestALongReservedCopyIsDatedAtItsEnd", "is dated",
 			one("server/coord/reservation.go", "!w.Outlasted ||", "true ||")},
+		{"doubt-gives-its-reservation-up", "check/sim", "TestAWriteInDoubtKeepsItsReservationWhileTheOwnersTakeIt", "a write in doubt ends",
+			one("server/coord/reservation.go", "!w.mayHaveLanded()", "w.exposure != inDoubt")},
+		{"doubt-counts-as-landed", "check/sim", "TestAWriteInDoubtThatTheOwnersRefuseSucceedsOnlyIfItHasLanded", "the second attempt ends",
+			one("server/coord/write.go", "w.lookBack(w.first, errBelowMark)", "error(nil)")},
 		{"ticket-for-any-range", "s3", tickets, "got 206", one("s3/ext/ticket.go", "t.First <= span.First && ", "")},
 		{"ticket-for-any-key", "s3", tickets, "got 206", one("s3/ext/ticket.go", "!own && !signer.ReadsRoutes", "!own && false")},
 	}

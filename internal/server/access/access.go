@@ -40,6 +40,8 @@ type Caller struct {
 	AwaitsClient func() bool
 	// Outlasted, when set, answers for the field of a coord.Write.
 	Outlasted func() bool
+	// InDoubt is as in a coord.Write.
+	InDoubt bool
 	// Unmetered exempts the request from quotas. It is for restores and copies, of files that have had their room before.
 	Unmetered bool
 	// Worker is set for the root as a standby's worker, and for the server's own tidying. A standby serves nobody else (rule S1).
@@ -178,6 +180,7 @@ func (p *Pass) Gated(w coord.Write) coord.Write {
 	w.Bypass = p.Bypass()
 	w.OthersFirst, w.Restores = p.Caller.Warrant != nil, p.Caller.Restores()
 	w.Outlasted = p.Caller.Outlasted != nil && p.Caller.Outlasted()
+	w.InDoubt = p.Caller.InDoubt
 	if !p.MayDestroy() {
 		w.Under = requireVersions
 	}
