@@ -68,3 +68,31 @@ Seed 3388 of `TestSeeds` said that the controller had vouched for a disk that ha
 The simulator compared that backup with the last position that the server had sent, which was from its first disk. It now starts from the boot's position once a loss that took that position is registered. The first version did so after every restore, and a second reader showed that it could hide a later rollback.
 
 **Wrong guess:** the position was one that an interim owner had sent after the restore.
+
+## A hunt with hedges and stalls
+
+Three runs of CI in a row each failed one or two of 740 tests on processes, a different one each time. So the tests that are new since 0.6.0 were read, and those with no checked load were run under four conditions, on a crowded machine.
+
+| Condition | Tests | Failed |
+|---|---|---|
+| Every call is hedged within 2.4 ms | The new ones, and about 30 with a gateway or the Go client | One, which counts the servers' bytes and so must |
+| Every download moves to a second server | Those of downloads, limits and meters | One |
+| Every process stops for 2.6 s, about every 8 s | The new ones, and 251 short ones | Ten, five of them for one cause |
+| The test and two in five of its processes stop for 0.4 s, about every 1.4 s | The same | Two |
+
+| Test | What it rested on | Now |
+|---|---|---|
+| Any that calls `locate`, `usage`, `top` or `trace` | A controller that has stalled for 1.5 s shows every server as down, and those commands then asked none | The product is fixed: if all are shown down, they ask anyway |
+| `TestADirectDownloadOutlastsItsFile` | The download never waited 100 ms before its file was replaced. If it moves, two servers each log a part | Such a download must still be whole, and the log is checked on one that has not moved |
+| `TestRandomSequencesFollowTheModel` | One reading of the meters had every server's counts, though it leaves out a server that takes a second. Found by reading | It awaits the same total |
+| `TestADownloadGoesOnFromAnotherServer` | The next request was the download, and no probe | The fault is for the download alone |
+| `TestAListingThatFindsNoMemoryEndsWithItsServer` | The answer's head came within 50 ms, before a probe failed | Probes fail once the client has the head |
+
+**Left as they are.**
+
+- `TestSixteenWritersOfAVersionedKeyNoticeNoHandover`, `TestPlainAndConditionalWritersShareAKey` and `TestEverySaveIsAVersionAndNoRemovedOneReturns` fail if a save lies unread for 300 ms while a rival overtakes it. Rule P2 must refuse that save, and to excuse it would be a wider limit.
+- Just after the controller's own stall, status shows live servers as down, which failed two tests. It could leave that time out of their silence. That changes how failures are detected, and was not tried.
+- `TestOverwritesOnCrowdedDisksAreNeverRefused` got 507 with stalls of 2.6 s.
+- `TestTheAllocationsOfEachCall` takes 15 objects and 2,000 bytes off for each millisecond. Idle servers were measured at 7 to 20 objects and 740 to 2,185 bytes, so that is about what they use.
+
+`TestAnOwnerThatHasMissedDeletesEndsNoPageEarly` could hardly fail with its 20 deletes. It now has 1,000, and fails if a page ends after 128 rounds.
