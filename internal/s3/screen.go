@@ -86,7 +86,7 @@ func refuseFeature(op *operation, name, value string) error {
 		return amz && slices.ContainsFunc(families, func(f string) bool { return strings.HasPrefix(feature, f) })
 	}
 	switch {
-	case name == extension.VersionHeader, name == extension.StampHeader: // s3cmd modify sends back what HEAD gave it
+	case name == extension.VersionHeader, name == extension.StampHeader, name == extension.AsideHeader: // s3cmd modify sends back what HEAD gave it
 		return nil
 	case op.selector == extension.ReserveParam && (name == extension.SignedAsHeader || name == extension.ReservationHeader):
 		return nil

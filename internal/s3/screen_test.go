@@ -20,6 +20,7 @@ func TestWhatS3IgnoresIsIgnored(t *testing.T) {
 		{"PUT /files/k", "X-Amz-Request-Payer: requester", ""},
 		{"PUT /files/k", "X-Amz-Expected-Bucket-Owner: baton", ""},
 		{"PUT /files/k", "X-Baton-Version: 1", ""},
+		{"PUT /files/k", "X-Baton-Aside: true", ""},
 		{"PUT /files/k", "X-Amz-Invented: 1", ""},
 		{"PUT /files/k?Content-Type=text%2Fplain", "Content-Type: text/plain", ""},
 		{"PUT /files/k?acl", "X-Amz-Acl: private", ""},

@@ -78,11 +78,12 @@ Three runs of CI in a row each failed one or two of 740 tests on processes, a di
 | Every call is hedged within 2.4 ms | The new ones, and about 30 with a gateway or the Go client | One, which counts the servers' bytes and so must |
 | Every download moves to a second server | Those of downloads, limits and meters | One |
 | Every process stops for 2.6 s, about every 8 s | The new ones, and 251 short ones | Ten, five of them for one cause |
-| The test and two in five of its processes stop for 0.4 s, about every 1.4 s | The same | Two |
+| The test and two in five of its processes stop for 0.4 s, about every 1.4 s | The same, and 29 longer ones | Five |
 
 | Test | What it rested on | Now |
 |---|---|---|
 | Any that calls `locate`, `usage`, `top` or `trace` | A controller that has stalled for 1.5 s shows every server as down, and those commands then asked none | The product is fixed: if all are shown down, they ask anyway |
+| `TestMoreClients` | No server stepped aside. `s3cmd modify` sends back the headers of a HEAD, and `X-Baton-Aside` got 501 | The product is fixed: it ignores that header |
 | `TestADirectDownloadOutlastsItsFile` | The download never waited 100 ms before its file was replaced. If it moves, two servers each log a part | Such a download must still be whole, and the log is checked on one that has not moved |
 | `TestRandomSequencesFollowTheModel` | One reading of the meters had every server's counts, though it leaves out a server that takes a second. Found by reading | It awaits the same total |
 | `TestADownloadGoesOnFromAnotherServer` | The next request was the download, and no probe | The fault is for the download alone |
@@ -92,6 +93,7 @@ Three runs of CI in a row each failed one or two of 740 tests on processes, a di
 
 - `TestSixteenWritersOfAVersionedKeyNoticeNoHandover`, `TestPlainAndConditionalWritersShareAKey` and `TestEverySaveIsAVersionAndNoRemovedOneReturns` fail if a save lies unread for 300 ms while a rival overtakes it. Rule P2 must refuse that save, and to excuse it would be a wider limit.
 - Just after the controller's own stall, status shows live servers as down, which failed two tests. It could leave that time out of their silence. That changes how failures are detected, and was not tried.
+- `TestTheGoClientTakesEveryWriteToAnotherServer` and `TestStockClientsNoticeNoFaultBehindAGateway` each failed a call beside a stall of 1.2 s.
 - `TestOverwritesOnCrowdedDisksAreNeverRefused` got 507 with stalls of 2.6 s.
 - `TestTheAllocationsOfEachCall` takes 15 objects and 2,000 bytes off for each millisecond. Idle servers were measured at 7 to 20 objects and 740 to 2,185 bytes, so that is about what they use.
 
