@@ -8,6 +8,7 @@ import (
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 	"baton.example/baton/internal/sys/env"
 )
@@ -83,6 +84,7 @@ func (s overS3) versionsAt(site *Site, q api.VersionsBelow) (*api.Versions, erro
 }
 
 func (s overS3) Edit(slot *remote.Slot, edit api.VersionEdit) (record.Ballot, error) {
+	edit.Judged = edit.Judged && s.job.Format >= format.Seven // a server of 0.6.0 refuses the field
 	return s.To.Store.EditVersions(remote.Impatient(s.ctx), s.job.Bucket, s.job.Key, slot, edit)
 }
 

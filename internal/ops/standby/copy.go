@@ -12,6 +12,7 @@ import (
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
 	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -42,6 +43,8 @@ type job struct {
 	// AcceptedAt and Calendar are the standby's, and say which of its locks it keeps (rule K5).
 	AcceptedAt config.Version
 	Calendar   *config.Calendar
+	// Format is the standby's.
+	Format format.Level
 	// HasLost is as in an owedFile.
 	HasLost bool
 	// OfSource is the source's break, as far as the worker knows, and Resolved is the partition's resolved time.

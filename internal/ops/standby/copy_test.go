@@ -14,6 +14,8 @@ import (
 	"baton.example/baton/internal/ops/local"
 	"baton.example/baton/internal/ops/remote"
 	"baton.example/baton/internal/proto/api"
+	"baton.example/baton/internal/proto/config"
+	"baton.example/baton/internal/proto/format"
 	"baton.example/baton/internal/proto/record"
 )
 
@@ -122,6 +124,23 @@ func TestNothingIsWrittenInAnotherTermOrIntoAnEarlierBucketOfTheName(t *testing.
 		pair := Pair{From: source.site(t), To: standby.site(t)}
 		if err := pair.copyKey(t.Context(), job{Bucket: "ink", Key: "logo", Term: 7}); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
+func TestAnEditNamesLocksOnlyToAStandbyOfFormat7(t *testing.T) {
+	for _, level := range []format.Level{format.Six, format.Seven} {
+		var sent []byte
+		standby := answering(func(w http.ResponseWriter, r *http.Request) {
+			sent, _ = io.ReadAll(r.Body) // it is in memory
+			_, _ = io.WriteString(w, "null")
+		})
+		w, own := &worker{Pair: Pair{To: standby.site(t)}}, new(config.Config)
+		own.Format = level
+		j := w.jobOf(&view{teams: &teams{Standby: own}}, &config.Bucket{Name: "ink"}, "logo")
+		_, err := w.attempt(t.Context(), j).Edit(new(remote.Slot), api.VersionEdit{Judged: true})
+		if err != nil || bytes.Contains(sent, []byte("Judged")) != (level == format.Seven) {
+			t.Errorf("format %d gets %s, and the edit ends with %v", level, sent, err)
 		}
 	}
 }

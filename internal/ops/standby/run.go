@@ -67,7 +67,7 @@ func (w *worker) jobOf(v *view, b *config.Bucket, key string) job {
 	release := func(present *record.Record) bool { return isReleased(present, v.released) }
 	return job{
 		Bucket: b.Name, Key: key, Term: w.term, Trust: v.trust, Release: release, Break: v.lastBreak(), OfSource: v.Break,
-		Cleared: v.Standby.Site.Accepted, AcceptedAt: v.Standby.Site.AcceptedAt, Calendar: v.Standby.Calendar,
+		Cleared: v.Standby.Site.Accepted, AcceptedAt: v.Standby.Site.AcceptedAt, Calendar: v.Standby.Calendar, Format: v.Standby.Format,
 	}
 }
 
