@@ -29,3 +29,18 @@ The machine was crowded, and the runs are too few to rank the first two builds. 
 - Going on under the new floor if the key still has its older file. That changes rule 7, and does nothing for new keys.
 
 **Test.** `TestAWriteInDoubt…` in the simulator, with two mutants, and `TestAnExpiredReservation`. The random simulations do not send the header. With it added to three attempts in four, and longer delays, 200 seeds each of `TestSeeds` and `TestVersions` passed, with 111 such reads.
+
+## What else a stall of 2.6 s does
+
+After the fix, 17 of the tests with checked load ran with their processes stopped at random times, the test's own included. No history check failed, and no test was changed for these.
+
+| Stopped | Runs | Stalls | Failed runs |
+|---|---|---|---|
+| Every process | 17 | 32 | 0 |
+| Each with a chance of one in four | 14 | 25 | 3 |
+
+Each of the three failed in its own way. The causes are inferred from the errors.
+
+- 189 calls got 503, since two owners were away at once. Calls stop waiting for an owner 1 s after the controller has declared it down (`goneAfter`). This also failed one of three earlier runs of the redeploy test, and all three runs in which servers were stopped beside a kill. A longer wait would cover such stalls, and would slow the refusals of a route that is really dead.
+- A plain PUT used up its four attempts, with one server dead, a redeploy under way and others stopped. That may be what CI's second failure was.
+- A PUT that is sent only once got "The request was held up", as rule P2 demands of a late write.
