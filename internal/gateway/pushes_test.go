@@ -14,3 +14,12 @@ func TestAGatewayPushesOverAFullLinkAndNotOverOneThatStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsThatWaitForBusyServersStopNoPush(t *testing.T) {
+	const memory = 64 << 20
+	s := NewShared(nil, "", "", memory)
+	s.memoryFor(lead{}).Borrow(memory, true)
+	if !s.memoryFor(lead{pushes: true}).Borrow(1<<20, false) {
+		t.Error("the reads' loans leave no memory for pushes")
+	}
+}

@@ -34,8 +34,9 @@ const (
 type Shared struct {
 	own                  *Transport
 	accessKey, secretKey string
-	memory               *mux.Memory
-	holders              *direct.Holders
+	// Each read that waits for a server has a loan of memory. If pushes shared that, they would stop just when the servers are busiest.
+	memory, pushMemory *mux.Memory
+	holders            *direct.Holders
 	// direct counts the bytes that passes have brought, and repeats the downloads whose first pass brought none.
 	// early counts those that an early pass has served.
 	direct, repeats, early atomic.Int64
@@ -77,13 +78,13 @@ type sharedDial struct {
 	err  error // set before that is closed, if the server could not be reached
 }
 
-// NewShared takes a gateway's key, and how many bytes may come ahead of their readers.
+// NewShared takes a gateway's key, and how many bytes may come ahead of their readers. Pushes may hold half as many besides.
 func NewShared(own *Transport, accessKey, secretKey string, memory int64) *Shared {
 	buffers := buffer.NewPool(memory / 4)
 	return &Shared{
 		own: own, accessKey: accessKey, secretKey: secretKey,
 		memory: mux.NewMemory(memory, buffers), holders: direct.New(env.RealWith(0, buffers)), servers: map[lead]*sharedServer{},
-		pushTrust: direct.Trust{Cost: wasteCost, Failures: mostWasted},
+		pushMemory: mux.NewMemory(memory, buffers), pushTrust: direct.Trust{Cost: wasteCost, Failures: mostWasted},
 	}
 }
 
@@ -164,7 +165,7 @@ func (s *Shared) add(server *sharedServer, use lead) {
 	var connection *mux.Client
 	l, err := s.own.dial(context.Background(), to, func() {}) // sharedPerServer bounds these, and not maxLinks
 	if err == nil && l.upgrade(to, s.accessKey, s.secretKey, server.cluster) {
-		connection = mux.NewClient(l.conn, s.memory)
+		connection = mux.NewClient(l.conn, s.memoryFor(use))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -177,6 +178,13 @@ func (s *Shared) add(server *sharedServer, use lead) {
 	server.dial.err = err
 	close(server.dial.done)
 	server.dial = nil
+}
+
+func (s *Shared) memoryFor(use lead) *mux.Memory {
+	if use.pushes {
+		return s.pushMemory
+	}
+	return s.memory
 }
 
 func (s *Shared) checkSoon() {
@@ -219,6 +227,3 @@ func (s *Shared) Connections() int {
 	defer s.mu.Unlock()
 	return len(slices.DeleteFunc(slices.Clone(s.open), func(c sharedConnection) bool { return c.pushes || c.Closed() }))
 }
-
-// Lent returns how many bytes have come ahead of their readers, or may.
-func (s *Shared) Lent() int64 { return s.memory.Lent() }
