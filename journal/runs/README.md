@@ -45,3 +45,4 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [Pushes, early passes and repair on twelve servers](pushes-and-repair-on-twelve-servers.md)
 - [Object lock from outside](object-lock-from-outside.md)
 - [The main job at full size, with pushes](sixty-servers-with-pushes.md)
+- [The last runs at full size](the-last-runs-at-full-size.md)
