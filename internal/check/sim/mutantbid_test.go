@@ -12,6 +12,8 @@ func bidMutants() []scriptedMutant {
 	return []scriptedMutant{
 		{"v17-promise-apart", "check/sim", "TestASaveInLineTakesOneSync", "saves in the time",
 			one("server/owner/line.go", "next == nil || !next.isWaiting()", "true")},
+		{"v17-watch-the-stalled", "server/owner", "TestAStalledBidCostsNoSecondTurnBehindItsTwin", "sleeps on",
+			one("server/owner/line.go", "last.heard+turn <= now", "false")},
 		{"v17-lose-place-at-boundary", "check/sim", "TestALineOutlastsItsWindow", "lost their places",
 			one("server/coord/line.go", "q.bid.Insists && announced", "q.bid.Insists && !announced")},
 		{"v9-list-out-of-turn", "check/sim", "TestVersionsAreListedPastKeysThatKeepLosingSome", "keep changing",

@@ -109,10 +109,14 @@ func (p *proposals) moveUp(subject uint64, ballot record.Ballot, now, turn time.
 		} else if first.ballot.Write == ballot.Write {
 			left -= turnWait - twinWait
 		}
-		if left > 0 {
+		switch {
+		case left <= 0:
+			first.over.Open()
+		case last.heard+turn <= now: // it has stalled, and its turn must end as soon as it is first
+			return first.over, left
+		default:
 			return last.over, left
 		}
-		first.over.Open()
 	}
 }
 

@@ -224,3 +224,24 @@ func TestWhatAHedgeLeavesBehindHoldsUpNoRoundForLong(t *testing.T) {
 		t.Errorf("a write's second attempt waits %v for its first", took)
 	}
 }
+
+func TestAStalledBidCostsNoSecondTurnBehindItsTwin(t *testing.T) {
+	const subject, now = 1, turnWait
+	stalled := record.Ballot{Window: 1, Counter: 10, Write: 1, Attempt: 2}
+	twin, next := stalled, record.Ballot{Window: 1, Counter: 20, Write: 2, Attempt: 1}
+	twin.Attempt--
+	var p proposals
+	p.add(subject, false, stalled, 0, 0)
+	p.add(subject, false, twin, 0, now)
+	awaited, _ := p.moveUp(subject, next, now, turnWait)
+	if awaited == nil || awaited.IsOpen() {
+		t.Fatal("the next bid does not wait for the twin")
+	}
+	p.find(twin).over.Open()
+	if !awaited.IsOpen() {
+		t.Error("the next bid sleeps on, though the twin has withdrawn")
+	}
+	if ahead, wait := p.moveUp(subject, next, now, turnWait); ahead != nil {
+		t.Errorf("the next bid waits another %v for the stalled one", wait)
+	}
+}
