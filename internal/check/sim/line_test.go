@@ -136,6 +136,49 @@ func TestABusyVersionedKeyRefusesNoSaveWhenAFailoverIsSlow(t *testing.T) {
 	known.Bug(t, only(t, coord.ErrLate, refusal))
 }
 
+// pauseUnderSomeRiders pauses an owner that has eight of twenty clients' calls, which fail over promptly. It returns the calls' errors.
+func pauseUnderSomeRiders(t *testing.T, after time.Duration) (failures []error) {
+	s := newVersionScene(t)
+	s.save("first")
+	s.syncEverywhereIn(2 * ms)
+	gateways, busy, clients := make([]modelGateway, 20), true, 20
+	for i := range gateways {
+		g := &gateways[i]
+		*g = modelGateway{s, []*node{s.b, s.other}[i%2]}
+		if i < 8 {
+			g.server = s.a
+		}
+		s.outside.Go(func() {
+			for ; busy; env.Sleep(s.outside, time.Duration(1+i%7)*ms) {
+				if err := g.write(reservedSave); err != nil {
+					failures = append(failures, err)
+				}
+			}
+			clients--
+		})
+	}
+	s.Run(after)
+	succeeds(t, errors.Join(failures...))
+	s.a.process.Pause()
+	s.Run(60 * ms)
+	for i := range 8 {
+		gateways[i].server = s.b
+	}
+	s.Run(500 * ms)
+	busy = false
+	s.awaitOrFail(t, "the last calls", func() bool { return clients == 0 })
+	return failures
+}
+
+// The paused server's riders (rule V20) stay in line between live attempts. They must not cost a turn each.
+func TestABusyVersionedKeyRefusesNoSaveWhenItsRidersServerPauses(t *testing.T) {
+	for after := 129 * ms; after < 137*ms; after += ms {
+		for _, err := range pauseUnderSomeRiders(t, after) {
+			t.Errorf("with a pause after %v, a save ends with %v", after, err)
+		}
+	}
+}
+
 func TestABurstOfSavesKeepsItsOrder(t *testing.T) {
 	s, left := newVersionScene(t), 400
 	s.save("first")
