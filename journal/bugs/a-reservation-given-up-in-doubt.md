@@ -3,7 +3,8 @@
 **Found by** CI, when its machine stalled in part for 2.6 s.
 
 **How it showed.** In `TestStormsSkewAndChurnTogether`, two plain PUTs of the Go client failed with `ErrIndeterminate` and "the last attempt got 410 Gone". Nothing was answered wrongly.
-One PUT failed in `TestRedeployToAnotherBuildUnderLoad` too. Its reason was cut from the output, so that it had the same cause is a guess.
+One PUT failed with the same words in `TestRedeployToAnotherBuildUnderLoad`, just after a server's restart.
+The processes' logs show that no server stalled. Only some goroutines of the tests' own process did, and so a few dozen calls of each test's client.
 
 **Reproduced** by stopping the client for 2.6 s just as a server was killed, eight times a run, at 500 calls a second with `grace=1s`. The two tests themselves never showed it under injected stalls, since few writes are in flight at any one instant.
 
@@ -42,5 +43,5 @@ After the fix, 17 of the tests with checked load ran with their processes stoppe
 Each of the three failed in its own way. The causes are inferred from the errors.
 
 - 189 calls got 503, since two owners were away at once. Calls stop waiting for an owner 1 s after the controller has declared it down (`goneAfter`). This also failed one of three earlier runs of the redeploy test, and all three runs in which servers were stopped beside a kill. A longer wait would cover such stalls, and would slow the refusals of a route that is really dead.
-- A plain PUT used up its four attempts, with one server dead, a redeploy under way and others stopped. That may be what CI's second failure was.
+- A plain PUT used up its four attempts, with one server dead, a redeploy under way and others stopped.
 - A PUT that is sent only once got "The request was held up", as rule P2 demands of a late write.
