@@ -33,6 +33,7 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [Direct reads on twelve servers](direct-reads-on-twelve-servers.md)
 - [Four hard cases, with all the new queues in place](hard-cases-with-the-new-queues.md)
 - [The hard cases against 0.6.0, on a quiet machine](hard-cases-against-0.6.0.md)
+- [A server that was away: slow under overload, and no hang](a-server-that-was-away.md)
 - [The main job at full size, with direct reads: where the time goes](sixty-servers-with-direct-reads.md)
 - [The main job among millions of records](a-fleet-of-real-size.md)
 - [A second reading of the changed tests](a-second-reading-of-changed-tests.md)

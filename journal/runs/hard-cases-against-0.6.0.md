@@ -6,7 +6,7 @@ Pushes, shared rounds, the door's last rules and the new pacing of repair were e
 
 - At twice its capacity, a cluster serves 71 to 88% of that capacity, where it served all of it.
 - After a zone's pause, waits are normal again after 7 to 13 s, where they were after 6 at most.
-- In the one run that got so far, a server that had been away for long was not complete after 54 s, where it was after 23 and 30.
+- In the one run that got so far, a server that had been away for long was not complete after 54 s, where it was after 23 and 30. [Later runs](a-server-that-was-away.md) saw that only under overload.
 
 ## The method
 
