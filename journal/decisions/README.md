@@ -248,6 +248,7 @@ Why each part is as it is: the problem, the options with their numbers, and the 
 - [A bound on a versioned key's line](a-bound-on-a-keys-line.md)
 - [Talking only to the last release](talking-only-to-the-last-release.md)
 - [Keeping zones apart](keeping-zones-apart.md)
+- [Pushes under overload, and two other slow recoveries](pushes-under-overload.md)
 - [A door that goes by the load, and by the others' waits](a-door-that-goes-by-the-load.md)
 - [A door that follows the cores](a-door-that-follows-the-cores.md)
 - [How long a blob has two copies](how-long-a-blob-has-two-copies.md)

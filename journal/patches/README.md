@@ -25,5 +25,6 @@ The code of designs that were tried and not kept. Each applies to the commit of 
 - [relay-on-shared-connections.patch](relay-on-shared-connections.patch), which is for the bug scripts and still needed: [A second reading of the changed tests](../runs/a-second-reading-of-changed-tests.md)
 - [cost-of-sessions.patch](cost-of-sessions.patch): [Sessions that are stored nowhere](../decisions/sessions.md)
 - [choice-by-reported-load.patch](choice-by-reported-load.patch): [Queues behind the front door](../decisions/queues-behind-the-front-door.md)
+- [pushes-under-overload.patch](pushes-under-overload.patch): [Pushes under overload](../decisions/pushes-under-overload.md)
 - [pushes.patch](pushes.patch): [Gateways push uploads to their holders](../decisions/pushes.md)
 - [huge-pages.patch](huge-pages.patch): [What is left of a call's CPU](../decisions/what-is-left-of-a-calls-cpu.md)

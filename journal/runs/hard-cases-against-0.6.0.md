@@ -2,7 +2,7 @@
 
 Pushes, shared rounds, the door's last rules and the new pacing of repair were each measured on a crowded machine. This is their sum.
 
-**Failures have mostly turned into waits. Only `1-starved` and `3-large-files` pass.** Three things are worse than in 0.6.0, and none has been traced:
+**Failures have mostly turned into waits. Only `1-starved` and `3-large-files` pass.** Three things are worse than in 0.6.0, and none had been traced. [The first two have been since](../decisions/pushes-under-overload.md).
 
 - At twice its capacity, a cluster serves 71 to 88% of that capacity, where it served all of it.
 - After a zone's pause, waits are normal again after 7 to 13 s, where they were after 6 at most.
