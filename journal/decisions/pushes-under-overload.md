@@ -25,6 +25,9 @@ The counters showed it: about 400 uploads a second were pushed flat out, and **n
 | 2 | No bound on loans at all, which also keeps every direct read | 1,876 (1,065 to 1,954) |
 | 2 | That, and no failover | 1,859 (1,392 to 1,999) |
 | 2 | That, and one throttle | 2,002 (1,131 to 2,059) |
+| 3 | None | 2,198 (1,846 to 2,441) |
+| 3 | Pushes ignore the loans | 2,280 (2,239 to 2,360) |
+| 3 | That, and none while the gateway is behind | 2,280 (2,062 to 2,362) |
 
 ## The fix
 
@@ -39,9 +42,9 @@ Pushes count in a memory of their own. They hold only bytes of bodies that the g
 | p99, ms | 336 to 988 | 354 to 783 |
 | PUTs and GETs refused | Within 7 points | Within 3 points |
 
-Left out of the shares are steps whose capacity was read far too low: the old build's first run (0.85 to 1.13, at 1,712 to 1,890 calls a second), and two of the new (1.08).
+Left out are the first run before the fix, whose host held the VM up (0.85 to 1.13, at 1,712 to 1,890 calls a second), and two shares of 1.08 after it, whose capacity was read too low. The ranges overlap.
 
-**What stands in the way** is mostly the 3,000 refusals a second. The gateway's throttle is for one bucket, and sees too few calls of each of 500. One throttle for all served about the whole capacity in four steps of five, but it would refuse a quiet bucket beside a flood. A fair one is a new mechanism, and was not built.
+**What stands in the way** is probably the 3,000 refusals a second. The gateway's throttle is for one bucket, and sees too few calls of each of 500. One throttle for all served about the whole capacity in four steps of five with pushes, though it gained nothing without them. It would refuse a quiet bucket beside a flood. A fair one is a new mechanism, and was not built.
 
 In some steps the gateway's window of reads stays full, and the median wait is 300 to 700 ms in place of 170. Why was not found.
 
@@ -66,7 +69,7 @@ The return brings 220 to 400 MB of repair and the stand-ins' routes to cores tha
 | Build | Its capacity, and the seconds until it was normal |
 |---|---|
 | Without the fix | 1,740: 16. 2,496: 35. 2,038, 2,512 and 2,731: not by the end. |
-| With it | 1,792: 19. 2,364: 34. 2,191, 2,297, 2,481, 2,496 and 2,685: not by the end. |
+| With it, or its switch | 1,792: 19. 2,364: 34. 2,191, 2,297, 2,481, 2,496 and 2,685: not by the end. |
 | With no pushes while the gateway is behind | 2,317 and 2,436: not by the end |
 
 In the run at 2,685, alone on a quiet VM, a call cost the gateway 390 µs with 128 clients, and 460 to 600 with 8,000 waiting. The load left it 530 for each, so the backlog hardly shrank. There were no hedges or failovers. Half of its CPU went to system calls, and 3% to collecting garbage. Why a call costs more then was not traced.
