@@ -68,14 +68,16 @@ func TestAListingThatFindsNoMemoryEndsWithItsServer(t *testing.T) {
 
 func aListingThatFindsNoMemoryEndsWithItsServer(t *testing.T, c *cluster) {
 	_, url := c.stock(0)
+	// A silence or a failed probe before the gateway has the answer's head would send the call to another server.
+	var begun atomic.Bool
 	c.breakFirstAnswer("/"+bucket, 100<<10, func() {
 		for c.Context().Err() == nil {
-			c.skip(time.Second)
+			if begun.Load() {
+				c.skip(time.Second)
+			}
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
-	// A probe that failed before the gateway had the answer's head would send the call to another server.
-	var begun atomic.Bool
 	broken := c.fault
 	c.inject(func(id int, w http.ResponseWriter, r *http.Request, front http.Handler) {
 		if r.URL.Path == extension.ReadyPath && !begun.Load() {
