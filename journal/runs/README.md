@@ -10,6 +10,7 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [An outside check of format 7's first steps](an-outside-check-of-format-7s-first-steps.md)
 - [Two checks that fail on other seeds](two-checks-that-fail-on-other-seeds.md)
 - [The scripts of the known bugs, run whole](the-known-bugs-scripts.md)
+- [The last check of the upgrade, old data and the manual](the-last-check-of-the-upgrade.md)
 - [The last check of format 6: the record and the cost](the-last-check-of-format-6.md)
 - [The last check of format 6: scripts, old data, the upgrade and the README](the-last-check-of-format-6s-scripts.md)
 - [The last check of format 5](the-last-check-of-format-5.md)
