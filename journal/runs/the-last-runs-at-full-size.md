@@ -6,3 +6,4 @@
 2. Does any call fail at 70% of the new capacity, and how fast is a dead server rebuilt under that load?
 3. Does the main job pass at 719 calls a second for each server, which is Lanternly's 115,000 on 160? Only then is a run on 160 worth its machines.
 4. What does a small call cost among 1,020 servers and among sixty, and how long do clients wait when a zone of the 1,020 goes silent?
+5. Sixty passed at that rate with no failed call. So do 160 servers carry Lanternly's 115,000 calls a second through the main job?
