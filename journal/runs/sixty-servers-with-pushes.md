@@ -15,7 +15,7 @@ Sixty servers in three zones, one machine for the control members, and 48 that e
 "old" had the default number of cold files, 52 s at the fixed rate, and no drain. 5,000 routes replaced all three owners, and a server lost power 3 s after the boundary.
 
 **The run of "old" is half void.** With 96 clients on each load machine it answered `SlowDown` to the writing of the files, until 25 of the 48 gave up. [With 72](sixty-servers-with-direct-reads.md), one had.
-The other 23 still filled its links, so its rate flat out and its bytes stand. Its main job had half the load, and says nothing about the goals. For that, the table below takes the earlier run, on other machines.
+(The number of clients was [not the cause](the-last-runs-at-full-size.md#the-method).) The other 23 still filled its links, so its rate flat out and its bytes stand. Its main job had half the load, and says nothing about the goals. For that, the table below takes the earlier run, on other machines.
 
 ## The goals
 
