@@ -5,6 +5,7 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 ## Checks
 
 - [A second reading of the last changes](a-second-reading-of-the-last-changes.md)
+- [The last check of the promises](the-last-check-of-the-promises.md)
 - [An outside check of pushes, early passes and hidden markers](an-outside-check-of-pushes-and-early-passes.md)
 - [Shared rounds and bulk deletes from outside](shared-rounds-from-outside.md)
 - [An outside check of format 7's first steps](an-outside-check-of-format-7s-first-steps.md)
