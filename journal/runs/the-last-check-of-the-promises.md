@@ -68,7 +68,7 @@ In buckets whose mode changed, 1,834 Completes were checked. A 500 claims nothin
 
 ## What failed
 
-**A gateway can order an upload before its last byte.** The upload gets 200, beneath a write that ended up to 0.7 s before that byte. The two calls overlap, so the record is still linearizable.
+**A gateway can order an upload before its last byte.** The upload gets 200, beneath a write that ended up to 0.7 s before that byte. The two calls overlap, so the record is still linearizable. Ten of the twelve came while their gateway was being stalled. Two came with no fault, and were not traced.
 If a gateway leaves a body unread for 100 ms, it assumes that the client may have sent it all, and so takes its first reservation for fresh. A script shows this in 10 of 10 tries, and in 9 of 10 on 0.6.0. A server answers 503 instead.
 Renewing the reservation would cost a round trip just when servers are slow, and would not cover a longer pause. So this is a known issue: `TestAnUploadThatAGatewayKeptWaitingIsOrderedByItsLastByte`.
 
