@@ -47,7 +47,7 @@ Questions 1 to 4 had sixty servers in three zones, one machine for the control m
 | Servers' CPU for a small call among sixty; among 1,020, µs | ; 3,400 on other machines | 1,260; 3,810: 3.0 times | 2 times: missed |
 | The p99.9 for 15 s after a zone of the 1,020 goes silent | 5.3 s on other machines | 3.8 s | 1 s: missed |
 
-No answer was wrong in any run. On two starved load machines the read-back was cut off by the run's end, and on a third one key had no answer for 65 s, which breaks the promise of 60.
+No answer was wrong in any run. One GET of "old" failed outside the measured spans. On two starved load machines the read-back was cut off by the run's end, and on a third one key had no answer for 65 s, which breaks the promise of 60.
 34,900 was 70% of [the last run's capacity](sixty-servers-with-pushes.md), and turned out to be 80% on these machines. They were slower for both builds.
 
 ## Where the time goes
