@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"baton.example/baton/internal/check/known"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
 )
@@ -13,13 +12,7 @@ import (
 // The guard says so of a write that has turned late while its bucket was being made. It has no route yet.
 func TestALateWriteIntoANewBucketIsRefusedWithoutAPanic(t *testing.T) {
 	s := newVersionScene(t)
-	var broken error
 	s.do(t, s.n, func(c *session) error {
-		defer func() {
-			if p := recover(); p != nil {
-				broken = fmt.Errorf("it panics: %v", p)
-			}
-		}()
 		late := func(*config.Config, *config.Bucket) error { return coord.ErrLate }
 		place := coord.NewPlace("k", s.Elapsed)
 		if _, err := c.Records.Guarded(late, true).Put(coord.ByID(s.key()), coord.Write{Place: place}); !errors.Is(err, coord.ErrLate) {
@@ -27,5 +20,4 @@ func TestALateWriteIntoANewBucketIsRefusedWithoutAPanic(t *testing.T) {
 		}
 		return nil
 	})
-	known.Bug(t, broken)
 }
