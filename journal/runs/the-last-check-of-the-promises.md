@@ -3,7 +3,7 @@
 A model that wrote none of the product ran this check. Its clients and checkers are model-written too, and are not in this repository.
 
 **Result.** On `6070c00a`, no run lost an acknowledged write, served a stale or wrong byte, brought a deleted file back, removed a locked version or stored a refused write.
-**Four of its 13 runs failed all the same.** They show [two bugs](#what-failed), which are open and listed, and some waits.
+**Four of its 13 runs failed all the same.** They show [two bugs](#what-failed), of which one is open and listed, and some waits.
 
 The VM had 32 vCPUs and other work. Each run had four of them, so no time here is a measurement.
 
@@ -73,7 +73,7 @@ If a gateway leaves a body unread for 100 ms, it assumes that the client may hav
 Renewing the reservation would cost a round trip just when servers are slow, and would not cover a longer pause. So this is a known issue: `TestAnUploadThatAGatewayKeptWaitingIsOrderedByItsLastByte`.
 
 **A late write into a new bucket panicked, once.** Its guard called it late before it had a route, and `withdraw` found no window. The server went on, the client got 500, and nothing was stored.
-It was found after the last change to the product, and is a known issue: `TestALateWriteIntoANewBucketIsRefusedWithoutAPanic`. `withdraw` needs only to return if there is no window.
+`withdraw` now returns if there is no window: `TestALateWriteIntoANewBucketIsRefusedWithoutAPanic`. Those three lines are the only change to the product since this check, which was not repeated for them.
 
 **Waits.** Beside the flood, which was far past capacity, 26 calls through gateways or the Go client failed and 152 took over 3 s, at times that the checker did not excuse as overload. One stretch of refusals lasted 43 s. The Complete that took 3.2 s was not explained.
 
