@@ -28,3 +28,4 @@ The code of designs that were tried and not kept. Each applies to the commit of 
 - [pushes-under-overload.patch](pushes-under-overload.patch): [Pushes under overload](../decisions/pushes-under-overload.md)
 - [pushes.patch](pushes.patch): [Gateways push uploads to their holders](../decisions/pushes.md)
 - [huge-pages.patch](huge-pages.patch): [What is left of a call's CPU](../decisions/what-is-left-of-a-calls-cpu.md)
+- [scripts-at-format-7.patch](scripts-at-format-7.patch), which is for the bug scripts: [The last check](../runs/the-last-check-of-the-cases.md#adaptations)

@@ -50,3 +50,4 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [Object lock from outside](object-lock-from-outside.md)
 - [The main job at full size, with pushes](sixty-servers-with-pushes.md)
 - [The last runs at full size](the-last-runs-at-full-size.md)
+- [The last check: the scripts of known bugs, and ceph/s3-tests](the-last-check-of-the-cases.md)
