@@ -493,3 +493,4 @@ A K number is the bug's place in the list of those that testers found in 0.3.0. 
 - [A retention comes out short after an unnoted jump back (open)](a-retention-after-an-unnoted-jump.md)
 - [Two bugs that the full check found](a-split-put-off-a-vouch.md)
 - [A line stood still behind stalled riders (partly open)](a-line-behind-stalled-riders.md)
+- [A write that waited for room on disks kept no place](a-wait-for-disks-that-kept-no-place.md)

@@ -73,7 +73,7 @@ If a gateway leaves a body unread for 100 ms, it assumes that the client may hav
 Renewing the reservation would cost a round trip just when servers are slow, and would not cover a longer pause. So this is a known issue: `TestAnUploadThatAGatewayKeptWaitingIsOrderedByItsLastByte`.
 
 **A late write into a new bucket panicked, once.** Its guard called it late before it had a route, and `withdraw` found no window. The server went on, the client got 500, and nothing was stored.
-`withdraw` now returns if there is no window: `TestALateWriteIntoANewBucketIsRefusedWithoutAPanic`. Those three lines are the only change to the product since this check, which was not repeated for them.
+`withdraw` now returns if there is no window: `TestALateWriteIntoANewBucketIsRefusedWithoutAPanic`. The product has had that change and [one more](../bugs/a-wait-for-disks-that-kept-no-place.md) since this check, which was not repeated for them.
 
 **Waits.** Beside the flood, which was far past capacity, 26 calls through gateways or the Go client failed and 152 took over 3 s, at times that the checker did not excuse as overload. One stretch of refusals lasted 43 s. The Complete that took 3.2 s was not explained.
 

@@ -52,6 +52,8 @@ func lateMutants() []scriptedMutant {
 			one(step, "s.hidden = s.hidden ||", "s.hidden = false &&")},
 		{"keeper-none-while-waiting-for-room", sim, "TestANewFileThatWaitsForRoomOutlastsRenewals", "held up",
 			one("server/object/write.go", "Take(c.keepPlace)", "Take(c.takePlace)")},
+		{"keeper-none-while-waiting-for-disks", sim, "TestANewFileThatWaitsForRoomOnDisksOutlastsRenewals", "held up",
+			one("server/object/write.go", "OnWaitForRoom(c.keep)", "OnWaitForRoom(nil)")},
 		{"keeper-no-turn-held-in-line", sim, "TestSlowDisksRefuseNoCallBesidePlainSavesOfAVersionedKey", "held up",
 			one(keeper, "case o.versioned() && !k.isReserved():", "case false:")},
 		{"keeper-complete-holds-no-turn", sim, slowComplete, "held up", one("server/upload/complete.go", "func() bool { return true }", "nil")},

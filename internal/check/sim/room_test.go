@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton.example/baton/internal/check/known"
+	"baton.example/baton/internal/check/world"
 	"baton.example/baton/internal/proto/config"
 	"baton.example/baton/internal/server/coord"
 )
@@ -136,4 +137,27 @@ func trickleDeletes(t *testing.T, s *sim) error {
 		return fmt.Errorf("%d of %d refusals were slow, up to %v", slow, refused, longest)
 	}
 	return nil
+}
+
+// The owners' marks pass the window of its first query.
+func TestANewFileThatWaitsForRoomOnDisksOutlastsRenewals(t *testing.T) {
+	s := scriptedWith(t, 3, config.Settings{RenewEvery: 2 * time.Second, Grace: time.Second}, "b")
+	for _, n := range s.nodes {
+		s.fill(n, 100*roomFile+2<<20)
+	}
+	s.Run(3 * time.Second)
+	for files := 0; s.try(s.nodes[0], putOf("b", fmt.Sprint(files), roomFile)) == nil; {
+		files++
+	}
+	for i := range 3 {
+		s.do(t, s.nodes[1], putOf("b", fmt.Sprint(i), -1))
+	}
+	began := s.Elapsed()
+	s.net.Meddle = func(p *world.Packet) {
+		p.Reset = p.Reply == nil && p.Request.Drop != nil && s.Elapsed() < began+6*time.Second
+	}
+	s.do(t, s.nodes[0], putOf("b", "new", roomFile))
+	if took := s.Elapsed() - began; took < 2*time.Second {
+		t.Errorf("the write has waited for only %v", took)
+	}
 }

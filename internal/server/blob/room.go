@@ -145,6 +145,9 @@ func (s *staging) waitForRoom() error {
 			}
 			return s.errFull()
 		}
+		if s.onWait != nil {
+			s.onWait()
+		}
 	}
 	s.room.noteRoom(&s.wait, s.roomOfQuorum())
 	hopeless := s.hope.endsAt(s.room.lastWord(s.wait.Since))

@@ -66,6 +66,8 @@ type staging struct {
 	lastTry   bool
 	wait      wire.RoomWait
 	hope      hope
+	// onWait, if it is set, is called as a wait for room begins.
+	onWait func()
 }
 
 type copyState uint8

@@ -144,6 +144,9 @@ func (u *Upload) letGo(keep int) error {
 // Send starts the last blob on its way, once it has its turn.
 func (u *Upload) Send() { u.held[0].send() }
 
+// OnWaitForRoom has Await call f whenever the last blob begins to wait for room.
+func (u *Upload) OnWaitForRoom(f func()) { u.held[0].onWait = f }
+
 // Await returns the blobs once they are durable, belong to the key, and are of no era below open.
 // A blob that fails either test may be swept, so it is stored again under a new id. Once Await has failed, it always does.
 func (u *Upload) Await(k record.Key, open record.Era) (blobs []record.Blob, _ error) {
