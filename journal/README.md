@@ -21,4 +21,5 @@ The [manual](../README.md#documentation) describes it as it is now. The develope
 | Why may control members lose their disks? | [The config rests on most servers](decisions/the-config-rests-on-most-servers.md) |
 | Why a gateway, and not a balancer? | [A gateway for stock clients](decisions/a-gateway-for-stock-clients.md) |
 | Why is the backup no longer a mirror? | [A backup that only adds](decisions/a-backup-that-only-adds.md) |
+| What does the main job come to at full size, and what binds it? | [The last runs at full size](runs/the-last-runs-at-full-size.md) |
 | Where does the CPU go? | [What an operation costs, against what it must](decisions/what-an-operation-costs.md) |

@@ -51,3 +51,4 @@ Measurements and checks of the whole system. Each names the commit that it ran.
 - [The main job at full size, with pushes](sixty-servers-with-pushes.md)
 - [The last runs at full size](the-last-runs-at-full-size.md)
 - [The last check: the scripts of known bugs, and ceph/s3-tests](the-last-check-of-the-cases.md)
+- [Every size through a gateway, against 0.6.0](every-size-through-a-gateway.md)
