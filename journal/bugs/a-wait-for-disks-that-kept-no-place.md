@@ -11,4 +11,6 @@ A write that waits for room under a *quota* has a keeper for just that reason. O
 
 **Fix.** Both waits start the same keeper. It costs about 13 queries a second for each write that waits, of which a server has at most 64.
 
+**What stays.** Another model read the fix, and found no wrong answer but one gap. An upload of several blobs that has adopted its keeper's turn has stopped that keeper, and gets no second one.
+
 **Test.** `TestANewFileThatWaitsForRoomOnDisksOutlastsRenewals`, in fake time, with a mutant. It failed at six seeds of six without the fix. The test on btrfs is unchanged.

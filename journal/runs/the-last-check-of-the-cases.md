@@ -43,7 +43,7 @@ Both are in the known issues.
 | `upgrade/02` | It imports an object lock into a cluster at format 6. The import and the restore refuse it by name. Its control, at format 7, gets the lock. |
 | `disks/03` | It connects anew after the fill. |
 
-The last two are in [a patch](../patches/scripts-at-format-7.patch), which nobody else has checked.
+The last two are in [a patch](../patches/scripts-at-format-7.patch). Another model read it, and found that `upgrade/02` would have passed with the lock's default retention dropped. It now requires that too.
 
 ## ceph/s3-tests
 
