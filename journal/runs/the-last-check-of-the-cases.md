@@ -44,6 +44,7 @@ Both are in the known issues.
 | `disks/03` | It connects anew after the fill. |
 
 The last two are in [a patch](../patches/scripts-at-format-7.patch). Another model read it, and found that `upgrade/02` would have passed with the lock's default retention dropped. It now requires that too.
+Two small fixes of the product followed. On the final code, `44d683e5`, only `upgrade/02` and the eight scripts of `disks` ran again, and they pass.
 
 ## ceph/s3-tests
 

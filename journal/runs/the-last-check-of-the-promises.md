@@ -73,9 +73,18 @@ If a gateway leaves a body unread for 100 ms, it assumes that the client may hav
 Renewing the reservation would cost a round trip just when servers are slow, and would not cover a longer pause. So this is a known issue: `TestAnUploadThatAGatewayKeptWaitingIsOrderedByItsLastByte`.
 
 **A late write into a new bucket panicked, once.** Its guard called it late before it had a route, and `withdraw` found no window. The server went on, the client got 500, and nothing was stored.
-`withdraw` now returns if there is no window: `TestALateWriteIntoANewBucketIsRefusedWithoutAPanic`. The product has had that change and [one more](../bugs/a-wait-for-disks-that-kept-no-place.md) since this check, which was not repeated for them.
+`withdraw` now returns if there is no window: `TestALateWriteIntoANewBucketIsRefusedWithoutAPanic`.
 
 **Waits.** Beside the flood, which was far past capacity, 26 calls through gateways or the Go client failed and 152 took over 3 s, at times that the checker did not excuse as overload. One stretch of refusals lasted 43 s. The Complete that took 3.2 s was not explained.
+
+## Again, on the final code
+
+The product then had that fix and [one more](../bugs/a-wait-for-disks-that-kept-no-place.md). So their author ran the same 13 runs unchanged on `44d683e5`, with 407,103 calls and 222 faults.
+**Again no write was lost, and every key's record was linearizable.** Nothing panicked. Five runs failed:
+
+- Three showed 24 uploads that a gateway had ordered before their last byte. That is the known issue above.
+- In two, one PUT through a gateway got 503 beside one server's fault. Neither was traced.
+- One of those two also filled the control members' disks, and a member exited, which is a known issue. Later it cut all power, and paused a zone 8 s after the restart. **34 of 69 routes then refused for 30 s,** until the run gave up and woke the zone. That fits the known issue of a server that does not survive a power cut, but was not traced.
 
 ## Earlier runs
 
